@@ -40,7 +40,7 @@ final class NodeCommand {
             "set --directory to the output of `curie init`, or use `curie dev add-node`");
       }
       ClusterFile cluster = ClusterFile.read(directory);
-      int siteIndex = cluster.findSite(site);
+      int siteIndex = findTargetSite(cluster);
       String siteName = cluster.sites().get(siteIndex).name();
       int id = 0;
       while (Files.exists(ClusterInitializer.getConfigFile(directory, siteName, id))) {
@@ -119,7 +119,7 @@ final class NodeCommand {
       new Membership(connect()).removeNode(id);
       if (directory != null) {
         ClusterFile cluster = ClusterFile.read(directory);
-        cluster.withoutNode(cluster.findSite(site), id).write(directory);
+        cluster.withoutNode(findTargetSite(cluster), id).write(directory);
       }
       printRemark("Removed node " + id + ". Its process can be stopped.");
     }
@@ -140,7 +140,7 @@ final class NodeCommand {
         throw new IllegalArgumentException("set --directory to the output of `curie init`");
       }
       ClusterFile cluster = ClusterFile.read(directory);
-      String siteName = cluster.sites().get(cluster.findSite(site)).name();
+      String siteName = cluster.sites().get(findTargetSite(cluster)).name();
       NodeConfig.Tls files =
           ClusterInitializer.renewCertificate(directory, siteName, id, extraHosts);
       printResult(files.certificate());

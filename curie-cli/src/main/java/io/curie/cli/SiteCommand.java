@@ -3,6 +3,7 @@ package io.curie.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.curie.cli.api.ApiClient;
 import io.curie.cli.api.ApiRequest;
+import io.curie.cli.api.ClusterFile;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -20,6 +21,12 @@ abstract class SiteCommand extends BaseCommand {
 
   final ApiClient connect() throws IOException {
     return target.connectToSite(site);
+  }
+
+  /** Returns the index of the site that {@link #connect} reaches, which --url may select. */
+  final int findTargetSite(ClusterFile cluster) throws IOException {
+    return cluster.findSite(
+        target.getUrls().isEmpty() ? site : send(ApiRequest.getStatus()).path("site").asText());
   }
 
   final JsonNode send(ApiRequest request) throws IOException {

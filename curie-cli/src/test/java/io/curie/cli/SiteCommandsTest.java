@@ -2,6 +2,7 @@ package io.curie.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.cli.api.ClusterFile;
 import io.curie.cli.api.Json;
 import io.curie.cli.dev.ClusterShape;
 import io.curie.cli.dev.DevCluster;
@@ -70,6 +71,7 @@ final class SiteCommandsTest {
 
       execute("verify --scan --wait 120").assertSuccess();
       assertThat(execute("get cases old").parseJson().at("/fields/count").asInt()).isEqualTo(7);
+      verifyNodeCommandsFollowTheUrl();
     } finally {
       servers.values().parallelStream().forEach(Server::close);
     }
@@ -111,6 +113,17 @@ final class SiteCommandsTest {
       // Every partition has a survivor, which holds the writes that were no longer readable too.
       assertThat(scanKeys("cases")).hasSize(60);
     }
+  }
+
+  private void verifyNodeCommandsFollowTheUrl() throws IOException {
+    ClusterFile before = ClusterFile.read(directory);
+    String urlOption = " --url " + before.sites().get(1).nodes().getFirst().http();
+    execute("node add 127.0.0.1:" + FreePorts.findRange(2) + urlOption).assertSuccess();
+    assertThat(ClusterFile.read(directory).sites())
+        .extracting(site -> site.nodes().size())
+        .containsExactly(3, 4, 3);
+    execute("node remove 3" + urlOption).assertSuccess();
+    assertThat(ClusterFile.read(directory)).isEqualTo(before);
   }
 
   private List<String> scanKeys(String table) {

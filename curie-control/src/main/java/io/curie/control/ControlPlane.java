@@ -20,6 +20,7 @@ import io.curie.control.coordinator.CoordinatorMessage.Announcement;
 import io.curie.control.coordinator.GrantTimer;
 import io.curie.control.coordinator.PeerUpdate;
 import io.curie.control.layout.Bootstrap;
+import io.curie.control.layout.LayoutAdvertiser;
 import io.curie.control.layout.LayoutMessage;
 import io.curie.control.layout.LayoutMessage.LayoutReply;
 import io.curie.control.layout.LayoutMessage.LayoutRequest;
@@ -62,6 +63,7 @@ public final class ControlPlane implements EpochService {
   private final GrantTimer grantTimer;
   private final CoordinatorClient coordinatorClient;
   private final AdminClient adminClient;
+  private final LayoutAdvertiser layoutAdvertiser;
 
   private @Nullable GroupServices groups;
   private @Nullable Bootstrap bootstrap;
@@ -77,13 +79,10 @@ public final class ControlPlane implements EpochService {
     grantTimer = new GrantTimer(environment.scheduler());
     registerClient.addListener(grantTimer::learnEpoch);
     coordinatorClient = new CoordinatorClient(environment, directory, grantTimer);
+    layoutAdvertiser = new LayoutAdvertiser(environment);
     adminClient =
         new AdminClient(
-            environment,
-            directory,
-            registerClient,
-            coordinatorClient,
-            () -> getGroups().host().listFullNodes());
+            environment, directory, registerClient, coordinatorClient, () -> getGroups().host());
     SiteLayout layout = ReplicaReconciler.readLayout(store);
     if (layout != null) {
       exposeLayout(layout);
@@ -257,6 +256,7 @@ public final class ControlPlane implements EpochService {
       }
     } else if (message instanceof LayoutReply reply) {
       updateLayout(reply.layout());
+      layoutAdvertiser.recordReply(source.node());
     } else if (message instanceof LeadershipRequest request && !hasPins()) {
       getGroups().leaderBalancer().grantLeadership(request.partition(), source.node());
     }
@@ -335,6 +335,9 @@ public final class ControlPlane implements EpochService {
       List<Integer> members = layout.controlMembers();
       coordinatorClient.setCoordinatorNode(
           members.get(environment.random().nextInt(members.size())));
+    }
+    if (isListed && !hasCoordinator()) {
+      layoutAdvertiser.advertiseLayout(layout);
     }
     if (!isListed || !hasCoordinator()) {
       int nodeId = layout.nodes().get(environment.random().nextInt(layout.nodes().size())).id();

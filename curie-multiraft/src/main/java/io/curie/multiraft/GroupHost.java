@@ -302,6 +302,11 @@ public final class GroupHost {
     return peers.listFullNodes();
   }
 
+  /** Like {@link #listFullNodes}, for the nodes with a recovering or unconfirmed replica. */
+  public Set<Integer> listRecoveringNodes() {
+    return peers.listRecoveringNodes();
+  }
+
   /** Returns whether more committed entries wait than a few slices apply. */
   public boolean hasApplyBacklog() {
     return sumApplicableBytes() > BACKLOG_BYTES || countApplicableEntries() > BACKLOG_ENTRY_COUNT;
@@ -458,6 +463,7 @@ public final class GroupHost {
       driver.schedule(replica);
     }
     peers.tick(this::suspectNode);
+    peers.setRecovering(replicas.stream().anyMatch(GroupReplica::isRecovering));
     compactLogs();
     if (!isClearing && !unclearedReplicas.isEmpty()) {
       isClearing = true;

@@ -38,6 +38,7 @@ public sealed interface GroupMessage extends Message {
       @Fixed long generationDigest,
       List<NodeGeneration> generations,
       boolean isDiskFull,
+      boolean isRecovering,
       List<Envelope> envelopes)
       implements GroupMessage {}
 

@@ -365,6 +365,11 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   }
 
   @Override
+  public boolean hasDiskReserve() {
+    return log.hasReserve();
+  }
+
+  @Override
   public long getReadTag() {
     return leadership == null ? 0 : getStateMachine().getReadTag();
   }

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 
 /**
  * Batches the Raft messages for each peer shard, and exchanges {@link LogMark}s with it. No Raft
@@ -32,6 +33,7 @@ final class Peers {
     long generation;
     long generationDigest;
     boolean isDiskFull;
+    boolean isRecovering;
     long silentTickCount;
 
     /** Whether this process has checked the mark that the peer observed of this shard. */
@@ -52,6 +54,7 @@ final class Peers {
   private final List<Peer> duePeers = new ArrayList<>();
   private final KnownGenerations generations = new KnownGenerations();
   private List<Integer> unloadedNodes = List.of();
+  private boolean isRecovering;
 
   Peers(Environment environment, ShardLog log) {
     this.environment = environment;
@@ -126,6 +129,7 @@ final class Peers {
     peer.isChecked |= isCurrent;
     peer.generationDigest = batch.generationDigest();
     peer.isDiskFull = batch.isDiskFull();
+    peer.isRecovering = batch.isRecovering();
     batch.generations().forEach(known -> generations.add(known.node(), known.generation()));
     if (isSenderChecked) {
       generations.add(node, mark.generation());
@@ -153,8 +157,21 @@ final class Peers {
 
   /** Returns the nodes, this one included, whose disk is known to be full. */
   Set<Integer> listFullNodes() {
-    Set<Integer> nodes = new TreeSet<>(Maps.filterValues(peers, peer -> peer.isDiskFull).keySet());
-    if (!log.hasSpace()) {
+    return listNodes(peer -> peer.isDiskFull, !log.hasSpace());
+  }
+
+  /** Returns the nodes, this one included, that are known to have a recovering replica. */
+  Set<Integer> listRecoveringNodes() {
+    return listNodes(peer -> peer.isRecovering, isRecovering);
+  }
+
+  void setRecovering(boolean hasRecoveringReplica) {
+    isRecovering = hasRecoveringReplica;
+  }
+
+  private Set<Integer> listNodes(Predicate<Peer> condition, boolean includesLocalNode) {
+    Set<Integer> nodes = new TreeSet<>(Maps.filterValues(peers, condition::test).keySet());
+    if (includesLocalNode) {
       nodes.add(environment.address().node());
     }
     return nodes;
@@ -209,6 +226,7 @@ final class Peers {
               digest,
               known,
               !log.hasSpace(),
+              isRecovering,
               envelopes.subList(start, end));
       environment.network().send(peer.address, batch);
       start = end;

@@ -154,6 +154,10 @@ final class ShardLog {
     return log.getEndPosition() - log.getDurablePosition() > maxUnsyncedBytes / 3;
   }
 
+  boolean hasReserve() {
+    return log.hasReserve() && !store.isOutOfSpace();
+  }
+
   void checkSpace() {
     log.tick();
     if (hadSpace != hasSpace()) {

@@ -114,12 +114,12 @@ final class Follower implements Role {
 
   /** Appends as many of {@code entries} as the disk allows, and returns the last one's index. */
   private long appendEntries(long previousIndex, List<Entry> entries) {
-    boolean hasDiskSpace = local.host.canStoreCommands();
+    boolean hasDiskReserve = local.host.hasDiskReserve();
     long index = previousIndex;
     for (Entry entry : entries) {
       if (!local.log.matches(index + 1, entry.term())) {
         // Commands of earlier terms stand before the entry that the leader needs for reads.
-        if (!hasDiskSpace
+        if (!hasDiskReserve
             && entry.type() == Entry.Type.COMMAND
             && entry.term() == local.getTerm()) {
           break;
@@ -164,6 +164,13 @@ final class Follower implements Role {
         local.isRecovering() && !hasElectedLeader ? Integrity.RECOVERING : state.integrity();
     local.send(
         leaderNode,
-        new AppendReply(state.term(), status, index, state.incarnation(), integrity, hasDiskSpace));
+        new AppendReply(
+            state.term(),
+            status,
+            index,
+            state.incarnation(),
+            integrity,
+            hasDiskSpace,
+            local.host.hasDiskReserve()));
   }
 }

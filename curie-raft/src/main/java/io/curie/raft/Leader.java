@@ -216,8 +216,10 @@ public final class Leader implements Role {
   public void flush() {
     // A successor knows that an entry is committed if it was synced here before it was sent.
     long sendableIndex = hasFullVoter() ? local.getDurableIndex() : local.log.getLastIndex();
+    boolean needsFullVoter =
+        hasFullVoter() && !isMajority(true, voter -> voter.hasDiskSpace() && voter.isResponsive());
     for (Replicator replicator : replicators) {
-      replicator.flush(sendableIndex);
+      replicator.flush(sendableIndex, needsFullVoter);
     }
     if (reads.startRound()) {
       var probe = new ReadProbe(local.getTerm(), reads.getSentNumber());

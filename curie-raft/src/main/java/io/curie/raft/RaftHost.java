@@ -13,6 +13,11 @@ public interface RaftHost {
   /** Returns whether the disk can take more commands. */
   boolean canStoreCommands();
 
+  /** Returns whether the disk can at least take the commands that cannot commit without it. */
+  default boolean hasDiskReserve() {
+    return canStoreCommands();
+  }
+
   /**
    * Returns the nonnegative {@link ReadRound#getTag} of the reads that this leader confirms now.
    */

@@ -57,7 +57,8 @@ public sealed interface RaftMessage {
       long index,
       @Fixed int incarnation,
       Integrity integrity,
-      boolean hasDiskSpace)
+      boolean hasDiskSpace,
+      boolean hasDiskReserve)
       implements RaftMessage {}
 
   @Tag(2)

@@ -35,6 +35,7 @@ final class Replicator {
   private boolean isHeartbeatDue = true;
   private boolean hasState = true;
   private boolean hasDiskSpace = true;
+  private boolean hasDiskReserve = true;
 
   Replicator(LocalReplica local, int node) {
     this.local = local;
@@ -64,7 +65,7 @@ final class Replicator {
   }
 
   boolean canCatchUp() {
-    return isResponsive() && (hasDiskSpace || isLagSmall());
+    return isResponsive() && (hasDiskSpace || isLagSmall() || (hasDiskReserve && isWithinLog()));
   }
 
   boolean isCaughtUp() {
@@ -81,6 +82,7 @@ final class Replicator {
   void onAppendReply(AppendReply reply) {
     silentTicks = 0;
     hasDiskSpace = reply.hasDiskSpace();
+    hasDiskReserve = reply.hasDiskReserve();
     trackIncarnation(reply);
     long index = reply.index();
     switch (reply.status()) {
@@ -132,7 +134,9 @@ final class Replicator {
     isHeartbeatDue |= sentCommitIndex < local.state.commitIndex;
   }
 
-  void flush(long sendableIndex) {
+  /** If {@code isNeededForMajority}, a member with a full disk stores commands in its reserve. */
+  void flush(long sendableIndex, boolean isNeededForMajority) {
+    boolean acceptsCommands = hasDiskSpace || (isNeededForMajority && hasDiskReserve);
     RaftLog log = local.log;
     // A heartbeat is answered at once, even by a member whose disk is slow.
     if (isHeartbeatDue) {
@@ -142,10 +146,10 @@ final class Replicator {
     if (isProbing || !hasState || !isResponsive() || sentIndex < log.getBaseIndex()) {
       return;
     }
-    while (sentIndex < sendableIndex && canSendAfter(sentIndex)) {
+    while (sentIndex < sendableIndex && canSendAfter(sentIndex, acceptsCommands)) {
       long endIndex = sentIndex + 1;
       while (endIndex < sendableIndex
-          && canSendAfter(endIndex)
+          && canSendAfter(endIndex, acceptsCommands)
           && log.getSizeBytes(sentIndex, endIndex) < MAX_APPEND_BYTES) {
         endIndex++;
       }
@@ -154,11 +158,11 @@ final class Replicator {
     }
   }
 
-  private boolean canSendAfter(long index) {
+  private boolean canSendAfter(long index, boolean acceptsCommands) {
     RaftLog log = local.log;
     return index < log.getLastIndex()
         && log.getSizeBytes(matchIndex, index) < MAX_IN_FLIGHT_BYTES
-        && (hasDiskSpace
+        && (acceptsCommands
             || log.getEntry(index + 1).type() != Entry.Type.COMMAND
             || mayCatchUpWhileFull());
   }
@@ -171,10 +175,13 @@ final class Replicator {
     return !local.log.matches(local.state.commitIndex, local.getTerm()) && isLagSmall();
   }
 
+  private boolean isWithinLog() {
+    return hasState && sentIndex >= local.log.getBaseIndex();
+  }
+
   private boolean isLagSmall() {
     RaftLog log = local.log;
-    return hasState
-        && sentIndex >= log.getBaseIndex()
+    return isWithinLog()
         && log.getSizeBytes(matchIndex, log.getLastIndex()) <= MAX_FULL_DISK_LAG_BYTES;
   }
 

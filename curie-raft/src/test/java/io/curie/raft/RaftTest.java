@@ -148,13 +148,14 @@ final class RaftTest implements RaftHost {
     acknowledge(1, 1, 0, false);
     long commandIndex = leader.propose(new byte[100_000]);
     while (!leader.isBlockedByFullDisk()) {
-      receive(2, new AppendReply(1, AppendStatus.ACCEPTED, 1, 0, Integrity.INTACT, false));
+      receive(2, new AppendReply(1, AppendStatus.ACCEPTED, 1, 0, Integrity.INTACT, false, false));
       runHeartbeat();
     }
     assertThat(CommitBound.findLast(state.log, 0)).isEqualTo(new CommitBound(0, 1));
 
     raft.receive(
-        1, new AppendReply(1, AppendStatus.ACCEPTED, commandIndex, 0, Integrity.INTACT, true));
+        1,
+        new AppendReply(1, AppendStatus.ACCEPTED, commandIndex, 0, Integrity.INTACT, true, true));
     assertThat(raft.getCommitIndex()).isEqualTo(1);
     syncAndFlush();
     assertThat(raft.getCommitIndex()).isEqualTo(commandIndex);
@@ -169,7 +170,7 @@ final class RaftTest implements RaftHost {
     assertThat(raft.getCommitIndex()).isZero();
     receive(1, new TimeoutNow(1));
     receive(2, new VoteReply(2, false, Vote.GRANTED));
-    receive(2, new AppendReply(2, AppendStatus.REJECTED, 0, 0, Integrity.INTACT, false));
+    receive(2, new AppendReply(2, AppendStatus.REJECTED, 0, 0, Integrity.INTACT, false, false));
 
     receive(2, new ReadIndexRequest(2, 5));
 
@@ -187,7 +188,7 @@ final class RaftTest implements RaftHost {
     receive(2, new TimeoutNow(raft.getTerm() + skippedTermCount));
     long term = raft.getTerm();
     receive(2, new VoteReply(term, false, Vote.GRANTED));
-    receive(2, new AppendReply(term, AppendStatus.REJECTED, 0, 0, Integrity.INTACT, false));
+    receive(2, new AppendReply(term, AppendStatus.REJECTED, 0, 0, Integrity.INTACT, false, false));
 
     receive(2, new ReadIndexRequest(term, 5));
 
@@ -318,7 +319,8 @@ final class RaftTest implements RaftHost {
     List<RaftMessage> messages =
         List.of(
             new Append(1, 2, 3, List.of(Entry.createNoOp(4)), 5, 6, -7, false),
-            new AppendReply(1, AppendStatus.NEEDS_SNAPSHOT, 2, -3, Integrity.RECOVERING, false),
+            new AppendReply(
+                1, AppendStatus.NEEDS_SNAPSHOT, 2, -3, Integrity.RECOVERING, false, false),
             new VoteRequest(1, true, 2, 3),
             new VoteReply(1, true, Vote.DENIED),
             new TimeoutNow(1),
@@ -371,6 +373,7 @@ final class RaftTest implements RaftHost {
             index,
             incarnation,
             isRecovering ? Integrity.RECOVERING : Integrity.INTACT,
+            true,
             true));
   }
 

@@ -163,6 +163,10 @@ final class SimulatedNode {
         IntStream.range(0, cluster.getSettings().shardCount()).mapToObj(this::createDisk).toList());
   }
 
+  MemoryDisk getLogDisk(int shard) {
+    return disks.get(shard).log();
+  }
+
   List<ShardDisk> copyDisks() {
     return disks.stream().map(ShardDisk::copy).toList();
   }
@@ -196,6 +200,11 @@ final class SimulatedNode {
       disk.log().setFull(isFull);
       disk.storage().setFull(isFull);
     }
+  }
+
+  /** Leaves the disks only their reserve, in which every write still succeeds. */
+  void setDiskNearlyFull(boolean isNearlyFull) {
+    disks.forEach(disk -> disk.log().setNearlyFull(isNearlyFull));
   }
 
   /** Makes the next disk operation fail, which stops the node until {@link #start}. */

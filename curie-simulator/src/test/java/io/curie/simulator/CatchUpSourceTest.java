@@ -2,8 +2,10 @@ package io.curie.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.control.coordinator.CoordinatorMessage;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.protocol.Update;
+import io.curie.runtime.Message;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -50,14 +52,52 @@ final class CatchUpSourceTest {
     verifyResumption();
   }
 
-  /** Runs until site 0 is sent its first rows; returns their sender's site. */
-  private int startTransfer(int seed) {
+  /**
+   * As when a partition of the source has no majority, its coordinator runs but starts no epoch.
+   */
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(ints = {1, 2, 3})
+  void anotherSiteReplacesASourceWhoseEpochsHaveStopped(int seed) {
+    int sourceSite = startTransfer(seed);
+    loseMessages(sourceSite, RowChunk.class);
+    sites.runSeconds(3);
+    loseMessages(sourceSite, CoordinatorMessage.class);
+    sites.runSeconds(20);
+    assertThat(sites.scan(0)).hasSize(KEY_COUNT);
+    assertThat(catchUpIds).hasSize(1);
+  }
+
+  @ParameterizedTest(name = "stoppedSite={0}")
+  @ValueSource(ints = {1, 2})
+  void siteWhoseEpochsHaveStoppedIsNotTheFirstSource(int stoppedSite) {
+    writeInSplit(1);
+    sites.runSeconds(60);
+    sites.heal();
+    loseMessages(stoppedSite, CoordinatorMessage.class);
+    sites.runSeconds(25);
+    assertThat(sites.scan(0)).hasSize(KEY_COUNT);
+  }
+
+  private void loseMessages(int site, Class<? extends Message> type) {
+    sites
+        .cluster
+        .getNetwork()
+        .addFault(
+            new SimulatedNetwork.LinkFault((from, _) -> from.site() == site, type, 1, 0, 0, 0));
+  }
+
+  private void writeInSplit(int seed) {
     sites = new ScriptedCluster(seed, 3, ScriptedCluster.SMALL_BOUNDS);
     sites.isolate(0);
     for (int index = 0; index < KEY_COUNT; index++) {
       sites.update(1, "case-" + index, Update.builder().set("status", "open"));
     }
     sites.runSeconds(5);
+  }
+
+  /** Runs until site 0 is sent its first rows; returns their sender's site. */
+  private int startTransfer(int seed) {
+    writeInSplit(seed);
     sites
         .cluster
         .getNetwork()

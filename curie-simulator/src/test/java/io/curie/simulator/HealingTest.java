@@ -20,6 +20,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Splits that heal by stream, relay, delta interval and full sync. */
 final class HealingTest {
@@ -167,6 +168,39 @@ final class HealingTest {
     verifyVisibilityOfSite0InSite1(sites, 30);
     sites.heal();
     verifyMergedRecords(sites);
+  }
+
+  /** Site 0's new coordinator has a staged round before it first hears site 1. */
+  @Test
+  void newCoordinatorWaitsForTheNeighborThatStillTransfers() {
+    var sites = new ScriptedCluster(8, 3, ScriptedCluster.SMALL_BOUNDS);
+    SimulatedNetwork network = sites.cluster.getNetwork();
+    editOnBothSides(sites, 0, 2, 0, 1);
+    sites.heal();
+    network.addFault(
+        new LinkFault((_, to) -> to.site() == 1, CatchUpMessage.RowChunk.class, 1, 0, 0, 0));
+    sites.runSeconds(10);
+    var site = new SiteOperator(sites, 0);
+    site.getNode(site.getStatus("coordinator").asLong()).kill();
+    Runnable reconnect =
+        network.addFault(
+            new LinkFault(
+                (from, to) -> from.site() == 1 && to.site() == 0, PeerUpdate.class, 1, 0, 0, 0));
+    sites.runSeconds(1.5);
+    reconnect.run();
+    sites.runSeconds(2);
+    verifyVisibilityOfSite0InSite1(sites, 10);
+  }
+
+  @Test
+  @ExpectedToFail(
+      "site 0 admits a catch-up that site 1 can get only from site 0, and only afterward")
+  void connectedSitesSeeEachOtherInAPartialHeal() {
+    var sites = new ScriptedCluster(8, 3, ScriptedCluster.SMALL_BOUNDS);
+    editOnBothSides(sites, 0, 2, 0, 1);
+    sites.heal();
+    sites.cluster.getNetwork().cut((from, to) -> from.site() * to.site() == 2);
+    verifyVisibilityOfSite0InSite1(sites, 15);
   }
 
   /** A connection that outlives the cut delivers the epochs just after it, but only to site 0. */

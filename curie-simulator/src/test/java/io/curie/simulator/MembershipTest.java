@@ -54,6 +54,18 @@ final class MembershipTest {
   }
 
   @Test
+  void fullNodeThatDoesNotLagBlocksTheStopOfAnother() {
+    var site =
+        new SiteOperator(
+            new ScriptedCluster(1, ClusterSettings.of(1, 4, 4, 1, ScriptedCluster.SMALL_BOUNDS)),
+            0);
+    site.getNode(3).setDiskFull(true);
+    site.waitUntil(_ -> site.getStatus("nodes", 3, "disk_full").asBoolean());
+    assertThat(site.execute("node.ok_to_stop", Map.of("id", 1)))
+        .containsEntry("blocking_nodes", Value.from(List.of(3)));
+  }
+
+  @Test
   void statusNamesANodeWhoseDiskIsFull() {
     var site = new SiteOperator(new ScriptedCluster(1, 1, ScriptedCluster.SMALL_BOUNDS), 0);
     site.getNode(1).setDiskFull(true);

@@ -88,6 +88,22 @@ final class SlowLinkTest {
   }
 
   @Test
+  void receiverThatFailsBeforeItsLastAcknowledgmentsDoesNotBlockTheWindow() {
+    startSites(48, SMALL_BACKLOG);
+    writeInSplit(60, 300_000);
+    var rows = new RowObserver(sites, 1);
+    sites.heal();
+    rows.awaitRows(1);
+    loseMessages(RowRequest.class, 1);
+    sites.runSeconds(0.5);
+    SimulatedNode receiver = sites.cluster.getNodes(1).get(1);
+    receiver.kill();
+    sites.heal();
+    rows.awaitAdmission();
+    assertThat(sites.get(1, "case-59")).isNotNull();
+  }
+
+  @Test
   void statusNamesAStalledStream() {
     startSites(3, Tuning.DEFAULT);
     loseMessages(Batch.class, 1);

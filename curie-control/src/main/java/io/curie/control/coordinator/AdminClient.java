@@ -7,6 +7,7 @@ import io.curie.control.coordinator.CoordinatorMessage.AdminReply;
 import io.curie.control.coordinator.CoordinatorMessage.AdminRequest;
 import io.curie.control.coordinator.CoordinatorMessage.AdminRetry;
 import io.curie.control.register.RegisterClient;
+import io.curie.multiraft.GroupHost;
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Response;
@@ -16,7 +17,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -43,7 +43,7 @@ public final class AdminClient {
   private final SiteDirectory directory;
   private final RegisterClient registerClient;
   private final CoordinatorClient coordinator;
-  private final Supplier<Set<Integer>> fullNodeIds;
+  private final Supplier<GroupHost> host;
   private final Map<Long, PendingCall> calls = new HashMap<>();
 
   public AdminClient(
@@ -51,12 +51,12 @@ public final class AdminClient {
       SiteDirectory directory,
       RegisterClient registerClient,
       CoordinatorClient coordinator,
-      Supplier<Set<Integer>> fullNodeIds) {
+      Supplier<GroupHost> host) {
     this.environment = environment;
     this.directory = directory;
     this.registerClient = registerClient;
     this.coordinator = coordinator;
-    this.fullNodeIds = fullNodeIds;
+    this.host = host;
   }
 
   public void submit(AdminOperation operation, Value arguments, Consumer<Response> callback) {
@@ -131,7 +131,12 @@ public final class AdminClient {
       SiteLayout layout = directory.hasLayout() ? directory.getLayout() : null;
       var report =
           new StatusReport(
-              environment, layout, registerClient.getLatestEpoch(), fullNodeIds.get(), null);
+              environment,
+              layout,
+              registerClient.getLatestEpoch(),
+              host.get().listFullNodes(),
+              host.get().listRecoveringNodes(),
+              null);
       finishRequest(request.id(), new Response.Admin(report.toValue()));
     } else {
       String message =

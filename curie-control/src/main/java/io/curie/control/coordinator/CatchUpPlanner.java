@@ -62,7 +62,7 @@ final class CatchUpPlanner {
     if (request != null) {
       if (round == 0
           || request.previousPinId() != getPinId(catchUp)
-          || request.source().findLiveUpdate() == null) {
+          || request.source().findSourceUpdate() == null) {
         request = null;
       }
       return request == null;
@@ -198,6 +198,9 @@ final class CatchUpPlanner {
   }
 
   private Step chooseStep(CatchUp catchUp) {
+    if (state.getLayout().isOpen() && inSyncSites.isMeasuring(catchUp.sourceSite())) {
+      return Step.WAIT;
+    }
     return updateRounds(catchUp).chooseStep(inSyncSites.getRoundStatuses());
   }
 

@@ -444,6 +444,7 @@ public final class Coordinator {
         state.getLayout(),
         state.getEpoch(),
         nodes.listFullNodes(state.getLayout()),
+        nodes.listRecoveringNodes(state.getLayout()),
         view);
   }
 

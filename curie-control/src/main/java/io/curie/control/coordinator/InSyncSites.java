@@ -72,17 +72,28 @@ final class InSyncSites {
   }
 
   private final Clock clock;
+  private final long startNanos;
   private final List<LagMeter> meters;
   private final Set<Integer> replayedActors = new HashSet<>();
 
   InSyncSites(Clock clock, List<SiteLink> links) {
     this.clock = clock;
+    startNanos = clock.getMonotonicNanos();
     meters = links.stream().map(LagMeter::new).toList();
   }
 
   /** Samples the lags. To be called several times a second with the last committed epoch. */
   void updateLags(Epoch epoch) {
     meters.forEach(meter -> meter.update(epoch));
+  }
+
+  /**
+   * Returns whether this term may not have found all in-sync sites other than {@code sourceSite}.
+   * Its first sample includes the failover, so it needs the time for two.
+   */
+  boolean isMeasuring(int sourceSite) {
+    return clock.getMonotonicNanos() - startNanos < 2 * PROMPT_LAG_NANOS
+        && meters.stream().anyMatch(meter -> !meter.isInSync && meter.link.getSite() != sourceSite);
   }
 
   /** Returns whether an in-sync site has yet to admit a catch-up of its own. */

@@ -100,7 +100,10 @@ final class LayoutManager {
 
   private Rebalancer createRebalancer(LayoutEditor editor) {
     return new Rebalancer(
-        editor, nodes.listUnconfirmedNodes(proposedLayout), nodes.listDeadNodes(proposedLayout));
+        editor,
+        nodes.listUnconfirmedNodes(proposedLayout),
+        nodes.listDeadNodes(proposedLayout),
+        nodes.listFullNodes(proposedLayout));
   }
 
   /**

@@ -135,10 +135,12 @@ final class NodeTracker {
   }
 
   /**
-   * Returns the nodes that have not reported within {@link #HEALTH_TIMEOUT}, or lag in some group.
+   * Returns the nodes that have not reported within {@link #HEALTH_TIMEOUT}, have a full disk, or
+   * lag in some group.
    */
   Set<Integer> listUnhealthyNodes(SiteLayout layout) {
     Set<Integer> nodeIds = listUnconfirmedNodes(layout);
+    nodeIds.addAll(listFullNodes(layout));
     List<Address> silentShards = listSilentShards(layout, HEALTH_TIMEOUT);
     silentShards.forEach(shard -> nodeIds.add(shard.node()));
     for (Address shard : listShards(layout)) {

@@ -20,6 +20,8 @@ final class SiteLink {
   /** No shorter interruption makes a site drop its backlog. */
   private static final Duration CUT_DURATION = Duration.ofSeconds(3);
 
+  private static final long EPOCH_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
+
   private final Environment environment;
   private final int site;
   private @Nullable PeerUpdate lastUpdate;
@@ -27,6 +29,7 @@ final class SiteLink {
   private long lastUpdateNanos;
   private long lastConnectedNanos;
   private long reconnectionNanos;
+  private long lastNewEpochNanos;
   private boolean followsCut;
   private int probeIndex;
   private @Nullable Long firstSendNanos;
@@ -55,6 +58,9 @@ final class SiteLink {
     boolean wasCutOff = isDisconnectedFor(CUT_DURATION);
     boolean wasHeard = isInboundLinkUp();
     boolean wasLive = findLiveUpdate() != null;
+    if (lastUpdate == null || lastUpdate.getEpoch() != update.getEpoch()) {
+      lastNewEpochNanos = getNowNanos();
+    }
     lastUpdate = update;
     seesDivergence = hasOtherTerms;
     lastUpdateNanos = getNowNanos();
@@ -122,6 +128,19 @@ final class SiteLink {
     return followsCut
         && isInboundLinkUp()
         && getNowNanos() - reconnectionNanos < duration.toNanos();
+  }
+
+  /**
+   * Returns whether the site's updates have long shown the same epoch, as when one of its
+   * partitions has no majority. It can then grant no pin, and may not finish a transfer.
+   */
+  boolean hasStoppedEpochs() {
+    return lastUpdate != null && lastUpdateNanos - lastNewEpochNanos >= EPOCH_TIMEOUT_NANOS;
+  }
+
+  /** Like {@link #findLiveUpdate}, but null if the site cannot be the source of a catch-up. */
+  @Nullable PeerUpdate findSourceUpdate() {
+    return hasStoppedEpochs() ? null : findLiveUpdate();
   }
 
   boolean isConnectedFor(Duration duration) {

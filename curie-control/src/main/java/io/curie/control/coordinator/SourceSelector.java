@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -60,12 +61,12 @@ final class SourceSelector {
       }
     }
     for (SiteLink link : links) {
-      PeerUpdate update = link.findLiveUpdate();
-      if (update != null && sites.contains(link.getSite())) {
+      VersionVector needed = sites.contains(link.getSite()) ? findNeededVector(link) : null;
+      if (needed != null) {
         // A rebuilt site may never again have all that its former incarnation had.
         needsBySite.merge(
             link.getSite(),
-            new Need(getNowNanos(), update.vector()),
+            new Need(getNowNanos(), needed),
             (first, latest) -> latest.vector().covers(first.vector()) ? first : latest);
       } else {
         needsBySite.remove(link.getSite());
@@ -93,7 +94,7 @@ final class SourceSelector {
   @Nullable SiteLink chooseNextSource(CatchUp catchUp) {
     SiteLink chosen = null;
     for (SiteLink link : links) {
-      PeerUpdate update = link.findLiveUpdate();
+      PeerUpdate update = link.findSourceUpdate();
       if (update != null
           && update.vector().covers(catchUp.vectorAfter())
           && (chosen == null || link.getSite() == catchUp.sourceSite())) {
@@ -103,10 +104,32 @@ final class SourceSelector {
     return chosen;
   }
 
-  /** Returns whether {@code source} has been unreachable for too long to wait for its pin. */
+  /**
+   * Returns whether {@code source} has been unreachable or stopped for too long to wait for its
+   * pin.
+   */
   boolean hasTimedOut(SiteLink source, CatchUp catchUp) {
     return source.isDisconnectedFor(SOURCE_TIMEOUT)
-        || (source.isDisconnectedFor(SOURCE_SWITCH_TIMEOUT) && hasOtherSource(catchUp));
+        || ((source.isDisconnectedFor(SOURCE_SWITCH_TIMEOUT) || source.hasStoppedEpochs())
+            && hasOtherSource(catchUp));
+  }
+
+  /** Of a stopped site's vector, only the part counts that another site can supply. */
+  private @Nullable VersionVector findNeededVector(SiteLink link) {
+    PeerUpdate update = link.findLiveUpdate();
+    if (update == null) {
+      return null;
+    }
+    if (!link.hasStoppedEpochs()) {
+      return update.vector();
+    }
+    return links.stream()
+        .map(SiteLink::findSourceUpdate)
+        .filter(Objects::nonNull)
+        .map(other -> other.vector().min(update.vector()))
+        .filter(supplied -> !state.getEpoch().vector().covers(supplied))
+        .findFirst()
+        .orElse(null);
   }
 
   private boolean isAwaitingCandidates(List<SiteLink> candidates, long bestCount) {
@@ -127,7 +150,7 @@ final class SourceSelector {
 
   /** Returns the unseen epochs of {@code link}'s site, or 0 if it satisfies no need. */
   private long countOfferedEpochs(SiteLink link) {
-    PeerUpdate update = link.findLiveUpdate();
+    PeerUpdate update = link.findSourceUpdate();
     if (update == null) {
       return 0;
     }
@@ -149,7 +172,7 @@ final class SourceSelector {
     long expectedCount = countUnseenEpochs(catchUp.vectorAfter());
     return links.stream()
         .filter(link -> link.isConnectedFor(SOURCE_SWITCH_TIMEOUT))
-        .map(SiteLink::findLiveUpdate)
+        .map(SiteLink::findSourceUpdate)
         .anyMatch(
             update -> update != null && 2 * countUnseenEpochs(update.vector()) >= expectedCount);
   }

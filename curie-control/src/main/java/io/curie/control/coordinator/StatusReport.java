@@ -45,6 +45,7 @@ final class StatusReport {
   private final @Nullable SiteLayout layout;
   private final @Nullable Epoch epoch;
   private final Set<Integer> fullNodeIds;
+  private final Set<Integer> recoveringNodeIds;
   private final @Nullable CoordinatorView view;
 
   StatusReport(
@@ -52,11 +53,13 @@ final class StatusReport {
       @Nullable SiteLayout layout,
       @Nullable Epoch epoch,
       Set<Integer> fullNodeIds,
+      Set<Integer> recoveringNodeIds,
       @Nullable CoordinatorView view) {
     this.environment = environment;
     this.layout = layout;
     this.epoch = epoch;
     this.fullNodeIds = fullNodeIds;
+    this.recoveringNodeIds = recoveringNodeIds;
     this.view = view;
   }
 
@@ -95,7 +98,7 @@ final class StatusReport {
             && view.stallsBySite().isEmpty()
             && view.progress().size() == environment.cluster().partitionCount()
             && layout.drainedNodeIds().containsAll(view.nodes().listUnconfirmedNodes(layout))
-            && layout.drainedNodeIds().containsAll(view.nodes().listRecoveringNodes(layout))
+            && layout.drainedNodeIds().containsAll(recoveringNodeIds)
             && layout.drainedNodeIds().containsAll(fullNodeIds);
     return isHealthy ? "healthy" : "degraded";
   }
@@ -107,8 +110,6 @@ final class StatusReport {
             : layout.nodes();
     Set<Integer> downNodeIds =
         view == null || layout == null ? Set.of() : view.nodes().listDownNodes(layout);
-    Set<Integer> recoveringNodeIds =
-        view == null || layout == null ? Set.of() : view.nodes().listRecoveringNodes(layout);
     List<Map<String, @Nullable Object>> descriptions = new ArrayList<>();
     for (Node node : nodes) {
       Map<String, @Nullable Object> description = new LinkedHashMap<>();

@@ -162,6 +162,11 @@ public final class LayoutEditor {
     return replicas.size();
   }
 
+  boolean isJoining(int group, int nodeId) {
+    Move move = moves.get(group);
+    return move != null && move.joiningNodeId() == nodeId;
+  }
+
   long countMovesTo(int nodeId) {
     return moves.values().stream().filter(move -> move.joiningNodeId() == nodeId).count();
   }

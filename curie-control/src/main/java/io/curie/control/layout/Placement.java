@@ -56,7 +56,7 @@ public final class Placement {
     var editor = new LayoutEditor(rotated);
     boolean hasChanged = true;
     while (hasChanged) {
-      hasChanged = new Rebalancer(editor, Set.of(), Set.of()).balanceLeaders();
+      hasChanged = new Rebalancer(editor, Set.of(), Set.of(), Set.of()).balanceLeaders();
     }
     return editor.buildVersion(1);
   }
@@ -70,9 +70,14 @@ public final class Placement {
     return nodeCount >= LARGE_CONTROL_GROUP_SIZE ? LARGE_CONTROL_GROUP_SIZE : REPLICA_COUNT;
   }
 
-  /** Extends {@code members} to at most {@code size} ids, each from the least used zone. */
+  /**
+   * Extends or reduces {@code members} to at most {@code size} ids, each from the least used zone.
+   */
   static List<Integer> addControlMembers(List<Node> members, List<Node> candidates, int size) {
-    List<Node> chosen = new ArrayList<>(members.subList(0, Math.min(size, members.size())));
+    if (members.size() > size) {
+      return addControlMembers(List.of(), members, size);
+    }
+    List<Node> chosen = new ArrayList<>(members);
     List<Node> remaining = new ArrayList<>(candidates);
     remaining.removeAll(chosen);
     while (chosen.size() < size && !remaining.isEmpty()) {

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.ToIntFunction;
 
 /**
  * Plans one throttled round of replica moves. In order of priority: off drained and dead nodes, out
@@ -26,6 +27,7 @@ public final class Rebalancer {
 
   private final LayoutEditor editor;
   private final Set<Integer> downNodeIds;
+  private final Set<Integer> fullNodeIds;
   private final List<Node> activeNodes;
 
   /** The nodes that may keep replicas. */
@@ -41,10 +43,16 @@ public final class Rebalancer {
    *
    * @param downNodeIds the nodes that do not respond at present
    * @param deadNodeIds those of them that have been down long enough to be replaced
+   * @param fullNodeIds the nodes whose disk has no space for a snapshot
    */
-  public Rebalancer(LayoutEditor editor, Set<Integer> downNodeIds, Set<Integer> deadNodeIds) {
+  public Rebalancer(
+      LayoutEditor editor,
+      Set<Integer> downNodeIds,
+      Set<Integer> deadNodeIds,
+      Set<Integer> fullNodeIds) {
     this.editor = editor;
     this.downNodeIds = downNodeIds;
+    this.fullNodeIds = fullNodeIds;
     activeNodes = editor.getActiveNodes();
     eligibleNodes = activeNodes.stream().filter(node -> !deadNodeIds.contains(node.id())).toList();
     eligibleNodes.forEach(node -> eligibleNodeIds.add(node.id()));
@@ -64,6 +72,9 @@ public final class Rebalancer {
   public void planMoves(boolean mayBalance) {
     boolean isStable = mayBalance && Collections.disjoint(eligibleNodeIds, downNodeIds);
     planControlMembers();
+    if (isStable && !editor.isMoving(GroupHost.CONTROL_GROUP)) {
+      spreadControlMembers();
+    }
     for (int partition = 0; partition < editor.getPartitionCount(); partition++) {
       repairPartition(partition, isStable);
     }
@@ -81,10 +92,16 @@ public final class Rebalancer {
   private void planControlMembers() {
     List<Integer> current = editor.getReplicas(GroupHost.CONTROL_GROUP);
     int size = Placement.getControlGroupSize(activeNodes.size());
-    List<Node> kept = eligibleNodes.stream().filter(node -> current.contains(node.id())).toList();
-    List<Node> live =
-        eligibleNodes.stream().filter(node -> !downNodeIds.contains(node.id())).toList();
-    List<Integer> members = new ArrayList<>(Placement.addControlMembers(kept, live, size));
+    List<Node> kept =
+        eligibleNodes.stream()
+            .filter(
+                node ->
+                    current.contains(node.id())
+                        && !isMoveBlocked(GroupHost.CONTROL_GROUP, node.id()))
+            .sorted(Comparator.comparing(node -> downNodeIds.contains(node.id())))
+            .toList();
+    List<Integer> members =
+        new ArrayList<>(Placement.addControlMembers(kept, listTargetNodes(), size));
     // A member without a replacement stays, dead ones before drained ones.
     List<Integer> fallbacks = new ArrayList<>(current);
     fallbacks.removeAll(members);
@@ -94,6 +111,38 @@ public final class Rebalancer {
     if (!new HashSet<>(members).equals(new HashSet<>(current))) {
       editor.setReplicas(GroupHost.CONTROL_GROUP, members);
     }
+  }
+
+  /** Moves one control member from the most used zone to one that has at least two fewer. */
+  private void spreadControlMembers() {
+    List<Integer> members = new ArrayList<>(editor.getReplicas(GroupHost.CONTROL_GROUP));
+    List<String> memberZones = members.stream().map(zones::get).toList();
+    ToIntFunction<Integer> zoneUsage = id -> Collections.frequency(memberZones, zones.get(id));
+    int sourceId = Collections.max(members.reversed(), Comparator.comparingInt(zoneUsage));
+    listTargetNodes().stream()
+        .map(Node::id)
+        .filter(
+            id ->
+                !members.contains(id)
+                    && zoneUsage.applyAsInt(id) + 1 < zoneUsage.applyAsInt(sourceId))
+        .min(Comparator.comparingInt(zoneUsage))
+        .ifPresent(
+            targetId -> {
+              members.set(members.indexOf(sourceId), targetId);
+              editor.setReplicas(GroupHost.CONTROL_GROUP, members);
+            });
+  }
+
+  private List<Node> listTargetNodes() {
+    return eligibleNodes.stream().filter(node -> canReceiveSnapshot(node.id())).toList();
+  }
+
+  private boolean canReceiveSnapshot(int nodeId) {
+    return !downNodeIds.contains(nodeId) && !fullNodeIds.contains(nodeId);
+  }
+
+  private boolean isMoveBlocked(int group, int nodeId) {
+    return fullNodeIds.contains(nodeId) && editor.isJoining(group, nodeId);
   }
 
   private void repairPartition(int partition, boolean isStable) {
@@ -109,7 +158,7 @@ public final class Rebalancer {
       boolean isMisplaced =
           !eligibleNodeIds.contains(sourceId)
               || (isStable && !isWithinZoneLimit(partition, sourceId, sourceId));
-      if (isMovable && isMisplaced) {
+      if ((isMovable && isMisplaced) || isMoveBlocked(partition, sourceId)) {
         for (int targetId : listByReplicaCount()) {
           if (canMove(partition, sourceId, targetId) && hasCapacity(targetId)) {
             moveReplica(partition, sourceId, targetId);
@@ -231,7 +280,7 @@ public final class Rebalancer {
   }
 
   private boolean hasCapacity(int targetId) {
-    return !downNodeIds.contains(targetId) && editor.countMovesTo(targetId) < MAX_MOVES_PER_NODE;
+    return canReceiveSnapshot(targetId) && editor.countMovesTo(targetId) < MAX_MOVES_PER_NODE;
   }
 
   /** Returns the eligible node ids, by ascending replica count. */

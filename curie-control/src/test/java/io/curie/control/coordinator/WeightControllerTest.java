@@ -96,7 +96,7 @@ final class WeightControllerTest {
     runRounds(1, 1, 1, 1, 1, 1);
     var editor = new LayoutEditor(layout);
     editor.putNode(new ClusterConfig.Node(5, "zone5", "host5:1", "host5:2"));
-    new Rebalancer(editor, Set.of(), Set.of()).planMoves(/* mayBalance= */ true);
+    new Rebalancer(editor, Set.of(), Set.of(), Set.of()).planMoves(/* mayBalance= */ true);
     layout = editor.build();
     runRounds(2, 1, 1, 1, 1, 1, 1);
     assertThat(controller.listReducedWeights()).containsExactly(new ShardWeight(5, 0, 6, false));

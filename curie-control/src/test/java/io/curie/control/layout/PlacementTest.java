@@ -6,6 +6,7 @@ import io.curie.control.TestNetwork;
 import io.curie.control.api.SiteLayout;
 import io.curie.control.api.SiteLayout.Move;
 import io.curie.runtime.ClusterConfig.Node;
+import java.util.Collections;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Set;
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 final class PlacementTest {
+  private Set<Integer> fullNodeIds = Set.of();
   private int moveCount;
 
   @ParameterizedTest(name = "nodes={0} zones={1} partitions={2}")
@@ -69,7 +71,7 @@ final class PlacementTest {
     SiteLayout layout = editor.build();
 
     var next = new LayoutEditor(layout);
-    new Rebalancer(next, Set.of(), Set.of()).planMoves(true);
+    new Rebalancer(next, Set.of(), Set.of(), Set.of()).planMoves(true);
 
     assertThat(next.build()).isEqualTo(layout);
     assertThat(Placement.estimateRemainingMoves(layout)).isPositive();
@@ -91,7 +93,7 @@ final class PlacementTest {
     var editor = new LayoutEditor(createLayout(7, 1, 64));
     editor.putNode(TestNetwork.createNode(7, 1));
     for (int expectedCount = 64 * 3 / 8; expectedCount >= 0; expectedCount -= 2) {
-      new Rebalancer(editor, Set.of(), Set.of()).planMoves(true);
+      new Rebalancer(editor, Set.of(), Set.of(), Set.of()).planMoves(true);
       assertThat(Placement.estimateRemainingMoves(editor.build())).isEqualTo(expectedCount);
       editor.build().moves().forEach(move -> editor.finishMove(move.group()));
     }
@@ -105,6 +107,31 @@ final class PlacementTest {
     assertThat(large.replicas()).noneMatch(replicas -> replicas.contains(1));
     assertThat(large.controlMembers()).containsExactlyInAnyOrder(0, 2, 3, 4, 5);
     checkZones(large);
+  }
+
+  @Test
+  void controlGroupReturnsToAZoneAfterItsOutage() {
+    SiteLayout duringOutage = rebalance(createLayout(9, 3, 12), _ -> {}, Set.of(2, 5, 8));
+    assertThat(duringOutage.controlMembers()).doesNotContain(2, 5, 8);
+    checkControlZones(rebalance(duringOutage, _ -> {}, Set.of()));
+  }
+
+  @Test
+  void movesAvoidAndLeaveANodeWhoseDiskIsFull() {
+    SiteLayout before = createLayout(6, 1, 24);
+    var editor = new LayoutEditor(before);
+    editor.drainNode(5);
+    new Rebalancer(editor, Set.of(), Set.of(), Set.of()).planMoves(true);
+    int fullId = editor.build().moves().getFirst().joiningNodeId();
+    fullNodeIds = Set.of(fullId);
+
+    SiteLayout after = rebalance(editor.build(), _ -> {}, Set.of());
+
+    assertThat(after.replicas()).noneMatch(replicas -> replicas.contains(5));
+    assertThat(IntStream.range(0, 24))
+        .noneMatch(
+            partition ->
+                after.hasReplica(partition, fullId) && !before.hasReplica(partition, fullId));
   }
 
   static IntStream listSeeds() {
@@ -128,6 +155,7 @@ final class PlacementTest {
               isDrain ? editor -> editor.drainNode(drainedId) : editor -> editor.putNode(added),
               Set.of());
       checkZones(layout);
+      checkControlZones(layout);
       for (int id : layout.drainedNodeIds()) {
         assertThat(layout.replicas()).noneMatch(replicas -> replicas.contains(id));
         assertThat(layout.controlMembers()).doesNotContain(id);
@@ -150,7 +178,7 @@ final class PlacementTest {
     edit.accept(editor);
     for (int round = 0; round < 200; round++) {
       SiteLayout before = editor.build();
-      new Rebalancer(editor, deadNodeIds, deadNodeIds).planMoves(true);
+      new Rebalancer(editor, deadNodeIds, deadNodeIds, fullNodeIds).planMoves(true);
       SiteLayout after = editor.build();
       if (after.equals(before)) {
         return after;
@@ -162,6 +190,19 @@ final class PlacementTest {
       after.moves().forEach(move -> editor.finishMove(move.group()));
     }
     throw new AssertionError("rebalancing did not end in 200 rounds");
+  }
+
+  /** No zone with a spare node may have two control members fewer than another zone. */
+  private static void checkControlZones(SiteLayout layout) {
+    List<String> zones =
+        layout.controlMembers().stream().map(id -> layout.findNode(id).zone()).toList();
+    int maxCount =
+        zones.stream().mapToInt(zone -> Collections.frequency(zones, zone)).max().orElseThrow();
+    assertThat(new LayoutEditor(layout).getActiveNodes())
+        .allMatch(
+            node ->
+                layout.controlMembers().contains(node.id())
+                    || Collections.frequency(zones, node.zone()) >= maxCount - 1);
   }
 
   private static void checkZones(SiteLayout layout) {

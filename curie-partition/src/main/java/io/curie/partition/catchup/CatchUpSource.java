@@ -6,6 +6,7 @@ import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.CatchUpMessage.PinLost;
 import io.curie.partition.catchup.CatchUpMessage.Position;
 import io.curie.partition.catchup.CatchUpMessage.RowRequest;
+import io.curie.partition.stream.PeerLink;
 import io.curie.runtime.Address;
 import io.curie.runtime.Environment;
 import io.curie.runtime.work.WorkClass;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The pinned states of one replica, and the transfers that it serves from them. */
@@ -58,8 +60,8 @@ public final class CatchUpSource {
   }
 
   /** Asks for the acknowledgments that are overdue. To be called several times a second. */
-  public void sendProbes() {
-    senders.values().forEach(RowSender::sendProbeIfDue);
+  public void sendProbes(IntFunction<PeerLink> linksBySite) {
+    senders.values().forEach(sender -> sender.sendProbeIfDue(linksBySite));
   }
 
   public boolean isListed(long pinId) {

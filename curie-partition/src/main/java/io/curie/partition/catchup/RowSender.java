@@ -5,12 +5,14 @@ import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.catchup.CatchUpMessage.RowProbe;
 import io.curie.partition.catchup.CatchUpMessage.RowRequest;
 import io.curie.partition.stream.LargeMessageLimit;
+import io.curie.partition.stream.PeerLink;
 import io.curie.runtime.Address;
 import io.curie.runtime.Environment;
 import io.curie.runtime.work.WorkClass;
 import io.curie.runtime.work.WorkScheduler;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -99,13 +101,14 @@ final class RowSender {
     }
   }
 
-  void sendProbeIfDue() {
+  /** A new leader of the receiver whose transfer is complete answers only a probe. */
+  void sendProbeIfDue(IntFunction<PeerLink> linksBySite) {
     long nowNanos = environment.clock().getMonotonicNanos();
     if (hasUnacknowledgedChunks() && nowNanos - lastSendNanos >= PROBE_INTERVAL_NANOS) {
       lastSendNanos = nowNanos;
-      environment
-          .network()
-          .send(receiver, new RowProbe(partition, pinId, generation, sentPosition));
+      linksBySite
+          .apply(receiver.site())
+          .send(new RowProbe(partition, pinId, generation, sentPosition));
     }
   }
 

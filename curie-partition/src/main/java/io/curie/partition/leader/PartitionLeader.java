@@ -181,6 +181,8 @@ public final class PartitionLeader implements ChunkProposer.Host {
 
   public void receive(Address sender, PartitionMessage message) {
     switch (message) {
+      // Once there is space, the next batch reveals the gap.
+      case StreamMessage.Batch _ when !group.hasDiskSpace() -> {}
       case StreamMessage stream -> streams.receive(sender, stream);
       case RowRequest request -> catchUpSource.receive(sender, request);
       case RowChunk chunk when catchUp != null && group.hasDiskSpace() -> catchUp.receive(chunk);
@@ -210,7 +212,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
     grant.readFirstEpoch();
     backpressure.releaseWrites();
     streams.sendHeartbeats();
-    catchUpSource.sendProbes();
+    catchUpSource.sendProbes(streams::getLink);
     if (catchUp != null) {
       catchUp.sendHeartbeat();
     }

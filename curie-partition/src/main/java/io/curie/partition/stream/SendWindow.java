@@ -16,6 +16,12 @@ public final class SendWindow {
   /** After this long without a flow, the link may have another speed and delay. */
   private static final long IDLE_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
 
+  /** A delay that outlasts this time at the least window is that of a longer path, not a queue. */
+  private static final long PATH_CHANGE_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /** Bounds the queue that competing senders build by taking each other's delay for the path's. */
+  private static final long MAX_PATH_ROUND_TRIP_NANOS = Duration.ofSeconds(2).toNanos();
+
   private record Transmission(long lastSequence, int byteCount, long sendNanos) {}
 
   /** One sequence of transmissions, which are acknowledged in order. */
@@ -75,6 +81,7 @@ public final class SendWindow {
   private long windowBytes;
   private long leastRoundTripNanos = Long.MAX_VALUE;
   private int flowCount;
+  private long lastOpenWindowNanos;
   private long lastCloseNanos;
 
   public SendWindow(Clock clock, Duration targetDelay, long minBytes, long maxBytes) {
@@ -113,5 +120,12 @@ public final class SendWindow {
       windowBytes += 2 * delayNanos < targetDelayNanos ? acknowledgedBytes : acknowledgedBytes / 8;
     }
     windowBytes = Math.clamp(windowBytes, minBytes, maxBytes);
+    long nowNanos = clock.getMonotonicNanos();
+    if (windowBytes > minBytes || delayNanos <= targetDelayNanos) {
+      lastOpenWindowNanos = nowNanos;
+    } else if (nowNanos - lastOpenWindowNanos > PATH_CHANGE_NANOS
+        && roundTripNanos <= MAX_PATH_ROUND_TRIP_NANOS) {
+      leastRoundTripNanos = roundTripNanos;
+    }
   }
 }

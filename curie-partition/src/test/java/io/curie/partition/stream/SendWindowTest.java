@@ -36,6 +36,15 @@ final class SendWindowTest implements Clock {
   }
 
   @Test
+  void windowRecoversOnALongerPath() {
+    SendWindow.Flow flow = window.openFlow();
+    runRoundTrips(flow, 80);
+    runRoundTrips(flow, 480);
+    runRoundTrips(flow, 480);
+    assertThat(flow.getAvailableBytes()).isEqualTo(MAX_BYTES);
+  }
+
+  @Test
   void unusedWindowShrinksToItsIdleBound() {
     int maxIdleBytes = MAX_BYTES / 32;
     SendWindow.Flow flow =

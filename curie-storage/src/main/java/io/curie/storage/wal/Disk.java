@@ -56,4 +56,7 @@ public interface Disk {
 
   /** Returns whether the file system has more free space than the reserve. */
   boolean hasFreeSpace();
+
+  /** Returns whether more than half of the reserve is free. */
+  boolean hasReserve();
 }

@@ -176,8 +176,17 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   @Override
   public boolean hasFreeSpace() {
+    return getUsableBytes() > reserveBytes;
+  }
+
+  @Override
+  public boolean hasReserve() {
+    return getUsableBytes() > reserveBytes / 2;
+  }
+
+  private long getUsableBytes() {
     try {
-      return fileStore.getUsableSpace() > reserveBytes;
+      return fileStore.getUsableSpace();
     } catch (IOException exception) {
       throw wrapFailure(exception);
     }

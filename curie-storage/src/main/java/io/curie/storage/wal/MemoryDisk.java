@@ -41,6 +41,7 @@ public final class MemoryDisk implements Disk {
   private boolean isUnsyncedEndMarkLost;
   private int crashCount;
   private boolean isFull;
+  private boolean isNearlyFull;
 
   /** Creates an empty disk. An operation completes when {@code completionExecutor} runs it. */
   public MemoryDisk(Executor completionExecutor) {
@@ -144,6 +145,11 @@ public final class MemoryDisk implements Disk {
     this.isFull = isFull;
   }
 
+  /** Makes {@link #hasFreeSpace} false, while files can still be created. */
+  public void setNearlyFull(boolean isNearlyFull) {
+    this.isNearlyFull = isNearlyFull;
+  }
+
   @Override
   public List<String> listFiles() {
     return List.copyOf(files.keySet());
@@ -215,6 +221,11 @@ public final class MemoryDisk implements Disk {
 
   @Override
   public boolean hasFreeSpace() {
+    return !isFull && !isNearlyFull;
+  }
+
+  @Override
+  public boolean hasReserve() {
     return !isFull;
   }
 

@@ -95,6 +95,7 @@ public final class WriteAheadLog {
 
   private boolean hasAllocationFailed;
   private boolean hasFreeSpace = true;
+  private boolean hasReserve = true;
 
   /** Creates a log that does no I/O before {@link #recover}. {@code random} names the segments. */
   public WriteAheadLog(Disk disk, int segmentBytes, RandomGenerator random) {
@@ -280,7 +281,12 @@ public final class WriteAheadLog {
    * space remains for votes and for records in flight.
    */
   public boolean hasSpace() {
-    return hasFreeSpace
+    return hasFreeSpace && hasReserve();
+  }
+
+  /** Returns whether the disk still takes writes, even if it is too full for more client data. */
+  public boolean hasReserve() {
+    return hasReserve
         && !(hasAllocationFailed && freeSegments.isEmpty())
         && getEndPosition() - durablePosition < maxUnsyncedBytes;
   }
@@ -291,6 +297,7 @@ public final class WriteAheadLog {
    */
   public void tick() {
     hasFreeSpace = disk.hasFreeSpace();
+    hasReserve = hasFreeSpace || disk.hasReserve();
     allocateSpareSegment();
     disk.syncEndMark();
   }

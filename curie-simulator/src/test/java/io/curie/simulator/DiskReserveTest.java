@@ -1,0 +1,114 @@
+package io.curie.simulator;
+
+import static io.curie.simulator.ScriptedCluster.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.control.coordinator.CoordinatorMessage.Announcement;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.IdempotencyKey;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.protocol.Update;
+import io.curie.runtime.Tuning;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** In site 0, node 0 has only its disk's reserve left, while site 1 keeps writing. */
+final class DiskReserveTest {
+  private static final int KEY_COUNT = 16;
+
+  private ScriptedCluster sites;
+  private List<SimulatedNode> nodes;
+  private ConcurrentClients clients;
+
+  @ParameterizedTest(name = "isSecondNodeDown={0}")
+  @ValueSource(booleans = {false, true})
+  void readsContinueWithASecondNodeFullOrDown(boolean isSecondNodeDown) {
+    fillFirstDisk(Tuning.DEFAULT);
+    if (isSecondNodeDown) {
+      nodes.get(1).kill();
+    } else {
+      nodes.get(1).setDiskNearlyFull(true);
+    }
+    verifyReadsAndRecovery();
+  }
+
+  @Test
+  void readsContinueAfterBothOtherNodesFailAndOneReturns() {
+    fillFirstDisk(Tuning.DEFAULT);
+    restartOneOfTwoNodes();
+    verifyReadsAndRecovery();
+  }
+
+  @Test
+  void readsContinueWithASecondNodeFullAfterTheLogWasCompacted() {
+    fillFirstDisk(ScriptedCluster.SMALL_BOUNDS);
+    nodes.get(1).setDiskNearlyFull(true);
+    verifyReadsAndRecovery();
+  }
+
+  @Test
+  @ExpectedToFail("an admission cannot commit while the full replica needs a snapshot")
+  void readsContinueWithASecondNodeDownAfterTheLogWasCompacted() {
+    fillFirstDisk(ScriptedCluster.SMALL_BOUNDS);
+    int coordinatorId = (int) new SiteOperator(sites, 0).getStatus("coordinator").asLong();
+    var isAnnounced = new AtomicBoolean();
+    sites
+        .cluster
+        .getNetwork()
+        .addObserver(
+            (from, _, message) ->
+                isAnnounced.compareAndSet(
+                    false, from.site() == 0 && message instanceof Announcement));
+    sites.cluster.getEvents().runUntil(isAnnounced::get, Duration.ofSeconds(1));
+    nodes.get(coordinatorId == 1 ? 2 : 1).kill();
+    verifyReadsAndRecovery();
+  }
+
+  @Test
+  @ExpectedToFail(
+      "the restarted replica does not know its commit index, and the full one needs a snapshot")
+  void readsContinueAfterOneOfTwoNodesReturnsToACompactedLog() {
+    fillFirstDisk(ScriptedCluster.SMALL_BOUNDS);
+    restartOneOfTwoNodes();
+    verifyReadsAndRecovery();
+  }
+
+  private void fillFirstDisk(Tuning tuning) {
+    sites = new ScriptedCluster(1, 2, tuning);
+    nodes = sites.cluster.getNodes(0);
+    clients = new ConcurrentClients(sites.cluster, 1, 1, DiskReserveTest::createUpdate);
+    nodes.get(0).setDiskNearlyFull(true);
+    sites.runSeconds(3);
+  }
+
+  private void restartOneOfTwoNodes() {
+    nodes.get(1).crash();
+    nodes.get(2).crash();
+    nodes.get(2).start();
+  }
+
+  private void verifyReadsAndRecovery() {
+    sites.runSeconds(4);
+    assertThat(sites.scan(0)).as("the records of a scan").hasSize(KEY_COUNT);
+    assertThat(sites.call(0, createUpdate(0)))
+        .isInstanceOfSatisfying(
+            Response.Failure.class,
+            failure -> assertThat(failure.code()).isEqualTo(ErrorCode.DISK_FULL));
+    int writeCount = clients.stopClients();
+    nodes.forEach(node -> node.setDiskNearlyFull(false));
+    sites.cluster.startNodes();
+    assertThat(sites.awaitTotalCount()).isEqualTo(writeCount);
+  }
+
+  private static Request createUpdate(int index) {
+    Update update = Update.builder().increment("count", 1).set("note", "x".repeat(500)).build();
+    return new Request.UpdateRecord(
+        TABLE, "k" + index % KEY_COUNT, update, IdempotencyKey.of("w" + index));
+  }
+}

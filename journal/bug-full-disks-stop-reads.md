@@ -1,0 +1,14 @@
+# Full disks stopped reads
+
+- **Found by** independent testers of disks and of the known bugs.
+- **Symptoms:** with two replicas full, or one full and one down, reads got `overloaded` if another site was writing. With one full, reads also
+  stopped if the other two failed together and one returned.
+- **Cause:** a read waits for its epoch's admission, or for a new leader's first entry. Neither could commit, because a full follower took at most 64 KiB of
+  commands, although it had up to 256 MiB free.
+- **Fix:** if no majority has space, the leader sends its log to a full follower that has over 128 MiB free. It refuses clients' writes as before, and now
+  also stages no deltas, so that log stays short.
+- **Cost:** a full node can use half of its reserve.
+- **Still open:** a follower that needs a snapshot, or has less space, cannot help. Reads then stop if the second node fails with an admission pending, or
+  with the third. A snapshot does not fit, and an admission cannot be applied outside the log. Syncing the commit index before each acknowledgment would
+  help only sites without remote writes, and was not built.
+- **Tests:** `DiskReserveTest`.
