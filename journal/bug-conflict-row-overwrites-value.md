@@ -3,7 +3,7 @@
 - **Found by** an independent tester who followed leads from the code.
 - **Symptoms:** A resumed import or `restore-table` replaced `deceased` by the row's conflict.
 - **Cause:** Any stored value counted as a partly written conflict.
-- **Fix:** `restore-table` completes a conflict only if the stored values are among the row's, and are not just the displayed one. An import never
-  does: a partial conflict cannot be told from a resolved one.
-- **Cost:** After a crash, an import rejects the rows whose conflicts it was writing; they need `--replace`.
+- **Fix:** a conflict is completed only if the stored values are among the row's, and are not just the displayed one. A first fix let imports reject
+  such rows; an independent tester showed that a crash then left 1,500 records with only a hidden value.
+- **Cost:** after a crash, a conflict among the last rows that was resolved to a hidden value still returns.
 - **Test:** `TransferTest.restoredConflictReplacesNoLiveValue`.

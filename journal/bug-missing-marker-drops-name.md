@@ -3,6 +3,6 @@
 - **Found by** a second independent tester of the clients.
 - **Symptoms:** The records had no name.
 - **Cause:** Markers ignored letter case.
-- **Fix:** A marker that is a word must match exactly.
-- **Cost:** Each spelling needs its own option.
+- **Fix:** a capitalized word of up to four letters must match exactly. Requiring that of all words silently stored `Unknown` for `--missing unknown`.
+- **Cost:** `None` and the like need their own option.
 - **Test:** `RowReaderTest.missingMarkerMatchesNoName`.

@@ -1,5 +1,7 @@
 package io.curie.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.curie.cli.api.ClusterFile;
 import io.curie.cli.dev.ClusterShape;
 import io.curie.cli.dev.DevCluster;
@@ -58,9 +60,9 @@ abstract class TransferFixture {
   }
 
   static RecordContent readRecord(String table, String key) {
-    var response =
-        (Response.Records) client.execute(new Request.MultiGet(table, List.of(key), null));
-    return response.records().getFirst().decodeContent();
+    Response response = client.execute(new Request.MultiGet(table, List.of(key), null));
+    assertThat(response).isInstanceOf(Response.Records.class);
+    return ((Response.Records) response).records().getFirst().decodeContent();
   }
 
   static Path exportCase(String table, String format) {

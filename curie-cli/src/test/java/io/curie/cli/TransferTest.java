@@ -48,6 +48,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs import, export and table restores against two sites. */
 @Timeout(300)
@@ -199,20 +200,49 @@ final class TransferTest extends TransferFixture {
     results.getFirst().assertFailure(2, "another export");
   }
 
-  @Test
-  void partlyWrittenConflictsAreCompleted() throws IOException {
-    Table table = client.getTable("partial");
+  @ParameterizedTest
+  @CsvSource({"MERGE,1", "MERGE,2", "REPLACE,1", "RESTORE,1"})
+  void partlyWrittenConflictsAreCompleted(WritePolicy.Mode mode, int stepCount) throws IOException {
+    String name = "partial-" + mode + stepCount;
+    Table table = client.getTable(name);
     table.create(false);
     RecordContent expected = readTable("source").get("typed");
     expected
         .toEditSteps()
-        .subList(0, 1)
+        .subList(0, stepCount)
         .forEach(edits -> table.update("typed", new Update(edits, false, null, Requirement.NONE)));
 
-    new ContentWriter(client, "partial", WritePolicy.RESTORE, false)
-        .write(List.of(new KeyedContent("typed", expected)), Set.of());
+    new ContentWriter(client, name, new WritePolicy(mode, null), false)
+        .write(
+            List.of(new KeyedContent("typed", expected)),
+            mode == WritePolicy.Mode.RESTORE ? Set.of() : Set.of("typed"));
 
-    assertThat(readTable("partial")).containsExactly(Map.entry("typed", expected));
+    assertThat(readTable(name)).containsExactly(Map.entry("typed", expected));
+  }
+
+  @Test
+  void resumedImportKeepsChoiceOfDisplayedValue() throws IOException {
+    assertResumeKeepsChoice("displayed", "=closed");
+  }
+
+  @Test
+  @ExpectedToFail(
+      "after a crash, the choice of a hidden value looks like a partly written conflict")
+  void resumedImportKeepsChoiceOfHiddenValue() throws IOException {
+    assertResumeKeepsChoice("hidden", "open");
+  }
+
+  private static void assertResumeKeepsChoice(String name, String status) throws IOException {
+    Table table = createTable(name);
+    var writer = new ContentWriter(client, name, WritePolicy.DEFAULT, false);
+    List<KeyedContent> rows = List.of(new KeyedContent("typed", readRecord("source", "typed")));
+    writer.write(rows, Set.of());
+    table.get("typed").orElseThrow().edit().set("status", status).save();
+    RecordContent expected = readRecord(name, "typed");
+
+    writer.write(rows, Set.of("typed"));
+
+    assertThat(readRecord(name, "typed")).isEqualTo(expected);
   }
 
   @ParameterizedTest
@@ -409,6 +439,11 @@ final class TransferTest extends TransferFixture {
     Files.writeString(paths.checkpoint(), checkpoint);
     execute("table drop crashed --delete-all-records").assertSuccess();
     table.create();
+    execute("import crashed " + file + " --overwrite").assertFailure(2, "no longer has");
+    Path otherFile =
+        Files.writeString(
+            directory.resolve("refill.csv"), Files.readString(file).replace("open", "new"));
+    execute("import crashed " + otherFile).assertSuccess();
     execute("import crashed " + file + " --overwrite").assertFailure(2, "no longer has");
   }
 

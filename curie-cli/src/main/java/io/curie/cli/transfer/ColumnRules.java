@@ -5,13 +5,16 @@ import static io.curie.cli.transfer.ColumnNames.getMatchKey;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Value;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -20,11 +23,13 @@ final class ColumnRules {
   /** The column or member in which a rejected row keeps its generated key. */
   static final String GENERATED_KEY_NAME = "_key";
 
+  private static final Pattern SHORT_NAME = Pattern.compile("\\p{Lu}\\p{Ll}{1,3}");
+
   /**
    * What the options say about one column.
    *
    * @param declaredName the column's name as {@code --type} spells it
-   * @param missingMarkers ordered by {@link #compareMarkers}
+   * @param missingMarkers compared after {@link #normalizeMarker}
    */
   record Rule(
       boolean isSkipped,
@@ -130,7 +135,7 @@ final class ColumnRules {
     String newName = renamedPath == null ? oldName : getMatchKey(renamedPath.toString());
     Declaration declaration =
         declarations.get(declarations.containsKey(oldName) ? oldName : newName);
-    Set<String> markers = new TreeSet<>(ColumnRules::compareMarkers);
+    Set<String> markers = new TreeSet<>(Comparator.comparing(ColumnRules::normalizeMarker));
     markers.addAll(commonMarkers);
     markers.addAll(markersByName.getOrDefault(oldName, List.of()));
     markers.addAll(markersByName.getOrDefault(newName, List.of()));
@@ -142,10 +147,9 @@ final class ColumnRules {
         markers);
   }
 
-  /** Ignores letter case, except in a word: Na and Null are names. */
-  private static int compareMarkers(String left, String right) {
-    int order = left.compareToIgnoreCase(right);
-    return order == 0 && left.chars().allMatch(Character::isLetter) ? left.compareTo(right) : order;
+  /** Ignores letter case, except in what may be a name, such as Na or Null. */
+  private static String normalizeMarker(String text) {
+    return SHORT_NAME.matcher(text).matches() ? text : text.toLowerCase(Locale.ROOT);
   }
 
   /** Returns the key of the row {@code rowNumber}, which counts the rows with data from 1. */

@@ -383,11 +383,12 @@ public final class ContentWriter {
     RowBaseline.Ancestor export = findExport(task.record);
     KeyedContent row =
         export == null ? task.record : EditedCells.interpretRow(task.record, export, stored);
-    RowMerge.Plan plan =
-        stored == null
-            ? planCreation(row.content())
-            : new RowMerge(row, stored, policy, ancestor).createPlan();
-    if (task.mayBeWritten && !plan.steps().isEmpty()) {
+    RowMerge merge = stored == null ? null : new RowMerge(row, stored, policy, ancestor);
+    if (!task.mayBeWritten) {
+      return merge == null ? planCreation(row.content()) : merge.createPlan();
+    }
+    RowMerge.Plan plan = merge == null ? null : merge.createResumedPlan();
+    if (plan == null) {
       throw CurieException.invalidRequest(
           "the interrupted import may have written this row, and its record may have been "
               + (stored == null ? "deleted" : "edited")

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 /** Converts the cells of a CSV row to a record. Thread-safe. */
 final class CsvRowParser {
   private static final Pattern TOTAL =
-      Pattern.compile("(?i)((grand |sub[ -]?)?totals?|sum)(\\h+[\\p{L}(][\\p{L}\\h()]*)?:?");
+      Pattern.compile(
+          "(?i)((grand |sub[ -]?)?totals?|sum)(\\h+(of|all|number|count|cases|deaths|patients|records|rows)){0,4}:?");
 
   /**
    * Text in brackets, an HXL tag, a date pattern, a ratio such as mg/dL or Y/N, or a common unit.

@@ -52,6 +52,13 @@ final class EditedCells {
         .forEach(
             (path, values) -> {
               List<TypedValue> storedValues = storedFields.getOrDefault(path, List.of());
+              // A user resolves a conflict, and has no reason to edit its values.
+              if (values.size() > 1
+                  && !values.equals(storedValues)
+                  && export.hasField(path)
+                  && !export.hasValues(path, values)) {
+                throw createConversionError(path);
+              }
               // If the cell has the exported text, only a declared type has changed its value.
               if (values.size() == 1
                   && !storedValues.contains(values.getFirst())

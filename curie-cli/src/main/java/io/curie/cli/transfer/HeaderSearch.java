@@ -70,6 +70,12 @@ final class HeaderSearch {
                         ? -computeSplitShare(
                             linesByFormat.getOrDefault(line.format(), List.of()), line)
                         : 0)
+            .thenComparingLong(
+                line ->
+                    names.isEmpty()
+                        ? countIrregularRows(
+                            linesByFormat.getOrDefault(line.format(), List.of()), line)
+                        : 0)
             .thenComparingInt(Line::number)
             .thenComparingInt(line -> -line.cells().size()));
     int lastNumber = candidates.isEmpty() ? texts.size() : candidates.getFirst().number();
@@ -89,7 +95,7 @@ final class HeaderSearch {
               .sorted()
               .toArray();
       return new Result(
-          header, cellCounts.length == 0 ? 0 : cellCounts[(cellCounts.length - 1) / 2]);
+          header, cellCounts.length < 2 ? 0 : cellCounts[(cellCounts.length - 1) / 2]);
     }
     throw new IllegalArgumentException(
         texts.stream().allMatch(String::isBlank)
@@ -105,6 +111,16 @@ final class HeaderSearch {
     return header.cells().size() == 1
         ? 0
         : (double) lines.stream().filter(line -> line.cells().size() > 1).count() / lines.size();
+  }
+
+  private static long countIrregularRows(List<Line> lines, Line header) {
+    return lines.stream()
+        .filter(
+            line ->
+                line.number() > header.number()
+                    && line.countFilledCells() > 0
+                    && line.cells().size() != header.cells().size())
+        .count();
   }
 
   /** A skipped row that is as full as {@code header} may be the real header. */

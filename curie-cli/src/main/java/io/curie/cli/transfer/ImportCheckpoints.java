@@ -3,7 +3,8 @@ package io.curie.cli.transfer;
 import com.google.common.collect.EvictingQueue;
 import io.curie.cli.transfer.ContentWriter.Status;
 import io.curie.client.CurieClient;
-import io.curie.protocol.FieldPath;
+import io.curie.protocol.RecordContent;
+import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import java.io.IOException;
@@ -18,6 +19,8 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ImportCheckpoints {
   private static final int SAMPLE_KEY_COUNT = 100;
+  private static final int SAMPLE_FIELD_COUNT = 100;
 
   /** Announcing this many further lines with each save keeps saves rare. */
   private static final int ANNOUNCED_LINE_COUNT = 4000;
@@ -48,19 +52,23 @@ final class ImportCheckpoints {
    * What the import has done to its table.
    *
    * @param originId identifies the cluster and the table's name
-   * @param lastKeys the keys of the last accepted rows
+   * @param lastRows some {@link #hashFields} of the last accepted rows, by key
    * @param announcedLineNumber no later row has been sent
    * @param cursor a position in the change feed that precedes the writes of all unfinished rows
    */
-  record Target(String originId, List<String> lastKeys, long announcedLineNumber, String cursor) {}
+  record Target(
+      String originId,
+      Map<String, List<Integer>> lastRows,
+      long announcedLineNumber,
+      String cursor) {}
 
   private final CurieClient client;
   private final String table;
   private final Importer.Paths paths;
   private final CheckpointFile<Checkpoint> file;
-  private final String originId;
+  private final RowBaseline.Origin origin;
   private final Checkpoint start;
-  private final Queue<String> lastKeys = EvictingQueue.create(SAMPLE_KEY_COUNT);
+  private final Queue<KeyedContent> lastRows = EvictingQueue.create(SAMPLE_KEY_COUNT);
 
   /** Each cursor precedes the writes of the rows after its line. */
   private final NavigableMap<Long, String> cursorsByLineNumber = new TreeMap<>();
@@ -81,12 +89,11 @@ final class ImportCheckpoints {
     this.paths = paths;
     table = options.table();
     file = new CheckpointFile<>(paths.checkpoint(), Checkpoint.class);
-    originId = Responses.fetchOrigin(client, table).getId();
+    origin = Responses.fetchOrigin(client, table);
     start = chooseStart(options, progress);
     finishedLineNumber = start.lineNumber();
     Target target = start.target();
     if (target != null) {
-      lastKeys.addAll(target.lastKeys());
       uncertainLineNumber = target.announcedLineNumber();
       if (uncertainLineNumber > finishedLineNumber) {
         mayHaveChanged = ChangedKeys.fetchChangedKeys(client, table, target.cursor());
@@ -126,8 +133,8 @@ final class ImportCheckpoints {
   /** Call it for each row, in the file's order. */
   void finishRow(Row row, Status status) {
     finishedLineNumber = row.lineNumber();
-    if (status != Status.REJECTED && row.record() != null) {
-      lastKeys.add(row.record().key());
+    if (status != Status.REJECTED && status != Status.OUTDATED && row.record() != null) {
+      lastRows.add(row.record());
     }
   }
 
@@ -153,8 +160,7 @@ final class ImportCheckpoints {
     }
     Map.Entry<Long, String> cursor =
         Objects.requireNonNull(cursorsByLineNumber.floorEntry(finishedLineNumber));
-    var target =
-        new Target(originId, List.copyOf(lastKeys), announcedLineNumber, cursor.getValue());
+    var target = new Target(origin.getId(), hashLastRows(), announcedLineNumber, cursor.getValue());
     file.save(
         new Checkpoint(
             start.site(), start.job(), finishedLineNumber, rejects.getSize(), counts, target),
@@ -199,22 +205,51 @@ final class ImportCheckpoints {
       throw createRefusal("counts rejected rows that " + paths.rejects() + " no longer has");
     }
     Target target = saved.target();
-    if (target != null && !target.originId().equals(originId)) {
+    if (target != null && !target.originId().equals(origin.getId())) {
       throw createRefusal("is from an import into another cluster");
     }
-    if (target != null && !target.lastKeys().isEmpty()) {
-      // Any selection keeps the response small.
-      var read =
-          new Request.MultiGet(table, target.lastKeys(), List.of(FieldPath.of(RecordJson.KEY)));
-      long absentCount =
-          Responses.cast(client.execute(read), Response.Records.class).records().stream()
-              .filter(Objects::isNull)
-              .count();
-      if (2 * absentCount > target.lastKeys().size()) {
+    if (target != null) {
+      int lostCount = 0;
+      for (Map.Entry<String, List<Integer>> row : target.lastRows().entrySet()) {
+        var read = new Request.MultiGet(table, List.of(row.getKey()), null);
+        RecordData stored =
+            Responses.cast(client.execute(read), Response.Records.class).records().getFirst();
+        if (stored == null
+            || !hashFields(stored.decodeContent())
+                .collect(Collectors.toSet())
+                .containsAll(row.getValue())) {
+          lostCount++;
+        }
+      }
+      if (2 * lostCount > target.lastRows().size()) {
         throw createRefusal(
-            "counts records that the table no longer has, as after a drop or a restore");
+            "counts rows that the table no longer has, as after a drop or a restore");
       }
     }
+  }
+
+  private Map<String, List<Integer>> hashLastRows() {
+    Target target = start.target();
+    if (lastRows.isEmpty() && target != null) {
+      return target.lastRows();
+    }
+    Map<String, List<Integer>> hashes = new TreeMap<>();
+    for (KeyedContent row : lastRows) {
+      // A merged row need not equal its record.
+      boolean isMerged =
+          row.baseline() != null && row.baseline().findAncestor(origin, row.key()) != null;
+      hashes.put(
+          row.key(), hashFields(row.content()).limit(isMerged ? 0 : SAMPLE_FIELD_COUNT).toList());
+    }
+    return hashes;
+  }
+
+  private static Stream<Integer> hashFields(RecordContent content) {
+    return content.fields().entrySet().stream()
+        .map(
+            field ->
+                (field.getKey() + "=" + EditedCells.formatText(field.getValue().getFirst()))
+                    .hashCode());
   }
 
   private IllegalArgumentException createRefusal(String cause) {

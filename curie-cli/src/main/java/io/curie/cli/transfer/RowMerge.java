@@ -112,6 +112,26 @@ final class RowMerge {
     return new Plan(addsConflict ? Status.CONFLICTED : Status.UPDATED, steps, keep);
   }
 
+  /**
+   * Returns the plan for a row that an interrupted import may have written, or null if it needs
+   * more than the remaining values of its conflicts.
+   */
+  @Nullable Plan createResumedPlan() {
+    for (FieldPath root : listRoots(rowFields)) {
+      SortedMap<FieldPath, List<TypedValue>> field = getSubtree(rowFields, root);
+      SortedMap<FieldPath, List<TypedValue>> overlap = findOverlap(storedFields, root);
+      if (!overlap.isEmpty()
+          && !overlap.equals(field)
+          && !isInAncestor(field)
+          && isPartlyWritten(root, field, overlap)) {
+        refillField(root);
+      }
+    }
+    int completionCount = edits.size();
+    Plan plan = createPlan();
+    return edits.size() == completionCount && writtenFields.isEmpty() && !plan.keep() ? plan : null;
+  }
+
   private List<List<FieldEdit>> listSteps() {
     List<List<FieldEdit>> steps = new RecordContent(writtenFields, false).toEditSteps();
     steps.getFirst().addAll(edits);

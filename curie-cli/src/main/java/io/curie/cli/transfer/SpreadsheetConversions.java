@@ -8,10 +8,10 @@ import java.math.MathContext;
 import java.text.DateFormatSymbols;
 import java.text.DecimalFormatSymbols;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -31,6 +31,7 @@ final class SpreadsheetConversions {
   static final String NUMERIC_TRAIT = "numeric";
 
   private static final String UNUSUAL_TRAIT = "unusual";
+  private static final String LONG_TRAIT = "long";
   private static final int MAX_CELL_LENGTH = 32_767;
   private static final int MAX_EXACT_DIGIT_COUNT = 15;
   private static final int MAX_NUMBER_LENGTH = 1000;
@@ -53,14 +54,20 @@ final class SpreadsheetConversions {
   private static final Pattern NUMBER = Pattern.compile("[+-]?[0-9.,]*[0-9]([eE][+-]?[0-9]{1,2})?");
   private static final Pattern ISO_DATE = Pattern.compile("[0-9]{4}-[0-9]{2}-[0-9]{2}");
 
+  /** A spreadsheet carries the excess of such a time into the preceding part. */
+  private static final Pattern OVERFLOWING_TIME =
+      Pattern.compile("[T ](2[4-9]|[3-9][0-9]):[0-9]{2}|[0-9]{2}:[6-9][0-9]");
+
   /** Codes and telephone numbers, which no default format of a number or date produces. */
   private static final Pattern CODE =
-      Pattern.compile("^(\\+|0[0-9]+$)|(?<![0-9.,])([0-9]{3}|[0-9]{5,})-[0-9]");
+      Pattern.compile(
+          "^(\\+|0[0-9]+$)|(?<![0-9.,])([0-9]{3}|[0-9]{5,})-(?![0-9]{2}-[0-9]{2}\\b)[0-9]|[<>≤≥]|\\+$");
 
   private static final Pattern NOTATION =
       Pattern.compile("(?i)(?<=[0-9])[ET](?=[+-]?[0-9])|[ap]\\.\\h?m\\.|[年月日時时分秒년월일]");
 
-  private static final Pattern ERROR_VALUE = Pattern.compile("#[\\p{Lu}/0]+[!?]?|##+|Err:[0-9]+");
+  private static final Pattern ERROR_VALUE =
+      Pattern.compile("#[\\p{Lu}/0]+[!?]|#N/?\\p{Lu}|##+|Err:[0-9]+");
 
   private static final Pattern TRUE_WORDS =
       Pattern.compile(
@@ -71,7 +78,7 @@ final class SpreadsheetConversions {
           "(?iu)false|falsch|faux|falso|onwaar|falskt|falsk|usann|epätosi|fałsz|nepravda|hamis"
               + "|yanlış|ложь");
 
-  private static final Supplier<Set<String>> FORMAT_WORDS =
+  private static final Supplier<NavigableSet<String>> FORMAT_WORDS =
       Suppliers.memoize(SpreadsheetConversions::listFormatWords);
 
   private SpreadsheetConversions() {}
@@ -80,7 +87,12 @@ final class SpreadsheetConversions {
     List<String> traits = new ArrayList<>();
     if (DIGITS.matchesAnyOf(text) && !SHORT_INTEGER.matcher(text).matches()) {
       traits.add(NUMERIC_TRAIT);
-      traits.add(getShapeTrait(text));
+      if (!OVERFLOWING_TIME.matcher(text).find()) {
+        traits.add(getShapeTrait(text));
+      }
+    }
+    if (text.length() > MAX_CELL_LENGTH) {
+      traits.add(LONG_TRAIT);
     }
     if (isUnusual(text)) {
       traits.add(getTextTrait(text));
@@ -116,14 +128,16 @@ final class SpreadsheetConversions {
       String cell, Predicate<String> hasTrait, @Nullable String exported) {
     if (hasTrait.test(getTextTrait(cell))
         || (REPLACEMENTS.matchesAnyOf(cell) && hasTrait.test(getAsciiTrait(cell)))
-        || cell.length() == MAX_CELL_LENGTH
+        || (cell.length() >= MAX_CELL_LENGTH && hasTrait.test(LONG_TRAIT))
         || ERROR_VALUE.matcher(cell).matches()) {
       return true;
     }
     if (exported != null && isNumber(cell) && isNumber(exported)) {
       return isFormattedValue(cell) && mayBeSameNumber(cell, exported);
     }
-    if (!hasTrait.test(NUMERIC_TRAIT) || !isFormattedValue(cell)) {
+    if (!hasTrait.test(NUMERIC_TRAIT)
+        || !isFormattedValue(cell)
+        || (exported != null && staysText(exported))) {
       return false;
     }
     boolean hasSameShape = hasTrait.test(getShapeTrait(cell));
@@ -136,7 +150,9 @@ final class SpreadsheetConversions {
         hasSameShape
             || (separators.equals(DIGITS.collapseFrom(exported, '9'))
                 && CharMatcher.anyOf(".,E").matchesNoneOf(separators));
-    return !isComparable || listDateParts(cell).equals(listDateParts(exported));
+    return !isComparable
+        || OVERFLOWING_TIME.matcher(exported).find()
+        || listDateParts(cell).equals(listDateParts(exported));
   }
 
   /** Returns whether {@code text} may be trimmed, get other line ends, or be read as a boolean. */
@@ -191,12 +207,31 @@ final class SpreadsheetConversions {
             .allMatch(word -> word.length() > 1 && FORMAT_WORDS.get().contains(word));
   }
 
-  private static Set<String> listFormatWords() {
-    Set<String> words = new HashSet<>();
+  /** Returns whether {@code text} has a comparison sign, or a word that is in no date or amount. */
+  private static boolean staysText(String text) {
+    return CharMatcher.anyOf("<>≤≥").matchesAnyOf(text)
+        || WORDS
+            .splitToStream(text.toLowerCase(Locale.ROOT))
+            .anyMatch(
+                word ->
+                    word.length() > 3
+                        && FORMAT_WORDS
+                            .get()
+                            .subSet(word, true, word + Character.MAX_VALUE, true)
+                            .isEmpty());
+  }
+
+  private static NavigableSet<String> listFormatWords() {
+    NavigableSet<String> words = new TreeSet<>();
     for (Locale locale : Locale.getAvailableLocales()) {
       var dates = DateFormatSymbols.getInstance(locale);
       String[] currency = {DecimalFormatSymbols.getInstance(locale).getCurrencySymbol()};
-      Stream.of(dates.getShortMonths(), dates.getMonths(), dates.getAmPmStrings(), currency)
+      Stream.of(
+              dates.getShortMonths(),
+              dates.getMonths(),
+              dates.getWeekdays(),
+              dates.getAmPmStrings(),
+              currency)
           .flatMap(Stream::of)
           .forEach(name -> words.addAll(WORDS.splitToList(name.toLowerCase(Locale.ROOT))));
     }
@@ -206,7 +241,7 @@ final class SpreadsheetConversions {
   private static List<String> listDateParts(String text) {
     return NUMBERS
         .splitToStream(text)
-        .map(part -> part.replaceFirst("^(?:(?:19|20)(?=..$))?0*", ""))
+        .map(part -> part.replaceFirst("^(?:..(?=..$))?0*", ""))
         .sorted()
         .toList();
   }

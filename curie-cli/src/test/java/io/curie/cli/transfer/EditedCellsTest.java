@@ -45,6 +45,9 @@ final class EditedCellsTest {
           "2026-03"            | Mar-26
           "MARCH1"             | 01. März
           "3/4"                | 03/04/27
+          "30019-3-4"          | 30019-03-04
+          "00:90:00"           | 01:30:00
+          "2/6/8889"           | 02/06/89
           "(5)"                | -5
           "12:30"              | 12:30:00 PM
           "50%"                | 50.00%
@@ -80,6 +83,11 @@ final class EditedCellsTest {
           1.50         | 1.5         | 1.50         | true
           9            | 10          | 10           | true
           38.54        | 38.5        | 38.5         | false
+          "7.5"        | >200        | ">200"       | true
+          "60-64"      | 65+         | "65+"        | true
+          "none"       | '#TB'       | '"#TB"'      | true
+          "Ward 3"     | 12          | "12"         | false
+          "<5"         | 12          | "12"         | false
           "120/80"     | 95/60       | "95/60"      | false
           """)
   void editIsKept(String exported, String cell, String expected, boolean needsOnlyTraits) {
@@ -99,6 +107,33 @@ final class EditedCellsTest {
             row.baseline().findExport(new RowBaseline.Origin("other", "cases"), "k"));
     assertThatThrownBy(
             () -> export.ifPresent(digests -> EditedCells.interpretRow(row, digests, null)))
+        .hasMessageContaining("--skip field");
+  }
+
+  @Test
+  void truncatedCellIsRejected() {
+    String exported = "\"" + "A".repeat(70_000) + "\"";
+    assertThatThrownBy(() -> interpretCell(exported, "A".repeat(65_535), null))
+        .hasMessageContaining("--skip field");
+  }
+
+  @Test
+  void convertedConflictIsRejected() {
+    String text =
+        "{\"fields\":{\"field\":\"a\"},\"conflicts\":{\"field\":[{\"value\":\"a\"},{\"value\":\"Ж\"}]}}";
+    var origin = new RowBaseline.Origin("cluster", "cases");
+    RowBaseline baseline =
+        RowBaseline.create(
+            origin,
+            "k",
+            RecordJson.parse(RecordJson.parseValue(text)),
+            new byte[1],
+            null,
+            Format.CSV);
+    RecordContent saved = RecordJson.parse(RecordJson.parseValue(text.replace('Ж', '?')));
+    var row =
+        new KeyedContent("k", saved, baseline, Map.of(), Map.of(), _ -> KeyedContent.Absence.EMPTY);
+    assertThatThrownBy(() -> EditedCells.interpretRow(row, baseline.findExport(origin, "k"), null))
         .hasMessageContaining("--skip field");
   }
 

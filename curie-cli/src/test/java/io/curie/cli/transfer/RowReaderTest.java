@@ -302,8 +302,16 @@ final class RowReaderTest {
 
   @Test
   void missingMarkerMatchesNoName() throws IOException {
-    assertThat(readRows(Format.CSV, "key,a,b\nk,Na,NA".getBytes(UTF_8), "--missing", "NA"))
+    assertThat(readRows(Format.CSV, "key,a,b\nk,Na,na".getBytes(UTF_8), "--missing", "NA"))
         .containsExactly("{\"key\":\"k\",\"fields\":{\"a\":\"Na\"}}");
+  }
+
+  @Test
+  void commaInTitleAndNameWithTotalAreOrdinaryText() throws IOException {
+    byte[] bytes = "Results, March\ntest;value\nTotal bilirubin;1,5\nUrea;3,1\n".getBytes(UTF_8);
+    assertThat(readRows(Format.CSV, bytes, "--generate-keys", "m-"))
+        .hasSize(2)
+        .allMatch(row -> row.contains("\"value\":"));
   }
 
   @Test
