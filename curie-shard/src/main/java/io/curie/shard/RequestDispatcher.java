@@ -60,7 +60,7 @@ final class RequestDispatcher {
     gets = new GetService(siteClient, localExecutor.records());
     writes = new WriteService(siteClient, renderer.contextAuthenticator());
     queries = new QueryService(siteClient, epochs, tokens, localExecutor.counter());
-    catalogService = new CatalogService(siteClient, catalogs, new CatalogWriter(writes));
+    catalogService = new CatalogService(siteClient, catalogs, gets, new CatalogWriter(writes));
     drops = new TableDropService(catalogService, queries);
     credentials =
         new CredentialService(catalogService, directory, siteClient.environment().clock());
@@ -79,7 +79,7 @@ final class RequestDispatcher {
     queries = shared.queries;
     drops = shared.drops;
     maintenance = shared.maintenance;
-    catalogService = new CatalogService(siteClient, catalogs, writer);
+    catalogService = new CatalogService(siteClient, catalogs, gets, writer);
     credentials =
         new CredentialService(catalogService, directory, siteClient.environment().clock());
   }

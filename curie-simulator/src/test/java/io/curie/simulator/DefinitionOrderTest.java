@@ -13,6 +13,7 @@ import io.curie.protocol.Value;
 import io.curie.shard.catalog.Credential;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -55,6 +56,35 @@ final class DefinitionOrderTest {
             Map.of("name", "clinic", "role", "admin", "token_hash", Credential.hashToken("token"))),
         createAdmin(AdminOperation.CREDENTIAL_REVOKE, Map.of("name", "clinic")));
     assertThat(new SiteOperator(script, 0).listTokenStates()).isEmpty();
+  }
+
+  @Test
+  void pausedRecreationDropsNoLaterIndex() {
+    SimulatedNode gateway = script.cluster.getNodes(0).get(2);
+    List<Request> declarations =
+        IntStream.range(0, 12)
+            .<Request>mapToObj(
+                index ->
+                    new Request.PutIndex(
+                        TABLE, "index" + index, List.of(FieldPath.parse("status"))))
+            .toList();
+    declarations.forEach(declaration -> callAll(0, declaration));
+    for (int pauseMillis = 2; pauseMillis <= 40; pauseMillis += 2) {
+      callAll(0, DROP_TABLE);
+      gateway.submit(PUT_TABLE, _ -> {});
+      script.runSeconds(pauseMillis / 1000.0);
+      gateway.setPaused(true);
+      callAll(0, PUT_TABLE);
+      declarations.forEach(
+          declaration -> script.cluster.getNodes(0).getFirst().submit(declaration, _ -> {}));
+      script.runSeconds(0.5);
+      gateway.setPaused(false);
+      script.runSeconds(3);
+
+      assertThat(((Response.Indexes) script.call(0, new Request.ListIndexes(TABLE))).indexes())
+          .as("pauseMillis=%d", pauseMillis)
+          .hasSameSizeAs(declarations);
+    }
   }
 
   @Test

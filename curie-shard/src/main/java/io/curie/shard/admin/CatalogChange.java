@@ -9,7 +9,12 @@ import io.curie.shard.catalog.Catalog;
 import org.jspecify.annotations.Nullable;
 
 /** A write of the system table's record {@code key}. A null {@code definition} deletes it. */
-record CatalogChange(String key, @Nullable Value definition, Requirement require) {
+record CatalogChange(
+    String key, @Nullable Value definition, Requirement require, byte @Nullable [] context) {
+  CatalogChange(String key, @Nullable Value definition, Requirement require) {
+    this(key, definition, require, null);
+  }
+
   static CatalogChange put(String key, Value definition) {
     return new CatalogChange(key, definition, Requirement.NONE);
   }
@@ -18,12 +23,16 @@ record CatalogChange(String key, @Nullable Value definition, Requirement require
     return new CatalogChange(key, null, Requirement.NONE);
   }
 
+  CatalogChange withContext(byte[] readContext) {
+    return new CatalogChange(key, definition, require, readContext);
+  }
+
   Request.RecordWrite toRequest() {
     if (definition == null) {
-      return new Request.DeleteRecord(Limits.SYSTEM_TABLE, key, null, null);
+      return new Request.DeleteRecord(Limits.SYSTEM_TABLE, key, context, null);
     }
     Update.Builder update = Update.builder().set(Catalog.DEFINITION_FIELD, definition);
     return new Request.UpdateRecord(
-        Limits.SYSTEM_TABLE, key, update.require(require).build(), null);
+        Limits.SYSTEM_TABLE, key, update.require(require).context(context).build(), null);
   }
 }

@@ -11,12 +11,12 @@ import io.curie.protocol.Value;
 import io.curie.records.IndexDefinition;
 import io.curie.shard.catalog.Catalog;
 import io.curie.shard.catalog.cache.CatalogCache;
+import io.curie.shard.record.GetService;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest;
 import io.curie.shard.rpc.Scatter;
 import io.curie.shard.rpc.SiteClient;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -37,9 +37,12 @@ public final class CatalogService {
 
   private final SiteClient siteClient;
   private final CatalogCache catalogs;
+  private final GetService gets;
   private final CatalogWriter writer;
 
-  public CatalogService(SiteClient siteClient, CatalogCache catalogs, CatalogWriter writer) {
+  public CatalogService(
+      SiteClient siteClient, CatalogCache catalogs, GetService gets, CatalogWriter writer) {
+    this.gets = gets;
     this.siteClient = siteClient;
     this.catalogs = catalogs;
     this.writer = writer;
@@ -72,21 +75,12 @@ public final class CatalogService {
     if (existing != null && (isDefault || (existing.equals(table) && !table.requiresContext()))) {
       syncAndRespond(callback);
     } else if (catalog.getDroppedTables().contains(table.name())) {
-      applyChanges(listRecreationChanges(catalog, table), callback);
+      new TableRecreation(
+              this, gets, table, current -> putTable(current, request, callback), callback)
+          .start(catalog);
     } else {
       declareTable(table, isDefault, callback);
     }
-  }
-
-  private static List<CatalogChange> listRecreationChanges(Catalog catalog, Catalog.Table table) {
-    List<CatalogChange> changes = new ArrayList<>();
-    catalog.getIndexes().stream()
-        .filter(index -> index.table().equals(table.name()))
-        .map(index -> CatalogChange.delete(Catalog.getIndexKey(index.table(), index.name())))
-        .forEach(changes::add);
-    changes.add(CatalogChange.put(Catalog.getTableKey(table.name()), Catalog.toDefinition(table)));
-    changes.add(CatalogChange.put(Catalog.getDropKey(table.name()), Catalog.RECREATED));
-    return changes;
   }
 
   /**
@@ -95,8 +89,14 @@ public final class CatalogService {
   private void declareTable(Catalog.Table table, boolean isDefault, Consumer<Response> callback) {
     Requirement require = isDefault ? Requirement.ABSENT : Requirement.NONE;
     String key = Catalog.getTableKey(table.name());
+    applyUnlessPreempted(
+        List.of(new CatalogChange(key, Catalog.toDefinition(table), require)), callback);
+  }
+
+  /** Applies {@code changes}. A failed requirement means that another request has done the rest. */
+  void applyUnlessPreempted(List<CatalogChange> changes, Consumer<Response> callback) {
     applyChanges(
-        List.of(new CatalogChange(key, Catalog.toDefinition(table), require)),
+        changes,
         response -> {
           if (response instanceof Failure failure
               && failure.code() == ErrorCode.PRECONDITION_FAILED) {
