@@ -181,7 +181,9 @@ public final class ReadContext {
    */
   boolean hasObservedDeletion(Dot dot) {
     long oldest = oldestSequences.get(dot.actor());
-    return dot.isCoveredBy(sequences) && (oldest == 0 || dot.sequence() < oldest);
+    // A join can skip an entry and its removal. Older contexts must replay without this test.
+    boolean isSkipped = !scope.isUnknown() && !dot.isCoveredBy(frontier);
+    return dot.isCoveredBy(sequences) && (isSkipped || oldest == 0 || dot.sequence() < oldest);
   }
 
   /**

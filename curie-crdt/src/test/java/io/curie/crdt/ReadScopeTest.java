@@ -190,6 +190,17 @@ final class ReadScopeTest {
   }
 
   @Test
+  void siteIsBehindIfItHasAValueWhoseRemovalTheReaderJoined() {
+    var reader = new Replica(1);
+    reader.receive(site.update(builder().set("status", "open")));
+    site.update(builder().set("phone", "0100"));
+    Replica lagging = site.copy();
+    site.update(builder().unset("phone"));
+    reader.join(site);
+    assertThat(lagging.isBehind(reader.getContext())).isTrue();
+  }
+
+  @Test
   void keepWithAnEditUndoesNoDelete() {
     site.update(builder().set("status", "open"));
     ReadContext context = site.getContext();
