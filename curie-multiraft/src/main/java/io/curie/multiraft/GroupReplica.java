@@ -84,6 +84,11 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   void createStateMachine(StateMachineFactory factory) {
     stateMachine = (StateMachine<R>) factory.create(this);
     applier.resumeAt(getAppliedIndex());
+    reportTruncatedCommands();
+  }
+
+  private void reportTruncatedCommands() {
+    raft.getLog().pollTruncatedCommands().forEach(getStateMachine()::onCommandTruncated);
   }
 
   StateMachine<R> getStateMachine() {
@@ -354,6 +359,7 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   @Override
   public long persist(LogUpdate update) {
     if (stateMachine != null) {
+      reportTruncatedCommands();
       applier.loadEntries(update.entries());
     }
     return log.appendUpdate(id, update);

@@ -20,6 +20,7 @@ public final class RaftLog {
   private long baseIndex;
   private long baseTerm;
   private long lastIndex;
+  private final List<byte[]> truncatedCommands = new ArrayList<>();
 
   RaftLog(LogPrefix prefix) {
     reset(prefix);
@@ -146,9 +147,21 @@ public final class RaftLog {
     }
   }
 
+  /** Returns, and forgets, the commands that were truncated, and so may never be applied. */
+  public List<byte[]> pollTruncatedCommands() {
+    List<byte[]> commands = List.copyOf(truncatedCommands);
+    truncatedCommands.clear();
+    return commands;
+  }
+
   /** Discards the entries after {@code index}. */
   void truncate(long index) {
     checkIndex(index, baseIndex);
+    for (long next = index + 1; next <= lastIndex; next++) {
+      if (getEntry(next).type() == Entry.Type.COMMAND) {
+        truncatedCommands.add(getEntry(next).data());
+      }
+    }
     clearSlots(index + 1, lastIndex);
     lastIndex = index;
     memberships.removeIf(membership -> membership.index() > index);

@@ -1,0 +1,82 @@
+package io.curie.simulator;
+
+import static io.curie.simulator.ScriptedCluster.TABLE;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.multiraft.GroupMessage;
+import io.curie.protocol.Request;
+import io.curie.protocol.Update;
+import io.curie.protocol.Value;
+import io.curie.runtime.Tuning;
+import io.curie.storage.wal.MemoryDisk;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Writes to a record that is already purged. */
+final class PurgeScenarioTest {
+  private static final String MARKER = "q7Zr1xKw93Lm";
+  private static final Request WRITE =
+      new Request.UpdateRecord(TABLE, "erased", Update.builder().set("name", MARKER).build(), null);
+
+  private final ScriptedCluster script =
+      new ScriptedCluster(1, ClusterSettings.of(1, 3, 1, 1, Tuning.DEFAULT));
+  private final SiteOperator operator = new SiteOperator(script, 0);
+
+  @Test
+  void truncatedWriteIsPurged() {
+    eraseRecord("erased");
+    SimulatedNode leader = script.cluster.getNodes(0).get(script.listLeaders(0).getFirst());
+    leader.submit(WRITE, _ -> {});
+    // The leader keeps its contact with the epoch register, but none of its entries arrives.
+    script
+        .cluster
+        .getNetwork()
+        .addFault(
+            new SimulatedNetwork.LinkFault(
+                (from, to) -> leader.hasAddress(from) != leader.hasAddress(to),
+                GroupMessage.class,
+                1,
+                0,
+                0,
+                0));
+    script.runSeconds(0.1);
+    script.cluster.getNetwork().cut((from, to) -> leader.hasAddress(from) != leader.hasAddress(to));
+    script.runSeconds(10);
+    assertThat(script.cluster.getNodes(0))
+        .filteredOn(PurgeScenarioTest::hasMarkerInLog)
+        .containsExactly(leader);
+
+    script.heal();
+    script.runSeconds(5);
+    operator.waitUntil(_ -> isPurged("erased"));
+    assertThat(hasMarkerInLog(leader)).isFalse();
+  }
+
+  @Test
+  void writeToOneErasedRecordLeavesOthersPurged() {
+    eraseRecord("erased");
+    eraseRecord("other");
+    script.call(0, WRITE);
+    assertThat(isPurged("other")).isTrue();
+    assertThat(isPurged("erased")).isFalse();
+  }
+
+  private void eraseRecord(String key) {
+    script.call(0, new Request.EraseRecord(TABLE, key, null));
+    operator.waitUntil(_ -> isPurged(key));
+  }
+
+  private boolean isPurged(String key) {
+    return operator
+        .execute("erasure.status", Map.of("table", TABLE, "key", key))
+        .get("state")
+        .equals(Value.of("purged"));
+  }
+
+  private static boolean hasMarkerInLog(SimulatedNode node) {
+    MemoryDisk log = node.copyDisks().getFirst().log();
+    return log.listFiles().stream()
+        .anyMatch(file -> new String(log.readFile(file), ISO_8859_1).contains(MARKER));
+  }
+}
