@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -81,11 +82,22 @@ final class Cohort {
         editStatus(getRole(index).startsOpen()));
   }
 
-  /** Returns the writes that {@code side} makes during the split. */
-  Request.Bulk createChanges(int side) {
+  /**
+   * Returns the writes that {@code side} makes during the split, to be sent one after the other. A
+   * stream may deliver them in several epochs, so the first and the last each open one marker.
+   */
+  List<Request.Bulk> createChanges(int side) {
+    int lastIndex = ROLES.size() + side;
+    return List.of(
+        createBulk(side, index -> index == side),
+        createBulk(side, index -> index != side && index != lastIndex),
+        createBulk(side, index -> index == lastIndex));
+  }
+
+  private Request.Bulk createBulk(int side, IntPredicate isIncluded) {
     var note = new FieldEdit.SetValue(FieldPath.of("note" + side), Value.of("contact traced"));
     List<Request.RecordWrite> writes = new ArrayList<>();
-    for (int index = 0; index < CASE_COUNT; index++) {
+    for (int index : IntStream.range(0, CASE_COUNT).filter(isIncluded).toArray()) {
       Role role = getRole(index);
       if (role.togglingSide() == side) {
         writes.add(createUpdate(index, editStatus(!role.startsOpen())));
@@ -97,9 +109,14 @@ final class Cohort {
     return new Request.Bulk(table, writes, null);
   }
 
-  /** Returns a read of a case that is open once a site of {@code side} has merged. */
+  /** Returns a read of a case that is open once a site of {@code side} has merged any change. */
   Request.Get createMarkerRead(int side) {
     return new Request.Get(table, getKey(1 - side), null);
+  }
+
+  /** Like {@link #createMarkerRead}, but the case is open once it has merged all changes. */
+  Request.Get createLastMarkerRead(int side) {
+    return new Request.Get(table, getKey(ROLES.size() + 1 - side), null);
   }
 
   Request.Query createQuery() {

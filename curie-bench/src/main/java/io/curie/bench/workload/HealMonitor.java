@@ -19,7 +19,7 @@ final class HealMonitor implements AutoCloseable {
   private static final Duration INTERVAL = Duration.ofMillis(500);
 
   /** A query may miss remote changes that became visible less than this long ago. */
-  private static final long STALENESS_NANOS = Duration.ofSeconds(1).toNanos();
+  static final long STALENESS_NANOS = Duration.ofSeconds(1).toNanos();
 
   private interface Task {
     void execute() throws IOException;
@@ -43,9 +43,8 @@ final class HealMonitor implements AutoCloseable {
       if (!(send(cohort.createMarkerRead(side)) instanceof Response.Found marker)) {
         return;
       }
-      boolean isMerged =
-          Registry.OPEN.equals(marker.record().decodeBody().fields().get(Registry.STATUS));
-      if (isMerged) {
+      boolean isMerged = isOpen(marker);
+      if (send(cohort.createLastMarkerRead(side)) instanceof Response.Found last && isOpen(last)) {
         mergedNanos = Math.min(mergedNanos, Clock.getNanos());
       }
       Cohort.Expectation expected = cohort.getExpectation(side, mayBeSplit, isMerged);
@@ -55,6 +54,10 @@ final class HealMonitor implements AutoCloseable {
       if (count instanceof Response.Counts answer) {
         recordAnswer("count", expected.getCountError(answer.count()), maxCountError);
       }
+    }
+
+    private static boolean isOpen(Response.Found marker) {
+      return Registry.OPEN.equals(marker.record().decodeBody().fields().get(Registry.STATUS));
     }
 
     private Response send(Request request) {

@@ -13,9 +13,11 @@ import io.curie.bench.run.Session;
 import io.curie.bench.run.Workload;
 import io.curie.protocol.FieldEdit;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Value;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -111,13 +113,15 @@ public final class HealWorkload implements Workload {
       throws IOException, InterruptedException {
     for (int side = 0; side < 2; side++) {
       Session session = run.getSession(Steps.listSites(run, side).getFirst(), 0);
-      Response response =
-          session.execute(cohort.createChanges(side), Clock.getNanos()).join().response();
-      if (!(response instanceof Response.BulkResults results) || results.countFailures() > 0) {
-        throw new IOException("side " + side + " failed to change the cohort");
+      for (Request.Bulk changes : cohort.createChanges(side)) {
+        Response response = session.execute(changes, Clock.getNanos()).join().response();
+        if (!(response instanceof Response.BulkResults results) || results.countFailures() > 0) {
+          throw new IOException("side " + side + " failed to change the cohort");
+        }
       }
     }
     run.getConvergence().awaitSides();
+    Thread.sleep(Duration.ofNanos(HealMonitor.STALENESS_NANOS));
   }
 
   /** One of several processes connects to only one site of each side. */
