@@ -5,6 +5,8 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -76,7 +78,15 @@ public record RecordContent(
         continue;
       }
       conflictRoot = path;
-      List<FieldEdit> edits = listConflictEdits(path);
+      SortedMap<FieldPath, Value> shared = findSharedMembers(path);
+      List<List<FieldEdit>> edits = new ArrayList<>();
+      listConflictEdits(path, shared.keySet()).forEach(edit -> edits.add(List.of(edit)));
+      if (!shared.isEmpty()) {
+        List<FieldEdit> puts = new ArrayList<>();
+        shared.forEach(
+            (member, value) -> puts.add(new FieldEdit.Put(member, TypedValue.plain(value), true)));
+        edits.add(puts);
+      }
       if (!isConcurrent) {
         steps.get(0).add(new FieldEdit.Unset(path));
       }
@@ -84,17 +94,76 @@ public record RecordContent(
         if (index == steps.size()) {
           steps.add(new ArrayList<>());
         }
-        steps.get(index).add(edits.get(index));
+        steps.get(index).addAll(edits.get(index));
       }
     }
     return steps;
   }
 
   /**
+   * Returns the values of the conflict at {@code root} as a read of this content's copy lists them.
+   */
+  public List<TypedValue> abbreviateConflict(FieldPath root) {
+    List<TypedValue> values = new ArrayList<>(fields.getOrDefault(root, List.of()));
+    Set<FieldPath> sharedPaths = findSharedMembers(root).keySet();
+    if (!sharedPaths.isEmpty()) {
+      values
+          .subList(1, values.size())
+          .replaceAll(
+              value ->
+                  new TypedValue(
+                      value.type(), removeSharedMembers(root, value.value(), sharedPaths)));
+    }
+    return values;
+  }
+
+  /**
+   * Returns the members that all objects at {@code root} have, if writing them into each would
+   * repeat more than a record's size limit. Such a copy could be too large to read.
+   */
+  private SortedMap<FieldPath, Value> findSharedMembers(FieldPath root) {
+    List<Value> objects =
+        fields.getOrDefault(root, List.of()).stream()
+            .map(TypedValue::value)
+            .filter(Value.ObjectValue.class::isInstance)
+            .toList();
+    SortedMap<FieldPath, Value> members = new TreeMap<>();
+    if (objects.size() > 1) {
+      addCommonMembers(root, objects, members);
+    }
+    long byteCount = members.values().stream().mapToLong(value -> value.toBytes().length).sum();
+    return byteCount * (objects.size() - 1) > Limits.MAX_RECORD_BYTES
+        ? members
+        : Collections.emptySortedMap();
+  }
+
+  private void addCommonMembers(
+      FieldPath path, List<Value> objects, Map<FieldPath, Value> members) {
+    for (String name : objects.get(0).asMap().keySet()) {
+      FieldPath child = getChild(path.segments(), name);
+      List<Value> values =
+          objects.stream()
+              .map(object -> object.asMap().get(name))
+              .filter(Objects::nonNull)
+              .toList();
+      List<TypedValue> displayed = fields.getOrDefault(child, List.of());
+      if (values.size() < objects.size()) {
+        continue;
+      }
+      if (displayed.isEmpty() && values.stream().allMatch(Value.ObjectValue.class::isInstance)) {
+        addCommonMembers(child, values, members);
+      } else if (values.stream()
+          .allMatch(value -> displayed.equals(List.of(TypedValue.plain(value))))) {
+        members.put(child, values.get(0));
+      }
+    }
+  }
+
+  /**
    * Returns the values of the conflict at {@code root} and of those nested in it. The latest value
    * of a type is displayed, so hidden values come first, and nested ones before their objects.
    */
-  private List<FieldEdit> listConflictEdits(FieldPath root) {
+  private List<FieldEdit> listConflictEdits(FieldPath root, Set<FieldPath> sharedPaths) {
     List<FieldEdit> edits = new ArrayList<>();
     for (Map.Entry<FieldPath, List<TypedValue>> field : fields.tailMap(root).entrySet()) {
       FieldPath path = field.getKey();
@@ -105,7 +174,7 @@ public record RecordContent(
       // A nested field's displayed register or map is written with the root's object.
       boolean isInRoot = !path.equals(root) && values.get(0).type() == TypedValue.Type.PLAIN;
       for (TypedValue value : values.subList(isInRoot ? 1 : 0, values.size())) {
-        Value written = removeSetsAndCounters(path, value.value());
+        Value written = removeSharedMembers(path, value.value(), sharedPaths);
         edits.add(new FieldEdit.Put(path, new TypedValue(value.type(), written), true));
       }
     }
@@ -113,8 +182,8 @@ public record RecordContent(
     return edits;
   }
 
-  /** Sets and counters belong to all objects of a conflict, so they are written separately. */
-  private Value removeSetsAndCounters(FieldPath path, Value value) {
+  /** Sets, counters and {@code sharedPaths} belong to all objects, and are written separately. */
+  private Value removeSharedMembers(FieldPath path, Value value, Set<FieldPath> sharedPaths) {
     if (!(value instanceof Value.ObjectValue object)) {
       return value;
     }
@@ -124,11 +193,13 @@ public record RecordContent(
         .forEach(
             (name, member) -> {
               FieldPath child = getChild(path.segments(), name);
-              if (fields.getOrDefault(child, List.of()).stream()
-                  .noneMatch(
-                      other ->
-                          other.type() != TypedValue.Type.PLAIN && other.value().equals(member))) {
-                members.put(name, removeSetsAndCounters(child, member));
+              if (!sharedPaths.contains(child)
+                  && fields.getOrDefault(child, List.of()).stream()
+                      .noneMatch(
+                          other ->
+                              other.type() != TypedValue.Type.PLAIN
+                                  && other.value().equals(member))) {
+                members.put(name, removeSharedMembers(child, member, sharedPaths));
               }
             });
     return new Value.ObjectValue(members);

@@ -214,6 +214,16 @@ final class RowMerge {
     storedFields.putAll(getSubtree(rowFields, path));
   }
 
+  private boolean isStored(FieldPath root, SortedMap<FieldPath, List<TypedValue>> field) {
+    SortedMap<FieldPath, List<TypedValue>> stored = getSubtree(storedFields, root);
+    if (field.size() == 1 || field.equals(stored)) {
+      return field.equals(stored);
+    }
+    var abbreviated = new TreeMap<>(field);
+    abbreviated.put(root, new RecordContent(field, false).abbreviateConflict(root));
+    return abbreviated.equals(stored);
+  }
+
   private void checkMayRemove(FieldPath path) {
     if (!mayRemove(path)) {
       throw createUncoveredError(path);
@@ -239,7 +249,7 @@ final class RowMerge {
   }
 
   private void mergeField(FieldPath path, SortedMap<FieldPath, List<TypedValue>> field) {
-    if (field.equals(getSubtree(storedFields, path))) {
+    if (isStored(path, field)) {
       return;
     }
     if (isInAncestor(field)) {
