@@ -206,6 +206,10 @@ final class IndexModelTest {
           snapshot.openPrefixCursor(StoreTable.STAGING, StoreKeys.getPartitionPrefix(partition))) {
         while (entries.next()) {
           records.installStagingRow(partition, entries.getKey(), entries.getValue());
+          if (records.getWriteBack().isPending(partition)) {
+            // Otherwise the copy's write-back would end at another log entry.
+            assertThat(store.get(StoreTable.STAGING, entries.getKey())).isNotNull();
+          }
         }
       }
     }
