@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.curie.protocol.ByteWriter;
 import io.curie.raft.RaftLog;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -38,7 +39,7 @@ final class LogBoundsTest {
     follower.checkpointBytes = Integer.MAX_VALUE;
     follower.start();
     cluster.runUntil(5_000, cluster::isConverged);
-    writeCommands(500, 1 << 10);
+    writeCommands(GROUP, 500, 1 << 10);
     follower.crash(/* mayGarble= */ false);
     follower.checkpointBytes = CHECKPOINT_BYTES;
 
@@ -52,7 +53,7 @@ final class LogBoundsTest {
   void logBehindStalledCheckpointIsBounded() {
     follower.checkpointDelayMicros = 20_000_000;
 
-    writeCommands(500, 1 << 10);
+    writeCommands(GROUP, 500, 1 << 10);
 
     assertThat(follower.getGroup(GROUP).getLastIndex() << 10).isLessThan(6 * CHECKPOINT_BYTES);
     follower.checkpointDelayMicros = 0;
@@ -63,14 +64,21 @@ final class LogBoundsTest {
     follower.crash(/* mayGarble= */ false);
     follower.checkpointBytes = Integer.MAX_VALUE;
     follower.start();
+    // Raft's window bounds each group to about 1 MiB.
+    int groupCount = 24;
+    IntStream.range(1, groupCount).forEach(id -> cluster.createGroup(id, List.of(0, 1, 2)));
     cluster.runUntil(5_000, cluster::isConverged);
-    writeCommands(100, 1);
     follower.maxSyncMicros = 5_000_001;
     follower.minSyncMicros = 5_000_000;
 
-    writeCommands(100, 256 << 10);
+    IntStream.range(0, groupCount).forEach(id -> writeCommands(id, 4, 256 << 10));
 
-    assertThat(follower.getGroup(GROUP).getLastIndex()).isBetween(110L, 150L);
+    int acceptedCount =
+        follower.stateMachines.values().stream()
+            .filter(machine -> machine.installCount == 0)
+            .mapToInt(ListStateMachine::getRowCount)
+            .sum();
+    assertThat(acceptedCount * (256 << 10)).isBetween(1 << 20, 9 << 20);
     follower.minSyncMicros = 100;
     follower.maxSyncMicros = 3_000;
   }
@@ -80,11 +88,11 @@ final class LogBoundsTest {
     return log.getSizeBytes(0, log.getLastIndex());
   }
 
-  private void writeCommands(int count, int sizeBytes) {
+  private void writeCommands(int groupId, int count, int sizeBytes) {
     for (int index = 0; index < count; index++) {
       byte[] command =
           new ByteWriter().writeLong(++commandCount).writeRaw(new byte[sizeBytes]).toByteArray();
-      leader.runNow(() -> leader.getGroup(GROUP).propose(command, null));
+      leader.runNow(() -> leader.getGroup(groupId).propose(command, null));
       cluster.runFor(10);
     }
   }

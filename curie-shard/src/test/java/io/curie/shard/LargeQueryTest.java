@@ -57,7 +57,9 @@ final class LargeQueryTest {
   void termsBeyondTheResponseLimitDoNotRefuseAPageOfKeys() {
     List<String> keys = writeTerms(3 << 20, 23);
 
-    assertThat(listKeys(Where.ALL, Order.ANY, 100)).containsExactlyInAnyOrderElementsOf(keys);
+    assertThat(listKeys(Where.ALL, Order.ASCENDING, 22)).isEqualTo(keys);
+    assertThat(listKeys(Where.ALL, Order.DESCENDING, 22)).isEqualTo(keys.reversed());
+    assertThat(listKeys(Where.ALL, Order.ANY, 22)).containsExactlyInAnyOrderElementsOf(keys);
   }
 
   @Test

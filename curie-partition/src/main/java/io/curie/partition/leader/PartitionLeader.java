@@ -220,7 +220,8 @@ public final class PartitionLeader implements ChunkProposer.Host {
     VersionVector delivered = streams.getDeliveredSequences();
     List<VersionVector> pruning =
         List.of(acknowledged, delivered, state.getDeltas().getAppliedSequences());
-    if (!pruning.equals(lastPruning)) {
+    // Every later entry would wait behind a pruning that waits for the admission.
+    if (!pruning.equals(lastPruning) && !state.hasUnloadedDeltas()) {
       lastPruning = pruning;
       propose(new Command.PruneBacklog(acknowledged, delivered));
     }
