@@ -415,7 +415,8 @@ public final class GroupHost {
     return switch (message) {
       // The leader resends the entries when a later heartbeat reveals the gap.
       case RaftMessage.Append append ->
-          append.entries().isEmpty() || !(isApplyLagging || log.isSyncLagging());
+          append.entries().isEmpty()
+              || !(isApplyLagging || log.isSyncLagging() || log.isLogCongested());
       case RaftMessage.VoteRequest _ ->
           replica.raft.hasLostState() || peers.isMajorityChecked(replica.getLatestMembership());
       default -> true;

@@ -242,6 +242,9 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
 
   @Override
   public boolean hasLogCapacity(long entryBytes) {
+    if (log.isLogCongested()) {
+      return false;
+    }
     long unappliedBytes = getUnappliedBytes();
     // The first test spares most writes the sum over all groups.
     return unappliedBytes + entryBytes <= unappliedLimit.guaranteedBytes()

@@ -41,6 +41,7 @@ final class ShardLog {
   private final WriteAheadLog log;
   private final Store store;
   private final long maxUnsyncedBytes;
+  private final long maxLogBytes;
   private final List<Runnable> checkpointCallbacks = new ArrayList<>();
   private final Queue<Waiter> durabilityWaiters = new ArrayDeque<>();
   private long structurePosition;
@@ -54,6 +55,7 @@ final class ShardLog {
     this.store = store;
     state = ShardState.load(store);
     maxUnsyncedBytes = environment.tuning().getMemory().getMaxUnsyncedLogBytes();
+    maxLogBytes = BUFFER_BUDGET_FACTOR * environment.tuning().getMemory().getWriteBufferBytes();
     log.setMaxUnsyncedBytes(maxUnsyncedBytes);
   }
 
@@ -169,11 +171,7 @@ final class ShardLog {
 
   /** Returns whether writes to the store should wait for a checkpoint to finish. */
   boolean isStoreCongested() {
-    return areBuffersFull()
-        || store.getBufferCount() > BUFFER_BUDGET_FACTOR * TARGET_BUFFER_COUNT
-        // A full disk stops the log by itself, and reads must go on.
-        || (getLogBytes() > BUFFER_BUDGET_FACTOR * environment.tuning().checkpointBytes()
-            && hasSpace());
+    return areBuffersFull() || store.getBufferCount() > BUFFER_BUDGET_FACTOR * TARGET_BUFFER_COUNT;
   }
 
   boolean areBuffersFull() {
@@ -187,10 +185,19 @@ final class ShardLog {
 
   /** Returns whether the store will soon be congested, unless a checkpoint ends. */
   boolean isCheckpointOverdue() {
-    long maxLogBytes = (isCheckpointRunning ? 1 : 2) * environment.tuning().checkpointBytes();
+    long overdueBytes = (isCheckpointRunning ? 1 : 2) * environment.tuning().checkpointBytes();
     return isStoreBehind()
         || store.getBufferCount() > 2 * TARGET_BUFFER_COUNT
-        || getLogBytes() > maxLogBytes;
+        || getLogBytes() > overdueBytes;
+  }
+
+  /**
+   * Returns whether the log should take no more commands until the running checkpoint ends.
+   * Applying goes on, for reads.
+   */
+  boolean isLogCongested() {
+    // A full disk stops the log by itself, and must still take the entries of an election.
+    return isCheckpointRunning && getLogBytes() > maxLogBytes && hasSpace();
   }
 
   /** Returns the size of the log since the start of the last checkpoint. */

@@ -22,6 +22,12 @@ final class LogBoundsTest {
 
   @BeforeEach
   void createGroup() {
+    for (TestNode node : cluster.nodes) {
+      // The store's buffers must hold more than a few commands.
+      node.crash(/* mayGarble= */ false);
+      node.checkpointBytes = 4 << 20;
+      node.start();
+    }
     cluster.createGroup(GROUP, List.of(0, 1, 2));
     cluster.runFor(1_000);
   }
@@ -51,12 +57,15 @@ final class LogBoundsTest {
 
   @Test
   void logBehindStalledCheckpointIsBounded() {
-    follower.checkpointDelayMicros = 20_000_000;
+    cluster.nodes.forEach(node -> node.checkpointDelayMicros = 10_000_000);
 
-    writeCommands(GROUP, 500, 1 << 10);
+    writeCommands(GROUP, 200, 256 << 10);
 
-    assertThat(follower.getGroup(GROUP).getLastIndex() << 10).isLessThan(6 * CHECKPOINT_BYTES);
-    follower.checkpointDelayMicros = 0;
+    // The running checkpoint covers 4 MiB, and 38.4 MiB may follow with this heap.
+    assertThat(follower.getGroup(GROUP).getLastIndex() << 18).isLessThan(44 << 20);
+    assertThat(leader.getGroup(GROUP).hasLogCapacity(1)).isFalse();
+    assertThat(cluster.awaitSuccess(cluster.read(leader, GROUP))).isTrue();
+    cluster.nodes.forEach(node -> node.checkpointDelayMicros = 0);
   }
 
   @Test
