@@ -5,5 +5,6 @@
   a bulk that a crash interrupted.
 - **Cause.** Events ignored the arguments and results of administrative requests, and were made only from responses.
 - **Fix.** They include those tables and keys. Forbidden and unparsed requests are recorded, and a bulk that is running at a flush is recorded as `started`.
-- **Cost.** A backup now adds each of its keys to the log, as an export does. Not measured.
-- **Tests.** `GatewayTest.auditsAdministrativeAndRefusedRequests` and `auditsWriteThatIsStillRunning`.
+- **Failed attempt.** Listing every key of a backup: an independent tester showed that one backup then deletes a node's whole log.
+- **Cost.** A backup's keys are counted, and only a partition's first and last are listed, so a search for a key misses most backups.
+- **Tests.** `GatewayTest.auditsAdministrativeAndRefusedRequests`, `countsTheKeysOfBackupInsteadOfListingThem` and `auditsWriteThatIsStillRunning`.

@@ -6,6 +6,7 @@ import io.curie.crdt.Mutation;
 import io.curie.crdt.RecordKey;
 import io.curie.partition.state.WriteCommand;
 import io.curie.partition.state.WriteId;
+import io.curie.protocol.FieldPath;
 import io.curie.protocol.Limits;
 import io.curie.protocol.Request;
 import io.curie.protocol.Requirement;
@@ -26,8 +27,7 @@ final class Version1TokenTest {
 
   @Test
   void deletionByVersion1RevokesTheSuccessors() {
-    Value definition = Value.from(List.of("admin", List.of(), Credential.hashToken("first")));
-    writeRecord(1, Mutation.of(Update.builder().set(Catalog.DEFINITION_FIELD, definition).build()));
+    putDefinition(1, KEY, List.of("admin", List.of(), Credential.hashToken("first")));
     for (String token : List.of("second", "third")) {
       runAdmin(
           "credential.rotate",
@@ -35,8 +35,30 @@ final class Version1TokenTest {
     }
     assertThat(findCredential("third")).isNotNull();
 
-    writeRecord(2, new Mutation.Delete(Requirement.NONE, Mutation.Protection.NONE));
+    writeRecord(2, KEY, new Mutation.Delete(Requirement.NONE, Mutation.Protection.NONE));
     assertThat(findCredential("third")).isNull();
+  }
+
+  @Test
+  void rotationKeepsFieldsAddedByVersion2() {
+    String first = Credential.hashToken("first");
+    String second = Credential.hashToken("second");
+    putDefinition(1, KEY, List.of("count", List.of(), first));
+    putDefinition(
+        2,
+        RecordKey.of(Limits.SYSTEM_TABLE, KEY.getKey() + "/" + second),
+        List.of("count", List.of(), second, List.of("postcode"), Long.MAX_VALUE, List.of(first)));
+    runAdmin(
+        "credential.rotate",
+        Map.of("name", "clinic", "grace_s", 0, "token_hash", Credential.hashToken("third")));
+    assertThat(findCredential("third").fields()).containsExactly(FieldPath.of("postcode"));
+  }
+
+  private void putDefinition(int number, RecordKey key, List<?> items) {
+    writeRecord(
+        number,
+        key,
+        Mutation.of(Update.builder().set(Catalog.DEFINITION_FIELD, Value.from(items)).build()));
   }
 
   private Credential findCredential(String token) {
@@ -51,8 +73,8 @@ final class Version1TokenTest {
     site.execute(new Request.Admin(operation, Value.from(arguments)), Response.Admin.class);
   }
 
-  private void writeRecord(int number, Mutation mutation) {
+  private void writeRecord(int number, RecordKey key, Mutation mutation) {
     WriteId id = WriteId.of(new WriteId.Group(1, 1, 0), number, 0);
-    site.groups.getFirst().apply(new WriteCommand(KEY, mutation, null, id));
+    site.groups.getFirst().apply(new WriteCommand(key, mutation, null, id));
   }
 }

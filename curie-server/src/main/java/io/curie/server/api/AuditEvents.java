@@ -1,9 +1,6 @@
 package io.curie.server.api;
 
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.mapping;
-import static java.util.stream.Collectors.toList;
-
+import com.google.common.collect.Multimaps;
 import io.curie.control.api.AdminArguments;
 import io.curie.crdt.RecordKey;
 import io.curie.partition.catchup.BackupPage;
@@ -17,15 +14,16 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Value;
 import io.curie.server.audit.AuditEvent;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Extracts from a request and its response what the audit log may hold. */
 final class AuditEvents {
+  private record Access(@Nullable String table, List<String> keys, int omittedKeyCount) {}
+
   private AuditEvents() {}
 
   /**
@@ -39,38 +37,53 @@ final class AuditEvents {
       Operation operation,
       Request request,
       @Nullable Response response) {
-    BiFunction<@Nullable String, List<String>, AuditEvent> eventFactory =
-        (table, keys) ->
-            new AuditEvent(
-                timeMillis,
-                credential,
-                client,
-                operation.label,
-                table,
-                getTarget(request),
-                getResult(response),
-                keys,
-                0);
-    Map<String, List<String>> pageKeys = getPageKeysByTable(request, response);
-    return pageKeys.isEmpty()
-        ? List.of(eventFactory.apply(getTable(request), getKeys(request, response)))
-        : pageKeys.entrySet().stream()
-            .map(entry -> eventFactory.apply(entry.getKey(), entry.getValue()))
-            .toList();
+    return listAccesses(request, response).stream()
+        .map(
+            access ->
+                new AuditEvent(
+                    timeMillis,
+                    credential,
+                    client,
+                    operation.label,
+                    access.table(),
+                    getTarget(request),
+                    getResult(response),
+                    access.keys(),
+                    access.omittedKeyCount()))
+        .toList();
   }
 
-  private static Map<String, List<String>> getPageKeysByTable(
-      Request request, @Nullable Response response) {
+  private static List<Access> listAccesses(Request request, @Nullable Response response) {
     if (request instanceof Request.Admin admin
         && (admin.findOperation() == AdminOperation.BACKUP_READ
             || admin.findOperation() == AdminOperation.SALVAGE_READ)
         && response instanceof Response.Admin(Value result)) {
       BackupPage page = new AdminArguments(result).decode("page", BackupPageCodec::decode);
-      return Row.decodeKeys(page.rows()).stream()
-          .collect(
-              groupingBy(RecordKey::getTable, TreeMap::new, mapping(RecordKey::getKey, toList())));
+      return listPageAccesses(page, !new AdminArguments(admin.arguments()).contains("after"));
     }
-    return Map.of();
+    return List.of(new Access(getTable(request), getKeys(request, response), 0));
+  }
+
+  /**
+   * Lists only a partition's first and last key, because all keys of a site would displace the rest
+   * of the log.
+   */
+  private static List<Access> listPageAccesses(BackupPage page, boolean isFirstPage) {
+    List<RecordKey> keys = Row.decodeKeys(page.rows());
+    Predicate<RecordKey> isListed =
+        key ->
+            (isFirstPage && key.equals(keys.getFirst()))
+                || (page.lastKey() == null && key.equals(keys.getLast()));
+    List<Access> accesses = new ArrayList<>();
+    Multimaps.index(keys, RecordKey::getTable)
+        .asMap()
+        .forEach(
+            (table, tableKeys) -> {
+              List<String> listed =
+                  tableKeys.stream().filter(isListed).map(RecordKey::getKey).toList();
+              accesses.add(new Access(table, listed, tableKeys.size() - listed.size()));
+            });
+    return accesses.isEmpty() ? List.of(new Access(null, List.of(), 0)) : accesses;
   }
 
   /** Returns the table that {@code request} names, if the name is valid. */

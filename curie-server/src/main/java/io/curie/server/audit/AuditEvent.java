@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param result {@code ok}, {@code partial} for a bulk with failures, {@code started}, or an error
  *     code
  * @param keys the keys that the request named or the response disclosed
- * @param omittedKeyCount the number of further keys that a forbidden request named
+ * @param omittedKeyCount the number of further keys of a forbidden request or a backup
  */
 public record AuditEvent(
     long timeMillis,

@@ -35,6 +35,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -203,6 +204,25 @@ final class GatewayTest implements Backend {
       runOnLoop(() -> responder.accept(new Response.Counts(1, List.of(), false, Map.of())));
     }
     assertThat(responses).singleElement().isInstanceOf(Response.Failure.class);
+  }
+
+  @Test
+  void countsTheKeysOfBackupInsteadOfListingThem() throws IOException {
+    List<Row> rows =
+        Stream.of("a", "b", "c")
+            .map(
+                key ->
+                    new Row(RecordKey.of("cases", key), CrdtRecord.EMPTY.diff(VersionVector.EMPTY)))
+            .toList();
+    var page = new BackupPage(VersionVector.EMPTY, 3, Row.encodeAll(rows), 0, rows.getLast().key());
+    runAdmin(
+        "backup.read",
+        Map.of("after", ""),
+        Map.of("page", AdminArguments.encode(writer -> BackupPageCodec.encode(page, writer))));
+    assertThat(readAuditLog())
+        .singleElement()
+        .asString()
+        .endsWith("\"keys\":[],\"omitted_key_count\":3}");
   }
 
   @Test

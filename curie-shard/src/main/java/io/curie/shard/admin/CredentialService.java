@@ -185,8 +185,13 @@ public final class CredentialService {
         predecessors.stream().filter(each -> !current.isReplaced(each.tokenHash())).toList();
     // Concurrent rotations leave several, and the successor exceeds none of them.
     List<Credential> latest = unreplaced.isEmpty() ? predecessors : unreplaced;
-    List<FieldPath> commonFields = new ArrayList<>(latest.getFirst().fields());
-    latest.forEach(each -> commonFields.retainAll(each.fields()));
+    List<FieldPath> commonFields = latest.getFirst().fields();
+    if (!arguments.contains("fields")
+        && latest.stream().anyMatch(each -> !each.fields().equals(commonFields))) {
+      throw CurieException.invalidRequest(
+          "the tokens named %s differ in fields, so their successor needs fields (--field)"
+              .formatted(template.name()));
+    }
     if (!arguments.contains("expires_in_s")
         && latest.stream()
             .anyMatch(each -> current.getExpiryMillis(each.tokenHash()) != Long.MAX_VALUE)) {

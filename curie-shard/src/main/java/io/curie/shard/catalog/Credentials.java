@@ -199,7 +199,14 @@ public final class Credentials {
 
   /** Returns whether a rotation has given the token a successor. */
   public boolean isReplaced(String tokenHash) {
-    return keysByHash.containsEntry(tokenHash, getExpiryKey(tokenHash));
+    // Format version 2 wrote no expiry for a token that ended within the grace period.
+    List<String> successorHashes =
+        lineagesByHash.get(tokenHash).stream()
+            .flatMap(lineage -> successorsByLineage.get(lineage).stream())
+            .map(Credential::tokenHash)
+            .toList();
+    return keysByHash.containsEntry(tokenHash, getExpiryKey(tokenHash))
+        || (!successorHashes.isEmpty() && !successorHashes.contains(tokenHash));
   }
 
   /** Returns whether release 0.1.0 created the token. */
