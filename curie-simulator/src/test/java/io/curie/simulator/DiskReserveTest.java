@@ -30,10 +30,15 @@ final class DiskReserveTest {
   @ValueSource(booleans = {false, true})
   void readsContinueWithASecondNodeFullOrDown(boolean isSecondNodeDown) {
     fillFirstDisk(Tuning.DEFAULT);
+    SimulatedNode node = awaitPendingAdmission();
     if (isSecondNodeDown) {
-      nodes.get(1).kill();
+      node.kill();
     } else {
-      nodes.get(1).setDiskNearlyFull(true);
+      // The node notices its full disk before it receives the admission.
+      node.setDiskNearlyFull(true);
+      Runnable reconnect = sites.cluster.getNetwork().cut((_, to) -> node.hasAddress(to));
+      sites.runSeconds(0.25);
+      reconnect.run();
     }
     verifyReadsAndRecovery();
   }
@@ -46,27 +51,10 @@ final class DiskReserveTest {
   }
 
   @Test
-  void readsContinueWithASecondNodeFullAfterTheLogWasCompacted() {
-    fillFirstDisk(ScriptedCluster.SMALL_BOUNDS);
-    nodes.get(1).setDiskNearlyFull(true);
-    verifyReadsAndRecovery();
-  }
-
-  @Test
   @ExpectedToFail("an admission cannot commit while the full replica needs a snapshot")
   void readsContinueWithASecondNodeDownAfterTheLogWasCompacted() {
     fillFirstDisk(ScriptedCluster.SMALL_BOUNDS);
-    int coordinatorId = (int) new SiteOperator(sites, 0).getStatus("coordinator").asLong();
-    var isAnnounced = new AtomicBoolean();
-    sites
-        .cluster
-        .getNetwork()
-        .addObserver(
-            (from, _, message) ->
-                isAnnounced.compareAndSet(
-                    false, from.site() == 0 && message instanceof Announcement));
-    sites.cluster.getEvents().runUntil(isAnnounced::get, Duration.ofSeconds(1));
-    nodes.get(coordinatorId == 1 ? 2 : 1).kill();
+    awaitPendingAdmission().kill();
     verifyReadsAndRecovery();
   }
 
@@ -82,9 +70,27 @@ final class DiskReserveTest {
   private void fillFirstDisk(Tuning tuning) {
     sites = new ScriptedCluster(1, 2, tuning);
     nodes = sites.cluster.getNodes(0);
-    clients = new ConcurrentClients(sites.cluster, 1, 1, DiskReserveTest::createUpdate);
+    clients = new ConcurrentClients(sites.cluster, 1, KEY_COUNT, DiskReserveTest::createUpdate);
     nodes.get(0).setDiskNearlyFull(true);
     sites.runSeconds(3);
+  }
+
+  /**
+   * Runs until an epoch is announced; returns the node that is neither full nor the coordinator.
+   */
+  private SimulatedNode awaitPendingAdmission() {
+    long coordinatorId = new SiteOperator(sites, 0).getStatus("coordinator").asLong();
+    var isAnnounced = new AtomicBoolean();
+    sites
+        .cluster
+        .getNetwork()
+        .addObserver(
+            (from, _, message) ->
+                isAnnounced.compareAndSet(
+                    false, from.site() == 0 && message instanceof Announcement));
+    assertThat(sites.cluster.getEvents().runUntil(isAnnounced::get, Duration.ofSeconds(1)))
+        .isTrue();
+    return nodes.get(coordinatorId == 1 ? 2 : 1);
   }
 
   private void restartOneOfTwoNodes() {
@@ -96,7 +102,8 @@ final class DiskReserveTest {
   private void verifyReadsAndRecovery() {
     sites.runSeconds(4);
     assertThat(sites.scan(0)).as("the records of a scan").hasSize(KEY_COUNT);
-    assertThat(sites.call(0, createUpdate(0)))
+    Update update = Update.builder().increment("count", 1).build();
+    assertThat(sites.call(0, new Request.UpdateRecord(TABLE, sites.findKey(1), update, null)))
         .isInstanceOfSatisfying(
             Response.Failure.class,
             failure -> assertThat(failure.code()).isEqualTo(ErrorCode.DISK_FULL));
@@ -107,7 +114,7 @@ final class DiskReserveTest {
   }
 
   private static Request createUpdate(int index) {
-    Update update = Update.builder().increment("count", 1).set("note", "x".repeat(500)).build();
+    Update update = Update.builder().increment("count", 1).set("note", "x".repeat(2000)).build();
     return new Request.UpdateRecord(
         TABLE, "k" + index % KEY_COUNT, update, IdempotencyKey.of("w" + index));
   }

@@ -57,7 +57,7 @@ final class MembershipTest {
   void fullNodeThatDoesNotLagBlocksTheStopOfAnother() {
     var site =
         new SiteOperator(
-            new ScriptedCluster(1, ClusterSettings.of(1, 4, 4, 1, ScriptedCluster.SMALL_BOUNDS)),
+            new ScriptedCluster(1, ClusterSettings.of(1, 4, 2, 1, ScriptedCluster.SMALL_BOUNDS)),
             0);
     site.getNode(3).setDiskFull(true);
     site.waitUntil(_ -> site.getStatus("nodes", 3, "disk_full").asBoolean());

@@ -26,6 +26,7 @@ import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Scenarios under load, on slow machines that a few thousand requests a second saturate. */
 final class OverloadTest {
@@ -46,6 +47,7 @@ final class OverloadTest {
   private int startedCount;
   private long maxLatencyNanos;
   private boolean isLoadRunning;
+  private boolean isDataCached = true;
 
   @ParameterizedTest
   @ValueSource(ints = {KEY_COUNT / 2, KEY_COUNT})
@@ -54,6 +56,23 @@ final class OverloadTest {
     runHealAt60PercentLoad();
 
     verifyUndisturbed(CatchUpMessage.RowChunk.class);
+  }
+
+  @Test
+  @ExpectedToFail("the replay of a backlog takes capacity that requests need")
+  void replayNearSaturationFailsNoRequest() {
+    isDataCached = false;
+    startCluster(2);
+    double capacity = measureCapacity();
+    sites.isolate(1);
+    runClosedLoop(
+        1, (int) (capacity / 2), index -> createWrite(index % KEY_COUNT, "status", "closed"));
+    startLoad(0.9 * capacity);
+    sites.runSeconds(1);
+    sites.heal();
+    sites.runSeconds(5);
+    stopLoad();
+    assertThat(errors).isEmpty();
   }
 
   private void runHealAt60PercentLoad() {
@@ -127,8 +146,9 @@ final class OverloadTest {
   }
 
   private void startCluster(int siteCount) {
-    ClusterSettings settings = ClusterSettings.of(siteCount, 3, 6, 1, BOUNDS);
-    sites = new ScriptedCluster(1, settings.withCosts(CostModel.of(10)).withCachedData());
+    ClusterSettings settings =
+        ClusterSettings.of(siteCount, 3, 6, 1, BOUNDS).withCosts(CostModel.of(10));
+    sites = new ScriptedCluster(1, isDataCached ? settings.withCachedData() : settings);
     runClosedLoop(
         0,
         KEY_COUNT,
