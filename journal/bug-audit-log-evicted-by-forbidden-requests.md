@@ -4,5 +4,6 @@
 - **Symptom.** A `count` token sent administrative requests with a `name` of 15 MB. After 27 s, all earlier events were gone.
 - **Cause.** Events copied unvalidated arguments, and all keys of a forbidden multi-get or bulk. The queue was bounded by keys, not bytes.
 - **Fix.** An argument is recorded only if it is valid. The keys of forbidden requests have a quota per token. Long keys weigh more in the queue.
-- **Cost.** Beyond the quota, a forbidden request's keys are counted, not listed. Permitted requests are recorded whole, so they still use up the log.
-- **Test.** `GatewayTest.boundsTheAuditEventsOfForbiddenRequests`.
+  Another tester then did the same with a `read` token and 160 multi-gets of long absent keys, so those share the quota.
+- **Cost.** Beyond the quota, such keys are counted, not listed. All others are recorded, so enough permitted requests still use up the log.
+- **Test.** `GatewayTest.boundsTheAuditEventsOfForbiddenRequests` and `boundsLongAbsentKeysButListsEveryReturnedOne`.

@@ -164,6 +164,14 @@ final class AuditEvents {
     };
   }
 
+  /** Returns whether {@code request} is a read that got no record for its key at {@code index}. */
+  static boolean isKeyUnread(Request request, Response response, int index) {
+    return response instanceof Response.Records found
+        ? found.records().get(index) == null
+        : response instanceof Response.Failure
+            && (request instanceof Request.Get || request instanceof Request.MultiGet);
+  }
+
   private static List<String> getDisclosedKeys(@Nullable Response response) {
     return switch (response) {
       case Response.QueryPage page -> page.keys();

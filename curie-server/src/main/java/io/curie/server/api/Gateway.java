@@ -269,7 +269,9 @@ public final class Gateway {
           audit.endWrite(this);
         }
         if (isAudited(response)) {
-          createEvents(response).forEach(audit::add);
+          for (AuditEvent event : createEvents(response)) {
+            audit.add(event, index -> AuditEvents.isKeyUnread(request, response, index));
+          }
         }
       }
       callback.accept(response);

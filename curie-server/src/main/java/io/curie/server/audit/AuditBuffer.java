@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 
 /** Collects one shard's events, so that the hand-off to the log's thread is rare. */
@@ -15,7 +16,7 @@ public final class AuditBuffer {
    */
   private static final int ITEM_CHAR_COUNT = 64;
 
-  private final ForbiddenKeyQuota forbiddenKeys = new ForbiddenKeyQuota();
+  private final KeyQuota keyQuota = new KeyQuota();
   private final AuditLog log;
   private List<AuditEvent> events = new ArrayList<>();
   private int itemCount;
@@ -33,7 +34,12 @@ public final class AuditBuffer {
   }
 
   public void add(AuditEvent event) {
-    AuditEvent bounded = forbiddenKeys.limitKeys(event);
+    add(event, _ -> false);
+  }
+
+  /** {@code isUnreadIndex} selects the keys of a read that returned no record. */
+  public void add(AuditEvent event, IntPredicate isUnreadIndex) {
+    AuditEvent bounded = keyQuota.limitKeys(event, isUnreadIndex);
     events.add(bounded);
     itemCount++;
     for (String key : bounded.keys()) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param result {@code ok}, {@code partial} for a bulk with failures, {@code started}, or an error
  *     code
  * @param keys the keys that the request named or the response disclosed
- * @param omittedKeyCount the number of further keys of a forbidden request or a backup
+ * @param omittedKeyCount the number of further keys of a backup, or beyond the {@link KeyQuota}
  */
 public record AuditEvent(
     long timeMillis,
@@ -26,8 +26,8 @@ public record AuditEvent(
     String result,
     List<String> keys,
     int omittedKeyCount) {
-  /** Returns this event with only its first {@code keyCount} keys. */
-  AuditEvent truncateKeys(int keyCount) {
+  /** Returns this event with only {@code keptKeys} of its keys. */
+  AuditEvent retainKeys(List<String> keptKeys) {
     return new AuditEvent(
         timeMillis,
         credential,
@@ -36,8 +36,8 @@ public record AuditEvent(
         table,
         target,
         result,
-        List.copyOf(keys.subList(0, keyCount)),
-        omittedKeyCount + keys.size() - keyCount);
+        keptKeys,
+        omittedKeyCount + keys.size() - keptKeys.size());
   }
 
   /** Writes one line. The caller formats the time, which consecutive events mostly share. */

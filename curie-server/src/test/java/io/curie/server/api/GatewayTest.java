@@ -226,6 +226,20 @@ final class GatewayTest implements Backend {
   }
 
   @Test
+  void boundsLongAbsentKeysButListsEveryReturnedOne() throws IOException {
+    List<String> keys = new ArrayList<>(Collections.nCopies(1000, "k".repeat(1024)));
+    keys.add("case-17");
+    startRequest(new Request.MultiGet("cases", keys, null));
+    runOnLoop(() -> responder.accept(new Response.Records(Collections.nCopies(1001, null))));
+    String returnedKey = "r".repeat(1024);
+    startRequest(new Request.Scan("cases", 1, null, null));
+    runOnLoop(() -> responder.accept(new Response.KeyPage(List.of(returnedKey), null)));
+    assertThat(String.join("", readAuditLog()))
+        .hasSizeLessThan(300_000)
+        .contains("case-17", returnedKey);
+  }
+
+  @Test
   void auditsWriteThatIsStillRunning() throws IOException {
     var write =
         new Request.UpdateRecord("cases", "case-17", Update.builder().set("a", 1).build(), null);
