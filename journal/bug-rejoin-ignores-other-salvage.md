@@ -6,3 +6,5 @@
 - **Fix:** It merges all of them.
 - **Cost:** None.
 - **Test:** `RecoveryTest.rejoinMergesEverySalvageInItsDirectory`
+
+A second tester found that the first fix failed on an undone salvage of a running site. `rejoin` now skips and names such a salvage.

@@ -9,3 +9,6 @@
   peers are all lost.
 - **Cost:** The restored site must be salvaged and rejoined.
 - **Test:** `RejoinTest.cutOffSiteDoesNotSpreadABackupOfRejoinedWrites`
+
+A second tester lost all sites, and with them the closed actors. A salvage actor in a vector now also proves that its incarnation has ended:
+`RejoinTest.backupFromBeforeARejoinDoesNotMergeWithOneFromAfterIt`.

@@ -274,6 +274,10 @@ final class RecoveryTest {
 
   @Test
   void rejoinMergesEverySalvageInItsDirectory() throws IOException {
+    // The restart undoes this salvage, so the rejoin skips it.
+    execute("site salvage --yes " + backups).assertSuccess();
+    cluster.kill(cluster.listNodes(0));
+    cluster.start(RunOptions.SMALL);
     assertConvergence();
     cluster.cutGroups(List.of(List.of(0), List.of(1), List.of(2)));
     for (int site = 1; site < 3; site++) {

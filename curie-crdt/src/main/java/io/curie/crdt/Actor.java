@@ -1,5 +1,6 @@
 package io.curie.crdt;
 
+import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -42,6 +43,23 @@ public final class Actor {
         && IntStream.iterate(getSalvageActor(actor), Actor::getNextSalvageActor)
             .limit(MAX_SUCCESSOR_DISTANCE)
             .anyMatch(candidate -> candidate == successor);
+  }
+
+  /**
+   * Returns whether {@code vector} has more epochs than {@code other} of an incarnation that has
+   * rejoined in {@code other}. The rejoin gave the writes of those epochs other dots.
+   */
+  public static boolean isAheadOfRejoin(VersionVector vector, VersionVector other) {
+    return listRejoinedActors(other).stream()
+        .anyMatch(actor -> vector.get(actor) > other.get(actor));
+  }
+
+  /** Returns the incarnations of {@code vector} that have rejoined, in ascending order. */
+  public static List<Integer> listRejoinedActors(VersionVector vector) {
+    return IntStream.range(0, vector.size())
+        .mapToObj(vector::getActor)
+        .filter(actor -> !isSalvageActor(actor) && vector.get(getSalvageActor(actor)) > 0)
+        .toList();
   }
 
   /** Returns the counters of the salvage actors in {@code vector}. */

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Named scenarios on a group of nodes 0 to 2, led by node 0. All durations are simulated. */
 final class GroupHostTest {
@@ -288,6 +289,19 @@ final class GroupHostTest {
     }
     cluster.runFor(delayMillis);
     List.of(first, second, third).forEach(node -> node.crash(mayGarble));
+  }
+
+  @Test
+  @ExpectedToFail("a copy from before format version 3 has no file identity to compare")
+  void copyFromAnOlderReleaseNeedsConfirmation() {
+    List.of(first, second, third).forEach(node -> node.crash(/* mayGarble= */ false));
+    second.endpoint = "original\ninode=copy";
+    List.of(second, third).forEach(TestNode::start);
+    cluster.runFor(3_000);
+    TestNode leader = cluster.findLeader(GROUP);
+    first.start();
+
+    assertThat(leader).isNull();
   }
 
   @Test

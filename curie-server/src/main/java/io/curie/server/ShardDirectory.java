@@ -51,11 +51,11 @@ final class ShardDirectory {
     Path owner = getLogPath().resolve(OWNER_FILE);
     String machineId =
         Files.isReadable(MACHINE_ID_FILE) ? Files.readString(MACHINE_ID_FILE).strip() : "";
-    return "machine_id=%s inode=%s created=%s"
+    return "machine_id=%s inode=%s changed=%s"
         .formatted(
             machineId,
             Files.getAttribute(owner, "unix:ino"),
-            Files.getAttribute(owner, "creationTime"));
+            Files.getAttribute(owner, "unix:ctime"));
   }
 
   boolean isEmpty() {

@@ -2,9 +2,11 @@ package io.curie.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.support.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,5 +26,19 @@ final class ShardDirectoryTest {
     assertThat(copy.readFileIdentity()).isNotEqualTo(identity);
     assertThat(new ShardDirectory(root.resolve("renamed"), List.of(), 0).readFileIdentity())
         .isEqualTo(identity);
+  }
+
+  @Test
+  void fileIdentityChangesWhenACopyOverwritesTheFiles(@TempDir Path root) throws IOException {
+    var shard = new ShardDirectory(root, List.of(), 0);
+    shard.writeOwner();
+    String identity = shard.readFileIdentity();
+    Path owner = shard.getLogPath().resolve("owner");
+    // File times have the resolution of a kernel tick.
+    Polling.sleep(Duration.ofMillis(50));
+
+    Files.write(owner, Files.readAllBytes(owner));
+
+    assertThat(shard.readFileIdentity()).isNotEqualTo(identity);
   }
 }

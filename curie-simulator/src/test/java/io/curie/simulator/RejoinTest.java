@@ -116,6 +116,40 @@ final class RejoinTest {
   }
 
   @Test
+  void backupFromBeforeARejoinDoesNotMergeWithOneFromAfterIt() {
+    increment(2, "counted", 100);
+    sites.awaitQuiescence();
+    sites.isolate(2);
+    increment(2, "counted", 5);
+    Backups.Image before = backups.createBackup(2);
+    salvageAndRejoin(2);
+    Backups.Image after = backups.createBackup(0);
+    sites.isolate(2);
+    IntStream.range(0, 3).forEach(cluster::wipeSite);
+    sites.runSeconds(2);
+    IntStream.range(0, 3).forEach(site -> cluster.getNodes(site).forEach(SimulatedNode::start));
+    backups.restore(0, after);
+    backups.restore(2, before);
+
+    sites.heal();
+    sites.runSeconds(20);
+
+    assertThat(getCounts(sites.scan(0))).isEqualTo(Map.of("counted", 105L));
+    assertThat(
+            new SiteOperator(sites, 0)
+                .call(
+                    "backup.restore",
+                    Map.of(
+                        "cluster",
+                        cluster.getConfig().getFingerprint(),
+                        "vector",
+                        before.vector())))
+        .isInstanceOf(Response.Failure.class);
+    salvageAndRejoin(2);
+    assertThat(sites.awaitTotalCount()).isEqualTo(105);
+  }
+
+  @Test
   void newCoordinatorDoesNotRetireARunningSite() {
     var operator = new SiteOperator(sites, 0);
     Value actors = operator.execute("site.describe", Map.of("name", "site2")).get("actors");

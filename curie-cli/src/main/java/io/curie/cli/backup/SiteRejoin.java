@@ -20,6 +20,7 @@ import io.curie.support.Parallel;
 import io.curie.support.Polling;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -72,9 +73,7 @@ public final class SiteRejoin {
       throw new IllegalArgumentException(
           directory.root() + " holds no salvage; see `curie site salvage`");
     }
-    for (Manifest salvage : salvages) {
-      waitForAgreement(salvage, progress);
-    }
+    salvages = fenceIncarnations(salvages, progress);
     for (Manifest salvage : salvages) {
       RejoinPlan plan = mergeSalvage(salvage, progress);
       waitForAgreement(salvage, progress);
@@ -91,6 +90,38 @@ public final class SiteRejoin {
   /** Returns the keys with salvaged increments that {@link #run} could not merge. */
   public Set<RecordKey> getIncompleteKeys() {
     return incompleteKeys;
+  }
+
+  /**
+   * Returns {@code salvages} without those that a restart has undone. This site's come first,
+   * because their fence waits until every other site is heard or retired.
+   */
+  private List<Manifest> fenceIncarnations(List<Manifest> salvages, Consumer<String> progress)
+      throws IOException {
+    String siteName = site.send(ApiRequest.getStatus()).path("site").asText();
+    List<Manifest> fenced = new ArrayList<>();
+    for (Manifest salvage :
+        salvages.stream()
+            .sorted(Comparator.comparing(manifest -> !manifest.site().equals(siteName)))
+            .toList()) {
+      if (!fenced.isEmpty() && isRunning(salvage)) {
+        progress.accept(
+            "Skipping %s, because %s is running with that data."
+                .formatted(salvage.id(), salvage.site()));
+      } else {
+        waitForAgreement(salvage, progress);
+        fenced.add(salvage);
+      }
+    }
+    return fenced;
+  }
+
+  private boolean isRunning(Manifest salvage) throws IOException {
+    return site.send(
+            ApiRequest.administer(AdminOperation.SITE_DESCRIBE, Map.of("name", salvage.site())))
+        .path("running_actors")
+        .valueStream()
+        .anyMatch(actor -> actor.asInt() == getActor(salvage));
   }
 
   private RejoinPlan mergeSalvage(Manifest salvage, Consumer<String> progress) throws IOException {

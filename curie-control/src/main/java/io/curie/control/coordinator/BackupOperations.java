@@ -5,6 +5,7 @@ import io.curie.control.api.CatchUp;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.PartitionProgress;
 import io.curie.control.api.Pin;
+import io.curie.crdt.Actor;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.CurieException;
@@ -146,6 +147,13 @@ final class BackupOperations {
     if (state.getLayout().endedActors().isFencedAhead(vector, epoch.vector())) {
       throw createConflict(
           "the backup has writes of a retired incarnation that no site had; copy them with restore-table");
+    }
+    // With a base, the vector is only the epoch of a rejoin.
+    if (!arguments.contains("base")
+        && (Actor.isAheadOfRejoin(vector, epoch.vector())
+            || Actor.isAheadOfRejoin(epoch.vector(), vector))) {
+      throw createConflict(
+          "the backup and the site have the same writes from before and after a rejoin; copy its tables with restore-table");
     }
     CatchUp listed = epoch.catchUp();
     CatchUp restore = listed != null && listed.isRestore() ? listed : null;

@@ -2,6 +2,7 @@ package io.curie.control.coordinator;
 
 import io.curie.control.api.CatchUp;
 import io.curie.control.api.Epoch;
+import io.curie.crdt.Actor;
 import io.curie.crdt.VersionVector;
 import io.curie.runtime.Environment;
 import java.time.Duration;
@@ -106,6 +107,7 @@ final class HistoryExchange {
   boolean provesRollback(PeerUpdate update) {
     int actor = state.getEpoch().actor();
     return update.endedActors().isFenced(actor)
+        || Actor.isAheadOfRejoin(state.getEpoch().vector(), update.vector())
         || !listActorsAhead(update.closedActors(), state.getEpoch().vector(), update.vector())
             .isEmpty()
         || update.vector().get(actor) > state.getEpoch().number()
@@ -119,6 +121,9 @@ final class HistoryExchange {
     Epoch epoch = state.getEpoch();
     List<Integer> actors =
         new ArrayList<>(listActorsAhead(epoch.closedActors(), update.vector(), epoch.vector()));
+    if (Actor.isAheadOfRejoin(update.vector(), epoch.vector())) {
+      actors.add(update.actor());
+    }
     actors.addAll(
         state
             .getTerms()

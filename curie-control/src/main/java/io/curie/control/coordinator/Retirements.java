@@ -122,6 +122,8 @@ final class Retirements {
     VersionVector causes = arguments.decode("vector", VersionVector::decode);
     checkStopped(actors);
     adopt(new EndedActors(actors, List.of()));
+    // A restored cluster has forgotten its fences, but the salvage may hold writes of those actors.
+    adopt(new EndedActors(Actor.listRejoinedActors(state.getEpoch().vector()), List.of()));
     List<Integer> fenced = layoutManager.getProposedLayout().endedActors().fenced();
     return Value.from(
         Map.of(
