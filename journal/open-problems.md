@@ -1,14 +1,26 @@
 # Open problems
 
-## Failing seeds
+The README lists the [reproduced bugs](../README.md#known-issues).
 
-No run of 100,000 seeds has passed yet. These fail at `69b58546`, [2 of 100,200](simulation-checker.md#large-runs), and were not traced:
+## Simulator
 
-- 70913818: after a rollback, `site.fence` kept naming one site as pending, so the rejoin never completed.
-- 70955850: a read of the change feed got no answer for 7 s, starting about 10 s after its site's last fault.
+No run of 100,000 seeds has passed yet. The two seeds that [failed](simulation-checker.md#large-runs) at `69b58546` have been traced, but only about
+1,900 seeds have run on parts of the fixes of 0.2.0, and the mutations were not all run again. Seed 1034 exceeded its time limit on a saturated machine, and was not traced.
 
-The mutation `snapshot-has-staged-rows` survives `IndexModelTest`. Probably that test noticed it only through discarded versions, whose rows now get their own
-write-back entries, and checks no snapshot of a published catch-up closely enough.
+## Suspected from the code
+
+None of these has been reproduced on real processes, and none has a test.
+
+- Concurrent discards can leave a field without a value if they are at different levels, or if the kept value was replaced meanwhile. A stale discard of the id `map` can do nothing.
+  With no visible value, `surviving_edit` names a discard.
+- A part of a bulk that an earlier release applied counts twice if it is resent at other positions after the upgrade. A form with a typed blank input gets 422 if it is retried across the upgrade.
+- The retry of an applied index drop gets 404. Operations on nodes and sites have no idempotency key, although the command line retries them.
+- A salvage applies the rest of each log without a checkpoint, so one during a very large merge can exhaust the heap. An admission lists its keys in one step.
+- The upgrade's index migration may stop a node whose disk is full. A half-full node may not refill beside its quarantined shard.
+- Long request heads stay charged, and a context's counters have no size limit.
+- Snapshots within a site resend their window after 0.5 s without an acknowledgment. A partition that loses its majority during a catch-up holds its shard's window.
+- A relayed link is only logged, and the status stays `healthy`.
+- A branch that a peer brings between a restore's last check and its admission is still joined. Two simultaneous rejoins of one incarnation can choose the same actor.
 
 ## Unexplained failures
 
@@ -16,18 +28,12 @@ Each counts as a bug until its cause is known.
 
 - On intermediate builds, 18 cases of `HealQueryTest` missed their precondition, and a case of `CatchUpRoundsTest` found an index that differed from the scan.
   The checker then scanned only one page, which may explain the latter.
-- A variant of `SlowStoreTest` with probe reads once had a failed write.
+- On a saturated machine, the heal benchmark once found a page and a count wrong by one key. Its oracle assumed an atomic merge, which may explain that.
 - The tag sweep [slowed the discarding](heal-throughput.md#discarding-on-slow-disks) in `AbandonedRestoreTest`. Larger steps compensate for that, but the cause remains.
 - A load of 5 x 3 nodes on 6 cores had 60 `outcome_unknown` writes, a site of 40 nodes had 2,919 client timeouts, and one scheduler trial stalled for 5 s.
 
-## Resolutions and rollbacks
-
-- A salvage is refused if an earlier rejoin merged another branch of the same incarnation. Only `restore-table` can then copy it.
-  Floors that version 0.1.0 pruned after a retirement are not archived, so the later increments of those counters are still lost.
-
 ## Disks and misconfigured nodes
 
-- With one replica full and lagging, reads stop if the other two [fail within a second](damaged-replicas.md#a-full-follower-blocked-reads) and only one returns.
 - Two refills were found [between their snapshot and first append](history-check.md#a-second-wipe-during-a-refill). Whether they had stalled is unknown.
 - Without a coordinator, a node's status knows only the full disks of the nodes that it shares groups with.
 
@@ -95,8 +101,7 @@ The [measurements](background-disturbances.md#real-processes) miss these targets
 
 ## Import, backups and tokens
 
-- An import creates a record without fields as an ordinary empty one, even if its row says `deleted_concurrently`.
-- `restore-table` rejects one conflicting object of over 16 MiB. Beyond 4 MiB of members that conflicting objects share, it copies them only to the displayed one.
+- `restore-table` rejects one conflicting object of over 16 MiB.
 
 ## Cost of applying
 
