@@ -28,7 +28,7 @@ import java.util.stream.Stream;
  * causal order.
  */
 final class AdmittedDeltas {
-  private static final int BATCH_BYTES = 16 << 10;
+  private static final int MIN_BATCH_BYTES = 16 << 10;
   private static final int KEY_BATCH_BYTES = 1 << 20;
 
   private final BiConsumer<RecordKey, List<Delta>> merger;
@@ -36,6 +36,9 @@ final class AdmittedDeltas {
 
   private final Map<Integer, UnloadedDeltas> unloadedByActor = new TreeMap<>();
   private final DeltaLog log;
+
+  /** A record is rewritten once per batch, so batches are as large as the memory allows. */
+  private long batchBytes = MIN_BATCH_BYTES;
 
   AdmittedDeltas(DeltaLog log, BiConsumer<RecordKey, List<Delta>> merger) {
     this.log = log;
@@ -51,6 +54,7 @@ final class AdmittedDeltas {
       entries.forEach(this::loadDelta);
       return;
     }
+    batchBytes = Math.max(MIN_BATCH_BYTES, maxLoadedBytes);
     entries.stream()
         .map(Header::dot)
         .collect(Collectors.groupingBy(Dot::actor, Collectors.summarizingLong(Dot::sequence)))
@@ -164,7 +168,7 @@ final class AdmittedDeltas {
   }
 
   private void loadBatch() {
-    for (long loadedBytes = 0; loadedBytes < BATCH_BYTES && hasUnloadedDeltas(); ) {
+    for (long loadedBytes = 0; loadedBytes < batchBytes && hasUnloadedDeltas(); ) {
       Header next =
           unloadedByActor.values().stream()
               .map(UnloadedDeltas::readFirst)
