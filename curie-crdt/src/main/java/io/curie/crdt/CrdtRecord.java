@@ -442,7 +442,6 @@ public final class CrdtRecord {
     // The flags stay if the keys do, and no touched value may compete with another.
     if (splice.changesKeys()
         || delta.writesExistenceEntry()
-        || source.getFirst().confirmsFields()
         || !hasFlag(HAS_EXACT_FLAGS)
         || (hasFlag(HAS_OVERLAPS | HAS_CONFLICTS) && !splice.touchesOnlyPlainEntries())) {
       result.initializeFlags();

@@ -61,7 +61,7 @@ record Entry(
     return pathLength == 0 || isFloor() || isResolution() ? 0 : getLength();
   }
 
-  /** Returns whether this is a {@link Confirmation}. */
+  /** Returns whether this is an existence entry that {@code keep} wrote to a record with fields. */
   boolean confirmsFields() {
     return pathLength == 0 && valueLength > 0;
   }

@@ -19,6 +19,9 @@ final class MutationEvaluator {
   /** Gateways refuse a smaller update already, but a log of version 0.1.0 can hold one. */
   private static final long MAX_EXPANDED_PATH_BYTES = 4L * Limits.MAX_BODY_BYTES;
 
+  /** The value of an existence entry that {@link Entry#confirmsFields}. */
+  private static final byte[] CONFIRMS_FIELDS = {1};
+
   private final CrdtRecord record;
   private final EntryReader reader;
   private final @Nullable ReadContext context;
@@ -69,20 +72,8 @@ final class MutationEvaluator {
       throw new CurieException(ErrorCode.ERASED, "record was erased");
     }
     return switch (mutation) {
-      case Mutation.Edit edit -> {
-        Delta delta =
-            new MutationEvaluator(record, context, edit, stamp, restartSequence)
-                .evaluateEdits(edit, null);
-        // An update that replaces the last confirmed value must not look like a delete.
-        boolean needsConfirmation =
-            !edit.rules().isLegacy()
-                && (edit.keep() || Confirmation.isKept(record))
-                && RecordFlags.isDeletedConcurrently(record.apply(delta).openReader());
-        yield needsConfirmation
-            ? new MutationEvaluator(record, context, edit, stamp, restartSequence)
-                .evaluateEdits(edit, record.getFrontier().including(stamp.dot()))
-            : delta;
-      }
+      case Mutation.Edit edit ->
+          new MutationEvaluator(record, context, edit, stamp, restartSequence).evaluateEdits(edit);
       case Mutation.Delete(Requirement requirement, Protection protection, Mutation.Rules rules) ->
           new MutationEvaluator(
                   record,
@@ -128,8 +119,7 @@ final class MutationEvaluator {
     return delta.build();
   }
 
-  /** Unless {@code confirmedDots} is null, the result has a {@link Confirmation} of them. */
-  private Delta evaluateEdits(Mutation.Edit mutation, @Nullable VersionVector confirmedDots) {
+  private Delta evaluateEdits(Mutation.Edit mutation) {
     if (mutation.keep() && context != null && isDeletedSinceRead(mutation)) {
       throw new CurieException(
           ErrorCode.PRECONDITION_FAILED,
@@ -167,15 +157,7 @@ final class MutationEvaluator {
         }
       }
     }
-    if (mayCreate && !record.isPresent()) {
-      writeExistenceEntry(DeltaBuilder.NO_VALUE);
-    } else if (isLegacy) {
-      updateVersion2ExistenceEntry(mutation.keep());
-    } else if (confirmedDots != null) {
-      confirmValues(confirmedDots);
-    } else if (mutation.keep()) {
-      confirmValues(context == null ? record.getFrontier() : context.getFrontier());
-    }
+    updateExistenceEntry(mayCreate && !record.isPresent(), mutation.keep());
     return delta.build();
   }
 
@@ -205,25 +187,18 @@ final class MutationEvaluator {
     }
   }
 
-  private void confirmValues(VersionVector dots) {
-    if (Confirmation.hasCreationEntry(reader)) {
-      // There is no delete to overrule, so any concurrent one must mark the record.
-      writeExistenceEntry(Confirmation.encodeValue(VersionVector.EMPTY));
-    } else if (record.isPresent() && delta.getResultDataSize() == 0) {
-      writeExistenceEntry(DeltaBuilder.NO_VALUE);
-    } else {
-      writeExistenceEntry(Confirmation.encodeValue(dots));
-    }
-  }
-
-  private void updateVersion2ExistenceEntry(boolean keep) {
-    if (keep && protection == Protection.NONE) {
+  /**
+   * The entry of a {@code keep} records that it confirmed fields. If a concurrent delete removes
+   * them all, the record is thereby listed as a conflict again, instead of remaining empty.
+   */
+  private void updateExistenceEntry(boolean isCreation, boolean keep) {
+    if (isCreation || (keep && protection == Protection.NONE)) {
       writeExistenceEntry(DeltaBuilder.NO_VALUE);
     } else if (keep || (reader.hasExistenceEntry() && reader.getEntry(0).confirmsFields())) {
       if (record.isPresent() && delta.getResultDataSize() == 0) {
         writeExistenceEntry(DeltaBuilder.NO_VALUE);
       } else if (keep) {
-        writeExistenceEntry(Confirmation.VERSION_2_VALUE);
+        writeExistenceEntry(CONFIRMS_FIELDS);
       }
     }
   }

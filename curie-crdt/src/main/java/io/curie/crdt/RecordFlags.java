@@ -50,9 +50,13 @@ final class RecordFlags {
                 .hasNestedConflict());
   }
 
-  /** Returns whether a present record survived a concurrent delete that no keep has confirmed. */
+  /**
+   * Returns whether a present record survived a concurrent delete: it has no existence entry, or
+   * nothing but existence entries that confirmed fields.
+   */
   static boolean isDeletedConcurrently(EntryReader entries) {
-    return !Confirmation.hasCreationEntry(entries) && !Confirmation.hasConfirmedValue(entries);
+    return !entries.hasExistenceEntry()
+        || entries.scan(EntryKey.EXISTENCE_KEY, Entry::confirmsFields) == null;
   }
 
   /** Returns the stamp of the latest edit, or null unless the record was deleted concurrently. */

@@ -7,7 +7,6 @@ import io.curie.protocol.FieldEdit;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordContent;
 import io.curie.protocol.Requirement;
-import io.curie.protocol.TypedValue;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import java.util.List;
@@ -60,18 +59,6 @@ final class RecordCopyTest {
   private static void writeContent(RecordContent content, Replica target) {
     ReadContext context = target.record.isPresent() ? target.getContext() : null;
     RecordContent written = context == null ? content : new RecordContent(content.fields(), false);
-    if (written.deletedConcurrently() && written.fields().isEmpty()) {
-      // As in an import, a keep without values creates such a record.
-      var emptySet = new TypedValue(TypedValue.Type.SET, Value.from(List.of()));
-      target.write(
-          Mutation.of(
-              new Update(
-                  List.of(new FieldEdit.Put(FieldPath.of("a"), emptySet, true)),
-                  true,
-                  null,
-                  Requirement.NONE)),
-          null);
-    }
     for (List<FieldEdit> edits : written.toEditSteps()) {
       // The displayed value must not depend on the clock.
       target.clockMillis -= 1000;

@@ -49,9 +49,6 @@ final class Specification {
 
   private final List<Operation> operations = new ArrayList<>();
 
-  /** For each keep by its id, the operations whose values it confirms. */
-  private final Map<Integer, BitSet> confirmations = new HashMap<>();
-
   /**
    * Adds an operation, whose id is the number of earlier operations.
    *
@@ -66,7 +63,7 @@ final class Specification {
             (BitSet) (read == null ? known : read).clone(), new ArrayList<>(), new ArrayList<>());
     if (mutation instanceof Mutation.Edit update) {
       List<Write> visible = listSurvivors(known);
-      if (read == null && visible.isEmpty()) {
+      if (update.keep() || (read == null && visible.isEmpty())) {
         operation.removals().add(write -> write.path().isEmpty());
         operation.writes().add(new Write(origin, List.of(), Type.MAP, Value.NULL));
       }
@@ -75,29 +72,6 @@ final class Specification {
       operation.removals().add(_ -> true);
     }
     operations.add(operation);
-    if (mutation instanceof Mutation.Edit update && !listSurvivors(known).isEmpty()) {
-      addConfirmation(operation, origin, known, update.keep());
-    }
-  }
-
-  /** An update never marks a record, and a keep lifts the mark. */
-  private void addConfirmation(Operation operation, Origin origin, BitSet known, boolean keep) {
-    var result = (BitSet) known.clone();
-    result.set(origin.id());
-    if (!keep && (isMarked(known) || !isMarked(result))) {
-      return;
-    }
-    boolean hasCreation = listSurvivors(known).stream().anyMatch(this::isCreation);
-    operation.writes().add(new Write(origin, List.of(), Type.MAP, Value.NULL));
-    if (!hasCreation && listSurvivors(result).stream().allMatch(write -> write.path().isEmpty())) {
-      operation.removals().add(write -> write.path().isEmpty());
-      return;
-    }
-    operation.removals().add(write -> write.path().isEmpty() && !isCreation(write));
-    confirmations.put(origin.id(), hasCreation ? new BitSet() : operation.observed());
-    if (!keep || isMarked(result)) {
-      confirmations.put(origin.id(), result);
-    }
   }
 
   private static void addEdit(
@@ -155,27 +129,11 @@ final class Specification {
         && update.keep()
         && read != null
         && (listSurvivors(known).stream().noneMatch(write -> read.get(write.origin().id()))
-            || (!isMarked(read) && isMarked(known)));
+            || (hasCreation(read) && !hasCreation(known)));
   }
 
-  private boolean isCreation(Write write) {
-    return write.path().isEmpty() && !confirmations.containsKey(write.origin().id());
-  }
-
-  /** Returns whether neither the record's creation nor a value that a keep confirmed survives. */
-  private boolean isMarked(BitSet known) {
-    List<Write> survivors = listSurvivors(known);
-    var confirmed = new BitSet();
-    select(survivors, write -> write.path().isEmpty())
-        .forEach(
-            keep -> confirmed.or(confirmations.getOrDefault(keep.origin().id(), new BitSet())));
-    return survivors.stream()
-        .noneMatch(
-            write ->
-                write.path().isEmpty()
-                    ? isCreation(write)
-                    : confirmed.get(write.origin().id())
-                        && (write.type() != Type.COUNTER || !hasLaterIncrement(write, survivors)));
+  private boolean hasCreation(BitSet known) {
+    return listSurvivors(known).stream().anyMatch(write -> write.path().isEmpty());
   }
 
   boolean isTypeMismatch(Mutation mutation, BitSet known) {
@@ -204,7 +162,7 @@ final class Specification {
     }
     Map<FieldPath, List<Candidate>> conflicts = new HashMap<>();
     Value.ObjectValue fields = evaluateMap(List.of(), survivors, conflicts);
-    if (!isMarked(known)) {
+    if (survivors.stream().anyMatch(write -> write.path().isEmpty())) {
       return new RecordBody(fields, conflicts, false);
     }
     Origin latest = getNewestOrigin(survivors);
