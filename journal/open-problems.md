@@ -16,6 +16,9 @@ None of these has been reproduced on real processes, and none has a test.
 - A part of a bulk that an earlier release applied counts twice if it is resent at other positions after the upgrade. A form with a typed blank input gets 422 if it is retried across the upgrade.
 - The retry of an applied index drop gets 404. Operations on nodes and sites have no idempotency key, although the command line retries them.
 - A salvage applies the rest of each log without a checkpoint, so one during a very large merge can exhaust the heap. An admission lists its keys in one step.
+- A pruning that is already in the log makes later entries wait for a large admission.
+- A disk on which 480df3e4 overwrote a staged row of format version 1 is not repaired, and needs a refill.
+- A second process of a node, which most peers refuse, can reach them through a relay. A cut between two zones of a large site may take over 20 s to route.
 - The upgrade's index migration may stop a node whose disk is full. A half-full node may not refill beside its quarantined shard.
 - Long request heads stay charged, and a context's counters have no size limit.
 - Snapshots within a site resend their window after 0.5 s without an acknowledgment. A partition that loses its majority during a catch-up holds its shard's window.
@@ -28,7 +31,8 @@ Each counts as a bug until its cause is known.
 
 - On intermediate builds, 18 cases of `HealQueryTest` missed their precondition, and a case of `CatchUpRoundsTest` found an index that differed from the scan.
   The checker then scanned only one page, which may explain the latter.
-- On a saturated machine, the heal benchmark once found a page and a count wrong by one key. Its oracle assumed an atomic merge, which may explain that.
+- Without enough CPU, `LargeRequestsTest` gets 503 instead of 429, as it does at 480df3e4. Twice it also lost a connection; the closing of clients that read a large
+  response for over a second may explain that.
 - The tag sweep [slowed the discarding](heal-throughput.md#discarding-on-slow-disks) in `AbandonedRestoreTest`. Larger steps compensate for that, but the cause remains.
 - A load of 5 x 3 nodes on 6 cores had 60 `outcome_unknown` writes, a site of 40 nodes had 2,919 client timeouts, and one scheduler trial stalled for 5 s.
 

@@ -12,6 +12,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The time up to which site 0 claims to have the writes of site 1. */
 final class AsOfTest {
@@ -51,6 +52,23 @@ final class AsOfTest {
     sites.runSeconds(10);
     assertThat(queryOpenCases().keys()).containsExactly("case-1");
     assertThat(queryOpenCases().asOfMillis().get("site1")).isGreaterThan(getWallMillis() - 4000);
+  }
+
+  @Test
+  @ExpectedToFail("a future time is replaced by the time of its admission")
+  void lateEpochOfFastClockClaimsNoLaterWrite() {
+    sites.cluster.getNodes(1).forEach(node -> node.setClockOffset(Duration.ofHours(1)));
+    sites.isolate(0);
+    sites.runSeconds(3);
+    sites.isolate(1);
+    sites.cluster.getNodes(1).forEach(node -> node.setClockOffset(Duration.ZERO));
+    sites.runSeconds(2);
+    long writeMillis = writeInSite1();
+    sites.runSeconds(5);
+    sites.heal();
+    sites.isolate(1);
+    sites.runSeconds(20);
+    assertThat(queryOpenCases().asOfMillis().get("site1")).isLessThan(writeMillis);
   }
 
   private long writeInSite1() {
