@@ -146,7 +146,7 @@ final class BackupOperations {
     }
     if (state.getLayout().endedActors().isFencedAhead(vector, epoch.vector())) {
       throw createConflict(
-          "the backup has writes of a retired incarnation that no site had; copy them with restore-table");
+          "the backup has writes that no site had, of a retired incarnation or of another branch of a rolled-back site; copy them with restore-table");
     }
     // With a base, the vector is only the epoch of a rejoin.
     if (!arguments.contains("base")
