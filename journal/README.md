@@ -85,4 +85,5 @@ Each `bug-*.md` file records a bug: who found it, how it showed, its cause, the 
 | | [baseline](baseline.md) | The first version that ran end to end, and its figures |
 | | [figures-0.1.0](figures-0.1.0.md) | All measurements of release 0.1.0 |
 | | [speed-against-0.1.0](speed-against-0.1.0.md) | Both versions alternately on one host, with phases of 60 s |
+| | [cost-of-fixes](cost-of-fixes.md) | The registry workload before and after the fixes of 0.2.0 |
 | | [roofline](roofline.md) | The cost of each operation class against its lower bound |

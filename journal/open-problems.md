@@ -7,6 +7,11 @@ The README lists the [reproduced bugs](../README.md#known-issues).
 No run of 100,000 seeds has passed yet. The two seeds that [failed](simulation-checker.md#large-runs) at `69b58546` have been traced, but only about
 1,900 seeds have run on parts of the fixes of 0.2.0, and the mutations were not all run again. Seed 1034 exceeded its time limit on a saturated machine, and was not traced.
 
+## Weak tests
+
+- `LogBoundsTest` lacks a case with only one stalled follower, and allows 44 of the 50 MiB that it writes.
+- The heal benchmark waits a second before it checks its cohort, so it does not check that a site's queries show its own last writes.
+
 ## Suspected from the code
 
 None of these has been reproduced on real processes, and none has a test.

@@ -10,7 +10,9 @@ import io.curie.protocol.Requirement;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Copies records through {@link RecordContent}. */
 final class RecordCopyTest {
@@ -50,6 +52,24 @@ final class RecordCopyTest {
     Replica.converge(east, west);
 
     assertThat(west.read().fields().get(FieldPath.of("count"))).isEqualTo(Value.of(121));
+  }
+
+  @Test
+  @ExpectedToFail("a copy is made from the abbreviated conflict of a read")
+  void copyKeepsLargeSharedMemberOfEveryObject() {
+    var source = new Replica(0);
+    for (int site = 0; site < 3; site++) {
+      Replica writer = site == 0 ? source : new Replica(site);
+      writer.update(builder().set("lab", Map.of("result", site)));
+      source.join(writer);
+    }
+    source.update(builder().set("lab.sequence", "x".repeat(2_200_000)));
+    var copy = new Replica(0);
+    writeContent(readContent(source), copy);
+
+    assertThat(copy.record.toContent().fields().get(FieldPath.of("lab")))
+        .map(object -> object.value().asMap().containsKey("sequence"))
+        .containsExactly(true, true, true);
   }
 
   private static RecordContent readContent(Replica replica) {

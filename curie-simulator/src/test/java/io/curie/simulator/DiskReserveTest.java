@@ -51,6 +51,13 @@ final class DiskReserveTest {
   }
 
   @Test
+  void readsContinueWithASecondNodeFullAfterTheLogWasCompacted() {
+    fillFirstDisk(ScriptedCluster.SMALL_BOUNDS);
+    nodes.get(1).setDiskNearlyFull(true);
+    verifyReadsAndRecovery();
+  }
+
+  @Test
   @ExpectedToFail("an admission cannot commit while the full replica needs a snapshot")
   void readsContinueWithASecondNodeDownAfterTheLogWasCompacted() {
     fillFirstDisk(ScriptedCluster.SMALL_BOUNDS);

@@ -18,6 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class RowReaderTest {
   private static final String EXPECTED_RECORD =
@@ -312,6 +313,13 @@ final class RowReaderTest {
     assertThat(readRows(Format.CSV, bytes, "--generate-keys", "m-"))
         .hasSize(2)
         .allMatch(row -> row.contains("\"value\":"));
+  }
+
+  @Test
+  @ExpectedToFail("only a closed list of words after Total marks a row of totals")
+  void rowOfTotalsWithAnyLabelIsRejected() throws IOException {
+    byte[] bytes = "key,cases\nNorth,1\nSouth,2\nTotal confirmed,3\n".getBytes(UTF_8);
+    assertThat(readRows(Format.CSV, bytes)).noneMatch(row -> row.startsWith("{\"key\":\"Total"));
   }
 
   @Test
