@@ -5,7 +5,7 @@ The README lists the [reproduced bugs](../README.md#known-issues).
 ## Simulator
 
 No run of 100,000 seeds has passed yet. The two seeds that [failed](simulation-checker.md#large-runs) at `69b58546` have been traced, but only about
-1,900 seeds have run on parts of the fixes of 0.2.0, and the mutations were not all run again. Seed 1034 exceeded its time limit on a saturated machine, and was not traced.
+1,900 seeds have run on parts of the fixes of 0.2.0, and the mutations were not all run again. Seed 1034 exceeds its time limit, also at 7a717b44, and was not traced.
 
 ## Weak tests
 
@@ -36,6 +36,7 @@ Each counts as a bug until its cause is known.
 
 - On intermediate builds, 18 cases of `HealQueryTest` missed their precondition, and a case of `CatchUpRoundsTest` found an index that differed from the scan.
   The checker then scanned only one page, which may explain the latter.
+- `CurieClientTest.pipelinesSmallAndLargeFrames` once exceeded the node timeout of 500 ms on a saturated machine.
 - Without enough CPU, `LargeRequestsTest` gets 503 instead of 429, as it does at 480df3e4. Twice it also lost a connection; the closing of clients that read a large
   response for over a second may explain that.
 - The tag sweep [slowed the discarding](heal-throughput.md#discarding-on-slow-disks) in `AbandonedRestoreTest`. Larger steps compensate for that, but the cause remains.
