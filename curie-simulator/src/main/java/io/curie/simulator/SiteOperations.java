@@ -232,7 +232,7 @@ final class SiteOperations {
     if (isShort && cluster.getSiteCount() > 2) {
       rejoinWithDivergedSites(site, endOutage);
     } else {
-      salvageAndRejoin(List.of(site), endOutage);
+      salvageAndRejoin(/* followsRollback= */ false, List.of(site), endOutage);
     }
   }
 
@@ -255,6 +255,7 @@ final class SiteOperations {
             .toList();
     List<Runnable> outageEnds = followers.stream().map(faults::startOutage).toList();
     salvageAndRejoin(
+        /* followsRollback= */ true,
         Stream.concat(Stream.of(site), followers.stream()).toList(),
         () -> {
           endOutage.run();
@@ -291,6 +292,7 @@ final class SiteOperations {
     waitUntilRolledBack(site);
     Runnable endFollowerOutage = faults.startOutage(follower);
     salvageAndRejoin(
+        /* followsRollback= */ false,
         side,
         () -> {
           endOutage.run();
@@ -336,7 +338,7 @@ final class SiteOperations {
     Backups.Salvage salvage = backups.createSalvage(site);
     removeObserver.run();
     history.recordLoss(survivingLogs::mayHaveLost);
-    rejoin(List.of(site), List.of(salvage), endOutage);
+    rejoin(/* followsRollback= */ false, List.of(site), List.of(salvage), endOutage);
   }
 
   /** Drops the Raft messages from {@code nodeIds} to the rest of the site, and then all of both. */
@@ -358,14 +360,21 @@ final class SiteOperations {
     heal.run();
   }
 
-  private void salvageAndRejoin(List<Integer> sites, Runnable endOutage) {
-    rejoin(sites, sites.stream().map(backups::createSalvage).toList(), endOutage);
+  private void salvageAndRejoin(boolean followsRollback, List<Integer> sites, Runnable endOutage) {
+    rejoin(followsRollback, sites, sites.stream().map(backups::createSalvage).toList(), endOutage);
   }
 
-  private void rejoin(List<Integer> sites, List<Backups.Salvage> salvages, Runnable endOutage) {
+  private void rejoin(
+      boolean followsRollback,
+      List<Integer> sites,
+      List<Backups.Salvage> salvages,
+      Runnable endOutage) {
     rebuildSalvagedSites(sites, endOutage);
     // The rolled-back site's status can miss a site that has merged its new branch.
     List<Integer> followers = backups.findDivergedSites(sites.getFirst(), salvages.getFirst());
+    if (!followsRollback && !followers.isEmpty()) {
+      throw new Violation("rejoin", "sites=" + followers + " are diverged without a rollback");
+    }
     List<Runnable> outageEnds = followers.stream().map(faults::startOutage).toList();
     List<Backups.Salvage> followerSalvages =
         followers.stream().map(backups::createSalvage).toList();
