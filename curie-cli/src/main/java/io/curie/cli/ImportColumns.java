@@ -1,5 +1,6 @@
 package io.curie.cli;
 
+import com.google.common.base.Splitter;
 import io.curie.cli.transfer.ColumnOptions;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +24,7 @@ final class ImportColumns {
       names = "--generate-keys",
       paramLabel = "PREFIX",
       description =
-          "Give the rows the keys PREFIX1, PREFIX2, and so on. Each file needs its own prefix.")
+          "Give the rows the keys PREFIX1, PREFIX2, and so on. Each file needs its own prefix, which must not end with a digit.")
   private @Nullable String keyPrefix;
 
   @Option(
@@ -48,9 +49,7 @@ final class ImportColumns {
 
   @Option(
       names = "--missing",
-      paramLabel = "[NAME=]TEXT",
-      split = SEPARATOR,
-      splitSynopsisLabel = ",",
+      paramLabel = "[NAME=]TEXT,...",
       description =
           "Read this text, such as NA, as an empty cell, in all columns or the named one.")
   private List<String> missingMarkers = new ArrayList<>();
@@ -62,7 +61,35 @@ final class ImportColumns {
   private @Nullable Integer firstYear;
 
   ColumnOptions toOptions() {
+    if (keyPrefix != null && keyPrefix.matches("(?s).*[0-9]")) {
+      throw new IllegalArgumentException(
+          "--generate-keys %s ends with a digit, so another prefix can give the same keys; write %1$s-"
+              .formatted(keyPrefix));
+    }
     return new ColumnOptions(
-        keyNames, keyPrefix, typeDeclarations, renames, skippedNames, missingMarkers, firstYear);
+        keyNames,
+        keyPrefix,
+        typeDeclarations,
+        renames,
+        skippedNames,
+        splitMissingMarkers(),
+        firstYear);
+  }
+
+  private List<String> splitMissingMarkers() {
+    List<String> markers = new ArrayList<>();
+    for (String argument : missingMarkers) {
+      boolean followsName = false;
+      for (String marker : Splitter.onPattern(SEPARATOR).omitEmptyStrings().split(argument)) {
+        if (followsName && !marker.contains("=")) {
+          throw new IllegalArgumentException(
+              "in --missing %s, %s may be for one column or for all; write NAME=%2$s, or give it its own --missing"
+                  .formatted(argument, marker));
+        }
+        followsName = marker.contains("=");
+        markers.add(marker);
+      }
+    }
+    return markers;
   }
 }

@@ -12,8 +12,10 @@ import io.curie.protocol.FieldPath;
 import java.io.Console;
 import java.io.IOException;
 import java.nio.charset.Charset;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -137,6 +139,10 @@ final class TransferCommands {
       Map<Status, Long> counts;
       try (var _ = isDryRun ? null : new InterruptOnShutdown(importer::requestStop)) {
         counts = importer.importRows(parallelism);
+      } finally {
+        if (paths.isRejectsReserved() && paths.rejects().toFile().length() == 0) {
+          Files.deleteIfExists(paths.rejects());
+        }
       }
       progress.eraseBar();
       List<String> parts = new ArrayList<>();
@@ -176,9 +182,36 @@ final class TransferCommands {
       return new WritePolicy(replace ? WritePolicy.Mode.REPLACE : mode, emptyCells);
     }
 
+    /** A pipe cannot be read again, so the rejected rows of an earlier one must stay. */
+    private Path reserveRejectsFile(Format fileFormat) throws IOException {
+      for (int number = 1; ; number++) {
+        Path path =
+            Path.of(
+                table
+                    + (number == 1 ? "" : "." + number)
+                    + ".rejected."
+                    + fileFormat.getExtension());
+        try {
+          // In a read-only directory, an import fails only if it rejects a row.
+          return Files.isWritable(Path.of("."))
+              ? Files.createFile(
+                  path,
+                  PosixFilePermissions.asFileAttribute(
+                      PosixFilePermissions.fromString("rw-------")))
+              : path;
+        } catch (FileAlreadyExistsException _) {
+          // Try the next number.
+        }
+      }
+    }
+
     private Importer.Paths choosePaths(Format fileFormat) throws IOException {
       boolean isRegularFile = !isPipe() && Files.isRegularFile(file);
       String prefix = (isRegularFile ? file.toString() : table) + (isDryRun ? ".dry-run" : "");
+      if (!isRegularFile && rejectsFile == null && !isDryRun) {
+        return new Importer.Paths(
+            isPipe() ? null : file, reserveRejectsFile(fileFormat), null, true);
+      }
       Path rejects =
           Objects.requireNonNullElse(
               rejectsFile, Path.of(prefix + ".rejected." + fileFormat.getExtension()));

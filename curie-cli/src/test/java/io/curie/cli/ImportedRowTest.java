@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.curie.cli.api.Json;
 import io.curie.client.CurieRecord;
 import io.curie.client.Table;
+import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordContent;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A row applies whole or not at all, and changes only its own fields. */
 @Timeout(300)
@@ -168,7 +170,6 @@ final class ImportedRowTest extends TransferFixture {
   }
 
   @Test
-  @ExpectedToFail("an edited export applies to a record that was deleted and created again")
   void rowOfRecreatedRecordIsRejected() throws IOException {
     Table table = createTable("recreated");
     Path file = exportCase("recreated", "jsonl");
@@ -176,9 +177,99 @@ final class ImportedRowTest extends TransferFixture {
     table.update("k", Update.builder().set("name", "Bob").set("status", "open").build());
     replaceInFile(file, "\"open\"", "\"deceased\"");
 
-    execute("import recreated " + file);
+    execute("import recreated " + file).assertFailure(2, "deleted since the export");
 
     assertThat(table.get("k").orElseThrow().getField("status")).contains(Value.of("open"));
+  }
+
+  @Test
+  void rowWithUncheckableCellsIsImportedOnlyAsItWasExported() throws IOException {
+    createTable("unchecked");
+    Table table = createTable("rekeyed");
+    Path file = exportCase("unchecked", "csv");
+    // Another key hides the digests as another cluster does.
+    replaceInFile(file, "\"k\"", "\"Ann\"");
+    Path saved =
+        Files.writeString(
+            directory.resolve("saved.csv"), Files.readString(file).replace("\"111\"", "111.00"));
+
+    execute("import rekeyed " + saved).assertFailure(2, "may have converted this row");
+    execute("import rekeyed " + saved + ".rejected.csv")
+        .assertFailure(2, "may have converted this row");
+    table.update("Ann", Update.builder().set("phone", "222").build());
+    execute("import rekeyed " + file).assertFailure(2, "already exists");
+    execute("import rekeyed --overwrite " + file + ".rejected.csv").assertSuccess();
+
+    assertThat(table.get("Ann").orElseThrow().getField("phone")).contains(Value.of("111"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"csv", "jsonl"})
+  void copiedConflictKeepsLargeSharedMemberAndEmptyName(String format) {
+    String name = "shared-" + format;
+    Table table = createTable(name);
+    table.update("k", Update.builder().increment(FieldPath.of("counts", ""), 1).build());
+    CurieRecord record = table.get("k").orElseThrow();
+    IntStream.range(0, 3)
+        .forEach(index -> record.edit().set("lab", Map.of("result", index)).save());
+    table.update("k", Update.builder().set("lab.sequence", "x".repeat(2_200_000)).build());
+    Path file = directory.resolve(name + "." + format);
+    Table copies = createTable(name + "-copy");
+
+    execute("export " + name + " " + file).assertSuccess();
+    execute("import " + name + "-copy " + file).assertSuccess();
+
+    CurieRecord copy = copies.get("k").orElseThrow();
+    FieldPath path = FieldPath.of("lab");
+    copy.edit().resolve(path, copy.getConflicts().get(path).getLast()).save();
+    assertThat(copies.get("k").orElseThrow().getField("lab").orElseThrow().asMap().keySet())
+        .containsExactly("result", "sequence");
+  }
+
+  @Test
+  void outputOfScanReplacesNothing() throws IOException {
+    createTable("scanned");
+    Path file = exportCase("scanned", "jsonl");
+    RecordContent expected = readRecord("scanned", "k");
+    Files.writeString(file, execute("scan scanned").output());
+
+    execute("import scanned --replace " + file).assertFailure(2, "use `curie export`");
+
+    assertThat(readRecord("scanned", "k")).isEqualTo(expected);
+  }
+
+  @Test
+  void ambiguousOptionsAreRefused() throws IOException {
+    createTable("ambiguous");
+    String command =
+        "import ambiguous "
+            + Files.writeString(directory.resolve("ambiguous.csv"), "key,age,room\nk,999,999");
+
+    execute(command + " --missing age=99,999").assertFailure(2, "one column or for all");
+    execute(command + " --generate-keys week1").assertFailure(2, "write week1-");
+    execute(command + " --missing NA,age=99,age=999").assertSuccess();
+
+    assertThat(readRecord("ambiguous", "k").fields()).containsOnlyKeys(FieldPath.of("room"));
+  }
+
+  @Test
+  void pipedImportKeepsRejectedRowsOfEarlierOne() throws IOException {
+    createTable("piped");
+    List<Path> files = List.of(Path.of("piped.rejected.csv"), Path.of("piped.2.rejected.csv"));
+    InputStream standardInput = System.in;
+    try {
+      for (String cell : List.of("first", "1", "second")) {
+        System.setIn(new ByteArrayInputStream(("key,n:number\nk," + cell).getBytes(ISO_8859_1)));
+        execute("import piped - --format csv");
+      }
+      assertThat(files.getFirst()).content().contains("first");
+      assertThat(files.getLast()).content().contains("second");
+    } finally {
+      System.setIn(standardInput);
+      for (Path file : files) {
+        Files.deleteIfExists(file);
+      }
+    }
   }
 
   @Test
@@ -272,7 +363,6 @@ final class ImportedRowTest extends TransferFixture {
   }
 
   @Test
-  @ExpectedToFail("two sites that import one row during a split add up its counters")
   void importInTwoSitesSetsCounter() throws IOException {
     Path file = Files.writeString(directory.resolve("twice.csv"), "key,n:counter\nk,3\n");
     execute("table create twice").assertSuccess();

@@ -48,7 +48,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs import, export and table restores against two sites. */
 @Timeout(300)
@@ -122,7 +121,7 @@ final class TransferTest extends TransferFixture {
     assertThat(execute("import rejects " + rejects + " -t n=counter --overwrite").getLines())
         .containsExactly("1 created, 1 updated, 0 unchanged, 0 rejected");
     assertThat(execute("export rejects - --format csv").getLines())
-        .map(line -> line.replaceFirst("\"b[\\w.-]+\"", "BASE"))
+        .map(line -> line.replaceFirst("(?<=,)b[\\w.-]+", "BASE"))
         .containsExactlyInAnyOrder(
             "\uFEFF\"key\",\"n:counter\",\"_base\",\"_extra\"",
             "\"a\",\"3\",BASE,",
@@ -226,23 +225,29 @@ final class TransferTest extends TransferFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      "after a crash, the choice of a hidden value looks like a partly written conflict")
   void resumedImportKeepsChoiceOfHiddenValue() throws IOException {
     assertResumeKeepsChoice("hidden", "open");
   }
 
   private static void assertResumeKeepsChoice(String name, String status) throws IOException {
     Table table = createTable(name);
-    var writer = new ContentWriter(client, name, WritePolicy.DEFAULT, false);
-    List<KeyedContent> rows = List.of(new KeyedContent("typed", readRecord("source", "typed")));
-    writer.write(rows, Set.of());
-    table.get("typed").orElseThrow().edit().set("status", status).save();
-    RecordContent expected = readRecord(name, "typed");
+    String rows =
+        """
+        {"invalid":true}
+        {"key":"k","fields":{"status":"=closed"},"conflicts":{"status":[{"value":"=closed"},{"value":"open"}]}}
+        """;
+    Path file = Files.writeString(directory.resolve(name + ".jsonl"), rows);
+    // The import fails after its writes and before it records them, as if it had crashed.
+    String command = "import " + name + " " + file;
+    assertThat(execute(command + " --rejects " + directory.resolve("absent/rejects")).exitCode())
+        .isNotZero();
+    assertThat(table.get("k").orElseThrow().getConflicts()).hasSize(1);
+    table.get("k").orElseThrow().edit().set("status", status).save();
+    RecordContent expected = readRecord(name, "k");
 
-    writer.write(rows, Set.of("typed"));
+    execute(command).assertFailure(2, "resuming after line 0");
 
-    assertThat(readRecord(name, "typed")).isEqualTo(expected);
+    assertThat(readRecord(name, "k")).isEqualTo(expected);
   }
 
   @ParameterizedTest
@@ -305,7 +310,7 @@ final class TransferTest extends TransferFixture {
     Map<String, RecordContent> expected = readTable("unversioned");
     String command = "import unversioned " + file + " --overwrite";
 
-    Files.writeString(file, Files.readString(file).replaceFirst("\"b[\\w-]{8}", "\"b"));
+    Files.writeString(file, Files.readString(file).replaceFirst(",b[\\w-]{8}", ",b"));
     execute(command).assertFailure(2, "_base was changed or truncated");
     Files.writeString(file, "key,phone:string,status:string,_extra\nk,111,open,\n");
     execute(command).assertFailure(2, "does not show which of them is newer");

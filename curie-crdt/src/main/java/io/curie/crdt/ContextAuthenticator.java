@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * IV. Thread-safe.
  *
  * <pre>
- * token           = 2 long(state tag) encrypted(context) long(MAC)
+ * token           = 3 long(state tag) byte(count) int(creation id)* encrypted(context) long(MAC)
+ * version 2 token = 2 long(state tag) encrypted(context) long(MAC)
  * version 1 token = context long(MAC)
  * entity tag      = 0 long(state tag) long(hash of a selected path)* | long(state tag)
  * </pre>
@@ -34,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  * The short entity tag does not tell which fields its read selected.
  */
 public final class ContextAuthenticator {
-  private static final int TOKEN_VERSION = 2;
+  private static final int TOKEN_VERSION = 3;
+  private static final int FIRST_ENCRYPTED_VERSION = 2;
   private static final int ENTITY_TAG_PREFIX = 0;
   private static final int STATE_TAG_BYTES = Long.BYTES;
 
@@ -66,22 +68,55 @@ public final class ContextAuthenticator {
     }
   }
 
-  /** Returns the opaque token of {@code context}. */
+  /** Returns the opaque token of {@code context}, without creation ids. */
   public byte[] sign(RecordKey key, ReadContext context) {
-    var message = new ByteWriter(512);
-    key.encode(message);
+    return sign(key, context, List.of());
+  }
+
+  /** Returns the token of {@code context}, from which an export can read {@link CreationIds}. */
+  public byte[] sign(RecordKey key, ReadContext context, List<Integer> creationIds) {
+    var writer = new ByteWriter(512).writeByte(TOKEN_VERSION);
+    writer.writeLong(context.getStateTag() ^ hashKey(key)).writeByte(creationIds.size());
+    creationIds.forEach(writer::writeInt);
+    ByteWriter message = startMessage(key, writer.array());
     int contextOffset = message.size();
     context.encode(message);
-    int contextLength = message.size() - contextOffset;
     byte[] token =
-        new ByteWriter(CONTEXT_OFFSET + contextLength + Long.BYTES)
-            .writeByte(TOKEN_VERSION)
-            .writeLong(context.getStateTag() ^ hashKey(key))
-            .writeRaw(message.array(), contextOffset, contextLength)
+        writer
+            .writeRaw(message.array(), contextOffset, message.size() - contextOffset)
             .writeLong(computeMac(message))
             .toByteArray();
     applyKeystream(token);
     return token;
+  }
+
+  /**
+   * Returns the creation ids in a read's {@code token}, or null if an earlier release signed it.
+   */
+  public static @Nullable List<Integer> findCreationIds(byte[] token) {
+    if (token.length <= CONTEXT_OFFSET || token[0] != TOKEN_VERSION) {
+      return null;
+    }
+    return new ByteReader(token, CONTEXT_OFFSET, token.length - CONTEXT_OFFSET)
+        .readList(ByteReader::readInt);
+  }
+
+  /** Returns the length of what precedes the context in an encrypted {@code token}. */
+  private static int getHeaderLength(byte[] token) {
+    return token[0] == TOKEN_VERSION
+        ? CONTEXT_OFFSET + 1 + Byte.toUnsignedInt(token[CONTEXT_OFFSET]) * Integer.BYTES
+        : CONTEXT_OFFSET;
+  }
+
+  /** Returns the input of the MAC of {@code token}, up to its context. */
+  private static ByteWriter startMessage(RecordKey key, byte[] token) {
+    var message = new ByteWriter(512);
+    key.encode(message);
+    if (token[0] == TOKEN_VERSION) {
+      // No context starts with 0, so the messages of two token versions never coincide.
+      message.writeByte(0).writeRaw(token, CONTEXT_OFFSET, getHeaderLength(token) - CONTEXT_OFFSET);
+    }
+    return message;
   }
 
   /**
@@ -90,16 +125,15 @@ public final class ContextAuthenticator {
    * @throws CurieException unless {@link #sign} returned {@code token} for {@code key}
    */
   public ReadContext verify(RecordKey key, byte[] token) {
-    if (token.length > CONTEXT_OFFSET + Long.BYTES) {
-      boolean isEncrypted = token[0] == TOKEN_VERSION;
+    if (token.length > CONTEXT_OFFSET && token.length > getHeaderLength(token) + Long.BYTES) {
+      boolean isEncrypted = token[0] == TOKEN_VERSION || token[0] == FIRST_ENCRYPTED_VERSION;
       byte[] plaintext = token.clone();
       if (isEncrypted) {
         applyKeystream(plaintext);
       }
-      int offset = isEncrypted ? CONTEXT_OFFSET : 0;
+      int offset = isEncrypted ? getHeaderLength(token) : 0;
       int length = token.length - offset - Long.BYTES;
-      var message = new ByteWriter(512);
-      key.encode(message);
+      ByteWriter message = startMessage(key, token);
       message.writeRaw(plaintext, offset, length);
       if (computeMac(message) == readLong(token, offset + length)) {
         ReadContext context = ReadContext.decode(new ByteReader(plaintext, offset, length));
@@ -172,7 +206,8 @@ public final class ContextAuthenticator {
     iv.writeRaw(token, macOffset, Long.BYTES).writeRaw(token, 1, STATE_TAG_BYTES);
     try {
       cipher.init(Cipher.ENCRYPT_MODE, cipherKey, new IvParameterSpec(iv.array(), 0, iv.size()));
-      cipher.doFinal(token, CONTEXT_OFFSET, macOffset - CONTEXT_OFFSET, token, CONTEXT_OFFSET);
+      int offset = getHeaderLength(token);
+      cipher.doFinal(token, offset, macOffset - offset, token, offset);
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("AES-CTR rejected its key or IV", e);
     }

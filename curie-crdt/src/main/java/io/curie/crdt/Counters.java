@@ -4,26 +4,49 @@ import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.MalformedDataException;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The entries of counters. One actor's successive increments form a run, named by the first dot. A
  * total holds the run's sum. A floor holds the sum that a remove observed, which is subtracted, so
  * that a concurrent increment brings back only itself.
  *
+ * <p>A copied value is an assignment: a run that no increment continues, and whose key has the
+ * value that it replaced. Concurrent assignments of one value count once.
+ *
  * <pre>
+ * run         = dot [ASSIGNMENT bytes(replaced amount)]
  * total value = amount
  * floor value = varint(sequence of the observed total) amount
  * amount      = two's complement, big-endian, of any length
  * </pre>
  */
 final class Counters {
+  private static final int ASSIGNMENT = 2;
+
   private Counters() {}
 
   static byte[] createTotalKey(byte[] path, Dot run) {
     var writer = new ByteWriter().writeRaw(path).writeByte(EntryKey.COUNTER);
     DotCodec.encode(run, writer);
     return writer.writeByte(EntryKey.TOTAL).toByteArray();
+  }
+
+  static byte[] createAssignmentKey(byte[] path, Dot run, BigInteger replacedAmount) {
+    var writer = new ByteWriter().writeRaw(path).writeByte(EntryKey.COUNTER);
+    DotCodec.encode(run, writer);
+    writer.writeByte(ASSIGNMENT).writeBytes(replacedAmount.toByteArray());
+    return writer.writeByte(EntryKey.TOTAL).toByteArray();
+  }
+
+  /** Returns null unless {@code entry} is the total or the floor of an assignment. */
+  static @Nullable BigInteger findReplacedAmount(Entry entry) {
+    ByteReader suffix = entry.readKeySuffix();
+    DotCodec.decode(suffix);
+    return suffix.readByte() == ASSIGNMENT ? readAmount(new ByteReader(suffix.readBytes())) : null;
   }
 
   /** Returns the floor that removes all increments of {@code total}, with its stamp. */
@@ -37,7 +60,10 @@ final class Counters {
 
   /** Returns a total or a floor as one of {@code run}, with its amount lowered by {@code base}. */
   static Entry moveToRun(Entry entry, Dot run, BigInteger base, Stamp stamp) {
-    byte[] key = createTotalKey(entry.copyPrefix(entry.pathLength()), run);
+    byte[] path = entry.copyPrefix(entry.pathLength());
+    BigInteger replaced = findReplacedAmount(entry);
+    byte[] key =
+        replaced == null ? createTotalKey(path, run) : createAssignmentKey(path, run, replaced);
     key[key.length - 1] = (byte) (entry.isFloor() ? EntryKey.FLOOR : EntryKey.TOTAL);
     var writer = new ByteWriter().writeRaw(key);
     if (entry.isFloor()) {
@@ -71,6 +97,10 @@ final class Counters {
     if (entry.isFloor()) {
       reader.readVarLong();
     }
+    return readAmount(reader);
+  }
+
+  private static BigInteger readAmount(ByteReader reader) {
     if (!reader.hasRemaining()) {
       throw new MalformedDataException("counter entry has no amount");
     }
@@ -80,8 +110,25 @@ final class Counters {
   /** Returns the value of a counter whose {@code entries} have no orphan floor. */
   static BigInteger getValue(List<Entry> entries) {
     BigInteger sum = BigInteger.ZERO;
+    List<BigInteger> assigned = new ArrayList<>();
+    BigInteger base = null;
     for (Entry entry : entries) {
-      sum = entry.isFloor() ? sum.subtract(getAmount(entry)) : sum.add(getAmount(entry));
+      BigInteger replaced = findReplacedAmount(entry);
+      if (replaced == null) {
+        sum = entry.isFloor() ? sum.subtract(getAmount(entry)) : sum.add(getAmount(entry));
+      } else if (entry.isFloor()) {
+        assigned.remove(getAmount(entry));
+      } else {
+        assigned.add(getAmount(entry));
+        base = base == null ? replaced : base.min(replaced);
+      }
+    }
+    if (base != null && !assigned.isEmpty()) {
+      // Each distinct value adds its difference from the value that they all replaced.
+      sum = sum.add(base);
+      for (BigInteger amount : Set.copyOf(assigned)) {
+        sum = sum.add(amount.subtract(base));
+      }
     }
     return sum;
   }

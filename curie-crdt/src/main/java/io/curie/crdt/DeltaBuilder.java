@@ -320,15 +320,12 @@ final class DeltaBuilder {
 
   void incrementCounter(byte[] path, BigInteger amount) {
     List<Entry> entries = reader.list(EntryKey.appendKind(path, EntryKey.COUNTER));
-    BigInteger newValue = Counters.getValue(entries).add(amount);
-    // A merge can exceed the range; increments toward zero are then still allowed.
-    if (newValue.bitLength() >= Long.SIZE && newValue.signum() == amount.signum()) {
-      throw CurieException.invalidRequest("increment would overflow the 64-bit counter");
-    }
+    checkCounterRange(Counters.getValue(entries), amount);
     for (Entry entry : entries) {
       if (entry.isTotal()
           && entry.getDot().actor() == stamp.dot().actor()
-          && entry.getDot().sequence() > restartSequence) {
+          && entry.getDot().sequence() > restartSequence
+          && Counters.findReplacedAmount(entry) == null) {
         removedSize += entry.getDataSize();
         add(
             entry.copyPrefix(entry.keyLength()),
@@ -339,6 +336,22 @@ final class DeltaBuilder {
     add(Counters.createTotalKey(path, stamp.dot()), amount.toByteArray());
   }
 
+  /** Replaces the observed counter, whose value was {@code observedValue}, by an assignment. */
+  void assignCounter(byte[] path, BigInteger observedValue, BigInteger value) {
+    byte[] prefix = EntryKey.appendKind(path, EntryKey.COUNTER);
+    checkCounterRange(Counters.getValue(reader.list(prefix)), value.subtract(observedValue));
+    clear(prefix);
+    add(Counters.createAssignmentKey(path, stamp.dot(), observedValue), value.toByteArray());
+  }
+
+  private static void checkCounterRange(BigInteger value, BigInteger amount) {
+    BigInteger newValue = value.add(amount);
+    // A merge can exceed the range; increments toward zero are then still allowed.
+    if (newValue.bitLength() >= Long.SIZE && newValue.signum() == amount.signum()) {
+      throw CurieException.invalidRequest("increment would overflow the 64-bit counter");
+    }
+  }
+
   void addTypedValue(byte[] path, TypedValue typed) {
     Value value = typed.value();
     switch (typed.type()) {
@@ -346,7 +359,11 @@ final class DeltaBuilder {
       case SET -> createElements(path, value.asList()).forEach(this::add);
       case COUNTER -> {
         var amount = new BigInteger(((Value.NumberValue) value).text());
-        add(Counters.createTotalKey(path, stamp.dot()), amount.toByteArray());
+        add(
+            rules.isLegacy()
+                ? Counters.createTotalKey(path, stamp.dot())
+                : Counters.createAssignmentKey(path, stamp.dot(), BigInteger.ZERO),
+            amount.toByteArray());
       }
     }
   }

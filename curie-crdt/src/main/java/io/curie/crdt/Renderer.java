@@ -2,6 +2,7 @@ package io.curie.crdt;
 
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import io.curie.protocol.FieldPath;
 import io.curie.protocol.Limits;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.RecordBodyWriter;
@@ -26,6 +27,12 @@ final class Renderer {
    * its ancestor. Beyond this size, an object omits what an earlier value in the list has.
    */
   private long repeatableBytes = Limits.MAX_RECORD_BYTES;
+
+  /** The {@link io.curie.protocol.RecordContent#sharedPaths}. */
+  private final List<FieldPath> sharedPaths = new ArrayList<>();
+
+  /** The last abbreviated conflict that is not inside another one. */
+  private @Nullable FieldPath abbreviatedPath;
 
   private int conflictDepth;
 
@@ -80,11 +87,14 @@ final class Renderer {
       writer.endConflict();
     }
     if (survivingEdit == null) {
-      return writer.finish(false, candidateIds, null);
+      return writer.finish(false, candidateIds, null, sharedPaths);
     }
     String site = getSiteName(siteNames, Actor.getSite(survivingEdit.dot().actor()));
     return writer.finish(
-        true, candidateIds, new RecordBody.SurvivingEdit(site, survivingEdit.timestampMillis()));
+        true,
+        candidateIds,
+        new RecordBody.SurvivingEdit(site, survivingEdit.timestampMillis()),
+        sharedPaths);
   }
 
   private List<Field> listCandidates(Conflict conflict) {
@@ -103,10 +113,36 @@ final class Renderer {
     if (repeatedBytes <= repeatableBytes) {
       repeatableBytes -= repeatedBytes;
       candidates.subList(1, (int) objectCount).replaceAll(maps::getListedValue);
-    } else if (conflict.isNested) {
+      return candidates;
+    }
+    if (conflict.isNested) {
       candidates.set(0, new Field(displayed.entries().subList(0, 1), displayed.pathLength()));
     }
+    if (abbreviatedPath == null || !displayed.getPath().startsWith(abbreviatedPath)) {
+      abbreviatedPath = displayed.getPath();
+      addSharedPaths(displayed, displayed.getStamp());
+    }
     return candidates;
+  }
+
+  /**
+   * Adds the displayed registers and objects in {@code map} that are not from {@code objectStamp}.
+   */
+  private void addSharedPaths(Field map, Stamp objectStamp) {
+    for (Field child : map.listChildren()) {
+      Field value = child.getDisplayedValue();
+      boolean isObject = value.getKind() == EntryKey.MARKER;
+      if (isObject || value.getKind() == EntryKey.REGISTER) {
+        List<Field> equalValues =
+            child.isSingleValued() ? List.of(child) : child.groupValues().getFirst();
+        if (equalValues.stream().anyMatch(equal -> !equal.getStamp().equals(objectStamp))) {
+          sharedPaths.add(child.getPath());
+        }
+      }
+      if (value.isMap()) {
+        addSharedPaths(value, isObject ? value.getStamp() : objectStamp);
+      }
+    }
   }
 
   /** Writes the fields of {@code run}, and returns an empty list for the next run. */

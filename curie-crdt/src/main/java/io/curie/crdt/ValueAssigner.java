@@ -99,7 +99,7 @@ final class ValueAssigner {
     }
     switch (chooseKind(path, input, kinds)) {
       case EntryKey.ELEMENT -> assignElements(path, value);
-      case EntryKey.COUNTER -> assignCounter(path, value, kinds.isEmpty());
+      case EntryKey.COUNTER -> assignCounter(path, TypedValue.plain(value), kinds.isEmpty());
       case EntryKey.REGISTER -> assignRegister(path, value);
       default -> {
         if (kinds.contains(EntryKey.REGISTER)) {
@@ -158,7 +158,7 @@ final class ValueAssigner {
     }
     switch (kind) {
       case EntryKey.ELEMENT -> assignElements(path, typed.value());
-      case EntryKey.COUNTER -> assignCounter(path, typed.value(), kinds.isEmpty());
+      case EntryKey.COUNTER -> assignCounter(path, typed, kinds.isEmpty());
       case EntryKey.REGISTER -> assignRegister(path, typed.value());
       default -> replaceObject(path, typed.value().asMap(), hasConcurrentObject);
     }
@@ -249,17 +249,20 @@ final class ValueAssigner {
     }
   }
 
-  private void assignCounter(byte[] path, Value number, boolean wasAbsent) {
-    BigInteger amount =
-        ((Value.NumberValue) number)
-            .toBigDecimal()
-            .toBigInteger()
-            .subtract(baseline.getCounterValue(path));
-    if (wasAbsent) {
-      delta.incrementCounter(path, amount);
-    } else if (amount.signum() != 0) {
+  /** A plain number increments the counter, and a copied counter replaces it. */
+  private void assignCounter(byte[] path, TypedValue number, boolean wasAbsent) {
+    BigInteger value = ((Value.NumberValue) number.value()).toBigDecimal().toBigInteger();
+    BigInteger observedValue = baseline.getCounterValue(path);
+    if (!wasAbsent) {
+      if (value.equals(observedValue)) {
+        return;
+      }
       delta.checkMayReplace();
-      delta.incrementCounter(path, amount);
+    }
+    if (number.type() == TypedValue.Type.COUNTER && !isLegacy) {
+      delta.assignCounter(path, observedValue, value);
+    } else {
+      delta.incrementCounter(path, value.subtract(observedValue));
     }
   }
 

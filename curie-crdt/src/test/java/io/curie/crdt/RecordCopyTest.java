@@ -7,12 +7,14 @@ import io.curie.protocol.FieldEdit;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordContent;
 import io.curie.protocol.Requirement;
+import io.curie.protocol.TypedValue;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Copies records through {@link RecordContent}. */
 final class RecordCopyTest {
@@ -55,7 +57,6 @@ final class RecordCopyTest {
   }
 
   @Test
-  @ExpectedToFail("a copy is made from the abbreviated conflict of a read")
   void copyKeepsLargeSharedMemberOfEveryObject() {
     var source = new Replica(0);
     for (int site = 0; site < 3; site++) {
@@ -70,6 +71,57 @@ final class RecordCopyTest {
     assertThat(copy.record.toContent().fields().get(FieldPath.of("lab")))
         .map(object -> object.value().asMap().containsKey("sequence"))
         .containsExactly(true, true, true);
+  }
+
+  @Test
+  void copyOfAbbreviatedConflictTellsOwnMembersFromSharedOnes() {
+    var source = new Replica(0);
+    source.update(builder().set("status", "open"));
+    ReadContext context = source.getContext();
+    for (int index = 0; index < 3; index++) {
+      source.update(builder().set("lab", Map.of("own" + index, index)), context);
+      source.update(builder().set("lab.nested", Map.of("inner" + index, index)), context);
+      source.update(builder().set("lab.result", index), context);
+    }
+    source.update(builder().set("lab.nested.sequence", "x".repeat(2_200_000)).add("lab.tags", 1));
+    var copy = new Replica(1);
+
+    writeContent(readContent(source), copy);
+
+    assertThat(copy.record.toContent().equals(source.record.toContent())).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,3,3,3", "0,3,4,7", "5,7,7,7", "5,7,8,10", "100,5,5,5", "5,0,0,0"})
+  void concurrentCopiesOfOneCounterValueCountOnce(
+      int initial, int eastValue, int westValue, int expected) {
+    var east = new Replica(0);
+    var west = new Replica(1);
+    east.update(initial == 0 ? builder() : builder().increment("count", initial));
+    west.join(east);
+
+    Delta eastCopy = copyCounter(east, eastValue);
+    copyCounter(west, westValue);
+    Delta increment = east.update(builder().increment("count", 1000));
+    west.update(builder().increment("count", 20_000));
+    east.join(west);
+    west.receive(eastCopy);
+    west.receive(increment);
+
+    assertThat(List.of(east.readFields(), west.readFields()))
+        .containsOnly(Value.from(Map.of("count", expected + 21_000)));
+    copyCounter(east, eastValue);
+    west.join(east);
+    assertThat(west.readFields()).isEqualTo(Value.from(Map.of("count", eastValue)));
+  }
+
+  private static Delta copyCounter(Replica target, int value) {
+    var put =
+        new FieldEdit.Put(
+            FieldPath.of("count"), new TypedValue(TypedValue.Type.COUNTER, Value.of(value)), false);
+    return target.write(
+        new Mutation.Edit(List.of(put), false, Requirement.NONE, Mutation.Protection.VALUES),
+        target.getContext());
   }
 
   private static RecordContent readContent(Replica replica) {

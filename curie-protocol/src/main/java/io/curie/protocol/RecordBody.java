@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * body      = OBJECT member* END  conflict* 0  boolean(deletedConcurrently)  string(candidate id)*
- *             [string(site) varint(timeMillis)]
+ *             [string(site) varint(timeMillis) [list(shared path)]]
  * conflict  = 1 path candidate* 0
  * candidate = 1 string(site) varint(timeMillis) value
  * </pre>
@@ -84,7 +84,7 @@ public record RecordBody(
         fields,
         Collections.unmodifiableMap(new TreeMap<>(conflicts)),
         deletedConcurrently,
-        reader.hasRemaining()
+        deletedConcurrently && reader.hasRemaining()
             ? new SurvivingEdit(reader.readString(), reader.readVarLong())
             : null);
   }

@@ -78,18 +78,24 @@ public final class RecordBodyWriter {
 
   /** Returns the encoded body, without ids for its candidates. */
   public byte[] finish(boolean deletedConcurrently) {
-    return finish(deletedConcurrently, List.of(), null);
+    return finish(deletedConcurrently, List.of(), null, List.of());
   }
 
   /** Returns the encoded body; {@code candidateIds} has one id per candidate, in written order. */
   public byte[] finish(
       boolean deletedConcurrently,
       List<String> candidateIds,
-      RecordBody.@Nullable SurvivingEdit survivingEdit) {
+      RecordBody.@Nullable SurvivingEdit survivingEdit,
+      List<FieldPath> sharedPaths) {
     writer.writeBoolean(false).writeBoolean(deletedConcurrently);
     candidateIds.forEach(writer::writeString);
     if (survivingEdit != null) {
       writer.writeString(survivingEdit.site()).writeVarLong(survivingEdit.timeMillis());
+    } else if (!sharedPaths.isEmpty()) {
+      writer.writeString("").writeVarLong(0);
+    }
+    if (!sharedPaths.isEmpty()) {
+      writer.writeList(sharedPaths, FieldPathCodec::encode);
     }
     return writer.toByteArray();
   }

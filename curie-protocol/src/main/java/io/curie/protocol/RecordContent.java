@@ -8,7 +8,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * A record's values with their types and conflicts, but without causal metadata: what is needed to
@@ -16,12 +18,25 @@ import java.util.TreeMap;
  *
  * @param fields the values of each displayed leaf and of each field in conflict, the displayed one
  *     first. Only a conflict that displays an object is followed by descendants.
+ * @param sharedPaths the displayed members of abbreviated conflicts that were written by
+ *     themselves. They also belong to the other objects, which do not list them.
  */
 public record RecordContent(
-    SortedMap<FieldPath, List<TypedValue>> fields, boolean deletedConcurrently) {
+    SortedMap<FieldPath, List<TypedValue>> fields,
+    boolean deletedConcurrently,
+    SortedSet<FieldPath> sharedPaths) {
 
   public RecordContent {
     fields = Collections.unmodifiableSortedMap(new TreeMap<>(fields));
+    sharedPaths = Collections.unmodifiableSortedSet(new TreeSet<>(sharedPaths));
+  }
+
+  public RecordContent(SortedMap<FieldPath, List<TypedValue>> fields, boolean deletedConcurrently) {
+    this(fields, deletedConcurrently, Collections.emptySortedSet());
+  }
+
+  public RecordContent withFields(SortedMap<FieldPath, List<TypedValue>> newFields) {
+    return new RecordContent(newFields, deletedConcurrently, sharedPaths);
   }
 
   /** Decodes an encoded {@link RecordBody}. */
@@ -30,6 +45,7 @@ public record RecordContent(
     SortedMap<FieldPath, List<TypedValue>> fields = new TreeMap<>();
     reader.skip(1);
     readMembers(reader, List.of(), fields);
+    int candidateCount = 0;
     while (reader.readBoolean()) {
       FieldPath path = FieldPathCodec.decode(reader);
       List<TypedValue> values = new ArrayList<>();
@@ -39,8 +55,19 @@ public record RecordContent(
         values.add(readTypedValue(reader));
       }
       fields.put(path, values);
+      candidateCount += values.size();
     }
-    return new RecordContent(fields, reader.readBoolean());
+    boolean deletedConcurrently = reader.readBoolean();
+    for (int index = 0; index < candidateCount && reader.hasRemaining(); index++) {
+      reader.readString();
+    }
+    if (reader.hasRemaining()) {
+      reader.readString();
+      reader.readVarLong();
+    }
+    List<FieldPath> sharedPaths =
+        reader.hasRemaining() ? reader.readList(FieldPathCodec::decode) : List.of();
+    return new RecordContent(fields, deletedConcurrently, new TreeSet<>(sharedPaths));
   }
 
   /** Adds {@code value} to {@code fields}; an object with members is added as its leaves. */
@@ -78,15 +105,7 @@ public record RecordContent(
         continue;
       }
       conflictRoot = path;
-      SortedMap<FieldPath, Value> shared = findSharedMembers(path);
-      List<List<FieldEdit>> edits = new ArrayList<>();
-      listConflictEdits(path, shared.keySet()).forEach(edit -> edits.add(List.of(edit)));
-      if (!shared.isEmpty()) {
-        List<FieldEdit> puts = new ArrayList<>();
-        shared.forEach(
-            (member, value) -> puts.add(new FieldEdit.Put(member, TypedValue.plain(value), true)));
-        edits.add(puts);
-      }
+      List<List<FieldEdit>> edits = listConflictSteps(path, field.getValue().get(0).value());
       if (!isConcurrent) {
         steps.get(0).add(new FieldEdit.Unset(path));
       }
@@ -98,6 +117,50 @@ public record RecordContent(
       }
     }
     return steps;
+  }
+
+  /** Writes the shared members after the objects, and each after those that enclose it. */
+  private List<List<FieldEdit>> listConflictSteps(FieldPath root, Value displayed) {
+    SortedMap<FieldPath, Value> shared = new TreeMap<>();
+    if (!sharedPaths.isEmpty()) {
+      addListedSharedMembers(root, displayed, shared);
+    }
+    boolean isAbbreviated = !shared.isEmpty();
+    if (!isAbbreviated) {
+      shared.putAll(findSharedMembers(root));
+    }
+    List<List<FieldEdit>> steps = new ArrayList<>();
+    listConflictEdits(root, shared.keySet(), isAbbreviated)
+        .forEach(edit -> steps.add(List.of(edit)));
+    int objectStepCount = steps.size();
+    List<FieldPath> ancestors = new ArrayList<>();
+    shared.forEach(
+        (path, value) -> {
+          ancestors.removeIf(ancestor -> !path.startsWith(ancestor));
+          int index = objectStepCount + ancestors.size();
+          ancestors.add(path);
+          if (index == steps.size()) {
+            steps.add(new ArrayList<>());
+          }
+          Value written = removeSharedMembers(path, value, shared.keySet());
+          steps.get(index).add(new FieldEdit.Put(path, TypedValue.plain(written), true));
+        });
+    return steps;
+  }
+
+  private void addListedSharedMembers(FieldPath path, Value value, Map<FieldPath, Value> members) {
+    if (value instanceof Value.ObjectValue object) {
+      object
+          .members()
+          .forEach(
+              (name, member) -> {
+                FieldPath child = getChild(path.segments(), name);
+                if (sharedPaths.contains(child)) {
+                  members.put(child, member);
+                }
+                addListedSharedMembers(child, member, members);
+              });
+    }
   }
 
   /**
@@ -163,7 +226,8 @@ public record RecordContent(
    * Returns the values of the conflict at {@code root} and of those nested in it. The latest value
    * of a type is displayed, so hidden values come first, and nested ones before their objects.
    */
-  private List<FieldEdit> listConflictEdits(FieldPath root, Set<FieldPath> sharedPaths) {
+  private List<FieldEdit> listConflictEdits(
+      FieldPath root, Set<FieldPath> sharedPaths, boolean isAbbreviated) {
     List<FieldEdit> edits = new ArrayList<>();
     for (Map.Entry<FieldPath, List<TypedValue>> field : fields.tailMap(root).entrySet()) {
       FieldPath path = field.getKey();
@@ -174,7 +238,10 @@ public record RecordContent(
       // A nested field's displayed register or map is written with the root's object.
       boolean isInRoot = !path.equals(root) && values.get(0).type() == TypedValue.Type.PLAIN;
       for (TypedValue value : values.subList(isInRoot ? 1 : 0, values.size())) {
-        Value written = removeSharedMembers(path, value.value(), sharedPaths);
+        // The hidden objects of an abbreviated conflict list only their own members.
+        Value written =
+            removeSharedMembers(
+                path, value.value(), isAbbreviated && !edits.isEmpty() ? Set.of() : sharedPaths);
         edits.add(new FieldEdit.Put(path, new TypedValue(value.type(), written), true));
       }
     }

@@ -22,12 +22,17 @@ final class AppendFile implements Closeable {
 
   /** Discards what {@code file} holds beyond {@code size}. */
   AppendFile(Path file, long size) throws IOException {
+    this(file, size, false);
+  }
+
+  /** If {@code isReserved}, the caller has created the empty {@code file}, and deletes it. */
+  AppendFile(Path file, long size, boolean isReserved) throws IOException {
     this.file = file;
     this.size = size;
-    if (size == 0) {
-      Files.deleteIfExists(file);
-    } else {
+    if (size > 0) {
       channel = FileChannel.open(file, WRITE).truncate(size);
+    } else if (!isReserved) {
+      Files.deleteIfExists(file);
     }
   }
 

@@ -49,10 +49,17 @@ final class CheckpointFile<T> {
   void save(T checkpoint, AppendFile output) throws IOException {
     if (file != null) {
       output.sync();
+    }
+    write(checkpoint);
+    lastSaveNanos = System.nanoTime();
+  }
+
+  /** Saves a {@code checkpoint} whose output is already durable. */
+  void write(T checkpoint) throws IOException {
+    if (file != null) {
       var content = (ObjectNode) Json.toTree(checkpoint);
       Json.writeFile(file, content.put("format_version", FORMAT_VERSION));
     }
-    lastSaveNanos = System.nanoTime();
   }
 
   void delete() throws IOException {

@@ -18,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -82,6 +83,9 @@ public final class ContentWriter {
     /** Whether an interrupted call may have written the row, and somebody changed it afterwards. */
     final boolean mayBeWritten;
 
+    /** What an interrupted call logged before its last update of the row's conflicts. */
+    ConflictLog.@Nullable Entry loggedEntry;
+
     /** The edits of the remaining updates. */
     final Deque<List<FieldEdit>> steps = new ArrayDeque<>();
 
@@ -115,7 +119,7 @@ public final class ContentWriter {
   private final Map<String, RecordContent> simulatedRecords = new ConcurrentHashMap<>();
 
   private Predicate<String> mayRepeat = _ -> true;
-  private volatile boolean hasWritten;
+  private volatile boolean mayHaveWritten;
 
   public ContentWriter(CurieClient client, String table, WritePolicy policy, boolean isDryRun)
       throws IOException {
@@ -142,11 +146,20 @@ public final class ContentWriter {
    */
   public List<Outcome> write(List<KeyedContent> records, Set<String> uncertainKeys)
       throws IOException {
+    return write(records, uncertainKeys, null);
+  }
+
+  /** As above, for a call that can be resumed with {@code log}. */
+  List<Outcome> write(
+      List<KeyedContent> records, Set<String> uncertainKeys, @Nullable ConflictLog log)
+      throws IOException {
     List<Task> tasks =
         records.stream()
             .map(record -> new Task(record, uncertainKeys.contains(record.key())))
             .toList();
     for (Task task : tasks) {
+      task.loggedEntry =
+          log == null || !task.mayBeWritten ? null : log.findEntry(task.record.key());
       RowBaseline.Ancestor export = findExport(task.record);
       task.needsRead =
           isDryRun
@@ -157,14 +170,14 @@ public final class ContentWriter {
         planMerge(task, null, null);
       }
     }
-    applyUpdates(tasks);
+    applyUpdates(tasks, log);
     for (int readCount = 0; readCount < MAX_READ_COUNT; readCount++) {
       List<Task> existing = tasks.stream().filter(task -> task.needsRead).toList();
       if (existing.isEmpty()) {
         break;
       }
       planMerges(existing);
-      applyUpdates(existing);
+      applyUpdates(existing, log);
     }
     return tasks.stream().map(task -> task.outcome).toList();
   }
@@ -186,8 +199,11 @@ public final class ContentWriter {
         : new RowMerge.Plan(Status.CREATED, content.toEditSteps(), /* keep= */ false);
   }
 
-  private void applyUpdates(List<Task> tasks) throws IOException {
+  private void applyUpdates(List<Task> tasks, @Nullable ConflictLog log) throws IOException {
     while (tasks.stream().anyMatch(task -> !task.steps.isEmpty())) {
+      if (log != null) {
+        logFurtherSteps(tasks, log);
+      }
       List<Task> senders = new ArrayList<>();
       List<Request.RecordWrite> writes = new ArrayList<>();
       for (Task task : tasks) {
@@ -205,6 +221,26 @@ public final class ContentWriter {
         sendBulk(senders, writes);
       }
     }
+  }
+
+  private void logFurtherSteps(List<Task> tasks, ConflictLog log) throws IOException {
+    List<Task> started =
+        tasks.stream().filter(task -> task.hasWritten && !task.steps.isEmpty()).toList();
+    if (started.isEmpty()) {
+      return;
+    }
+    Map<String, ConflictLog.Entry> entries = new HashMap<>();
+    readRecords(
+        started,
+        task -> task.record,
+        (task, stored) -> {
+          if (stored != null) {
+            entries.put(
+                task.record.key(),
+                ConflictLog.Entry.create(stored, task.steps.getFirst(), task.steps.size() == 1));
+          }
+        });
+    log.saveEntries(entries);
   }
 
   private Update createUpdate(Task task) {
@@ -226,13 +262,13 @@ public final class ContentWriter {
       sendBulk(tasks.subList(middle, tasks.size()), writes.subList(middle, tasks.size()));
       return;
     }
+    if (mayBeApplied(response)) {
+      mayHaveWritten = true;
+    }
     List<? extends Response> results =
         Responses.isTooLarge(response)
             ? List.of(response)
             : Responses.cast(response, Response.BulkResults.class).results();
-    if (results.stream().anyMatch(Response.Written.class::isInstance)) {
-      hasWritten = true;
-    }
     for (int index = 0; index < tasks.size(); index++) {
       Task task = tasks.get(index);
       if (results.get(index) instanceof Response.Failure failure) {
@@ -246,6 +282,15 @@ public final class ContentWriter {
             policy.mode() == WritePolicy.Mode.RESTORE ? Requirement.NONE : Requirement.EXISTS;
       }
     }
+  }
+
+  private static boolean mayBeApplied(Response response) {
+    return switch (response) {
+      case Response.BulkResults bulk ->
+          bulk.results().stream().anyMatch(ContentWriter::mayBeApplied);
+      case Response.Failure failure -> failure.code().isOutcomeUnknown();
+      default -> true;
+    };
   }
 
   private void handleFailure(Task task, Response.Failure failure) throws IOException {
@@ -327,9 +372,9 @@ public final class ContentWriter {
     };
   }
 
-  /** Returns whether a write of this instance has succeeded. */
-  boolean hasWritten() {
-    return hasWritten;
+  /** Returns whether a write of this instance may have been applied. */
+  boolean mayHaveWritten() {
+    return mayHaveWritten;
   }
 
   private void planMerges(List<Task> tasks) throws IOException {
@@ -350,7 +395,8 @@ public final class ContentWriter {
   private void planMerge(Task task, @Nullable RecordContent stored, byte @Nullable [] context) {
     RowMerge.Plan plan;
     try {
-      plan = createPlan(task, stored);
+      plan = createPlan(task, stored, context);
+      checkIsExportedRecord(task.record, plan, context);
     } catch (CurieException e) {
       task.reject(e.getMessage());
       return;
@@ -374,20 +420,43 @@ public final class ContentWriter {
     }
   }
 
-  private RowMerge.Plan createPlan(Task task, @Nullable RecordContent stored) {
+  private void checkIsExportedRecord(
+      KeyedContent row, RowMerge.Plan plan, byte @Nullable [] context) {
+    RowBaseline.Ancestor ancestor = plan.steps().isEmpty() ? null : findAncestor(row);
+    if (ancestor != null && context != null && ancestor.wasDeleted(context)) {
+      throw CurieException.invalidRequest(
+          "the record was deleted since the export, and its key may now name another one; edit a new export");
+    }
+  }
+
+  private RowMerge.Plan createPlan(
+      Task task, @Nullable RecordContent stored, byte @Nullable [] context) {
+    if (policy.mode() == WritePolicy.Mode.REPLACE
+        && RowBaseline.UNTYPED.equals(task.record.baseline())) {
+      throw CurieException.invalidRequest(
+          "the output of scan or get does not show which fields are sets, counters or unselected; use `curie export` for --replace");
+    }
     RowBaseline.Ancestor ancestor = findAncestor(task.record);
     if (stored == null && ancestor != null) {
       throw CurieException.invalidRequest(
           "the record was deleted since the export, or has not reached this site; to create it again, set --replace");
     }
     RowBaseline.Ancestor export = findExport(task.record);
+    if (export == null) {
+      EditedCells.checkForeignRow(task.record);
+    }
     KeyedContent row =
         export == null ? task.record : EditedCells.interpretRow(task.record, export, stored);
     RowMerge merge = stored == null ? null : new RowMerge(row, stored, policy, ancestor);
     if (!task.mayBeWritten) {
       return merge == null ? planCreation(row.content()) : merge.createPlan();
     }
-    RowMerge.Plan plan = merge == null ? null : merge.createResumedPlan();
+    boolean mayComplete =
+        task.loggedEntry == null
+            || (stored != null
+                && context != null
+                && task.loggedEntry.matchesRecord(stored, context));
+    RowMerge.Plan plan = merge == null ? null : merge.createResumedPlan(mayComplete);
     if (plan == null) {
       throw CurieException.invalidRequest(
           "the interrupted import may have written this row, and its record may have been "

@@ -87,8 +87,20 @@ final class CsvHeader {
     return index < titles.size() && !CsvText.stripPadding(titles.get(index)).isEmpty();
   }
 
+  /** Returns whether a row may end before the column {@code index}. */
+  boolean isOptional(int index) {
+    String title = titles.get(index);
+    return !isTitled(index)
+        || (title.startsWith(ColumnNames.UNTITLED_PREFIX) && rules.getRule(title).isSkipped());
+  }
+
   boolean isExport() {
     return reservedIndexes.containsKey(EXTRA_NAME);
+  }
+
+  /** Returns false for the files that this program writes. */
+  boolean mayHaveNonRecords() {
+    return !isExport() && !reservedIndexes.containsKey(RowReader.ERROR_NAME);
   }
 
   /** Returns the index of a column that holds no field, such as {@link #EXTRA_NAME}, or -1. */
@@ -117,6 +129,12 @@ final class CsvHeader {
   /** Returns no column if keys are generated. The columns of a composite key are fields too. */
   List<Column> getKeyColumns() {
     return keyColumns;
+  }
+
+  /** Returns the index of the column that names a row. */
+  int getLabelIndex() {
+    List<Column> columns = keyColumns.isEmpty() ? fieldColumns : keyColumns;
+    return columns.isEmpty() ? 0 : columns.getFirst().index();
   }
 
   /** Returns each field with its type. */

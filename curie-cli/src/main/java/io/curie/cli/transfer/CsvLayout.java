@@ -87,9 +87,8 @@ final class CsvLayout {
     cells.add(
         extra.isEmpty() && !content.deletedConcurrently()
             ? ""
-            : RecordJson.format(
-                null, new RecordContent(extra, content.deletedConcurrently()), null));
-    return CsvText.formatRow(cells);
+            : RecordJson.format(null, content.withFields(extra), null));
+    return CsvText.formatRow(cells, cells.size() - 2);
   }
 
   /** Returns the displayed value, or an empty cell if the column cannot hold it. */

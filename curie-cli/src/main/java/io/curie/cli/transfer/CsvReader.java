@@ -4,11 +4,14 @@ import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.commons.csv.CSVException;
@@ -18,7 +21,24 @@ import org.jspecify.annotations.Nullable;
 
 /** Splits a CSV file into rows. */
 final class CsvReader implements RowReader {
+  /** The most rows of totals and notes that can end a file. */
+  private static final int MAX_FOOTER_ROW_COUNT = 20;
+
+  /** The most cells beyond the header that an option can skip. */
+  private static final int MAX_SURPLUS_CELL_COUNT = 1000;
+
+  private record SplitRow(
+      long lineNumber, List<String> cells, String rawText, SummaryRows.@Nullable Kind summaryKind) {
+    SplitRow withKind(SummaryRows.@Nullable Kind kind) {
+      return new SplitRow(lineNumber, cells, rawText, kind);
+    }
+  }
+
   private final TextInput input;
+  private final RawRows rawRows;
+  private final boolean hasQuotedHeader;
+  private final SummaryRows summaryRows;
+  private final Queue<SplitRow> classifiedRows = new ArrayDeque<>();
   private final int skippedLineCount;
   private final CSVParser parser;
   private final Iterator<CSVRecord> records;
@@ -35,14 +55,22 @@ final class CsvReader implements RowReader {
     for (int index = 0; index < skippedLineCount; index++) {
       input.getReader().readLine();
     }
-    parser = headerLine.format().parse(input.getReader());
+    rawRows = new RawRows(input.getReader());
+    parser = headerLine.format().parse(rawRows);
     records = parser.iterator();
-    List<String> headerCells = Objects.requireNonNull(readCells(headerLine.number()));
+    SplitRow headerRow = Objects.requireNonNull(splitRow());
+    hasQuotedHeader = headerRow.rawText().startsWith("\"");
+    List<String> headerCells = headerRow.cells();
     normalizedTitles = headerCells.stream().map(CsvReader::normalizeTitle).toList();
     List<String> titles = new ArrayList<>(headerCells);
-    for (int index = 0; index < titles.size(); index++) {
+    for (int index = 0; index < headerCells.size() + MAX_SURPLUS_CELL_COUNT; index++) {
       String name = ColumnNames.UNTITLED_PREFIX + (index + 1);
-      if (titles.get(index).isBlank() && rules.getOptionsByName().containsKey(name)) {
+      if (index >= titles.size() && rules.getRule(name).isSkipped()) {
+        titles.addAll(Collections.nCopies(index + 1 - titles.size(), ""));
+      }
+      if (index < titles.size()
+          && titles.get(index).isBlank()
+          && rules.getOptionsByName().containsKey(name)) {
         titles.set(index, name);
       }
     }
@@ -52,40 +80,73 @@ final class CsvReader implements RowReader {
       throw new IllegalArgumentException("line " + headerLine.number() + ": " + e.getMessage(), e);
     }
     rowParser = new CsvRowParser(header, rules, Math.max(titles.size(), search.usualCellCount()));
+    summaryRows = new SummaryRows(titles.size(), header.getLabelIndex());
     remarks.accept("header in line " + headerLine.number() + ": " + header.describeFields());
   }
 
   @Override
   public Row.@Nullable Unparsed readRow(long afterLineNumber) throws IOException {
     while (true) {
-      long lineNumber = skippedLineCount + parser.getCurrentLineNumber() + 1;
-      List<String> cells = readCells(lineNumber);
-      if (cells == null) {
+      if (classifiedRows.isEmpty()) {
+        classifyRows();
+      }
+      SplitRow row = classifiedRows.poll();
+      if (row == null) {
         return null;
       }
-      if (cells.stream().allMatch(cell -> CsvText.stripPadding(cell).isEmpty())
-          || isRepeatedHeader(cells, lineNumber)) {
-        continue;
-      }
       long rowNumber = ++rowCount;
-      if (lineNumber > afterLineNumber) {
+      if (row.lineNumber() > afterLineNumber) {
+        List<String> cells = row.cells();
         String generatedKey =
             header.getKeyColumns().isEmpty() ? rowParser.getGeneratedKey(cells, rowNumber) : null;
+        String rawText = hasQuotedHeader && header.isExport() ? row.rawText() : "";
+        SummaryRows.Kind kind = row.summaryKind();
         return new Row.Unparsed(
-            lineNumber, cells, generatedKey, () -> rowParser.parseRecord(cells, rowNumber));
+            row.lineNumber(),
+            cells,
+            generatedKey,
+            () -> rowParser.parseRecord(cells, rowNumber, rawText, kind));
       }
     }
+  }
+
+  /** Reads ahead until it is known whether a record follows the rows that may be a footer. */
+  private void classifyRows() throws IOException {
+    Queue<SplitRow> footer = new ArrayDeque<>();
+    for (SplitRow row = splitRow(); row != null; row = splitRow()) {
+      if (isRepeatedHeader(row.cells(), row.lineNumber())) {
+        summaryRows.startSection();
+        if (!footer.isEmpty()) {
+          break;
+        }
+      } else if (!row.cells().stream().allMatch(cell -> CsvText.stripPadding(cell).isEmpty())) {
+        SummaryRows.Kind kind =
+            header.mayHaveNonRecords() ? summaryRows.classifyRow(row.cells()) : null;
+        footer.add(row.withKind(kind));
+        if (kind != null && !kind.mustBeLast) {
+          break;
+        }
+        if (kind == null || footer.size() > MAX_FOOTER_ROW_COUNT) {
+          footer.forEach(record -> classifiedRows.add(record.withKind(null)));
+          return;
+        }
+      }
+    }
+    classifiedRows.addAll(footer);
   }
 
   @Override
   public String formatRejectsHeader() {
     String keyTitle = header.getKeyColumns().isEmpty() ? ColumnRules.GENERATED_KEY_NAME : null;
-    return formatWithError(header.getTitles(), keyTitle, ERROR_NAME);
+    return CsvText.formatRow(addError(header.getTitles(), keyTitle, ERROR_NAME));
   }
 
   @Override
   public String formatRejectedRow(Row row, String error) {
-    return formatWithError(row.source(), row.generatedKey(), error);
+    List<String> cells = addError(row.source(), row.generatedKey(), error);
+    KeyedContent record = row.record();
+    RowBaseline baseline = record == null || record.isResaved() ? null : record.baseline();
+    return CsvText.formatRow(cells, baseline != null ? cells.lastIndexOf(baseline.format()) : -1);
   }
 
   /** Throws for the header of a concatenated file whose columns differ. */
@@ -123,7 +184,7 @@ final class CsvReader implements RowReader {
   }
 
   /** The added cells come first, because a rejected row may have too many or too few cells. */
-  private String formatWithError(List<String> cells, @Nullable String generatedKey, String error) {
+  private List<String> addError(List<String> cells, @Nullable String generatedKey, String error) {
     List<String> result = new ArrayList<>(cells);
     int errorIndex = header.getReservedIndex(ERROR_NAME);
     if (errorIndex >= 0 && errorIndex < result.size()) {
@@ -133,10 +194,11 @@ final class CsvReader implements RowReader {
       result.addFirst(generatedKey);
     }
     result.addFirst(error);
-    return CsvText.formatRow(result);
+    return result;
   }
 
-  private @Nullable List<String> readCells(long lineNumber) throws IOException {
+  private @Nullable SplitRow splitRow() throws IOException {
+    long lineNumber = skippedLineCount + parser.getCurrentLineNumber() + 1;
     try {
       if (!records.hasNext()) {
         return null;
@@ -150,8 +212,10 @@ final class CsvReader implements RowReader {
       }
       throw e;
     }
-    List<String> cells = records.next().toList();
+    CSVRecord record = records.next();
+    List<String> cells = record.toList();
     input.finishRow(lineNumber, cells);
-    return cells.stream().map(CsvText::unescape).toList();
+    return new SplitRow(
+        lineNumber, cells.stream().map(CsvText::unescape).toList(), rawRows.takeText(record), null);
   }
 }

@@ -16,9 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts the cells of a CSV row to a record. Thread-safe. */
 final class CsvRowParser {
-  private static final Pattern TOTAL =
-      Pattern.compile(
-          "(?i)((grand |sub[ -]?)?totals?|sum)(\\h+(of|all|number|count|cases|deaths|patients|records|rows)){0,4}:?");
+  private static final String NON_RECORD_ERROR = "this looks like a row of ";
 
   /**
    * Text in brackets, an HXL tag, a date pattern, a ratio such as mg/dL or Y/N, or a common unit.
@@ -45,10 +43,23 @@ final class CsvRowParser {
     usesBaseline = isExport && !rules.getRule(RowBaseline.NAME).isSkipped();
   }
 
-  /** Parses the row {@code rowNumber}, which counts the rows with data from 1. */
-  KeyedContent parseRecord(List<String> cells, long rowNumber) {
+  /**
+   * Parses the row {@code rowNumber}, which counts the rows with data from 1.
+   *
+   * @param rawText starts with the row as the file has it; empty if a program has saved the file
+   * @param summaryKind null unless the row is no record
+   */
+  KeyedContent parseRecord(
+      List<String> cells, long rowNumber, String rawText, SummaryRows.@Nullable Kind summaryKind) {
     checkShape(cells);
-    if (rowNumber == 1 && !isExport && isRowOfUnits(cells)) {
+    if (summaryKind != null) {
+      throw createCellError(header.getLabelIndex(), describeNonRecord(summaryKind.content));
+    }
+    // A file of rejected rows lacks the rows that showed what this one is.
+    if (getReservedCell(RowReader.ERROR_NAME, cells).contains(NON_RECORD_ERROR) && !isExport) {
+      throw CurieException.invalidRequest(describeNonRecord("totals, notes or units"));
+    }
+    if (rowNumber == 1 && header.mayHaveNonRecords() && isRowOfUnits(cells)) {
       throw CurieException.invalidRequest(describeNonRecord("units"));
     }
     String key = parseKey(cells, rowNumber);
@@ -60,13 +71,10 @@ final class CsvRowParser {
       }
     }
     fields.values().removeIf(ColumnType::isEmptySet);
-    boolean isDeletedConcurrently = false;
     String extraCell = getReservedCell(CsvHeader.EXTRA_NAME, cells);
-    if (!extraCell.isEmpty()) {
-      RecordContent extra = parseExtra(extraCell);
-      extra.fields().forEach((path, values) -> addExtraField(path, values, fields));
-      isDeletedConcurrently = extra.deletedConcurrently();
-    }
+    RecordContent extra =
+        extraCell.isEmpty() ? new RecordContent(new TreeMap<>(), false) : parseExtra(extraCell);
+    extra.fields().forEach((path, values) -> addExtraField(path, values, fields));
     FieldPaths.checkNesting(fields);
     RowBaseline baseline = parseBaseline(cells);
     if (baseline != null
@@ -78,11 +86,22 @@ final class CsvRowParser {
     }
     return new KeyedContent(
         key,
-        new RecordContent(fields, isDeletedConcurrently),
+        extra.withFields(fields),
         baseline,
         header.mapCells(cells),
+        baseline != null && isResaved(cells, rawText, baseline),
         parseUnconvertedFields(cells),
         header::explainAbsence);
+  }
+
+  private boolean isResaved(List<String> cells, String rawText, RowBaseline baseline) {
+    // Earlier releases quoted the baseline too, which in a file of rejected rows marks a saved one.
+    int unquotedIndex =
+        baseline.hasTraits() || header.getReservedIndex(RowReader.ERROR_NAME) >= 0
+            ? header.getReservedIndex(RowBaseline.NAME)
+            : -1;
+    return !baseline.isMissing()
+        && !rawText.startsWith(CsvText.formatRow(cells, unquotedIndex).stripTrailing());
   }
 
   /** Returns the generated key of a row, which a file of rejected rows has in a column. */
@@ -94,11 +113,6 @@ final class CsvRowParser {
 
   private String parseKey(List<String> cells, long rowNumber) {
     List<Column> keyColumns = header.getKeyColumns();
-    List<Column> labelColumns = keyColumns.isEmpty() ? header.getFieldColumns() : keyColumns;
-    int labelIndex = labelColumns.isEmpty() ? 0 : labelColumns.getFirst().index();
-    if (!isExport && TOTAL.matcher(CsvText.stripPadding(cells.get(labelIndex))).matches()) {
-      throw createCellError(labelIndex, describeNonRecord("totals"));
-    }
     List<Value> parts = new ArrayList<>();
     for (Column column : keyColumns) {
       TypedValue part = parseCell(column, cells);
@@ -123,8 +137,8 @@ final class CsvRowParser {
   }
 
   private static String describeNonRecord(String content) {
-    return "this looks like a row of %s; remove it, or if it is a record, add an empty column %s"
-        .formatted(content, CsvHeader.EXTRA_NAME);
+    return "%s%s; remove it, or if it is a record, empty its %s in the file of rejected rows"
+        .formatted(NON_RECORD_ERROR, content, RowReader.ERROR_NAME);
   }
 
   /** Returns null if the cell has no value. An exported row's cells are exact, padding included. */
@@ -173,7 +187,7 @@ final class CsvRowParser {
 
   private void checkShape(List<String> cells) {
     int titledCount = header.getTitles().size();
-    while (titledCount > 0 && !header.isTitled(titledCount - 1)) {
+    while (titledCount > 0 && header.isOptional(titledCount - 1)) {
       titledCount--;
     }
     if (cells.size() < titledCount) {

@@ -2,9 +2,8 @@ package io.curie.cli.transfer;
 
 import com.google.common.base.CharMatcher;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.regex.Pattern;
-import org.apache.commons.csv.CSVFormat;
-import org.apache.commons.csv.QuoteMode;
 
 /**
  * Writes CSV in which no cell runs as a formula. Such a cell gets a leading apostrophe, and so does
@@ -17,9 +16,6 @@ final class CsvText {
 
   private static final Pattern NEGATIVE_NUMBER =
       Pattern.compile("-[0-9]+(\\.[0-9]+)?([eE][+-]?[0-9]+)?");
-
-  private static final CSVFormat FORMAT =
-      CSVFormat.RFC4180.builder().setQuoteMode(QuoteMode.ALL_NON_NULL).get();
 
   /** White space, no-break spaces included, NUL, and the invisible characters of pasted text. */
   private static final CharMatcher PADDING =
@@ -34,8 +30,23 @@ final class CsvText {
   }
 
   static String formatRow(List<String> cells) {
-    Object[] values = cells.stream().map(cell -> cell.isEmpty() ? null : escape(cell)).toArray();
-    return FORMAT.format(values) + FORMAT.getRecordSeparator();
+    return formatRow(cells, -1);
+  }
+
+  /**
+   * Quotes every filled cell but that at {@code unquotedIndex}, which must need no quotes. An
+   * export leaves its baselines unquoted; see {@link RawRows}.
+   */
+  static String formatRow(List<String> cells, int unquotedIndex) {
+    var row = new StringJoiner(",", "", "\r\n");
+    for (int index = 0; index < cells.size(); index++) {
+      String cell = cells.get(index);
+      row.add(
+          cell.isEmpty() || index == unquotedIndex
+              ? cell
+              : "\"" + escape(cell).replace("\"", "\"\"") + "\"");
+    }
+    return row.toString();
   }
 
   static String unescape(String cell) {

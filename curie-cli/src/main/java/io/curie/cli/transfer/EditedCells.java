@@ -68,7 +68,25 @@ final class EditedCells {
                     path, (_, _) -> interpretCell(path, values.getFirst(), storedValues, export));
               }
             });
-    return row.withContent(new RecordContent(fields, row.content().deletedConcurrently()));
+    return row.withContent(row.content().withFields(fields));
+  }
+
+  /**
+   * Checks a row whose digests cannot be tested, because they need the secret of another cluster or
+   * another key.
+   *
+   * @throws CurieException if a program has saved the row since its export
+   */
+  static void checkForeignRow(KeyedContent row) {
+    RowBaseline baseline = row.baseline();
+    if (baseline != null && row.isResaved()) {
+      throw CurieException.invalidRequest(
+          "a spreadsheet may have converted this row, and its cells can be checked only in the exporting cluster and under the exported key; import the file as it was exported, or use JSON Lines"
+              // Without its baseline, --replace would remove the fields outside the selection.
+              + (baseline.hasSelection()
+                  ? ""
+                  : ". If the cells are right, empty the row's " + RowBaseline.NAME));
+    }
   }
 
   /** Returns null for no value. */

@@ -5,6 +5,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import io.curie.client.CurieClient;
 import io.curie.client.ParallelScan;
 import io.curie.client.ParallelScan.Position;
+import io.curie.crdt.ContextAuthenticator;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordContent;
@@ -183,7 +184,14 @@ public final class Exporter {
           for (RecordData data : records) {
             RecordContent content = data.decodeContent();
             RowBaseline baseline =
-                RowBaseline.create(origin, data.key(), content, data.version(), fields, format);
+                RowBaseline.create(
+                    origin,
+                    data.key(),
+                    content,
+                    data.version(),
+                    ContextAuthenticator.findCreationIds(data.context()),
+                    fields,
+                    format);
             text.append(
                 switch (format) {
                   case CSV -> layout.formatRecord(data.key(), content, baseline);

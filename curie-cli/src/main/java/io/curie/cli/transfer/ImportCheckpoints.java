@@ -39,6 +39,7 @@ final class ImportCheckpoints {
    *
    * @param job identifies the input's content and the options
    * @param target null in a checkpoint of version 0.1.0
+   * @param conflictLogs by the last line of each unfinished batch; null in version 0.1.0
    */
   record Checkpoint(
       String site,
@@ -46,7 +47,8 @@ final class ImportCheckpoints {
       long lineNumber,
       long rejectsSize,
       Map<Status, Long> counts,
-      @Nullable Target target) {}
+      @Nullable Target target,
+      @Nullable Map<Long, Map<String, ConflictLog.Entry>> conflictLogs) {}
 
   /**
    * What the import has done to its table.
@@ -73,6 +75,11 @@ final class ImportCheckpoints {
   /** Each cursor precedes the writes of the rows after its line. */
   private final NavigableMap<Long, String> cursorsByLineNumber = new TreeMap<>();
 
+  /** Guarded by this instance, like {@link #lastSaved}, which shares it. */
+  private final NavigableMap<Long, Map<String, ConflictLog.Entry>> conflictLogs = new TreeMap<>();
+
+  private Checkpoint lastSaved;
+
   /** The last line that an earlier run may have sent. */
   private long uncertainLineNumber;
 
@@ -91,6 +98,16 @@ final class ImportCheckpoints {
     file = new CheckpointFile<>(paths.checkpoint(), Checkpoint.class);
     origin = Responses.fetchOrigin(client, table);
     start = chooseStart(options, progress);
+    conflictLogs.putAll(Objects.requireNonNullElse(start.conflictLogs(), Map.of()));
+    lastSaved =
+        new Checkpoint(
+            start.site(),
+            start.job(),
+            start.lineNumber(),
+            start.rejectsSize(),
+            start.counts(),
+            start.target(),
+            conflictLogs);
     finishedLineNumber = start.lineNumber();
     Target target = start.target();
     if (target != null) {
@@ -130,6 +147,39 @@ final class ImportCheckpoints {
     return keys;
   }
 
+  /** Returns the log of the batch {@code rows}, for any thread; null without a checkpoint. */
+  @Nullable ConflictLog openConflictLog(List<Row> rows) {
+    return paths.checkpoint() == null ? null : new BatchLog(rows.getLast().lineNumber());
+  }
+
+  private final class BatchLog implements ConflictLog {
+    private final long lastLineNumber;
+
+    BatchLog(long lastLineNumber) {
+      this.lastLineNumber = lastLineNumber;
+    }
+
+    @Override
+    public @Nullable Entry findEntry(String key) {
+      synchronized (ImportCheckpoints.this) {
+        return conflictLogs.values().stream()
+            .map(log -> log.get(key))
+            .filter(Objects::nonNull)
+            .findAny()
+            .orElse(null);
+      }
+    }
+
+    @Override
+    public void saveEntries(Map<String, Entry> entriesByKey) throws IOException {
+      synchronized (ImportCheckpoints.this) {
+        conflictLogs.values().forEach(log -> log.keySet().removeAll(entriesByKey.keySet()));
+        conflictLogs.computeIfAbsent(lastLineNumber, _ -> new TreeMap<>()).putAll(entriesByKey);
+        file.write(lastSaved);
+      }
+    }
+  }
+
   /** Call it for each row, in the file's order. */
   void finishRow(Row row, Status status) {
     finishedLineNumber = row.lineNumber();
@@ -161,10 +211,19 @@ final class ImportCheckpoints {
     Map.Entry<Long, String> cursor =
         Objects.requireNonNull(cursorsByLineNumber.floorEntry(finishedLineNumber));
     var target = new Target(origin.getId(), hashLastRows(), announcedLineNumber, cursor.getValue());
-    file.save(
-        new Checkpoint(
-            start.site(), start.job(), finishedLineNumber, rejects.getSize(), counts, target),
-        rejects);
+    synchronized (this) {
+      conflictLogs.headMap(finishedLineNumber, true).clear();
+      lastSaved =
+          new Checkpoint(
+              start.site(),
+              start.job(),
+              finishedLineNumber,
+              rejects.getSize(),
+              new TreeMap<>(counts),
+              target,
+              conflictLogs);
+      file.save(lastSaved, rejects);
+    }
     cursorsByLineNumber.headMap(cursor.getKey()).clear();
     fetchCursor();
   }
@@ -197,7 +256,7 @@ final class ImportCheckpoints {
       }
       progress.printRemark("the file or options changed since the checkpoint; starting over");
     }
-    return new Checkpoint(site, job, 0, 0, Map.of(), null);
+    return new Checkpoint(site, job, 0, 0, Map.of(), null, null);
   }
 
   private void checkTarget(Checkpoint saved) throws IOException {

@@ -40,8 +40,14 @@ public final class Importer {
    *
    * @param input null for standard input
    * @param checkpoint null if the import is not resumable
+   * @param isRejectsReserved whether the caller has created {@code rejects}, to claim its name
    */
-  public record Paths(@Nullable Path input, Path rejects, @Nullable Path checkpoint) {}
+  public record Paths(
+      @Nullable Path input, Path rejects, @Nullable Path checkpoint, boolean isRejectsReserved) {
+    public Paths(@Nullable Path input, Path rejects, @Nullable Path checkpoint) {
+      this(input, rejects, checkpoint, false);
+    }
+  }
 
   private record Batch(List<Row> rows, long endOffset) {}
 
@@ -73,7 +79,9 @@ public final class Importer {
       RowReader reader = createReader(input, progress::printRemark);
       Responses.checkTable(client, options.table());
       var checkpoints = new ImportCheckpoints(client, options, paths, progress);
-      try (var rejects = new AppendFile(paths.rejects(), checkpoints.getStart().rejectsSize())) {
+      try (var rejects =
+          new AppendFile(
+              paths.rejects(), checkpoints.getStart().rejectsSize(), paths.isRejectsReserved())) {
         var run = new Run(input, reader, rejects, checkpoints);
         if (options.isDryRun() && file != null && Files.isRegularFile(file)) {
           run.writer.setRepeatedKeys(findRepeatedKeys(file));
@@ -160,14 +168,18 @@ public final class Importer {
         parses.finishAll();
         writes.finishAll();
       } catch (ApiException e) {
-        throw writer.hasWritten()
-                && (e.isTransient() || e.getStatus() == ErrorCode.DISK_FULL.getHttpStatus())
+        throw writer.mayHaveWritten()
+                && (e.isTransient() || e.getStatus() >= ErrorCode.INTERNAL.getHttpStatus())
             ? Responses.toException(
                 new Response.Failure(
                     ErrorCode.OUTCOME_UNKNOWN,
                     "only some rows were written; repeat the command in this site ("
                         + e.getMessage()
                         + ")"))
+            : e;
+      } catch (IllegalArgumentException e) {
+        throw writer.mayHaveWritten()
+            ? new IllegalArgumentException(e.getMessage() + ". Some earlier rows were written", e)
             : e;
       }
     }
@@ -209,7 +221,9 @@ public final class Importer {
         throws IOException {
       List<KeyedContent> records = rows.stream().map(Row::record).filter(Objects::nonNull).toList();
       Set<String> uncertainKeys = checkpoints.startRows(rows, rejects, counts);
-      writes.submit(() -> new WrittenBatch(rows, writer.write(records, uncertainKeys), endOffset));
+      ConflictLog log = checkpoints.openConflictLog(rows);
+      writes.submit(
+          () -> new WrittenBatch(rows, writer.write(records, uncertainKeys, log), endOffset));
     }
 
     private void finishBatch(WrittenBatch written) throws IOException {

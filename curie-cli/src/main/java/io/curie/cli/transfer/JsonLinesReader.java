@@ -109,14 +109,14 @@ final class JsonLinesReader implements RowReader {
             ? RecordJson.parse(object)
             : new RecordContent(RecordJson.listLeaves(members), false);
     RecordContent content = mapper.mapFields(original, missingPaths::add);
-    RowBaseline baseline =
-        isExport && usesBaseline ? parseBaseline(members.get(RowBaseline.NAME)) : null;
+    RowBaseline baseline = isExport && usesBaseline ? parseBaseline(members) : null;
     boolean isWholeRecord = baseline != null && !baseline.isMissing();
     return new KeyedContent(
         key,
         content,
         baseline,
         /* cells= */ null,
+        /* isResaved= */ false,
         isWholeRecord && rules.changesFields()
             ? Maps.filterKeys(original.fields(), path -> !mapper.isSkippedOrRenamed(path))
             : Map.of(),
@@ -130,8 +130,12 @@ final class JsonLinesReader implements RowReader {
         });
   }
 
-  private static RowBaseline parseBaseline(@Nullable Value member) {
-    return member == null ? RowBaseline.MISSING : RowBaseline.parse(member.asString());
+  private static RowBaseline parseBaseline(Map<String, Value> members) {
+    Value member = members.get(RowBaseline.NAME);
+    if (member != null) {
+      return RowBaseline.parse(member.asString());
+    }
+    return members.containsKey(RecordJson.CONTEXT) ? RowBaseline.UNTYPED : RowBaseline.MISSING;
   }
 
   /** Returns the key. A single key member is removed; those of a composite key stay as fields. */

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param baseline null unless the row was exported
  * @param cells the text of each field's cell; null unless the row is from a CSV file
+ * @param isResaved whether a program has saved this row of a CSV export, as its quotes show
  * @param unconvertedFields what fields of an exported row would be without declared types and
  *     missing markers
  * @param absences tells why {@code content} has no value at a path
@@ -23,6 +24,7 @@ public record KeyedContent(
     RecordContent content,
     @Nullable RowBaseline baseline,
     @Nullable Map<FieldPath, String> cells,
+    boolean isResaved,
     Map<FieldPath, List<TypedValue>> unconvertedFields,
     Function<FieldPath, Absence> absences) {
 
@@ -41,10 +43,11 @@ public record KeyedContent(
   }
 
   public KeyedContent(String key, RecordContent content) {
-    this(key, content, null, null, Map.of(), _ -> Absence.UNMENTIONED);
+    this(key, content, null, null, false, Map.of(), _ -> Absence.UNMENTIONED);
   }
 
   KeyedContent withContent(RecordContent newContent) {
-    return new KeyedContent(key, newContent, baseline, cells, unconvertedFields, absences);
+    return new KeyedContent(
+        key, newContent, baseline, cells, isResaved, unconvertedFields, absences);
   }
 }

@@ -10,9 +10,12 @@ import io.curie.protocol.TypedValue;
 import io.curie.protocol.Value;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -98,7 +101,11 @@ final class MemberMapper {
             });
     fields.values().removeIf(ColumnType::isEmptySet);
     FieldPaths.checkNesting(fields);
-    return new RecordContent(fields, content.deletedConcurrently());
+    SortedSet<FieldPath> sharedPaths = new TreeSet<>();
+    for (FieldPath path : content.sharedPaths()) {
+      sharedPaths.add(Objects.requireNonNullElse(mappings.getUnchecked(path).target(), path));
+    }
+    return new RecordContent(fields, content.deletedConcurrently(), sharedPaths);
   }
 
   /** Skipping or renaming an object applies to its members. */

@@ -20,16 +20,21 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The JSON form of a record: that of the HTTP API, with the types of sets and counters. */
 final class RecordJson {
   static final String KEY = "key";
   static final String FIELDS = "fields";
+  static final String CONTEXT = "context";
 
   private static final String TYPES = "types";
   private static final String CONFLICTS = "conflicts";
+  private static final String SHARED = "shared";
   private static final String DELETED_CONCURRENTLY = "deleted_concurrently";
   private static final Set<String> MEMBERS =
       Set.of(
@@ -37,9 +42,10 @@ final class RecordJson {
           FIELDS,
           TYPES,
           CONFLICTS,
+          SHARED,
           DELETED_CONCURRENTLY,
           RowBaseline.NAME,
-          "context",
+          CONTEXT,
           "version");
   private static final Value EMPTY_OBJECT = new Value.ObjectValue(Map.of());
 
@@ -93,6 +99,11 @@ final class RecordJson {
           if (!conflicts.isEmpty()) {
             writeMember(CONFLICTS, conflicts, json);
           }
+          if (!content.sharedPaths().isEmpty()) {
+            json.writeFieldName(SHARED);
+            JsonValues.write(
+                Value.from(content.sharedPaths().stream().map(FieldPath::toString).toList()), json);
+          }
           if (content.deletedConcurrently()) {
             json.writeBooleanField(DELETED_CONCURRENTLY, true);
           }
@@ -108,28 +119,33 @@ final class RecordJson {
     Map<String, Value> members = toMembers("a record", record);
     if (!MEMBERS.containsAll(members.keySet())) {
       throw CurieException.invalidRequest(
-          "an exported record has only the members key, fields, types, conflicts, _base and"
+          "an exported record has only the members key, fields, types, conflicts, shared, _base and"
               + " deleted_concurrently; to import every member as a field, set --key");
     }
     SortedMap<FieldPath, List<TypedValue>> fields = listLeaves(getMembers(members, FIELDS));
     getMembers(members, TYPES)
         .forEach(
             (name, type) -> {
-              List<TypedValue> values = fields.get(FieldPath.parse(name));
+              List<TypedValue> values = fields.get(FieldPath.parseWithEmptySegments(name));
               if (values == null) {
                 throw CurieException.invalidRequest(
                     "types names " + name + ", which fields lacks; remove it from both");
               }
               var value = new TypedValue(parseType(type), values.getFirst().value());
-              fields.put(FieldPath.parse(name), List.of(value));
+              fields.put(FieldPath.parseWithEmptySegments(name), List.of(value));
             });
     var root = new Value.ObjectValue(getMembers(members, FIELDS));
+    Set<FieldPath> conflictPaths =
+        getMembers(members, CONFLICTS).keySet().stream()
+            .map(FieldPath::parseWithEmptySegments)
+            .collect(Collectors.toSet());
     getMembers(members, CONFLICTS)
         .forEach(
             (name, candidates) -> {
-              FieldPath path = FieldPath.parse(name);
+              FieldPath path = FieldPath.parseWithEmptySegments(name);
               List<TypedValue> values = parseCandidates(candidates);
-              if (values.size() < 2 || !values.getFirst().value().equals(root.get(path))) {
+              if (values.size() < 2
+                  || !isDisplayed(values.getFirst().value(), path, root, conflictPaths)) {
                 throw CurieException.invalidRequest(
                     "conflicts of %s must list several values, first the one in fields; to resolve the conflict, remove it"
                         .formatted(name));
@@ -137,8 +153,22 @@ final class RecordJson {
               fields.put(path, values);
             });
     fields.values().removeIf(ColumnType::isEmptySet);
+    SortedSet<FieldPath> sharedPaths = new TreeSet<>();
+    for (Value name : members.getOrDefault(SHARED, new Value.ArrayValue(List.of())).asList()) {
+      sharedPaths.add(FieldPath.parseWithEmptySegments(name.asString()));
+    }
     return new RecordContent(
-        fields, members.getOrDefault(DELETED_CONCURRENTLY, Value.FALSE).asBoolean());
+        fields, members.getOrDefault(DELETED_CONCURRENTLY, Value.FALSE).asBoolean(), sharedPaths);
+  }
+
+  /** A large conflict inside another one lists its displayed object as empty. */
+  private static boolean isDisplayed(
+      Value listed, FieldPath path, Value.ObjectValue root, Set<FieldPath> conflictPaths) {
+    Value displayed = root.get(path);
+    return listed.equals(displayed)
+        || (listed.equals(EMPTY_OBJECT)
+            && displayed instanceof Value.ObjectValue
+            && FieldPaths.listPrefixes(path).stream().filter(conflictPaths::contains).count() > 1);
   }
 
   static SortedMap<FieldPath, List<TypedValue>> listLeaves(Map<String, Value> members) {

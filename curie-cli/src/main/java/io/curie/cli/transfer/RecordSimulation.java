@@ -19,10 +19,13 @@ final class RecordSimulation {
 
   RecordSimulation(@Nullable RecordContent stored) {
     if (stored != null) {
-      for (List<FieldEdit> edits : stored.toEditSteps()) {
-        applyMutation(new Mutation.Edit(edits, false, Requirement.NONE, Protection.RESTORE));
-      }
+      stored.toEditSteps().forEach(this::addValues);
     }
+  }
+
+  /** Applies {@code edits} that replace no value, without a limit on the record's size. */
+  void addValues(List<FieldEdit> edits) {
+    applyMutation(new Mutation.Edit(edits, false, Requirement.NONE, Protection.RESTORE));
   }
 
   /** Throws the {@link CurieException} with which a site would refuse {@code update}. */

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Splitter;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
+import io.curie.crdt.ContextAuthenticator;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.FieldPath;
@@ -38,6 +39,9 @@ final class RowBaseline {
   /** Stands for the baseline of a row that has the form of an export, but none of its own. */
   static final RowBaseline MISSING = new RowBaseline(new long[0], new byte[0]);
 
+  /** Like {@link #MISSING}, for a record of the HTTP API, which shows no types or selection. */
+  static final RowBaseline UNTYPED = new RowBaseline(new long[0], new byte[0]);
+
   /** Keeps a spreadsheet from reading the text as a number or formula. */
   private static final String PREFIX = "b";
 
@@ -49,6 +53,9 @@ final class RowBaseline {
 
   /** Occurs among the digests of a row with traits. */
   private static final long TRAITS_MARKER = 1;
+
+  /** Occurs among the digests of a row that names the creations of its record. */
+  private static final long CREATIONS_MARKER = 2;
 
   /** One table of one cluster. */
   record Origin(long secret, long clusterSecret) {
@@ -87,6 +94,14 @@ final class RowBaseline {
       return contains(digester.digestElement(path, element));
     }
 
+    /** Returns whether the record with {@code context} has been deleted since the export. */
+    boolean wasDeleted(byte[] context) {
+      List<Integer> ids = ContextAuthenticator.findCreationIds(context);
+      return ids != null
+          && contains(CREATIONS_MARKER)
+          && digester.digestCreations(ids).noneMatch(RowBaseline.this::contains);
+    }
+
     /** In a row without traits, any value may have been numeric. */
     boolean hasTrait(FieldPath path, String trait) {
       return contains(TRAITS_MARKER)
@@ -113,6 +128,14 @@ final class RowBaseline {
         value.value().encode(writer.writeByte(value.type().name().charAt(0)));
       }
       return computeDigest(keyedHash, writer);
+    }
+
+    /** A record that survived a delete has no creation id, and gets 0. */
+    private LongStream digestCreations(List<Integer> ids) {
+      return (ids.isEmpty() ? List.of(0) : ids)
+          .stream()
+              .mapToLong(
+                  id -> computeDigest(keyedHash, new ByteWriter().writeByte(0).writeInt(id)));
     }
 
     private long digestTrait(FieldPath path, String trait) {
@@ -142,6 +165,7 @@ final class RowBaseline {
       String key,
       RecordContent content,
       byte[] version,
+      @Nullable List<Integer> creationIds,
       @Nullable List<FieldPath> selection,
       Format format) {
     boolean hasTraits = format == Format.CSV;
@@ -169,6 +193,10 @@ final class RowBaseline {
                 }
               }
             });
+    if (creationIds != null) {
+      digests.add(CREATIONS_MARKER);
+      digester.digestCreations(creationIds).forEach(digests);
+    }
     if (selection != null) {
       digests.add(SELECTION_MARKER);
       selection.forEach(path -> digests.add(computeDigest(UNKEYED_HASH, encodePath(path))));
@@ -243,6 +271,15 @@ final class RowBaseline {
     return contains(digester.digestOrigin()) ? new Ancestor(digester) : null;
   }
 
+  /** Is false in an export of an earlier release. */
+  boolean hasTraits() {
+    return contains(TRAITS_MARKER);
+  }
+
+  boolean hasSelection() {
+    return contains(SELECTION_MARKER);
+  }
+
   boolean hasKeyTrait(String trait) {
     return contains(digestKeyTrait(trait));
   }
@@ -253,7 +290,7 @@ final class RowBaseline {
 
   /** Returns whether the export would have included a value at {@code path}. */
   boolean isSelected(FieldPath path) {
-    return !contains(SELECTION_MARKER)
+    return !hasSelection()
         || FieldPaths.listPrefixes(path).stream()
             .anyMatch(prefix -> contains(computeDigest(UNKEYED_HASH, encodePath(prefix))));
   }

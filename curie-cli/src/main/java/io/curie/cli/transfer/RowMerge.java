@@ -115,12 +115,15 @@ final class RowMerge {
   /**
    * Returns the plan for a row that an interrupted import may have written, or null if it needs
    * more than the remaining values of its conflicts.
+   *
+   * @param mayComplete false if a user may have resolved the row's conflicts
    */
-  @Nullable Plan createResumedPlan() {
+  @Nullable Plan createResumedPlan(boolean mayComplete) {
     for (FieldPath root : listRoots(rowFields)) {
       SortedMap<FieldPath, List<TypedValue>> field = getSubtree(rowFields, root);
       SortedMap<FieldPath, List<TypedValue>> overlap = findOverlap(storedFields, root);
-      if (!overlap.isEmpty()
+      if (mayComplete
+          && !overlap.isEmpty()
           && !overlap.equals(field)
           && !isInAncestor(field)
           && isPartlyWritten(root, field, overlap)) {
@@ -133,9 +136,11 @@ final class RowMerge {
   }
 
   private List<List<FieldEdit>> listSteps() {
-    List<List<FieldEdit>> steps = new RecordContent(writtenFields, false).toEditSteps();
+    List<List<FieldEdit>> steps =
+        new RecordContent(writtenFields, false, row.content().sharedPaths()).toEditSteps();
     steps.getFirst().addAll(edits);
-    List<List<FieldEdit>> concurrentSteps = new RecordContent(refilledFields, true).toEditSteps();
+    List<List<FieldEdit>> concurrentSteps =
+        new RecordContent(refilledFields, true, row.content().sharedPaths()).toEditSteps();
     for (int index = 0; index < concurrentSteps.size(); index++) {
       if (index == steps.size()) {
         steps.add(new ArrayList<>());

@@ -2,6 +2,7 @@ package io.curie.cli.transfer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.curie.protocol.FieldPath;
@@ -12,12 +13,14 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.QuoteMode;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.EnumSource;
 
 final class EditedCellsTest {
   private static final FieldPath PATH = FieldPath.of("field");
@@ -98,16 +101,23 @@ final class EditedCellsTest {
     }
   }
 
-  @Test
-  @ExpectedToFail("the cells of another cluster's export are not checked")
-  void convertedCellIsRejectedInAnotherCluster() {
-    KeyedContent row = parseRow("k", "\"02134\"", "k", "2134").record();
-    Optional<RowBaseline.Ancestor> export =
-        Optional.ofNullable(
-            row.baseline().findExport(new RowBaseline.Origin("other", "cases"), "k"));
-    assertThatThrownBy(
-            () -> export.ifPresent(digests -> EditedCells.interpretRow(row, digests, null)))
-        .hasMessageContaining("--skip field");
+  @ParameterizedTest
+  @EnumSource(names = {"ALL", "ALL_NON_NULL", "MINIMAL", "NON_NUMERIC"})
+  void convertedCellIsRejectedInAnotherCluster(QuoteMode mode) throws IOException {
+    String exported = formatFile("Lee, Ann", "\"1,50\"", "Lee, Ann", "1,50");
+    var saved = new StringBuilder();
+    CSVFormat.RFC4180
+        .builder()
+        .setQuoteMode(mode)
+        .get()
+        .print(saved)
+        .printRecords(
+            CSVParser.parse(exported.substring(1).replace("1,50", "1,5"), CSVFormat.RFC4180));
+
+    assertThatCode(() -> EditedCells.checkForeignRow(parseFile(exported).record()))
+        .doesNotThrowAnyException();
+    assertThatThrownBy(() -> EditedCells.checkForeignRow(parseFile(saved.toString()).record()))
+        .hasMessageContaining("import the file as it was exported");
   }
 
   @Test
@@ -129,10 +139,12 @@ final class EditedCellsTest {
             RecordJson.parse(RecordJson.parseValue(text)),
             new byte[1],
             null,
+            null,
             Format.CSV);
     RecordContent saved = RecordJson.parse(RecordJson.parseValue(text.replace('Ж', '?')));
     var row =
-        new KeyedContent("k", saved, baseline, Map.of(), Map.of(), _ -> KeyedContent.Absence.EMPTY);
+        new KeyedContent(
+            "k", saved, baseline, Map.of(), true, Map.of(), _ -> KeyedContent.Absence.EMPTY);
     assertThatThrownBy(() -> EditedCells.interpretRow(row, baseline.findExport(origin, "k"), null))
         .hasMessageContaining("--skip field");
   }
@@ -163,6 +175,10 @@ final class EditedCellsTest {
 
   /** Exports a record with one field, and reads its row with another key and cell. */
   private static Row parseRow(String exportedKey, String exported, String key, String cell) {
+    return parseFile(formatFile(exportedKey, exported, key, cell));
+  }
+
+  private static String formatFile(String exportedKey, String exported, String key, String cell) {
     RecordContent content = createContent(exported);
     var census = new CsvLayout.Census();
     census.addRecord(content);
@@ -173,10 +189,13 @@ final class EditedCellsTest {
             content,
             new byte[1],
             null,
+            null,
             Format.CSV);
-    String text =
-        new CsvLayout(census.chooseTypes()).formatHeader()
-            + CsvText.formatRow(List.of(key, cell, baseline.format(), ""));
+    return new CsvLayout(census.chooseTypes()).formatHeader()
+        + CsvText.formatRow(List.of(key, cell, baseline.format(), ""), 2);
+  }
+
+  private static Row parseFile(String text) {
     try {
       var input = new TextInput(new ByteArrayInputStream(text.getBytes(UTF_8)), UTF_8);
       return new CsvReader(input, new ColumnRules(ColumnOptions.DEFAULT), _ -> {})

@@ -13,12 +13,12 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class RowReaderTest {
   private static final String EXPECTED_RECORD =
@@ -316,10 +316,47 @@ final class RowReaderTest {
   }
 
   @Test
-  @ExpectedToFail("only a closed list of words after Total marks a row of totals")
   void rowOfTotalsWithAnyLabelIsRejected() throws IOException {
     byte[] bytes = "key,cases\nNorth,1\nSouth,2\nTotal confirmed,3\n".getBytes(UTF_8);
     assertThat(readRows(Format.CSV, bytes)).noneMatch(row -> row.startsWith("{\"key\":\"Total"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      textBlock =
+          """
+          # lines => numbers of the rejected lines
+          key,n/Nord,3/Ost,4/West,5/Gesamt,12                       => 5
+          key;n/Nord;1.000,5/Ost;4,25/West;5/Alle;1.009,75/Insel;1  => 5
+          key,sex,n/c1,f,3/c2,m,4/Ensemble,,7/Source: county lab,,  => 4 5
+          key,n/a,1/b,2/North total,3/c,4/South total,4/Total (all),7 => 4 6 7
+          key,a/c1,x/Printed on Monday,/key,a/c2,y/Confidential,    => 3 6
+          _error,key,n/this looks like a row of totals,All,7/,b,7   => 2
+          key,n/a,1/b,2/c,3                                         => ''
+          key,n/c1,1/c2,1/c3,1/c4,3                                 => ''
+          key,n/Nord,1/Ost,1/West,1/Mitte,3/Insel,2                 => ''
+          key,n/Glucose,5/Urea,2/Total protein,6                    => ''
+          key,a/c1,x/Ann Lee,/c2,y/c3,                              => ''
+          """)
+  void totalsAndFootersAreRecognizedByTheirStructure(String lines, String expected)
+      throws IOException {
+    List<String> rows = readRows(Format.CSV, lines.replace('/', '\n').getBytes(UTF_8));
+    assertThat(
+            rows.stream()
+                .filter(row -> !row.startsWith("{"))
+                .map(row -> row.substring(0, row.indexOf(':')))
+                .collect(Collectors.joining(" ")))
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void cellBeyondTheHeaderCanBeSkippedAsAdvised() throws IOException {
+    byte[] bytes = "key,a\nk,1,note\nl,2\nm,3\nn,4".getBytes(UTF_8);
+    assertThat(readRows(Format.CSV, bytes).getFirst()).contains("--skip column3");
+    assertThat(readRows(Format.CSV, bytes, "--skip", "column3"))
+        .hasSize(4)
+        .allMatch(row -> row.startsWith("{"));
   }
 
   @Test

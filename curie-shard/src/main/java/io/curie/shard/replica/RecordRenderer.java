@@ -2,6 +2,7 @@ package io.curie.shard.replica;
 
 import io.curie.crdt.ContextAuthenticator;
 import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.CreationIds;
 import io.curie.crdt.Projection;
 import io.curie.crdt.ReadCache;
 import io.curie.crdt.RecordKey;
@@ -25,7 +26,10 @@ public record RecordRenderer(
     return new RecordData(
         key.getKey(),
         result.body(),
-        contextAuthenticator.sign(key, result.context().withBranches(partition::findBranchId)),
+        contextAuthenticator.sign(
+            key,
+            result.context().withBranches(partition::findBranchId),
+            CreationIds.listIds(record)),
         signVersion(partition));
   }
 

@@ -1,0 +1,47 @@
+package io.curie.cli.transfer;
+
+import java.io.IOException;
+import java.io.Reader;
+import org.apache.commons.csv.CSVRecord;
+
+/**
+ * Retains what a CSV parser reads, because a row's quotes show whether a program has saved it since
+ * its export. An export quotes every filled cell but its baseline. A spreadsheet quotes either all
+ * texts or only the cells that need it, so it cannot reproduce that.
+ */
+final class RawRows extends Reader {
+  private static final int MAX_STALE_CHAR_COUNT = 1 << 16;
+
+  private final Reader source;
+  private final StringBuilder text = new StringBuilder();
+  private long startPosition;
+
+  RawRows(Reader source) {
+    this.source = source;
+  }
+
+  @Override
+  public int read(char[] buffer, int offset, int length) throws IOException {
+    int charCount = source.read(buffer, offset, length);
+    text.append(buffer, offset, Math.max(0, charCount));
+    return charCount;
+  }
+
+  /** Returns a text that starts with that of {@code record}. Call it for each record, in order. */
+  String takeText(CSVRecord record) {
+    int start = (int) (record.getCharacterPosition() - startPosition);
+    // A cell has two quotes and a separator, and each of its characters may be a doubled quote.
+    int maxLength = record.stream().mapToInt(cell -> 2 * cell.length() + 3).sum();
+    String row = text.substring(start, Math.min(text.length(), start + maxLength));
+    if (start > MAX_STALE_CHAR_COUNT) {
+      text.delete(0, start);
+      startPosition += start;
+    }
+    return row;
+  }
+
+  @Override
+  public void close() throws IOException {
+    source.close();
+  }
+}

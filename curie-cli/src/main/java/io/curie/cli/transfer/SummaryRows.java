@@ -1,0 +1,219 @@
+package io.curie.cli.transfer;
+
+import com.google.common.base.CharMatcher;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Recognizes totals and footers by how they relate to the rows above them. A total repeats the sums
+ * of its columns, and a footer has only one cell. Not thread-safe.
+ */
+final class SummaryRows {
+  /** What a row is instead of a record. */
+  enum Kind {
+    TOTALS("totals", false),
+    POSSIBLE_TOTALS("totals", true),
+    POSSIBLE_NOTES("notes", true);
+
+    final String content;
+
+    /** Whether the row is a record after all if another record follows it. */
+    final boolean mustBeLast;
+
+    Kind(String content, boolean mustBeLast) {
+      this.content = content;
+      this.mustBeLast = mustBeLast;
+    }
+  }
+
+  /** A record's number often equals the sum of two others, as in 1, 2, 3. */
+  private static final int MIN_ADDEND_COUNT = 3;
+
+  /** Sums with this many digits rarely match by chance. */
+  private static final int MIN_CERTAIN_DIGIT_COUNT = 3;
+
+  private static final int MAX_FORM_COUNT = 1000;
+  private static final int MAX_FORM_LENGTH = 100;
+  private static final double RELATIVE_TOLERANCE = 1e-9;
+  private static final String TOTAL_WORD = "(?i)\\b((grand |sub[ -]?)?totals?|sum)\\b";
+  private static final Pattern PARTIAL_LABEL = Pattern.compile(TOTAL_WORD);
+  private static final Pattern WHOLE_LABEL =
+      Pattern.compile(
+          TOTAL_WORD + "(\\h+(of|all|number|count|cases|deaths|patients|records|rows)){0,4}:?");
+  private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
+  private static final CharMatcher NUMBER_PUNCTUATION = CharMatcher.anyOf(".,' \u00A0\u202F%$€£");
+
+  /** The sum of a column's numbers, for one meaning of their punctuation. */
+  private static final class Sum {
+    final char decimalMark;
+    final boolean isSubtotal;
+    double value;
+    long addendCount;
+
+    Sum(char decimalMark, boolean isSubtotal) {
+      this.decimalMark = decimalMark;
+      this.isSubtotal = isSubtotal;
+    }
+  }
+
+  private static final class Column {
+    final List<Sum> sums =
+        List.of(new Sum('.', false), new Sum(',', false), new Sum('.', true), new Sum(',', true));
+    boolean hasOnlyTexts = true;
+
+    /** Returns how many numbers add up to {@code cell}, or 0 if it is no sum. */
+    long countAddends(String cell) {
+      long count = 0;
+      for (Sum sum : sums) {
+        if (Math.abs(parseNumber(cell, sum.decimalMark) - sum.value)
+            < RELATIVE_TOLERANCE * Math.abs(sum.value)) {
+          count = Math.max(count, sum.addendCount);
+        }
+      }
+      return count;
+    }
+
+    void addCell(String cell) {
+      hasOnlyTexts &= !cell.isEmpty();
+      for (Sum sum : sums) {
+        double number = parseNumber(cell, sum.decimalMark);
+        if (!Double.isFinite(number)) {
+          return;
+        }
+        hasOnlyTexts = false;
+        sum.value += number;
+        sum.addendCount += number == 0 ? 0 : 1;
+      }
+    }
+
+    void resetSubtotals() {
+      for (Sum sum : sums) {
+        if (sum.isSubtotal) {
+          sum.value = 0;
+          sum.addendCount = 0;
+        }
+      }
+    }
+  }
+
+  private final Column[] columns;
+  private final int labelIndex;
+  private final Set<String> labelForms = new HashSet<>();
+
+  /** The {@code labelIndex} is that of the key's column, or else of the first field's. */
+  SummaryRows(int columnCount, int labelIndex) {
+    this.labelIndex = labelIndex;
+    columns = new Column[columnCount];
+    Arrays.setAll(columns, _ -> new Column());
+  }
+
+  /** Call it at a repeated header. */
+  void startSection() {
+    for (Column column : columns) {
+      column.resetSubtotals();
+    }
+  }
+
+  /** Returns null for a record. Call it for each row that is not empty, in order. */
+  @Nullable Kind classifyRow(List<String> cells) {
+    if (cells.size() <= labelIndex) {
+      return Kind.POSSIBLE_NOTES;
+    }
+    List<String> texts = cells.stream().limit(columns.length).map(CsvText::stripPadding).toList();
+    String form = getForm(texts.get(labelIndex));
+    boolean hasSingleCell =
+        columns.length > 1 && texts.stream().filter(text -> !text.isEmpty()).count() == 1;
+    Kind kind = findTotals(texts, form);
+    if (kind == Kind.TOTALS) {
+      startSection();
+    } else if (hasSingleCell
+        && !form.isEmpty()
+        && !labelForms.isEmpty()
+        && !labelForms.contains(form)) {
+      return Kind.POSSIBLE_NOTES;
+    } else {
+      for (int index = 0; index < texts.size(); index++) {
+        columns[index].addCell(texts.get(index));
+      }
+      if (kind == null && labelForms.size() < MAX_FORM_COUNT) {
+        labelForms.add(form);
+      }
+    }
+    return kind;
+  }
+
+  private @Nullable Kind findTotals(List<String> texts, String form) {
+    String label = texts.get(labelIndex);
+    if (WHOLE_LABEL.matcher(label).matches()) {
+      return Kind.TOTALS;
+    }
+    long maxAddendCount = 0;
+    int sumCount = 0;
+    int digitCount = 0;
+    boolean hasText = false;
+    boolean lacksText = false;
+    for (int index = 0; index < texts.size(); index++) {
+      if (index == labelIndex) {
+        continue;
+      }
+      if (columns[index].hasOnlyTexts) {
+        hasText |= !texts.get(index).isEmpty();
+        lacksText |= texts.get(index).isEmpty();
+      } else {
+        long addendCount = columns[index].countAddends(texts.get(index));
+        maxAddendCount = Math.max(maxAddendCount, addendCount);
+        if (addendCount >= MIN_ADDEND_COUNT) {
+          sumCount++;
+          digitCount += DIGITS.countIn(texts.get(index));
+        }
+      }
+    }
+    if (maxAddendCount > (hasText ? 1 : 0)
+        && texts.stream().anyMatch(PARTIAL_LABEL.asPredicate())) {
+      return Kind.TOTALS;
+    }
+    if (DIGITS.matchesAnyOf(label) && labelForms.contains(form)) {
+      return null; // The label is an id like those above it.
+    }
+    if (sumCount > 0 && (lacksText || digitCount >= MIN_CERTAIN_DIGIT_COUNT)) {
+      return Kind.TOTALS;
+    }
+    return sumCount > 0 || (maxAddendCount > 1 && lacksText) ? Kind.POSSIBLE_TOTALS : null;
+  }
+
+  /** Returns {@code text} with one {@code a} for each word and one {@code 9} for each number. */
+  private static String getForm(String text) {
+    var form = new StringBuilder();
+    for (int index = 0; index < text.length() && form.length() < MAX_FORM_LENGTH; index++) {
+      char next = text.charAt(index);
+      char type = Character.isLetter(next) ? 'a' : DIGITS.matches(next) ? '9' : next;
+      if (index == 0 || form.charAt(form.length() - 1) != type) {
+        form.append(type);
+      }
+    }
+    return form.toString();
+  }
+
+  /** Returns NaN unless {@code text} is a number, whatever its column's declared type. */
+  private static double parseNumber(String text, char decimalMark) {
+    double digits = 0;
+    double divisor = text.startsWith("-") ? -1 : 1;
+    boolean isFraction = false;
+    for (int index = divisor < 0 ? 1 : 0; index < text.length(); index++) {
+      char next = text.charAt(index);
+      if (DIGITS.matches(next)) {
+        digits = 10 * digits + (next - '0');
+        divisor *= isFraction ? 10 : 1;
+      } else if (NUMBER_PUNCTUATION.matches(next)) {
+        isFraction |= next == decimalMark;
+      } else {
+        return Double.NaN;
+      }
+    }
+    return DIGITS.matchesAnyOf(text) ? digits / divisor : Double.NaN;
+  }
+}
