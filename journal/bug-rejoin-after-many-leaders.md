@@ -4,7 +4,11 @@
 - **Symptom:** `salvage` succeeded, and `rejoin` then exited with 1.
 - **Cause:** The trimmed branch history no longer reached the fork.
 - **Fix:** [The history is complete](bug-rollback-merges-silently.md). `salvage` also verifies its files before it advises the wipe, and `rejoin`
-  plans all partitions before it sends a row. A history that 0.1.0 has already trimmed cannot be repaired: the ids are gone, and a guessed fork would
-  delete or double writes.
-- **Cost:** A salvage reads its files once more; not measured.
-- **Test:** `LongHistoryTest.siteRejoinsAfterALongSplit`; expected to fail: `SalvageMergeTest.salvageWithATrimmedHistoryIsMerged`
+  plans all partitions before it sends a row. For a history that 0.1.0 has already trimmed, the records bound the fork (`ForkRange`): an equal stamp in both
+  copies, or a counter run that both continue, proves the deltas up to it common. The rejoin assumes the earliest fork that is left, which loses no write,
+  and lists the records that a later one would change.
+- **Cost:** A salvage reads its files once more, and the rejoin of a trimmed partition at least once more; not measured.
+- **Test:** `LongHistoryTest.siteRejoinsAfterALongSplit`, `SalvageMergeTest.trimmedHistoryLosesNoWriteAndListsEachInexactRecord`
+
+The list is empty if the last replicated write of each partition is still in both copies. Otherwise no merge is always exact: if the cluster has a total of 100 in
+a run that starts at its last dot, and the salvage 105 in a run of the same name, the site added 5, or was rolled back and added 105.

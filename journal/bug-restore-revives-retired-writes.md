@@ -5,10 +5,14 @@
 - **Cause:** The new incarnation did not know that the backup's actor was closed, and the other sites took its further epochs, although a rejoin had
   merged those writes under other dots.
 - **Fix:** Coordinators exchange their closed actors. A site that has more of one becomes `rolled_back`, and leaders refuse a peer that has applied
-  another branch of one. Its salvage then rejoins exactly. The restore itself cannot be refused: the cut-off site has the same inputs as one whose
-  peers are all lost.
-- **Cost:** The restored site must be salvaged and rejoined.
-- **Test:** `RejoinTest.cutOffSiteDoesNotSpreadABackupOfRejoinedWrites`
+  another branch of one. Its salvage then rejoins exactly. Before any of that, `backup restore` asks every other site that it can reach
+  (`backup.check`, `backup.compare`), and refuses the backup.
+- **Cost:** A silent site delays a restore by `--timeout`. If no informed site answers, the restored site must be salvaged and rejoined.
+- **Test:** `RejoinTest.cutOffSiteDoesNotSpreadABackupOfRejoinedWrites`, `RecoveryTest.rejoinMergesEverySalvageInItsDirectory`; expected to fail:
+  `RejoinTest.cutOffSiteConvergesAfterARestoreOfRejoinedWrites`
+
+If the command is cut off too, it cannot refuse: it has the same inputs as after the loss of all other sites, when the restore must work. Nor can the sites merge
+afterwards. They hold one write under two dots, and the restored site's later edits name the old one, so one side's records must be renamed, which is a rejoin.
 
 A second tester lost all sites, and with them the closed actors. A salvage actor in a vector now also proves that its incarnation has ended:
 `RejoinTest.backupFromBeforeARejoinDoesNotMergeWithOneFromAfterIt`.

@@ -1,5 +1,7 @@
 package io.curie.cli;
 
+import io.curie.cli.api.ApiClient;
+import io.curie.cli.api.ClusterFile;
 import io.curie.cli.backup.BackupDirectory;
 import io.curie.cli.backup.BackupWriter;
 import io.curie.cli.backup.Manifest;
@@ -11,6 +13,8 @@ import io.curie.protocol.Limits;
 import io.curie.server.ServerCommand;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -131,8 +135,15 @@ final class BackupCommand {
     @Override
     void run() throws IOException {
       Manifest manifest = selection.readManifest();
+      Map<String, ApiClient> otherSites = new HashMap<>();
+      if (target.getUrls().isEmpty()) {
+        otherSites.putAll(target.connectToAllSites());
+        ClusterFile cluster = target.describeCluster();
+        otherSites.remove(cluster.sites().get(findTargetSite(cluster)).name());
+      }
       boolean hasChanged =
-          new SiteRestore(connect(), selection.getDirectory()).restoreBackup(manifest);
+          new SiteRestore(connect(), selection.getDirectory())
+              .restoreBackup(manifest, otherSites, this::printRemark);
       printResult(
           hasChanged
               ? "Restored " + manifest.id() + "."

@@ -195,11 +195,11 @@ final class SiteAdminCommand {
             .forEach(
                 key ->
                     printResult(
-                        key.getTable() + "/" + key.getKey() + ": increments were not merged"));
+                        key.getTable() + "/" + key.getKey() + ": the merge may be inexact"));
       }
       if (!rejoin.getIncompleteKeys().isEmpty()) {
         throw new IOException(
-            "no site knows the amounts that were removed from the listed records' counters; correct them from `curie backup restore-table`");
+            "the listed records may have wrong counters or outdated values, because no site has their history; compare them with `curie backup restore-table`");
       }
     }
   }

@@ -282,6 +282,7 @@ final class RecoveryTest {
     cluster.cutGroups(List.of(List.of(0), List.of(1), List.of(2)));
     for (int site = 1; site < 3; site++) {
       update(site, "case" + site, "{'set':{'status':'open'}}");
+      execute("backup create -s " + site + " " + directory.resolve("scheduled")).assertSuccess();
       execute("site salvage --yes -s " + site + " " + backups).assertSuccess();
       cluster.wipe(cluster.listNodes(site));
     }
@@ -291,6 +292,12 @@ final class RecoveryTest {
     execute("site rejoin -s 1 " + backups).assertSuccess();
 
     assertThat(scanFields(0)).hasSize(2);
+
+    // Only the other sites know that a rejoin has merged the writes of this backup.
+    cluster.cutGroups(List.of(List.of(2)));
+    wipeSite(2);
+    execute("backup restore -s 2 " + directory.resolve("scheduled"))
+        .assertFailure(1, "has retired");
   }
 
   @Test

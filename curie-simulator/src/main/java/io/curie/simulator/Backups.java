@@ -142,7 +142,8 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
                             .partitions()
                             .get(partition)
                             .toMetadata(partition, partitionCount),
-                        current.partitions().get(partition).toMetadata(partition, partitionCount)))
+                        current.partitions().get(partition).toMetadata(partition, partitionCount),
+                        pairRecords(salvage.image(), current, partition)))
             .toList();
     cluster.log(() -> "merges=" + merges.stream().map(SalvageMerge::forks).toList());
     var plan =
@@ -159,11 +160,7 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
             SalvageMerge merge = merges.get(partition);
             return createChunks(
                 new RestoreChunks(partition, restoreId, merge.salvagedSequences(), false),
-                listRows(
-                    merge,
-                    salvage.image().partitions().get(partition),
-                    current.partitions().get(partition))
-                    .stream());
+                listRows(merge, pairRecords(salvage.image(), current, partition)).stream());
           });
     }
     waitForAgreement(site, salvage);
@@ -171,14 +168,19 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
     waitForAgreement(site, salvage);
   }
 
-  private static List<Row> listRows(
-      SalvageMerge merge, PartitionImage salvaged, PartitionImage existing) {
+  private static SalvageMerge.RecordSource<RuntimeException> pairRecords(
+      Image salvage, Image current, int partition) {
+    PartitionImage salvaged = salvage.partitions().get(partition);
+    PartitionImage existing = current.partitions().get(partition);
     Set<RecordKey> keys = new TreeSet<>(salvaged.records().keySet());
     keys.addAll(existing.records().keySet());
+    return visitor -> keys.forEach(key -> visitor.visit(key, salvaged.get(key), existing.get(key)));
+  }
+
+  private static List<Row> listRows(
+      SalvageMerge merge, SalvageMerge.RecordSource<RuntimeException> records) {
     List<Row> rows = new ArrayList<>();
-    merge.<RuntimeException>writeRows(
-        visitor -> keys.forEach(key -> visitor.visit(key, salvaged.get(key), existing.get(key))),
-        rows::add);
+    merge.writeRows(records, rows::add);
     return rows;
   }
 
@@ -241,6 +243,9 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
         "backup.restore",
         arguments,
         restore -> {
+          if (restore.containsKey("pending_sites")) {
+            return false;
+          }
           for (int partition = 0;
               restore.containsKey("id") && partition < cluster.getSettings().partitionCount();
               partition++) {

@@ -2,6 +2,9 @@ package io.curie.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.control.api.AdminArguments;
+import io.curie.crdt.Actor;
+import io.curie.crdt.VersionVector;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
@@ -13,6 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sequences of several salvages, rejoins, retirements and restores. */
 final class RejoinTest {
@@ -150,6 +154,68 @@ final class RejoinTest {
   }
 
   @Test
+  @ExpectedToFail("a cut-off site that was restored with rejoined writes needs a rejoin of its own")
+  void cutOffSiteConvergesAfterARestoreOfRejoinedWrites() {
+    sites.isolate(2);
+    increment(2, "counted", 5);
+    Backups.Image backup = backups.createBackup(2);
+    salvageAndRejoin(2);
+    sites.isolate(2);
+    cluster.wipeSite(2);
+    cluster.getNodes(2).forEach(SimulatedNode::start);
+    backups.restore(2, backup);
+    increment(2, "counted", 20);
+
+    sites.heal();
+    sites.runSeconds(20);
+
+    assertThat(getCounts(sites.scan(0))).isEqualTo(Map.of("counted", 25L));
+  }
+
+  @Test
+  void rejoinDoesNotContinueTheTransferOfAnother() {
+    int actor = fenceLostSite();
+    Map<String, ?> first = createRejoinArguments(0, actor);
+    Map<String, ?> second = createRejoinArguments(0, actor);
+
+    Value firstId = startRestore(0, first).get("id");
+
+    assertThat(startRestore(0, second).get("id")).isNotEqualTo(firstId);
+  }
+
+  @Test
+  void rejoinsInTwoSitesExcludeEachOther() {
+    int actor = fenceLostSite();
+    Map<String, ?> first = createRejoinArguments(0, actor);
+    Map<String, ?> second = createRejoinArguments(1, actor);
+    startRestore(0, first);
+    sites.runSeconds(5);
+    assertThat(startRestore(0, first)).doesNotContainKey("pending_sites");
+
+    startRestore(1, second);
+    sites.runSeconds(5);
+
+    assertThat(startRestore(1, second))
+        .containsEntry("pending_sites", Value.from(List.of("site0")));
+  }
+
+  @Test
+  void runningRestoreAdmitsNoEpochThatItsBackupAlsoHas() {
+    sites.isolate(2);
+    increment(2, "counted", 5);
+    Backups.Image backup = backups.createBackup(2);
+    startRestore(
+        0, Map.of("cluster", cluster.getConfig().getFingerprint(), "vector", backup.vector()));
+
+    sites.heal();
+    sites.runSeconds(10);
+
+    assertThat(sites.scan(0)).isEmpty();
+    backups.restore(0, backup);
+    assertThat(awaitCounts()).isEqualTo(Map.of("counted", 5L));
+  }
+
+  @Test
   void newCoordinatorDoesNotRetireARunningSite() {
     var operator = new SiteOperator(sites, 0);
     Value actors = operator.execute("site.describe", Map.of("name", "site2")).get("actors");
@@ -192,6 +258,29 @@ final class RejoinTest {
     sites.runSeconds(20);
 
     assertThat(getCounts(sites.scan(0))).isEqualTo(Map.of("counted", 5L));
+  }
+
+  private int fenceLostSite() {
+    Backups.Salvage salvage = backups.createSalvage(2);
+    rebuildSites(2);
+    assertThat(backups.findDivergedSites(2, salvage)).isEmpty();
+    return salvage.actor();
+  }
+
+  private Map<String, ?> createRejoinArguments(int site, int actor) {
+    return Map.of(
+        "cluster",
+        cluster.getConfig().getFingerprint(),
+        "vector",
+        AdminArguments.encode(VersionVector.EMPTY.with(Actor.getSalvageActor(actor), 1)::encode),
+        "base",
+        backups.createBackup(site).vector());
+  }
+
+  private Map<String, Value> startRestore(int site, Map<String, ?> arguments) {
+    return backups
+        .admin()
+        .callUntil(site, "backup.restore", arguments, result -> result.containsKey("id"));
   }
 
   private void retireSite(int site, List<Integer> survivors) {

@@ -129,7 +129,15 @@ public record BackupDirectory(Path root) {
   public List<Manifest> listSalvages() throws IOException {
     List<Manifest> salvages = new ArrayList<>();
     for (String id : listIds().reversed()) {
-      Manifest manifest = readManifest(id);
+      Manifest manifest;
+      try {
+        manifest = readManifest(id);
+      } catch (IOException e) {
+        throw new IOException(
+            "the manifest of %s is unreadable, and may be a salvage's; repair it, or move that backup out of %s: %s"
+                .formatted(id, root, e.getMessage()),
+            e);
+      }
       if (manifest.salvage() != null) {
         salvages.add(manifest);
       }

@@ -30,6 +30,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +74,7 @@ public final class SiteRejoin {
       throw new IllegalArgumentException(
           directory.root() + " holds no salvage; see `curie site salvage`");
     }
+    reportMissingPartitions(salvages, progress);
     salvages = fenceIncarnations(salvages, progress);
     for (Manifest salvage : salvages) {
       RejoinPlan plan = mergeSalvage(salvage, progress);
@@ -87,7 +89,7 @@ public final class SiteRejoin {
     return changedCount.get();
   }
 
-  /** Returns the keys with salvaged increments that {@link #run} could not merge. */
+  /** Returns the keys that {@link #run} could not merge exactly. */
   public Set<RecordKey> getIncompleteKeys() {
     return incompleteKeys;
   }
@@ -114,6 +116,25 @@ public final class SiteRejoin {
       }
     }
     return fenced;
+  }
+
+  private static void reportMissingPartitions(List<Manifest> salvages, Consumer<String> progress) {
+    for (List<Manifest> ofActor :
+        salvages.stream().collect(Collectors.groupingBy(SiteRejoin::getActor)).values()) {
+      Manifest newest = ofActor.getFirst();
+      long savedCount =
+          ofActor.stream()
+              .flatMap(salvage -> salvage.files().stream())
+              .map(Manifest.PartitionFile::partition)
+              .distinct()
+              .count();
+      if (savedCount < newest.partitionCount()) {
+        progress.accept(
+            "%s lacks %d of %d partitions. Their unreplicated writes are not merged; `curie backup restore-table` can copy them from a backup."
+                .formatted(
+                    newest.id(), newest.partitionCount() - savedCount, newest.partitionCount()));
+      }
+    }
   }
 
   private boolean isRunning(Manifest salvage) throws IOException {
@@ -162,18 +183,19 @@ public final class SiteRejoin {
     Map<Integer, PartitionMetadata> existing = workDirectory.readMetadata(current);
     Map<Integer, SalvageMerge> merges = new HashMap<>();
     try {
-      directory
-          .readMetadata(salvage)
-          .forEach(
-              (partition, salvaged) ->
-                  merges.put(
-                      partition,
-                      SalvageMerge.create(
-                          finalActors,
-                          getActor(salvage),
-                          Objects.requireNonNull(salvage.salvage()).getCommittedSequence(partition),
-                          salvaged,
-                          Objects.requireNonNull(existing.get(partition)))));
+      for (var salvaged : directory.readMetadata(salvage).entrySet()) {
+        int partition = salvaged.getKey();
+        merges.put(
+            partition,
+            SalvageMerge.create(
+                finalActors,
+                getActor(salvage),
+                Objects.requireNonNull(salvage.salvage()).getCommittedSequence(partition),
+                salvaged.getValue(),
+                Objects.requireNonNull(existing.get(partition)),
+                (SalvageMerge.RecordVisitor<IOException> visitor) ->
+                    forEachKey(salvage, current, partition, visitor)));
+      }
     } catch (CurieException e) {
       throw new IOException(
           "%s; `curie backup restore-table --id %s` can still copy the salvage"

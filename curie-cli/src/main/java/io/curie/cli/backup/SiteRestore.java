@@ -3,6 +3,7 @@ package io.curie.cli.backup;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
 import io.curie.cli.api.ApiClient;
+import io.curie.cli.api.ApiException;
 import io.curie.cli.api.ApiRequest;
 import io.curie.control.api.AdminArguments;
 import io.curie.crdt.VersionVector;
@@ -18,6 +19,7 @@ import io.curie.records.KeyedRecord;
 import io.curie.shard.catalog.Catalog;
 import io.curie.shard.catalog.Credential;
 import io.curie.shard.catalog.cache.CatalogCache;
+import io.curie.support.Parallel;
 import io.curie.support.Polling;
 import java.io.IOException;
 import java.time.Duration;
@@ -26,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +39,7 @@ public record SiteRestore(ApiClient site, BackupDirectory directory) {
   private static final int SUSPENSION_BATCH_SIZE = 100;
   private static final int PART_BYTES = 2 << 20;
   private static final int MAX_UPLOAD_RESTART_COUNT = 10;
+  private static final Duration EXCLUSION_TIMEOUT = Duration.ofMinutes(2);
 
   /** Sends the rows of all partitions to the restore {@code restoreId}. */
   @FunctionalInterface
@@ -43,13 +47,49 @@ public record SiteRestore(ApiClient site, BackupDirectory directory) {
     void run(long restoreId) throws IOException;
   }
 
+  /**
+   * Throws if one of {@code otherSites}, by name, has retired an incarnation without some of its
+   * writes in {@code manifest}, or has another branch. A restored site that is cut off from them
+   * could not tell.
+   */
+  private static void checkOtherSites(
+      Manifest manifest,
+      BackupComparison comparison,
+      Map<String, ApiClient> otherSites,
+      Consumer<String> warnings)
+      throws IOException {
+    List<Map.Entry<String, ApiClient>> sites = List.copyOf(otherSites.entrySet());
+    ApiRequest request =
+        ApiRequest.administer(AdminOperation.BACKUP_CHECK, Map.of("vector", manifest.vector()));
+    Parallel.runForEachIndex(
+        sites,
+        index -> {
+          String name = sites.get(index).getKey();
+          try {
+            if (sites.get(index).getValue().send(request).path("has_retired_writes").asBoolean()) {
+              throw new IOException(
+                  "the backup has unreplicated writes of an incarnation that %s has retired; restore a later backup, or copy them with `curie backup restore-table`"
+                      .formatted(name));
+            }
+            new BackupComparison(sites.get(index).getValue(), comparison.partitions())
+                .checkMergeable();
+          } catch (ApiException e) {
+            warnings.accept(
+                "Cannot compare the backup with %s: %s".formatted(name, e.getMessage()));
+          }
+        });
+  }
+
   /** Returns once the backup is applied: true, or false if the site had seen all of it. */
-  public boolean restoreBackup(Manifest manifest) throws IOException {
+  public boolean restoreBackup(
+      Manifest manifest, Map<String, ApiClient> otherSites, Consumer<String> warnings)
+      throws IOException {
     if (manifest.salvage() != null) {
       throw new IllegalArgumentException(manifest.id() + " is a salvage; see `curie site rejoin`");
     }
     var comparison = BackupComparison.read(site, directory, manifest);
     comparison.checkMergeable();
+    checkOtherSites(manifest, comparison, otherSites, warnings);
     boolean hasChanged =
         restore(
             Map.of("cluster", manifest.cluster(), "vector", manifest.vector()),
@@ -59,7 +99,7 @@ public record SiteRestore(ApiClient site, BackupDirectory directory) {
               directory.forEachPartition(
                   manifest,
                   reader -> sendChunk(lastChunk.getAndSet(pushPartition(restoreId, reader))));
-              // Another site may have brought another branch during the transfer.
+              // Another site may have brought another branch before the restore was listed.
               comparison.checkMergeable();
               sendChunk(lastChunk.get());
             });
@@ -99,6 +139,12 @@ public record SiteRestore(ApiClient site, BackupDirectory directory) {
         return false;
       }
       long id = restore.path("id").asLong();
+      if (restore.has("pending_sites")) {
+        Polling.waitUntil(
+            "all other sites confirm that they run no rejoin; run one at a time",
+            EXCLUSION_TIMEOUT,
+            () -> !site.send(request).has("pending_sites"));
+      }
       transfer.run(id);
       Polling.waitUntil(
           "the site admits the backup",

@@ -103,8 +103,8 @@ final class AdminHandler {
       case SITE_DESCRIBE ->
           onResult.accept(retirements.describeSite(new AdminArguments(arguments)));
       case SITE_FENCE -> onResult.accept(retirements.fence(new AdminArguments(arguments)));
-      case BACKUP_PIN, BACKUP_UNPIN, BACKUP_RESTORE ->
-          onResult.accept(backups.execute(operation, new AdminArguments(arguments)));
+      case BACKUP_PIN, BACKUP_UNPIN, BACKUP_CHECK, BACKUP_RESTORE ->
+          onResult.accept(backups.execute(operation, new AdminArguments(arguments), retirements));
       case SITE_OPEN -> commitEdit(LayoutEditor::openSite, onResult);
       case SITE_RETIRE -> commitEdit(retirements.retire(new AdminArguments(arguments)), onResult);
       case NODE_OK_TO_STOP ->

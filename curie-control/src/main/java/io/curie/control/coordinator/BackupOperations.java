@@ -14,6 +14,7 @@ import io.curie.protocol.Value;
 import io.curie.runtime.ClusterConfig;
 import io.curie.runtime.Environment;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,11 @@ final class BackupOperations {
 
   private long restoreUseNanos;
 
+  /** The id of the last listed rejoin, and an epoch that lists it. */
+  private long listedRejoinId;
+
+  private long listedRejoinEpoch;
+
   BackupOperations(Environment environment, ControlState state, ProgressTable progress) {
     this.environment = environment;
     this.state = state;
@@ -51,12 +57,13 @@ final class BackupOperations {
     pinRequestId = pin == null ? 0 : pin.catchUpId() - pin.epoch();
   }
 
-  Value execute(AdminOperation operation, AdminArguments arguments) {
+  Value execute(AdminOperation operation, AdminArguments arguments, Retirements retirements) {
     return Value.from(
         switch (operation) {
           case BACKUP_PIN -> requestPin(arguments.getLong("request_id", 1, MAX_ID));
           case BACKUP_UNPIN -> releasePin(arguments.getLong("request_id", 1, MAX_ID));
-          case BACKUP_RESTORE -> requestRestore(arguments);
+          case BACKUP_CHECK -> checkBackup(arguments);
+          case BACKUP_RESTORE -> requestRestore(arguments, retirements);
           default ->
               throw new IllegalArgumentException("another service has operation=" + operation);
         });
@@ -130,7 +137,20 @@ final class BackupOperations {
     return Map.of();
   }
 
-  private Map<String, ?> requestRestore(AdminArguments arguments) {
+  /** Answers for another site, which may be cut off and so know of no retirement. */
+  private Map<String, ?> checkBackup(AdminArguments arguments) {
+    VersionVector vector = arguments.decode("vector", VersionVector::decode);
+    VersionVector admitted = state.getEpoch().vector();
+    return Map.of(
+        "has_retired_writes",
+        state.getEpoch().closedActors().stream()
+                .anyMatch(actor -> vector.get(actor) > admitted.get(actor))
+            || Actor.isAheadOfRejoin(vector, admitted));
+  }
+
+  private Map<String, ?> requestRestore(AdminArguments arguments, Retirements retirements) {
+    VersionVector base =
+        arguments.contains("base") ? arguments.decode("base", VersionVector::decode) : null;
     VersionVector vector = arguments.decode("vector", VersionVector::decode);
     Epoch epoch = state.getEpoch();
     if (!arguments.getString("cluster").equals(environment.cluster().getFingerprint())) {
@@ -140,8 +160,7 @@ final class BackupOperations {
       throw createConflict(
           "this site was rolled back, so the backup may hold another branch; copy its tables with restore-table");
     }
-    if (arguments.contains("base")
-        && !epoch.vector().covers(arguments.decode("base", VersionVector::decode))) {
+    if (base != null && !epoch.vector().covers(base)) {
       throw createConflict("the site lacks epochs that the rows are relative to");
     }
     if (state.getLayout().endedActors().isFencedAhead(vector, epoch.vector())) {
@@ -149,7 +168,7 @@ final class BackupOperations {
           "the backup has writes that no site had, of a retired incarnation or of another branch of a rolled-back site; copy them with restore-table");
     }
     // With a base, the vector is only the epoch of a rejoin.
-    if (!arguments.contains("base")
+    if (base == null
         && (Actor.isAheadOfRejoin(vector, epoch.vector())
             || Actor.isAheadOfRejoin(epoch.vector(), vector))) {
       throw createConflict(
@@ -160,19 +179,50 @@ final class BackupOperations {
     if (epoch.vector().covers(vector)) {
       return Map.of("state", restore != null && restore.isAdmitted() ? "applying" : "done");
     }
+    if (base != null && !base.covers(Actor.selectSalvageActors(epoch.vector()))) {
+      throw createConflict("another rejoin has just ended; repeat this one");
+    }
     if (restore != null) {
       if (!restore.vectorAfter().equals(vector)) {
         throw createConflict("another restore is running, or failed less than 60 s ago");
       }
+      if (restore.id() != bindId(restore.id(), base)) {
+        return describeWait();
+      }
       restoreUseNanos = getNowNanos();
-      return Map.of("state", "transferring", "id", restore.id());
+      List<String> pendingSites = base == null ? List.of() : listPendingSites(restore, retirements);
+      return pendingSites.isEmpty()
+          ? Map.of("state", "transferring", "id", restore.id())
+          : Map.of("state", "transferring", "id", restore.id(), "pending_sites", pendingSites);
     }
-    if (requestedRestore == null || !requestedRestore.vectorAfter().equals(vector)) {
-      long id = environment.random().nextLong(1, MAX_ID);
+    if (requestedRestore == null
+        || !requestedRestore.vectorAfter().equals(vector)
+        || requestedRestore.id() != bindId(requestedRestore.id(), base)) {
+      long id = bindId(environment.random().nextLong(1, MAX_ID), base);
       requestedRestore = new CatchUp(id, Pin.BACKUP_SITE, 0, VersionVector.EMPTY, vector);
     }
     restoreUseNanos = getNowNanos();
     return describeWait();
+  }
+
+  /**
+   * Returns {@code id} with the epoch of {@code base} in its low half. Rejoins with one vector have
+   * other rows for another base, so none may continue the transfer of another.
+   */
+  private long bindId(long id, @Nullable VersionVector base) {
+    return base == null
+        ? id
+        : (id & (-1L << Integer.SIZE))
+            | Integer.toUnsignedLong((int) base.get(state.getEpoch().actor()));
+  }
+
+  /** Returns the sites that may run a rejoin of their own, which could choose the same dots. */
+  private List<String> listPendingSites(CatchUp rejoin, Retirements retirements) {
+    if (listedRejoinId != rejoin.id()) {
+      listedRejoinId = rejoin.id();
+      listedRejoinEpoch = state.getEpoch().number();
+    }
+    return retirements.listPossiblyRejoiningSites(listedRejoinEpoch);
   }
 
   /**

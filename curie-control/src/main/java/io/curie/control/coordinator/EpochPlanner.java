@@ -89,6 +89,16 @@ final class EpochPlanner {
     for (int actor : current.closedActors()) {
       staged = staged.with(actor, 0);
     }
+    CatchUp listed = current.catchUp();
+    if (listed != null && listed.isRestore()) {
+      // The client has compared the backup's branches only with the admitted deltas.
+      VersionVector restored = listed.vectorAfter();
+      for (int index = 0; index < restored.size(); index++) {
+        if (restored.getCounter(index) > current.vector().get(restored.getActor(index))) {
+          staged = staged.with(restored.getActor(index), 0);
+        }
+      }
+    }
     return received.getClosedVector(
         current.vector(),
         inSyncSites.limitReplay(current, staged).min(exchange.getConfirmedVector()),

@@ -140,6 +140,22 @@ final class Retirements {
                 .toList()));
   }
 
+  /**
+   * Returns the names of the other sites that have not reported, since they admitted {@code
+   * localEpoch}, that they receive no rows and have the same rejoins as this one.
+   */
+  List<String> listPossiblyRejoiningSites(long localEpoch) {
+    int actor = state.getEpoch().actor();
+    return listPendingSites(
+            state.getLayout().endedActors().fenced(),
+            remote ->
+                remote.get(actor) >= localEpoch && isReadyForRejoin(remote, VersionVector.EMPTY))
+        .stream()
+        .filter(site -> site != Actor.getSite(actor))
+        .map(site -> cluster.sites().get(site).name())
+        .toList();
+  }
+
   /** Serves {@code site.retire}, and returns the edit that also releases a site that is named. */
   Consumer<LayoutEditor> retire(AdminArguments arguments) {
     List<Integer> actors = arguments.getIds("actors");

@@ -69,16 +69,8 @@ public record BranchHistory(List<Branch> branches) {
    * @throws CurieException if one history no longer reaches back to the fork
    */
   long findLastCommonSequence(BranchHistory other) {
-    long commonStart =
-        branches.stream()
-            .filter(Set.copyOf(other.branches)::contains)
-            .mapToLong(Branch::firstSequence)
-            .max()
-            .orElse(0);
-    if (commonStart == 0
-        && !other.branches.isEmpty()
-        && !branches.isEmpty()
-        && (isTruncated() || other.isTruncated())) {
+    long commonStart = findLastCommonStart(other);
+    if (!reachesFork(other)) {
       throw new CurieException(
           ErrorCode.PRECONDITION_FAILED,
           "release 0.1.0 dropped the history of a partition's leaders at the fork");
@@ -88,6 +80,22 @@ public record BranchHistory(List<Branch> branches) {
         .mapToLong(branch -> branch.firstSequence() - 1)
         .min()
         .orElse(Long.MAX_VALUE);
+  }
+
+  /** Returns false if a release before format version 3 dropped the branches around the fork. */
+  boolean reachesFork(BranchHistory other) {
+    return branches.isEmpty()
+        || other.branches.isEmpty()
+        || !(isTruncated() || other.isTruncated())
+        || findLastCommonStart(other) > 0;
+  }
+
+  private long findLastCommonStart(BranchHistory other) {
+    return branches.stream()
+        .filter(Set.copyOf(other.branches)::contains)
+        .mapToLong(Branch::firstSequence)
+        .max()
+        .orElse(0);
   }
 
   public long findBranchId(long sequence) {

@@ -2,6 +2,7 @@ package io.curie.partition.state;
 
 import io.curie.crdt.Actor;
 import io.curie.crdt.Fork;
+import io.curie.crdt.ForkRange;
 import io.curie.crdt.ReplacedSuffix;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.CurieException;
@@ -18,6 +19,7 @@ final class ForkPlanner {
   private final PartitionMetadata current;
   private final List<Fork> forks = new ArrayList<>();
   private final Map<Integer, SalvageMerge.SalvageActor> salvageActors = new TreeMap<>();
+  private final List<ForkRange> forkRanges = new ArrayList<>();
   private VersionVector renamed;
 
   /** Whether an earlier rejoin brought the deltas that replaced the salvage's uncommitted ones. */
@@ -30,15 +32,18 @@ final class ForkPlanner {
     renamed = salvaged.getSequences();
   }
 
-  SalvageMerge planMerge(int siteActor, long committedSequence) {
+  <E extends Exception> SalvageMerge planMerge(
+      int siteActor, long committedSequence, SalvageMerge.RecordSource<E> records) throws E {
     ReplacedSuffix replacedSuffix = null;
     for (int actor : salvaged.getActors()) {
       long sharedSequence =
           Math.min(salvaged.getSequences().get(actor), current.getSequences().get(actor));
+      BranchHistory history = salvaged.getHistory(actor);
+      boolean isForkKnown = history.reachesFork(current.getHistory(actor));
       long commonSequence =
-          Math.min(
-              sharedSequence,
-              salvaged.getHistory(actor).findLastCommonSequence(current.getHistory(actor)));
+          isForkKnown
+              ? Math.min(sharedSequence, history.findLastCommonSequence(current.getHistory(actor)))
+              : addForkRange(actor, sharedSequence, records).lastCommonSequence();
       if (actor == siteActor
           && commonSequence >= committedSequence
           && commonSequence < sharedSequence) {
@@ -46,6 +51,8 @@ final class ForkPlanner {
         renamed = replacedSuffix.removeFrom(renamed);
       } else if (finalActors.contains(actor)) {
         addForks(actor, commonSequence, actor == siteActor ? committedSequence : Long.MAX_VALUE);
+      } else if (!isForkKnown) {
+        renamed = renamed.with(actor, commonSequence);
       } else if (commonSequence < sharedSequence) {
         throw new CurieException(
             ErrorCode.PRECONDITION_FAILED,
@@ -53,11 +60,34 @@ final class ForkPlanner {
                 .formatted(actor));
       }
     }
-    var merge = new SalvageMerge(forks, salvageActors, renamed, replacedSuffix, current);
+    var merge =
+        new SalvageMerge(forks, forkRanges, salvageActors, renamed, replacedSuffix, current);
     if (isSuperseded && merge.hasChanges()) {
       throw createReplacedWritesError(siteActor);
     }
     return merge;
+  }
+
+  /** Bounds a fork by the records. The merge assumes the earliest fork, which loses no write. */
+  private <E extends Exception> ForkRange addForkRange(
+      int actor, long sharedSequence, SalvageMerge.RecordSource<E> records) throws E {
+    var search =
+        new Object() {
+          ForkRange range = new ForkRange(actor, 0, sharedSequence);
+        };
+    ForkRange previous;
+    do {
+      previous = search.range;
+      records.forEachKey(
+          (key, salvagedRecord, existing) -> {
+            // The entries of a history have no timestamp.
+            if (!BranchHistory.RECORDS.contains(key)) {
+              search.range = search.range.excludeCommonDeltas(salvagedRecord, existing);
+            }
+          });
+    } while (!search.range.equals(previous));
+    forkRanges.add(previous);
+    return previous;
   }
 
   /**

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Dot;
 import io.curie.crdt.Fork;
+import io.curie.crdt.ForkRange;
 import io.curie.crdt.Mutation;
 import io.curie.crdt.PrunedFloor;
 import io.curie.crdt.RecordDiff;
@@ -28,12 +29,14 @@ import org.jspecify.annotations.Nullable;
  * <p>A salvage actor holds one branch, and takes no more writes once it is fenced. A later salvage
  * forks from it as from the incarnation, and the rest goes to the next salvage actor.
  *
+ * @param forkRanges the forks that only the records bound
  * @param salvageActors by incarnation, the salvage actor that gets its last writes
  * @param salvagedSequences the causal context of the salvaged records, already renamed
  * @param replacedSuffix the salvaged replica's writes that a later leader replaced, if any
  */
 public record SalvageMerge(
     List<Fork> forks,
+    List<ForkRange> forkRanges,
     Map<Integer, SalvageActor> salvageActors,
     VersionVector salvagedSequences,
     @Nullable ReplacedSuffix replacedSuffix,
@@ -66,13 +69,16 @@ public record SalvageMerge(
    *     committed
    * @throws CurieException if the copies cannot be merged
    */
-  public static SalvageMerge create(
+  public static <E extends Exception> SalvageMerge create(
       List<Integer> finalActors,
       int siteActor,
       long committedSequence,
       PartitionMetadata salvaged,
-      PartitionMetadata current) {
-    return new ForkPlanner(finalActors, salvaged, current).planMerge(siteActor, committedSequence);
+      PartitionMetadata current,
+      RecordSource<E> records)
+      throws E {
+    return new ForkPlanner(finalActors, salvaged, current)
+        .planMerge(siteActor, committedSequence, records);
   }
 
   /** Returns whether the salvage has deltas that the cluster lacks. */
@@ -81,14 +87,15 @@ public record SalvageMerge(
   }
 
   /**
-   * Writes the row of each key that the salvage changes, and returns the keys that lack increments.
+   * Writes the row of each key that the salvage changes, and returns the keys whose result may be
+   * inexact.
    */
   public <E extends Exception> List<RecordKey> writeRows(RecordSource<E> records, RowSink<E> sink)
       throws E {
     if (!hasChanges()) {
       return List.of();
     }
-    List<RecordKey> incompleteKeys = new ArrayList<>();
+    List<RecordKey> inexactKeys = new ArrayList<>();
     List<PrunedFloor> bases = new ArrayList<>();
     records.forEachKey(
         (_, salvaged, existing) ->
@@ -101,8 +108,9 @@ public record SalvageMerge(
             sink.addRow(archiveRows.removeFirst());
           }
           if (Fork.dropsIncrements(
-              forks, salvaged, existing, current.getSequences(), current.getPrunedFloors())) {
-            incompleteKeys.add(key);
+                  forks, salvaged, existing, current.getSequences(), current.getPrunedFloors())
+              || dependsOnUnknownFork(key, salvaged, existing)) {
+            inexactKeys.add(key);
           }
           Row row = createRow(key, salvaged, existing);
           if (row != null) {
@@ -112,7 +120,7 @@ public record SalvageMerge(
     for (Row row : archiveRows) {
       sink.addRow(row);
     }
-    return incompleteKeys;
+    return inexactKeys;
   }
 
   /**
@@ -186,6 +194,14 @@ public record SalvageMerge(
       RecordKey key, CrdtRecord existing, Mutation mutation, Dot dot) {
     return new Row(
         key, existing.apply(existing.evaluate(mutation, null, dot, 0)).diff(VersionVector.EMPTY));
+  }
+
+  private boolean dependsOnUnknownFork(RecordKey key, CrdtRecord salvaged, CrdtRecord existing) {
+    return !BranchHistory.RECORDS.contains(key)
+        && !salvaged.isErased()
+        && !existing.isErased()
+        && forkRanges.stream()
+            .anyMatch(range -> range.affectsRecord(salvaged) || range.affectsRecord(existing));
   }
 
   private boolean isObsolete(CrdtRecord salvaged) {

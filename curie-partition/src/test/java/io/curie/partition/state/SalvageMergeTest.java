@@ -228,20 +228,12 @@ final class SalvageMergeTest {
   }
 
   @Test
-  @ExpectedToFail("release 0.1.0 kept only one page of branches, so the fork cannot be found")
   void salvageWithATrimmedHistoryIsMerged() {
     var salvage = new PartitionCopy();
     var cluster = new PartitionCopy();
     salvage.startBranch(SALVAGED_ACTOR, 1);
     cluster.join(salvage);
-    RecordKey key = BranchHistory.getKey(SALVAGED_ACTOR, 0, 0, 1);
-    for (int sequence = 2; sequence < 2 + BranchHistory.PAGE_SIZE; sequence++) {
-      salvage.write(
-          SALVAGED_ACTOR,
-          key,
-          BranchHistory.fromRecord(salvage.getRecord(key))
-              .append(new BranchHistory.Branch(sequence, sequence)));
-    }
+    salvage.trimHistory(SALVAGED_ACTOR);
     salvage.update(SALVAGED_ACTOR, SHARED_KEY, builder().increment("count", 5));
 
     cluster.rejoin(salvage, Long.MAX_VALUE);
@@ -249,11 +241,85 @@ final class SalvageMergeTest {
     assertThat(cluster.read(SHARED_KEY).fields().get("count")).isEqualTo(Value.of(5));
   }
 
+  /** With a rollback, the cluster has writes of a lost branch under the dots of the salvage. */
+  @ParameterizedTest(name = "isRolledBack={0}")
+  @ValueSource(booleans = {false, true})
+  void trimmedHistoryLosesNoWriteAndListsEachInexactRecord(boolean isRolledBack) {
+    int exactCount = 0;
+    for (int seed = 0; seed < 100; seed++) {
+      var random = new Random(seed);
+      var salvage = new PartitionCopy();
+      var cluster = new PartitionCopy();
+      Map<RecordKey, List<Integer>> stepsByKey = new TreeMap<>();
+      salvage.startBranch(SALVAGED_ACTOR, 1);
+      for (int step = 0; step < 24; step++) {
+        if (step == 12) {
+          cluster.join(salvage);
+          salvage.restartSequence = isRolledBack ? salvage.sequences.get(SALVAGED_ACTOR) + 1 : 0;
+          salvage.startBranch(SALVAGED_ACTOR, 2);
+        }
+        var key = RecordKey.of("cases", "case-" + random.nextInt(12));
+        PartitionCopy writer = isRolledBack && step >= 12 && step % 2 == 0 ? cluster : salvage;
+        writer.timestampMillis = step;
+        writer.update(
+            SALVAGED_ACTOR, key, builder().increment("count", 1 << step).set("step", step));
+        stepsByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(step);
+      }
+      salvage.trimHistory(SALVAGED_ACTOR);
+
+      List<RecordKey> inexactKeys = cluster.rejoin(salvage, Long.MAX_VALUE);
+      cluster.rejoin(salvage, Long.MAX_VALUE);
+
+      exactCount += inexactKeys.isEmpty() ? 1 : 0;
+      for (var steps : stepsByKey.entrySet()) {
+        if (isRolledBack || !inexactKeys.contains(steps.getKey())) {
+          assertThat(cluster.read(steps.getKey()).fields().get("count"))
+              .as("seed=%d", seed)
+              .isEqualTo(Value.of(steps.getValue().stream().mapToInt(step -> 1 << step).sum()));
+        }
+      }
+    }
+    assertThat(exactCount > 50).isEqualTo(!isRolledBack);
+  }
+
+  @Test
+  void salvageIsMergedAfterARunningSiteTrimmedItsHistory() {
+    var salvage = new PartitionCopy();
+    var cluster = new PartitionCopy();
+    int runningActor = Actor.create(2, new Random(2));
+    cluster.startBranch(runningActor, 1);
+    cluster.update(runningActor, SHARED_KEY, builder().increment("count", 100));
+    salvage.join(cluster);
+    salvage.startBranch(SALVAGED_ACTOR, 2);
+    salvage.update(SALVAGED_ACTOR, SHARED_KEY, builder().increment("count", 5));
+    cluster.trimHistory(runningActor);
+
+    assertThat(cluster.rejoin(salvage, Long.MAX_VALUE)).isEmpty();
+
+    assertThat(cluster.read(SHARED_KEY).fields().get("count")).isEqualTo(Value.of(105));
+  }
+
   private static final class PartitionCopy {
     private final Map<RecordKey, CrdtRecord> records = new TreeMap<>();
     private final List<Integer> finalActors =
         new ArrayList<>(List.of(SALVAGED_ACTOR, SECOND_DEAD_ACTOR));
     private VersionVector sequences = VersionVector.EMPTY;
+
+    private long timestampMillis;
+    private long restartSequence;
+
+    /** Starts so many branches as release 0.1.0 did that it drops all earlier ones. */
+    void trimHistory(int actor) {
+      RecordKey key = BranchHistory.getKey(actor, 0, 0, 1);
+      for (int index = 0; index < BranchHistory.PAGE_SIZE; index++) {
+        long sequence = sequences.get(actor) + 1;
+        write(
+            actor,
+            key,
+            BranchHistory.fromRecord(getRecord(key))
+                .append(new BranchHistory.Branch(sequence, sequence)));
+      }
+    }
 
     void startBranch(int actor, long id) {
       var pages = new BranchPages(actor, 0, 1);
@@ -274,16 +340,18 @@ final class SalvageMergeTest {
     }
 
     List<RecordKey> rejoin(PartitionCopy salvage, long committedSequence) {
-      var merge =
-          SalvageMerge.create(
-              finalActors, SALVAGED_ACTOR, committedSequence, salvage.toCopy(), toCopy());
+
       Set<RecordKey> keys = new TreeSet<>(records.keySet());
       keys.addAll(salvage.records.keySet());
+      SalvageMerge.RecordSource<RuntimeException> source =
+          visitor ->
+              keys.forEach(key -> visitor.visit(key, salvage.getRecord(key), getRecord(key)));
+      var merge =
+          SalvageMerge.create(
+              finalActors, SALVAGED_ACTOR, committedSequence, salvage.toCopy(), toCopy(), source);
       List<RecordKey> incompleteKeys =
-          merge.<RuntimeException>writeRows(
-              visitor ->
-                  keys.forEach(key -> visitor.visit(key, salvage.getRecord(key), getRecord(key))),
-              row -> joinRecord(row.key(), row.diff(), merge.salvagedSequences()));
+          merge.writeRows(
+              source, row -> joinRecord(row.key(), row.diff(), merge.salvagedSequences()));
       finalActors.addAll(
           RejoinPlan.create(SALVAGED_ACTOR, finalActors, VersionVector.EMPTY, List.of(merge))
               .retiredActors());
@@ -298,7 +366,7 @@ final class SalvageMergeTest {
     private Delta write(int actor, RecordKey key, Mutation mutation) {
       var dot = new Dot(actor, sequences.get(actor) + 1);
       CrdtRecord record = getRecord(key);
-      Delta delta = record.evaluate(mutation, null, dot, 0);
+      Delta delta = record.evaluate(mutation, null, dot, timestampMillis, restartSequence);
       records.put(key, record.apply(delta));
       sequences = sequences.with(actor, dot.sequence());
       return delta;
