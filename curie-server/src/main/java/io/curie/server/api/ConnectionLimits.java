@@ -5,6 +5,7 @@ import io.curie.runtime.memory.MemoryPool;
 import io.curie.server.net.ShardLoop;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelOutboundBuffer;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -17,6 +18,11 @@ public final class ConnectionLimits {
   public static final int REQUEST_OVERHEAD_BYTES = 1024;
 
   private static final Duration SWEEP_PERIOD = Duration.ofSeconds(1);
+  private static final Duration PROGRESS_CHECK_PERIOD = Duration.ofMillis(250);
+
+  /** Checks are counted instead of time, so that a stall of the shard is not blamed on clients. */
+  private static final int MAX_STALLED_CHECK_COUNT = 8;
+
   private static final int IDLE_TIMEOUT_FACTOR = 5;
 
   private final ShardLoop loop;
@@ -39,7 +45,7 @@ public final class ConnectionLimits {
     outputMemory = new MemoryPool(memory.getClientOutputLimit());
     transferTimeoutNanos = transferTimeout.toNanos();
     loop.getScheduler().repeat(SWEEP_PERIOD, this::closeExpiredConnections);
-    loop.getScheduler().repeat(SWEEP_PERIOD, this::closeStalledConnections);
+    loop.getScheduler().repeat(PROGRESS_CHECK_PERIOD, this::closeStalledConnections);
   }
 
   public int getMaxTokenCount() {
@@ -71,12 +77,10 @@ public final class ConnectionLimits {
     if (!outputMemory.isFull()) {
       return;
     }
-    long stallStartNanos = loop.getMonotonicNanos() - SWEEP_PERIOD.toNanos();
+    outputs.forEach(Output::checkProgress);
     List<Output> stalled =
         outputs.stream()
-            .filter(
-                output ->
-                    output.unsent.getHeldBytes() > 0 && output.progressNanos < stallStartNanos)
+            .filter(output -> output.stalledCheckCount >= MAX_STALLED_CHECK_COUNT)
             .sorted(Comparator.comparingLong(output -> -output.unsent.getHeldBytes()))
             .toList();
     for (Output output : stalled) {
@@ -99,7 +103,8 @@ public final class ConnectionLimits {
   public final class Output {
     private final Channel channel;
     private final MemoryPool.Account unsent = outputMemory.openAccount();
-    private long progressNanos;
+    private long lastPendingBytes;
+    private int stalledCheckCount;
 
     private Output(Channel channel) {
       this.channel = channel;
@@ -115,20 +120,27 @@ public final class ConnectionLimits {
 
     /** Writes {@code message} without a flush, whether or not there is capacity. */
     public ChannelFuture write(Object message, int byteCount) {
-      if (unsent.getHeldBytes() == 0) {
-        progressNanos = loop.getMonotonicNanos();
-      }
       unsent.add(byteCount);
       return channel
           .write(message)
           .addListener(
               result -> {
-                progressNanos = loop.getMonotonicNanos();
+                stalledCheckCount = 0;
                 unsent.release(Math.min(byteCount, unsent.getHeldBytes()));
                 if (!result.isSuccess()) {
                   channel.close();
                 }
               });
+    }
+
+    /** Observes the socket's queue, because a write completes only with its last byte. */
+    private void checkProgress() {
+      ChannelOutboundBuffer queue = channel.unsafe().outboundBuffer();
+      long pendingBytes =
+          queue == null ? 0 : queue.totalPendingWriteBytes() - queue.currentProgress();
+      boolean isStalled = unsent.getHeldBytes() > 0 && pendingBytes >= lastPendingBytes;
+      stalledCheckCount = isStalled ? stalledCheckCount + 1 : 0;
+      lastPendingBytes = pendingBytes;
     }
 
     /** Releases the memory at once, because a TLS connection closes only after a timeout. */

@@ -1,0 +1,82 @@
+package io.curie.server.api;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.curie.runtime.memory.MemoryBudget;
+import io.curie.server.TestSupport;
+import io.curie.server.net.ShardLoop;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+final class ConnectionLimitsTest {
+  private static final Duration TRANSFER_TIME = Duration.ofSeconds(3);
+
+  private final CompletableFuture<List<Boolean>> openStates = new CompletableFuture<>();
+  private final ShardLoop loop = new ShardLoop(0, openStates::completeExceptionally);
+  private final List<EmbeddedChannel> channels = new ArrayList<>();
+
+  @AfterEach
+  void stopLoop() {
+    loop.shutdownGracefully(0, 0, SECONDS).syncUninterruptibly();
+  }
+
+  @Test
+  void closesOnlyTheConnectionThatReadsNothing() throws Exception {
+    loop.execute(
+        () -> {
+          fillResponseBudget();
+          for (EmbeddedChannel channel : channels.subList(0, 2)) {
+            loop.getScheduler().repeat(Duration.ofMillis(50), channel::flush);
+          }
+          recordOpenStatesAfter(TRANSFER_TIME);
+        });
+    assertThat(openStates.join()).startsWith(true, true);
+    TestSupport.waitUntil(
+        "the third connection is closed",
+        () -> loop.submit(() -> !channels.getLast().isOpen()).get());
+  }
+
+  @Test
+  void stallOfTheShardClosesNoConnection() {
+    loop.execute(
+        () -> {
+          fillResponseBudget();
+          Uninterruptibles.sleepUninterruptibly(TRANSFER_TIME);
+          recordOpenStatesAfter(Duration.ofMillis(1));
+        });
+    assertThat(openStates.join()).containsOnly(true);
+  }
+
+  /** Starts a large response on three channels, each of which sends one byte per flush. */
+  private void fillResponseBudget() {
+    var limits = new ConnectionLimits(loop, new MemoryBudget(256 << 20), Duration.ofHours(1));
+    for (int index = 0; index < 3; index++) {
+      var channel =
+          new EmbeddedChannel() {
+            @Override
+            protected void doWrite(ChannelOutboundBuffer buffer) {
+              buffer.removeBytes(1);
+            }
+          };
+      channels.add(channel);
+      limits.createOutput(channel).write(Unpooled.wrappedBuffer(new byte[1 << 20]), 64 << 20);
+      channel.flush();
+    }
+  }
+
+  private void recordOpenStatesAfter(Duration delay) {
+    loop.getScheduler()
+        .schedule(
+            delay,
+            () -> openStates.complete(channels.stream().map(EmbeddedChannel::isOpen).toList()));
+  }
+}

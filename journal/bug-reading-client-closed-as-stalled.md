@@ -1,0 +1,8 @@
+# A client that was reading a large response was closed as stalled
+
+- **Found by** reading the code after `LargeRequestsTest` had lost a connection in three runs of the suite. Those runs did not log the reason, so that cause is inferred.
+- **Symptom.** While a shard's response budget was full, a response that took over a second to send was cut off.
+- **Cause.** Only a completed write counted as progress, and the second also passed while the shard itself was stalled.
+- **Fix.** Each byte that the kernel takes is progress. A connection is closed after 8 checks without any, 250 ms apart; a stall of the shard counts as one.
+- **Cost.** Unread responses hold the budget for about 2 s, instead of 1 to 2 s. A slow reader holds its share until it is done, or until the idle timeout.
+- **Test.** `ConnectionLimitsTest`.
