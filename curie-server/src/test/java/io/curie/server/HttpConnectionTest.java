@@ -83,6 +83,20 @@ final class HttpConnectionTest {
   }
 
   @Test
+  void answeredRequestsWithLongHeadsCloseNoConnection() throws Exception {
+    for (int count = 0; count < 80; count++) {
+      Socket socket = sendText(HEAD_START + "Cookie: " + "x".repeat(60_000) + "\r\n\r\n{}");
+      assertThat(socket.getInputStream().read()).isEqualTo('H');
+    }
+
+    Socket oldest = sockets.getFirst();
+    oldest
+        .getOutputStream()
+        .write((HEAD_START + "Connection: close\r\n\r\n{}").getBytes(ISO_8859_1));
+    assertThat(readUntilClosed(oldest)).containsSubsequence("200 OK", "HTTP/1.1 200");
+  }
+
+  @Test
   void dropsRequestsThatWaitedThroughLongPause() throws Exception {
     String request = HEAD_START + "Connection: close\r\n\r\n{}";
     Socket established = sendText(HEAD_START + "\r\n{}");

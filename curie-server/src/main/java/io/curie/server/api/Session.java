@@ -31,6 +31,10 @@ public final class Session {
     return difference == 0;
   }
 
+  public int getTokenLength() {
+    return token.length();
+  }
+
   Channel getChannel() {
     return channel;
   }

@@ -74,7 +74,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final Queue<Part> backlog = new ArrayDeque<>();
   private long backlogBytes;
 
-  /** The memory of the last request head, whose token the session retains. */
+  /** The memory of the current request head, or else of the token that the session retains. */
   private int headBytes;
 
   private boolean isInputShutdown;
@@ -374,6 +374,8 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     private void send(FullHttpResponse fullReply) {
       body.release();
       exchange = null;
+      headBytes = session == null ? 0 : session.getTokenLength();
+      reportHeldBytes();
       FullHttpResponse reply =
           head.method().equals(HttpMethod.HEAD)
               ? fullReply.replace(Unpooled.EMPTY_BUFFER)
