@@ -8,6 +8,7 @@ import io.curie.storage.FileSync;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
@@ -22,6 +23,7 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * lock
  * identity              the format version, and whose data this is
+ * bootstrap-token-disabled  exists once the node has started without the bootstrap token
  * reserve               see {@link DiskReserve}
  * shardN/               see {@link ShardDirectory}
  * corrupt-shardN-TIME/  kept for the operator, since it may hold the last copy of a write
@@ -57,6 +59,7 @@ final class DataDirectory implements AutoCloseable {
       try {
         directory.acquireLock();
         directory.checkIdentity();
+        directory.checkBootstrapToken(config.adminTokenSha256() != null);
       } catch (IOException | RuntimeException e) {
         directory.close();
         throw e;
@@ -108,6 +111,21 @@ final class DataDirectory implements AutoCloseable {
     if (storedVersion < FORMAT_VERSION || !identity.isIntact()) {
       new IdentityFile(identity.path(), listIdentityLines(FORMAT_VERSION)).write();
       FileSync.syncPath(PrivateFiles.getDirectory(root));
+    }
+  }
+
+  /** Keeps a configuration that is copied to the node from enabling a disabled token again. */
+  private void checkBootstrapToken(boolean isEnabled) throws IOException {
+    Path marker = root.resolve("bootstrap-token-disabled");
+    boolean wasDisabled = Files.exists(marker);
+    if (isEnabled && wasDisabled) {
+      throw new ConfigurationException(
+          "admin_token_sha256: the bootstrap token was disabled on this node; remove the setting, also in the cluster's directory, or enable the token again by deleting "
+              + marker);
+    }
+    if (!isEnabled && !wasDisabled) {
+      Files.createFile(marker);
+      FileSync.syncPath(root);
     }
   }
 

@@ -72,6 +72,24 @@ final class DataDirectoryTest {
     rocks.close();
   }
 
+  @Test
+  void copiedConfigurationDoesNotEnableTheBootstrapTokenAgain() throws IOException {
+    NodeConfig enabled = configs.getFirst();
+    Path file = directory.resolve("disabled.yaml");
+    enabled.write(file);
+    Files.writeString(file, Files.readString(file).replaceFirst("admin_token_sha256.*", ""));
+    DataDirectory.open(enabled).close();
+    DataDirectory.open(NodeConfig.read(file)).close();
+    DataDirectory.open(NodeConfig.read(file)).close();
+
+    Path marker = enabled.dataDirectory().resolve("bootstrap-token-disabled");
+    assertThatThrownBy(() -> DataDirectory.open(enabled).close())
+        .isInstanceOf(ConfigurationException.class)
+        .hasMessageContainingAll("admin_token_sha256", marker.toString());
+    Files.delete(marker);
+    DataDirectory.open(enabled).close();
+  }
+
   @ParameterizedTest
   @EnumSource
   void damageToAnyFileIsHarmlessOrLeadsToRefill(Damage damage) throws Exception {
