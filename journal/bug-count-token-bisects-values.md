@@ -1,10 +1,9 @@
-# A count token can find guessable values (open)
+# A count token could find guessable values
 
 - **Found by** reading the code.
-- **Symptom.** Counts of `in` lists or of date ranges, halved again and again, find serial ids and birth dates.
-- **Cause.** A count token may count any value that it names.
-- **Fix.** None. Refusing small counts fails, because the refusal tells as much, and two large counts can differ by one. Refusing lists and date ranges breaks
-  dashboards, and only slows the search: 36,500 counts of single days list all birth dates. A real fix must allow conditions only on fields that the token was
-  given, which breaks every count token without `--field`. These options were argued, not built.
-- **Cost.** None.
-- **Test.** `GatewayTest.countTokenCannotSingleOutBirthDate`, expected to fail.
+- **Symptom.** Counts of `in` lists or of date ranges, halved again and again, found serial ids and birth dates. So did one count per guess.
+- **Cause.** A count token could count any value that it named.
+- **Fix.** Lists and ranges need a field that the token was given. An equality on another field is refused if the count is below 5, with the same answer for 0.
+- **Rejected.** Refusing only small counts of lists and ranges: two large counts can differ by one person. Exempting dates: nothing tells a birth date from an onset date.
+- **Cost.** Dashboards whose tokens lack `--field` get 403 for these counts until the token is rotated. The check reads no data; it was not timed.
+- **Tests.** `GatewayTest.countTokenCannotBisectOtherFields`, `countTokenCannotTellRareValueFromAbsentOne`, and `ServerTest.countTokenListsOnlyCommonValuesAndItsOwnFields`.

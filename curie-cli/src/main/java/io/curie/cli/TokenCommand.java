@@ -39,7 +39,8 @@ final class TokenCommand {
         names = "--field",
         paramLabel = "FIELD",
         split = ",",
-        description = "Let a count token list all values of these fields, in groups and ranges.")
+        description =
+            "Let a count token list all values of these fields, in groups, ranges, lists and filters.")
     private List<String> fields = new ArrayList<>();
 
     @Option(

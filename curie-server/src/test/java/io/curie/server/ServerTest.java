@@ -176,36 +176,61 @@ final class ServerTest {
       String update = "{\"set\": {\"ward\": \"north\", \"patient\": \"patient-%d\"}}".formatted(id);
       requestJson(0, "PATCH", table + "/records/ward-" + id, update);
     }
-    requestJson(
-        0,
-        "POST",
-        "/v1/admin/credential.rotate",
-        "{\"name\": \"count\", \"fields\": [\"patient\"], \"grace_s\": 3600, \"token_hash\": \"%s\"}"
-            .formatted(Credential.hashToken("count-patients")));
+    rotateCountToken("count-patients", "\"patient\"");
+    rotateCountToken("count-both", "\"ward\", \"patient\"");
     String path = table + "/indexes/by_ward/count";
     Map<String, Integer> expectedStatuses =
         Map.of(
-            "{'group_by': 'ward'}", 200,
-            "{'group_by': 'patient', 'include_conflicts': true}", 403,
-            "{'filter': {'patient': 'patient-3'}}", 403,
-            "{'where': {'ward': {'in': ['north']}, 'patient': {'lt': 'patient-3'}}}", 403,
-            "{'where': {'ward': {'gte': '2026-01-01'}}}", 200,
-            "{'where': {'ward': 'north'}, 'group_by': 'patient'}", 403,
-            "{'where': {'ward': 'north', 'patient': {'lt': 'patient-3'}}}", 403);
+            "{'group_by': 'ward'}",
+            200,
+            "{'group_by': 'patient', 'include_conflicts': true}",
+            403,
+            "{'filter': {'patient': 'patient-3'}}",
+            403,
+            "{'where': {'ward': {'in': ['north']}, 'patient': {'lt': 'patient-3'}}}",
+            403,
+            "{'where': {'ward': {'gte': '2026-01-01'}}}",
+            403,
+            "{'where': {'ward': 'north'}}",
+            200,
+            "{'where': {'ward': 'north', 'patient': 'patient-3'}}",
+            403,
+            "{'where': {'ward': 'north', 'patient': 'absent'}}",
+            403,
+            "{'where': {'ward': 'north'}, 'group_by': 'patient'}",
+            403,
+            "{'where': {'ward': 'north', 'patient': {'lt': 'patient-3'}}}",
+            403);
 
     for (Map.Entry<String, Integer> entry : expectedStatuses.entrySet()) {
       String body = entry.getKey().replace('\'', '"');
-      waitForStatus(200, 0, "count-patients", "POST", path, body);
+      waitForStatus(200, 0, "count-both", "POST", path, body);
       HttpResponse<String> response = send(0, "count", "POST", path, body);
       assertThat(response.statusCode()).as(body).isEqualTo(entry.getValue());
       assertThat(response.body()).doesNotContain("patient-");
     }
+    waitForStatus(
+        200,
+        0,
+        "count-patients",
+        "POST",
+        path,
+        "{\"where\": {\"ward\": \"north\"}, \"group_by\": \"patient\"}");
     // Small groups of two fields need a token with both.
     for (String fields : List.of("\"ward\", \"patient\"", "\"patient\", \"ward\"")) {
       String body = "{\"group_by\": [" + fields + "]}";
       assertThat(send(0, "count-patients", "POST", path, body).statusCode()).isEqualTo(403);
       assertThat(send(0, "read", "POST", path, body).statusCode()).isEqualTo(200);
     }
+  }
+
+  private static void rotateCountToken(String token, String fields) throws Exception {
+    requestJson(
+        0,
+        "POST",
+        "/v1/admin/credential.rotate",
+        "{\"name\": \"count\", \"fields\": [%s], \"grace_s\": 3600, \"token_hash\": \"%s\"}"
+            .formatted(fields, Credential.hashToken(token)));
   }
 
   @Test

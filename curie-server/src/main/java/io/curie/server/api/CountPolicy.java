@@ -7,31 +7,26 @@ import io.curie.protocol.Grouping;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Response.Failure;
-import io.curie.protocol.Value;
 import io.curie.shard.catalog.Credential;
 import java.util.Map;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a token that may only count from listing the values of a field that it was not given, such
- * as patient ids. A grouping lists values directly, ranges find them by bisection, and a filter
- * reaches the fields that no index exposes.
+ * as patient ids. A grouping lists values directly, ranges and lists find them by bisection, an
+ * equality confirms a guess, and a filter reaches the fields that no index exposes.
  */
 final class CountPolicy {
   /** The usual threshold below which health statistics do not publish a cell. */
   private static final int MIN_GROUP_RECORD_COUNT = 5;
 
-  private static final Pattern CALENDAR_DATE = Pattern.compile("\\d{4}-[01]\\d-[0-3]\\d");
-
   private CountPolicy() {}
 
   static @Nullable Failure findRefusal(Credential credential, Request.Count count) {
     for (Map.Entry<FieldPath, Condition> entry : count.where().conditions().entrySet()) {
-      if (entry.getValue() instanceof Condition.Range range
-          && !credential.mayListValues(entry.getKey())
-          && !(isAbsentOrDate(range.lower()) && isAbsentOrDate(range.upper()))) {
-        return createRefusal("a range whose bounds are not dates", entry.getKey());
+      if (!(entry.getValue() instanceof Condition.Equal)
+          && !credential.mayListValues(entry.getKey())) {
+        return createRefusal("a range or a list of values", entry.getKey());
       }
     }
     for (FieldPath field : count.where().filter().keySet()) {
@@ -51,13 +46,13 @@ final class CountPolicy {
             "a group of fewer than " + MIN_GROUP_RECORD_COUNT + " records", grouping.field());
       }
     }
+    // Zero is refused too, or else the refusal would confirm the value.
+    for (FieldPath field : count.where().conditions().keySet()) {
+      if (!credential.mayListValues(field) && counts.count() < MIN_GROUP_RECORD_COUNT) {
+        return createRefusal("a count below " + MIN_GROUP_RECORD_COUNT, field);
+      }
+    }
     return counts;
-  }
-
-  private static boolean isAbsentOrDate(Condition.@Nullable Bound bound) {
-    return bound == null
-        || (bound.value() instanceof Value.StringValue(String text)
-            && CALENDAR_DATE.matcher(text).matches());
   }
 
   private static Failure createRefusal(String cause, FieldPath field) {

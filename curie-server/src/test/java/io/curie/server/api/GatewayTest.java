@@ -42,7 +42,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class GatewayTest implements Backend {
   private static final Response PAGE = new Response.KeyPage(List.of("case-17"), null);
@@ -190,20 +189,33 @@ final class GatewayTest implements Backend {
     assertThat(responder == null).isEqualTo(isForbidden);
   }
 
+  /** Two large counts can differ by one person, so the result cannot decide. */
   @Test
-  @ExpectedToFail("a count token can bisect a range of dates down to one person's")
-  void countTokenCannotSingleOutBirthDate() {
+  void countTokenCannotBisectOtherFields() {
     role = Role.COUNT;
-    Where firstHalf =
-        new Where(
-            Map.of(
-                FieldPath.of("birth_date"),
-                new Condition.Range(null, new Condition.Bound(Value.of("1961-07-01"), true))));
-    startRequest(new Request.Count("cases", "by_birth_date", firstHalf, null));
-    if (responder != null) {
-      runOnLoop(() -> responder.accept(new Response.Counts(1, List.of(), false, Map.of())));
+    startCount(new Condition.Range(null, new Condition.Bound(Value.of("1961-07-01"), true)));
+    startCount(new Condition.In(List.of(Value.of("1961-07-01"), Value.of("1961-07-02"))));
+    assertThat(responder).isNull();
+    assertThat(responses)
+        .map(response -> ((Response.Failure) response).code())
+        .containsExactly(ErrorCode.FORBIDDEN, ErrorCode.FORBIDDEN);
+  }
+
+  @Test
+  void countTokenCannotTellRareValueFromAbsentOne() {
+    role = Role.COUNT;
+    for (int count : List.of(0, 1, 4, 5)) {
+      startCount(new Condition.Equal(Value.of("1961-07-01")));
+      runOnLoop(() -> responder.accept(new Response.Counts(count, List.of(), false, Map.of())));
     }
-    assertThat(responses).singleElement().isInstanceOf(Response.Failure.class);
+    assertThat(responses.getFirst()).isInstanceOf(Response.Failure.class);
+    assertThat(responses.subList(1, 3)).containsOnly(responses.getFirst());
+    assertThat(responses.getLast()).isInstanceOf(Response.Counts.class);
+  }
+
+  private void startCount(Condition birthDate) {
+    var where = new Where(Map.of(FieldPath.of("birth_date"), birthDate));
+    startRequest(new Request.Count("cases", "by_birth_date", where, null));
   }
 
   @Test
