@@ -6,17 +6,19 @@ import io.curie.protocol.Order;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
+import io.curie.protocol.Value;
 import io.curie.protocol.Where;
 import io.curie.runtime.Tuning;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The time up to which site 0 claims to have the writes of site 1. */
 final class AsOfTest {
-  private final ScriptedCluster sites = new ScriptedCluster(1, 3, Tuning.DEFAULT);
+  private ScriptedCluster sites = new ScriptedCluster(1, 3, Tuning.DEFAULT);
 
   @ParameterizedTest(name = "isCorrectedBeforeSplit={0}")
   @ValueSource(booleans = {true, false})
@@ -54,10 +56,14 @@ final class AsOfTest {
     assertThat(queryOpenCases().asOfMillis().get("site1")).isGreaterThan(getWallMillis() - 4000);
   }
 
-  @Test
-  @ExpectedToFail("a future time is replaced by the time of its admission")
-  void lateEpochOfFastClockClaimsNoLaterWrite() {
-    sites.cluster.getNodes(1).forEach(node -> node.setClockOffset(Duration.ofHours(1)));
+  /** The smaller offset has passed when site 0 admits the epoch. */
+  @ParameterizedTest(name = "offsetSeconds={0}")
+  @ValueSource(ints = {3600, 5})
+  void lateEpochOfFastClockClaimsNoLaterWrite(int offsetSeconds) {
+    sites
+        .cluster
+        .getNodes(1)
+        .forEach(node -> node.setClockOffset(Duration.ofSeconds(offsetSeconds)));
     sites.isolate(0);
     sites.runSeconds(3);
     sites.isolate(1);
@@ -69,6 +75,66 @@ final class AsOfTest {
     sites.isolate(1);
     sites.runSeconds(20);
     assertThat(queryOpenCases().asOfMillis().get("site1")).isLessThan(writeMillis);
+  }
+
+  @Test
+  void catchUpFromAThirdSiteAdvancesTheTime() {
+    sites = new ScriptedCluster(1, 3, ScriptedCluster.SMALL_BOUNDS);
+    sites.isolate(0);
+    for (int index = 0; index < 200; index++) {
+      sites.update(1, "other-" + index, Update.builder().set("status", "closed"));
+    }
+    long writeMillis = writeInSite1();
+    sites.runSeconds(5);
+    sites.heal();
+    sites.isolate(1);
+    long cutMillis = getWallMillis();
+    new RowObserver(sites, 0).awaitAdmission();
+    sites.runSeconds(3);
+
+    assertThat(queryOpenCases().asOfMillis().get("site1")).isBetween(writeMillis, cutMillis);
+  }
+
+  @Test
+  void thirdIncarnationClaimsNoWriteOfAnUnseenSecond() {
+    wipeAndRetireSite1();
+    sites.isolate(0);
+    assertThat(sites.cluster.startNodes()).isTrue();
+    long writeMillis = writeInSite1();
+    sites.runSeconds(3);
+    sites.cluster.getNodes(1).forEach(SimulatedNode::wipe);
+    sites.heal();
+    sites.isolate(2);
+    assertThat(sites.cluster.startNodes()).isTrue();
+    sites.runSeconds(10);
+
+    assertThat(queryOpenCases().keys()).isEmpty();
+    assertThat(queryOpenCases().asOfMillis().get("site1")).isLessThan(writeMillis);
+  }
+
+  @Test
+  void timeOfARebuiltSiteAdvancesAfterARestartInASplit() {
+    sites.cluster.getNodes(1).forEach(SimulatedNode::wipe);
+    assertThat(sites.cluster.startNodes()).isTrue();
+    sites.runSeconds(5);
+    sites.isolate(2);
+    sites.cluster.getNodes(0).forEach(SimulatedNode::kill);
+    assertThat(sites.cluster.startNodes()).isTrue();
+    sites.runSeconds(10);
+
+    assertThat(queryOpenCases().asOfMillis().get("site1")).isGreaterThan(getWallMillis() - 4000);
+  }
+
+  private void wipeAndRetireSite1() {
+    sites.cluster.getNodes(1).forEach(SimulatedNode::wipe);
+    sites.runSeconds(5);
+    var operator = new SiteOperator(sites, 0);
+    Value actors = operator.execute("site.describe", Map.of("name", "site1")).get("actors");
+    for (int site : List.of(0, 2)) {
+      new SiteOperator(sites, site)
+          .execute("site.retire", Map.of("name", "site1", "actors", actors));
+    }
+    sites.runSeconds(5);
   }
 
   private long writeInSite1() {

@@ -5,6 +5,7 @@ import io.curie.control.api.Epoch;
 import io.curie.control.api.SiteLayout;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.Encoded;
+import io.curie.protocol.Encoded.Fixed;
 import io.curie.protocol.Encoded.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,10 @@ sealed interface ControlCommand {
   /** Another site has seen epochs of this incarnation that this log does not hold. */
   @Tag(2)
   record MarkRolledBack() implements ControlCommand {}
+
+  /** This site has all that any site holds of the earlier incarnations of {@code actor}'s site. */
+  @Tag(3)
+  record MarkComplete(@Fixed int actor) implements ControlCommand {}
 
   default byte[] toBytes() {
     return ControlCommandCodec.encode(this, ControlCodecs.createVersionedWriter()).toByteArray();

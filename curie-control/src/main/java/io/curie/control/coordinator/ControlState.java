@@ -21,7 +21,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,7 @@ final class ControlState {
 
   private final Store store;
   private final Map<Integer, SequenceLog> histories = new TreeMap<>();
+  private final Set<Integer> completeActors = new TreeSet<>();
   private @Nullable SiteLayout layout;
   private @Nullable Epoch epoch;
   private boolean isRolledBack;
@@ -54,6 +57,10 @@ final class ControlState {
       epoch = reader.readNullable(EpochCodec::decode);
       isRolledBack = reader.readBoolean();
       terms = TermHistoryCodec.decode(reader);
+      // Before format version 3, the row ended here.
+      if (reader.hasRemaining()) {
+        completeActors.addAll(ControlCodecs.readIds(reader));
+      }
     }
   }
 
@@ -61,6 +68,7 @@ final class ControlState {
     ByteWriter writer = ControlCodecs.createVersionedWriter();
     writer.writeNullable(layout, SiteLayout::encode).writeNullable(epoch, EpochCodec::encode);
     TermHistoryCodec.encode(terms, writer.writeBoolean(isRolledBack));
+    ControlCodecs.writeIds(List.copyOf(completeActors), writer);
     store.put(StoreTable.STREAMS, KEY_PREFIX, writer.toByteArray());
     histories.values().forEach(SequenceLog::save);
   }
@@ -70,6 +78,7 @@ final class ControlState {
       case StartEpoch start -> startEpoch(start);
       case SetLayout set -> layout = set.layout();
       case MarkRolledBack _ -> isRolledBack = true;
+      case ControlCommand.MarkComplete(int actor) -> completeActors.add(actor);
     }
   }
 
@@ -91,6 +100,11 @@ final class ControlState {
 
   boolean isRolledBack() {
     return isRolledBack;
+  }
+
+  /** Returns whether a {@link ControlCommand.MarkComplete} has named {@code actor}. */
+  boolean isComplete(int actor) {
+    return completeActors.contains(actor);
   }
 
   TermHistory getTerms() {

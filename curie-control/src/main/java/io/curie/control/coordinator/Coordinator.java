@@ -59,6 +59,7 @@ public final class Coordinator {
   private final CatchUpPlanner catchUpPlanner;
   private final CatchUpLogger catchUpLogger;
   private final BackupOperations backups;
+  private final AsOfPlanner asOfPlanner;
   private final EpochPlanner planner;
   private final FirstSync firstSync = new FirstSync(links);
   private final LayoutManager layoutManager;
@@ -107,6 +108,7 @@ public final class Coordinator {
     layoutManager = new LayoutManager(group, state, nodes, services.registerClient(), layout);
     retirements =
         new Retirements(environment.cluster(), state, layoutManager, received, progress, links);
+    asOfPlanner = new AsOfPlanner(environment, state, links);
     planner =
         new EpochPlanner(
             environment,
@@ -118,7 +120,8 @@ public final class Coordinator {
             backups,
             retirements,
             links,
-            inSyncSites);
+            inSyncSites,
+            asOfPlanner);
     adminHandler =
         new AdminHandler(
             environment,
@@ -139,6 +142,7 @@ public final class Coordinator {
             catchUpPlanner,
             retirements,
             nodes,
+            asOfPlanner,
             group.getTerm());
     peerUpdateTrigger = environment.scheduler().createTrigger(this::sendPeerUpdates);
     catchUpLogger = new CatchUpLogger(environment.clock());
@@ -253,6 +257,9 @@ public final class Coordinator {
 
   private void proposeEpoch() {
     Epoch previous = state.findEpoch();
+    for (int actor : asOfPlanner.listNewlyCompleteActors()) {
+      group.propose(new ControlCommand.MarkComplete(actor).toBytes(), null);
+    }
     StartEpoch command = planner.planEpoch();
     isEpochInFlight = true;
     nextIdleEpochNanos = getNowNanos() + MAX_EPOCH_NANOS;
@@ -349,12 +356,13 @@ public final class Coordinator {
     boolean hasWork = false;
     for (PartitionProgress partitionProgress : report.progress()) {
       progress.recordProgress(partitionProgress);
-      isAnnouncementDue |= progress.updateMatches(partitionProgress);
+
       hasWork |= partitionProgress.hasWork();
       if (partitionProgress.divergedActors().contains(layout.actor())) {
         markRolledBack();
       }
     }
+    isAnnouncementDue |= progress.updateMatches();
     layoutManager.finishMoves(report);
     if (hasWork || !wasReleased) {
       proposeEpochIfDue();
@@ -400,6 +408,9 @@ public final class Coordinator {
       layoutManager.editLayout(editor -> editor.setSiteNodes(link.getSite(), update.nodes()));
     }
     openSiteIfSynced();
+    if (!update.isRolledBack()) {
+      asOfPlanner.recordClaims(update);
+    }
     boolean hasLongSegment = exchange.receiveSegments(update);
     boolean hasConnected = !wasHeard || (previous == null && link.findLiveUpdate() != null);
     if (hasLongSegment || hasConnected || exchange.hasUnservedRequest(previous, update)) {

@@ -36,7 +36,8 @@ final class EpochPlanner {
       BackupOperations backups,
       Retirements retirements,
       List<SiteLink> links,
-      InSyncSites inSyncSites) {
+      InSyncSites inSyncSites,
+      AsOfPlanner asOfPlanner) {
     this.environment = environment;
     this.state = state;
     this.progress = progress;
@@ -47,7 +48,7 @@ final class EpochPlanner {
     this.retirements = retirements;
     this.links = links;
     this.inSyncSites = inSyncSites;
-    asOfPlanner = new AsOfPlanner(environment, state, received, links);
+    this.asOfPlanner = asOfPlanner;
     termId = environment.random().nextInt(1, Integer.MAX_VALUE);
   }
 
@@ -164,7 +165,7 @@ final class EpochPlanner {
             pins,
             catchUp,
             number == 1 ? List.of() : retirements.planClosedActors(),
-            asOfPlanner.planAsOfMillis(vector, admitted, wallMillis));
+            asOfPlanner.planAsOfMillis(number, vector, wallMillis));
     return new StartEpoch(epoch, segments, floors, terms.equals(state.getTerms()) ? null : terms);
   }
 }

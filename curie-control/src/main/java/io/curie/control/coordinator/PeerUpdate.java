@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * @param knownNodesHash the hash of the recipient's node list as the sender knows it
  * @param nodes the sender's nodes, or empty if the recipient knows them
  * @param downNodeIds the sender's nodes that are down and not drained; only the status uses them
+ * @param wallMillis the sender's wall time
+ * @param asOfMillis per site index, the time up to which {@code vector} has its writes, by the
+ *     slower of the sender's and the recipient's clocks; empty if the sender cannot compare those
  */
 @Tag(11)
 public record PeerUpdate(
@@ -46,7 +49,9 @@ public record PeerUpdate(
     List<@Signed Integer> heardActors,
     @Fixed int knownNodesHash,
     List<Node> nodes,
-    List<Integer> downNodeIds)
+    List<Integer> downNodeIds,
+    long wallMillis,
+    List<Long> asOfMillis)
     implements ControlMessage {
 
   /**

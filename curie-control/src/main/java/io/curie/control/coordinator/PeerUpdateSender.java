@@ -23,6 +23,7 @@ final class PeerUpdateSender {
   private final CatchUpPlanner catchUpPlanner;
   private final Retirements retirements;
   private final NodeTracker nodes;
+  private final AsOfPlanner asOfPlanner;
   private long sentNanos;
   private long sequence;
 
@@ -35,6 +36,7 @@ final class PeerUpdateSender {
       CatchUpPlanner catchUpPlanner,
       Retirements retirements,
       NodeTracker nodes,
+      AsOfPlanner asOfPlanner,
       long term) {
     this.environment = environment;
     this.directory = directory;
@@ -44,6 +46,7 @@ final class PeerUpdateSender {
     this.catchUpPlanner = catchUpPlanner;
     this.retirements = retirements;
     this.nodes = nodes;
+    this.asOfPlanner = asOfPlanner;
     sequence = term << Integer.SIZE;
   }
 
@@ -94,7 +97,9 @@ final class PeerUpdateSender {
               retirements.listHeardUpdates().stream().map(PeerUpdate::actor).toList(),
               layout.siteNodes().get(site).hashCode(),
               knowsNodes ? List.of() : layout.nodes(),
-              downNodeIds);
+              downNodeIds,
+              Math.max(0, environment.clock().getWallMillis()),
+              asOfPlanner.listClaimedMillis(link));
       link.send(update, directory.getNodeIds(site));
     }
   }

@@ -135,10 +135,11 @@ final class ProgressTable {
     return matchedActors.contains(actor);
   }
 
-  /** Returns whether the recorded {@code progress} completes the matching with some site. */
-  boolean updateMatches(PartitionProgress progress) {
+  /** Returns whether the recorded reports complete the matching with some site. */
+  boolean updateMatches() {
     boolean hasChanged = false;
-    for (int actor : progress.matchedActors()) {
+    PartitionProgress first = reports[0];
+    for (int actor : first == null ? List.<Integer>of() : first.matchedActors()) {
       if (!isMatched(actor) && allMatch(report -> report.matchedActors().contains(actor))) {
         matchedActors.add(actor);
         hasChanged = true;

@@ -5,6 +5,7 @@ import io.curie.runtime.Environment;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A coordinator's view of one other site: its last update, and how to reach its coordinator. */
@@ -108,6 +109,16 @@ final class SiteLink {
     return lastUpdate != null
         && isInboundLinkUp()
         && (seesDivergence || lastUpdate.seesDivergence());
+  }
+
+  /**
+   * Returns a lower bound of the site's wall clock minus the local monotonic one, or null. It is
+   * too low by the last update's delay.
+   */
+  @Nullable Long findMinClockOffsetMillis() {
+    return lastUpdate == null
+        ? null
+        : lastUpdate.wallMillis() - TimeUnit.NANOSECONDS.toMillis(lastUpdateNanos);
   }
 
   boolean isInboundLinkUp() {

@@ -141,6 +141,8 @@ final class InSyncSitesTest implements Clock {
         List.of(),
         0,
         List.of(),
+        List.of(),
+        0,
         List.of());
   }
 

@@ -93,6 +93,8 @@ final class ReplacedPeerTest implements Clock {
             List.of(),
             0,
             List.of(),
+            List.of(),
+            0,
             List.of()),
         false);
   }
