@@ -8,6 +8,7 @@ import io.curie.multiraft.GroupMessage.SnapshotChunk;
 import io.curie.multiraft.GroupMessage.SnapshotOffer;
 import io.curie.multiraft.GroupMessage.SnapshotReply;
 import io.curie.multiraft.ShardState.StoredReplica;
+import io.curie.raft.Leader;
 import io.curie.raft.Raft;
 import io.curie.raft.RaftLog;
 import io.curie.raft.RaftMessage;
@@ -66,6 +67,7 @@ public final class GroupHost {
   private List<GroupReplica<?>> replicas = List.of();
 
   private long tickCount;
+  private long lastTickNanos;
   private long nextTakeoverTick;
   private boolean isStopping;
   private long lostLeadershipCount;
@@ -443,6 +445,7 @@ public final class GroupHost {
     }
     tickCount++;
     delayProbe.tick(replicas);
+    sendOverdueHeartbeats();
     if (tickCount % SPACE_CHECK_TICKS == 0) {
       log.checkSpace();
     }
@@ -463,7 +466,9 @@ public final class GroupHost {
       }
       driver.schedule(replica);
     }
-    peers.tick(this::suspectNode);
+    peers.tick(
+        node -> replicas.stream().anyMatch(replica -> replica.raft.getLeaderNode() == node),
+        this::suspectNode);
     peers.setRecovering(replicas.stream().anyMatch(GroupReplica::isRecovering));
     compactLogs();
     if (!isClearing && !unclearedReplicas.isEmpty()) {
@@ -472,6 +477,20 @@ public final class GroupHost {
           WorkClass.CLEANUP, this::clearDestroyedReplica, () -> isClearing = false);
     }
     driver.requestRun();
+  }
+
+  /** A busy shard skips ticks, but its followers' election timeouts may count all of them. */
+  private void sendOverdueHeartbeats() {
+    long nowNanos = environment.clock().getMonotonicNanos();
+    if (nowNanos - lastTickNanos >= 2 * Raft.TICK.toNanos()) {
+      for (GroupReplica<?> replica : replicas) {
+        Leader leader = replica.raft.getLeader();
+        if (leader != null) {
+          leader.requestHeartbeats();
+        }
+      }
+    }
+    lastTickNanos = nowNanos;
   }
 
   /** Drops the entries that every member has, and those that exceed the retention budget. */

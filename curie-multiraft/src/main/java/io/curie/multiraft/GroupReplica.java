@@ -379,6 +379,11 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   }
 
   @Override
+  public int getElectionBackoff(int leaderNode) {
+    return peers.getElectionBackoff(leaderNode);
+  }
+
+  @Override
   public long getReadTag() {
     return leadership == null ? 0 : getStateMachine().getReadTag();
   }

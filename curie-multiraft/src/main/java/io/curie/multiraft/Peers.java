@@ -5,7 +5,6 @@ import io.curie.multiraft.GroupMessage.Batch;
 import io.curie.multiraft.GroupMessage.Envelope;
 import io.curie.multiraft.GroupMessage.NodeGeneration;
 import io.curie.raft.Membership;
-import io.curie.raft.Raft;
 import io.curie.raft.RaftMessage;
 import io.curie.runtime.Address;
 import io.curie.runtime.Environment;
@@ -16,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
 /**
@@ -28,13 +28,13 @@ final class Peers {
 
   private static final class Peer {
     final Address address;
+    final FailureDetector failureDetector = new FailureDetector();
     List<Envelope> outbox = new ArrayList<>();
     LogMark observedMark;
     long generation;
     long generationDigest;
     boolean isDiskFull;
     boolean isRecovering;
-    long silentTickCount;
 
     /** Whether this process has checked the mark that the peer observed of this shard. */
     boolean isChecked;
@@ -73,13 +73,19 @@ final class Peers {
   /**
    * Tells {@code onSilent} of each node whose silence has just reached the least election timeout.
    */
-  void tick(IntConsumer onSilent) {
+  void tick(IntPredicate isLeader, IntConsumer onSilent) {
     peers.forEach(
         (node, peer) -> {
-          if (++peer.silentTickCount == Raft.MIN_ELECTION_TICKS) {
+          if (peer.failureDetector.tick(() -> isLeader.test(node))) {
             onSilent.accept(node);
           }
         });
+  }
+
+  /** See {@link FailureDetector#getBackoff}. */
+  int getElectionBackoff(int node) {
+    Peer peer = peers.get(node);
+    return peer == null ? 1 : peer.failureDetector.getBackoff();
   }
 
   void setUnloadedNodes(List<Integer> nodes) {
@@ -117,7 +123,7 @@ final class Peers {
    */
   boolean acceptBatch(int node, Batch batch) {
     Peer peer = getPeer(node);
-    peer.silentTickCount = 0;
+    peer.failureDetector.recordMessage();
     LogMark mark = batch.senderMark();
     boolean isCurrent = batch.receiverGeneration() == lineage.getGeneration();
     boolean isSenderChecked = mark.position() > 0;

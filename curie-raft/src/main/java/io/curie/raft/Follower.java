@@ -36,7 +36,7 @@ final class Follower implements Role {
   }
 
   int getRemainingTicks() {
-    return timeoutTicks - elapsedTicks;
+    return timeoutTicks * local.host.getElectionBackoff(leaderNode) - elapsedTicks;
   }
 
   boolean hasLeaderContact() {
@@ -85,7 +85,7 @@ final class Follower implements Role {
   public boolean tick() {
     reads.tick();
     // A candidate that has this replica's vote is still waiting for it to become durable.
-    return local.isHardStateDurable() && ++elapsedTicks >= timeoutTicks;
+    return local.isHardStateDurable() && ++elapsedTicks >= timeoutTicks && getRemainingTicks() <= 0;
   }
 
   @Override

@@ -168,6 +168,11 @@ public final class Leader implements Role {
     replicators.forEach(Replicator::announceCommitIndex);
   }
 
+  /** Makes the next flush send a heartbeat to each member. */
+  public void requestHeartbeats() {
+    replicators.forEach(Replicator::requestHeartbeat);
+  }
+
   void advanceCommitIndex() {
     long index =
         getQuorumValue(

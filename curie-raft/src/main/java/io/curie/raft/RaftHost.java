@@ -10,6 +10,11 @@ public interface RaftHost {
    */
   long persist(LogUpdate update);
 
+  /** Returns the factor for the election timeout of a follower of {@code leaderNode}. */
+  default int getElectionBackoff(int leaderNode) {
+    return 1;
+  }
+
   /** Returns whether the disk can take more commands. */
   boolean canStoreCommands();
 

@@ -130,6 +130,10 @@ final class Replicator {
     }
   }
 
+  void requestHeartbeat() {
+    isHeartbeatDue = true;
+  }
+
   void announceCommitIndex() {
     isHeartbeatDue |= sentCommitIndex < local.state.commitIndex;
   }

@@ -8,6 +8,7 @@ import io.curie.runtime.Address;
 import io.curie.runtime.ClusterConfig;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -157,6 +158,7 @@ final class WeightController {
       indexLayout(layout);
     }
     shards.values().forEach(this::updateWeight);
+    restoreFullMajority();
     List<ShardWeight> previous = reducedWeights;
     reducedWeights =
         shards.values().stream()
@@ -186,8 +188,23 @@ final class WeightController {
 
   /** A majority keeps its full weight, so that moved load cannot slow one shard after another. */
   private boolean mayLowerWeight(Shard shard) {
-    long fullCount = shards.values().stream().filter(other -> other.percent == FULL).count();
-    return shard.percent < FULL || 2 * (fullCount - 1) > shards.size();
+    return shard.percent < FULL || 2 * (countFullShards() - 1) > shards.size();
+  }
+
+  /**
+   * Silence can take the weight of any number of shards. All leaderships would then move to the one
+   * with the highest weight, until it stalled too.
+   */
+  private void restoreFullMajority() {
+    shards.values().stream()
+        .filter(shard -> shard.percent > 0 && shard.percent < FULL && !shard.isSlow)
+        .sorted(Comparator.comparingInt(shard -> -shard.percent))
+        .limit(Math.max(0, shards.size() / 2 + 1 - countFullShards()))
+        .forEach(shard -> shard.percent = FULL);
+  }
+
+  private long countFullShards() {
+    return shards.values().stream().filter(shard -> shard.percent == FULL).count();
   }
 
   private void indexLayout(SiteLayout layout) {

@@ -21,6 +21,9 @@ public final class LeaderBalancer {
   /** A transfer pauses a partition's writes, so few of them run at once. */
   private static final int MAX_REQUESTS_PER_ROUND = 4;
 
+  /** Hundreds of simultaneous transfers would stall the shards that take over. */
+  private static final int MAX_SHED_COUNT = 32;
+
   /** The first reduction of a slightly slow shard stays above this, and moves only partitions. */
   private static final int MIN_COORDINATOR_WEIGHT_PERCENT = 25;
 
@@ -69,16 +72,17 @@ public final class LeaderBalancer {
     }
   }
 
-  /** Gives the leaderships beyond a reduced weight, the control group's too, to fitter voters. */
+  /** Gives some leaderships beyond a reduced weight, the control group's too, to fitter voters. */
   public void shedLeaderships() {
     int weightPercent = getWeightPercent(localNode);
     if (weightPercent < ShardWeight.FULL) {
       Set<Group<?>> assignedGroups = new HashSet<>(listAssignedGroups());
+      int shedCount = 0;
       for (Group<?> group : host.getGroups()) {
         boolean isKept =
             group.getId() == GroupHost.CONTROL_GROUP
                 ? weightPercent >= MIN_COORDINATOR_WEIGHT_PERCENT
-                : assignedGroups.contains(group);
+                : shedCount == MAX_SHED_COUNT || assignedGroups.contains(group);
         if (group.isLeader() && !isKept) {
           // A voter that is leaving would hand the leadership back.
           List<Integer> targets = directory.getLayout().getReplicas(group.getId());
@@ -87,6 +91,7 @@ public final class LeaderBalancer {
               listOtherVoters(group, weightPercent + 1).stream()
                   .filter(targets::contains)
                   .toList());
+          shedCount += group.isLeader() ? 0 : 1;
         }
       }
     }

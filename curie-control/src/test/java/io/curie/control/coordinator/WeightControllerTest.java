@@ -62,6 +62,14 @@ final class WeightControllerTest {
   }
 
   @Test
+  void majorityReturnsToFullWeightAfterAllShardsWereSilent() {
+    runRounds(6, 1, SILENT, SILENT, SILENT, SILENT);
+    runRounds(6, SILENT, 1, 1, 1, 1);
+
+    assertThat(controller.listReducedWeights()).map(ShardWeight::node).hasSize(2).contains(0);
+  }
+
+  @Test
   void returningShardRisesOnlyAfterItsCatchUpAlsoUnderANewCoordinator() {
     runRounds(6, 1, SILENT, 1, 1, 1);
     controller = new WeightController(CLUSTER, 0, controller.listReducedWeights());

@@ -1,5 +1,8 @@
 package io.curie.partition.state;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Mutation;
 import io.curie.crdt.RecordKey;
@@ -36,13 +39,26 @@ public record BranchHistory(List<Branch> branches) {
 
   public static final int PAGE_SIZE = 128;
 
+  private record KeyPrefix(String text, int partitionCount) {}
+
+  /**
+   * Finding one partition's key takes about {@code partitionCount} hashes. Without this cache, an
+   * election of all partitions would take quadratic time.
+   */
+  private static final LoadingCache<KeyPrefix, List<RecordKey>> KEYS =
+      CacheBuilder.newBuilder()
+          .maximumSize(64)
+          .concurrencyLevel(1)
+          .build(
+              CacheLoader.from(prefix -> RECORDS.findKeys(prefix.text(), prefix.partitionCount())));
+
   /** The deltas of one leader, of which the first records the branch itself. */
   public record Branch(long firstSequence, long id) {}
 
   /** Returns the key of one page of the history of {@code actor}. */
   static RecordKey getKey(int actor, int pageIndex, int partition, int partitionCount) {
     String prefix = pageIndex == 0 ? Integer.toString(actor) : actor + "/" + pageIndex;
-    return RECORDS.findKey(prefix, partition, partitionCount);
+    return KEYS.getUnchecked(new KeyPrefix(prefix, partitionCount)).get(partition);
   }
 
   static int getActor(RecordKey key) {

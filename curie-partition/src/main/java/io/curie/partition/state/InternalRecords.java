@@ -12,6 +12,8 @@ import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 
@@ -33,6 +35,17 @@ record InternalRecords<T>(
         return RecordKey.of(table, key);
       }
     }
+  }
+
+  /** Returns the result of {@link #findKey} for each partition, from one search. */
+  List<RecordKey> findKeys(String prefix, int partitionCount) {
+    Map<Integer, RecordKey> keys = new TreeMap<>();
+    for (int suffix = 0; keys.size() < partitionCount; suffix++) {
+      String key = prefix + "/" + suffix;
+      keys.computeIfAbsent(
+          Partitioner.getPartition(table, key, partitionCount), _ -> RecordKey.of(table, key));
+    }
+    return List.copyOf(keys.values());
   }
 
   boolean contains(RecordKey key) {
