@@ -59,6 +59,9 @@ final class ConflictResolver {
   }
 
   private void discardValues(Field field, ValueIds ids) {
+    if (!delta.getRules().isLegacy()) {
+      checkNamesNoFormerMap(field, ids);
+    }
     List<List<Field>> groups = field.groupValues(delta.getRules());
     List<Field> named = new ArrayList<>();
     List<Field> kept = new ArrayList<>();
@@ -90,6 +93,17 @@ final class ConflictResolver {
             : new ResolutionBuilder(delta, baseline, field)
                 .build(named, kept, hiddenObjects.findUnlistedDots(path));
     delta.add(EntryKey.appendKind(path, EntryKey.RESOLUTION), resolution.toBytes());
+  }
+
+  /** The members of a map without a marker become part of any concurrent whole object. */
+  private static void checkNamesNoFormerMap(Field field, ValueIds ids) {
+    if (ids.containsMap()
+        && field.getKind() == EntryKey.MARKER
+        && !ConcurrentObjects.of(field).shared().entries().isEmpty()) {
+      throw new CurieException(
+          ErrorCode.PRECONDITION_FAILED,
+          "discard names a map whose members have become part of an object; read the record again");
+    }
   }
 
   /** An object that the writer kept may have become equal to one that {@code ids} name. */

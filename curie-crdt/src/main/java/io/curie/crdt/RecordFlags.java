@@ -66,13 +66,13 @@ final class RecordFlags {
       return null;
     }
     Stamp visible = findLatestStamp(record.openReader().listAll());
-    // Without a visible value, only a discard keeps the record present.
+    // Without a visible value, only a discarded one has survived.
     return visible != null ? visible : findLatestStamp(record.listStoredEntries());
   }
 
   private static @Nullable Stamp findLatestStamp(List<Entry> entries) {
     return entries.stream()
-        .filter(entry -> !entry.isFloor())
+        .filter(entry -> !entry.isFloor() && !entry.isResolution())
         .map(Entry::stamp)
         .max(Comparator.naturalOrder())
         .orElse(null);

@@ -39,6 +39,38 @@ final class ResolutionBuilder {
     discardSharedEntries(kept);
     discardEqualMembers(unlistedDots);
     discardSuppressedMembers();
+    addMemberResolutions(field, new TreeSet<>(ConcurrentObjects.of(field).shared().entries()));
+    return createResolution(kept);
+  }
+
+  /**
+   * A choice between objects is also one between the values of their members. So each such member
+   * gets a resolution that discards nothing, but opposes a concurrent discard of its kept values.
+   */
+  private void addMemberResolutions(Field map, Set<Entry> shared) {
+    for (Field member : map.listChildren()) {
+      List<Entry> kept =
+          Entries.removeOrphanFloors(
+              Entries.filter(member.entries(), entry -> !discarded.contains(entry)), _ -> true);
+      if (kept.isEmpty()
+          || kept.size() == member.entries().size()
+          || member.entries().stream().noneMatch(shared::contains)) {
+        continue;
+      }
+      if (!member.isSingleValued()) {
+        List<Field> values =
+            new Field(kept, member.pathLength())
+                .groupValues().stream().flatMap(List::stream).toList();
+        delta.add(
+            EntryKey.appendKind(
+                kept.getFirst().copyPrefix(member.pathLength()), EntryKey.RESOLUTION),
+            new ResolutionBuilder(delta, baseline, member).createResolution(values).toBytes());
+      }
+      addMemberResolutions(member, shared);
+    }
+  }
+
+  private Resolution createResolution(List<Field> kept) {
     addVisibleFloors();
     repeatEarlierResolutions();
     return new Resolution(

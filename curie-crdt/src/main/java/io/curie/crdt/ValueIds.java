@@ -46,6 +46,11 @@ final class ValueIds {
     return writeIds.contains(getStableId(value));
   }
 
+  /** Returns whether an id names the map that was only written with dotted names. */
+  boolean containsMap() {
+    return writeIds.contains(EntryKey.getTypeName(EntryKey.CHILD));
+  }
+
   /** Returns the part of an id that neither a rejoin nor an edit of the value's members changes. */
   static String getStableId(Field value) {
     return isWrittenWhole(value) ? getWriteId(value) : value.getId();

@@ -1,4 +1,5 @@
 package io.curie.crdt;
+import java.util.Objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +10,7 @@ import io.curie.protocol.RecordBody.Candidate;
 import io.curie.protocol.Value;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -28,6 +30,7 @@ final class LiveValuesModel {
       Delta delta,
       Set<String> written,
       Set<String> removed,
+      Set<String> kept,
       @Nullable FieldPath discardPath,
       Set<String> discarded) {
     boolean isKnownTo(VersionVector sequences) {
@@ -53,12 +56,14 @@ final class LiveValuesModel {
     List<Operation> known =
         operations.stream().filter(each -> each.isKnownTo(replica.sequences)).toList();
     for (Operation discard : known) {
-      // Only a concurrent discard of the same field can restore a value.
+      // Only a concurrent discard of the same field or of an ancestor can restore a value.
       List<Operation> others =
           known.stream()
               .filter(
                   other ->
-                      discard.discardPath != null && discard.discardPath.equals(other.discardPath))
+                      discard.discardPath != null
+                          && other.discardPath != null
+                          && discard.discardPath.startsWith(other.discardPath))
               .toList();
       if (others.stream()
           .allMatch(
@@ -71,6 +76,7 @@ final class LiveValuesModel {
             .isEmpty();
       }
     }
+    checkDiscardsLeaveAValue(known, replica, visible, live);
     if (replica.record.isPresent()) {
       RecordBody body = replica.read();
       assertThat(replica.record.hasConflicts())
@@ -83,6 +89,27 @@ final class LiveValuesModel {
     if (candidate.value() instanceof Value.StringValue(String token) && !token.isEmpty()) {
       assertThat(operations)
           .anyMatch(each -> each.written.contains(token) && each.site.equals(candidate.site()));
+    }
+  }
+
+  /** Two concurrent discards never remove all values of a field in which each kept some. */
+  private static void checkDiscardsLeaveAValue(
+      List<Operation> known, Replica replica, Set<String> visible, Set<String> live) {
+    List<Operation> discards = known.stream().filter(each -> !each.discarded.isEmpty()).toList();
+    for (Operation first : discards) {
+      Set<String> tokens = Sets.union(first.kept, first.discarded);
+      List<Operation> others =
+          discards.stream()
+              .filter(
+                  other -> !other.equals(first) && !Collections.disjoint(other.discarded, tokens))
+              .toList();
+      if (others.size() == 1
+          && !first.kept.isEmpty()
+          && live.containsAll(tokens)
+          && replica.read().fields().get(Objects.requireNonNull(first.discardPath)) == null
+          && !Collections.disjoint(others.getFirst().kept, tokens)) {
+        assertThat(Sets.intersection(visible, tokens)).as("visible of %s", tokens).isNotEmpty();
+      }
     }
   }
 

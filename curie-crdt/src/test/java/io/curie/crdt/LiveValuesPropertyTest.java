@@ -195,8 +195,15 @@ final class LiveValuesPropertyTest {
               delta,
               intent.written,
               isDiscard ? Set.of() : Sets.union(vanished, intent.mustRemove),
+              intent.discardPath == null || vanished.isEmpty()
+                  ? Set.of()
+                  : listKeptTokens(replica, intent.discardPath),
               intent.discardPath,
               isDiscard ? vanished : Set.of()));
+    }
+
+    private static Set<String> listKeptTokens(Replica replica, FieldPath path) {
+      return listTokens(replica.readProjection(List.of(path)), path.segments());
     }
 
     private Intent drawIntent(RecordBody read) {

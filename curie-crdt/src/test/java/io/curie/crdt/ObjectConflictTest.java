@@ -4,6 +4,7 @@ import static io.curie.crdt.RecordScenarioTest.assertFields;
 import static io.curie.crdt.RecordScenarioTest.listConflictValues;
 import static io.curie.protocol.Update.builder;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.curie.crdt.Mutation.Protection;
 import io.curie.protocol.FieldPath;
@@ -122,6 +123,69 @@ final class ObjectConflictTest {
     converge();
     assertFields(siteA, Map.of("status", "a"));
     assertThat(siteA.record.hasConflicts()).isFalse();
+  }
+
+  @Test
+  void keptObjectKeepsAMemberThatLostToThatOfADiscardedObject() {
+    setConcurrently(
+        "lab",
+        Map.of("test", "PCR"),
+        "lab",
+        Map.of("result", "negative"),
+        "lab.result",
+        "positive");
+    discardValue(siteA, "lab", Map.of("result", "positive"));
+    discardValue(siteB, "lab.result", "positive");
+    converge();
+    assertFields(siteB, Map.of("lab", Map.of("test", "PCR", "result", "positive")));
+  }
+
+  @Test
+  void discardsLeaveAValueAfterTheKeptOneWasReplaced() {
+    siteA.update(builder().set("status", "a"));
+    ReadContext context = siteA.getContext();
+    siteB.update(builder().set("status", "b"));
+    converge();
+    discardValue(siteA, "status", "b");
+    siteB.save(builder().set("status", "c"), context);
+    discardValue(siteB, "status", "c");
+    converge();
+    assertThat(siteA.read().fields().get("status")).isNotNull();
+  }
+
+  @Test
+  void discardOfAMapThatHasBecomeAnObjectIsRefused() {
+    siteA.update(builder().set("lab.result", "positive"));
+    siteB.update(builder().set("lab", "unknown"));
+    converge();
+    FieldPath path = FieldPath.of("lab");
+    ReadContext context = siteA.getContext();
+    siteA.receive(new Replica(2).update(builder().set("lab", Map.of("test", "PCR"))));
+    assertThatThrownBy(() -> siteA.save(builder().discard(path, List.of("map")), context))
+        .hasMessageContaining("read the record again");
+  }
+
+  @Test
+  void blankMemberOfANullObjectWritesNothing() {
+    siteA.update(builder().set("lab", null));
+    assertThat(siteA.save(builder().form(Map.of("lab.result", "")), siteA.getContext()).isEmpty())
+        .isTrue();
+  }
+
+  @Test
+  void survivingEditOfAnEmptyRecordIsTheDiscardedWrite() {
+    siteA.update(builder().set("status", "a"));
+    ReadContext context = siteA.getContext();
+    siteB.join(siteA);
+    siteA.save(builder().set("status", "b"), context);
+    context = siteA.getContext();
+    Delta edit = siteB.update(builder().set("status", "c"));
+    converge();
+    siteA.clockMillis += 1000;
+    discardValue(siteA, "status", "c");
+    siteA.write(Mutation.DELETE, context);
+    assertThat(siteA.read().survivingEdit())
+        .isEqualTo(new RecordBody.SurvivingEdit("site1", edit.getTimestampMillis()));
   }
 
   @ParameterizedTest(name = "survivedDelete={0}")
