@@ -42,5 +42,5 @@ What remains of the growth is obsolete versions of records, which compactions re
 
 ## Expiry
 
-A record is dropped after one to two periods of 630 s, measured on monotonic clocks. A write with a key of the application takes about 45 bytes on
+A record is dropped after one to two periods of 630 s, measured on monotonic clocks. A write with a key of the application takes about 45 bytes, plus about 50 for its version, on
 each replica of its own site, and any other about 2.

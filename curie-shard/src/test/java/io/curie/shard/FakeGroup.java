@@ -71,7 +71,7 @@ final class FakeGroup {
       records.put(id, command.key(), records.get(id, command.key()), after);
     }
     changes.add(command.key());
-    return new ApplyResult.Applied();
+    return new ApplyResult.Applied(null);
   }
 
   RecordStore getRecords(int node) {

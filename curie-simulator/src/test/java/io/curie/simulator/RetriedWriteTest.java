@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A write that is sent again under its idempotency key applies once. */
 final class RetriedWriteTest {
@@ -94,7 +93,6 @@ final class RetriedWriteTest {
   }
 
   @Test
-  @ExpectedToFail("an idempotency record does not store the first result's version")
   void retryReturnsTheFirstVersion() {
     var first = (Response.Written) script.call(0, createIncrement("a", KEY));
     script.runSeconds(1);

@@ -2,6 +2,7 @@ package io.curie.partition.state;
 
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
+import org.jspecify.annotations.Nullable;
 
 /** The outcome of {@link Partition#write}. */
 public sealed interface ApplyResult {
@@ -9,8 +10,12 @@ public sealed interface ApplyResult {
     return new Rejected(new CurieException(code, message));
   }
 
-  /** The write is durable on a majority. */
-  record Applied() implements ApplyResult {}
+  /**
+   * The write is durable on a majority.
+   *
+   * @param version that of the first attempt, or null if the outcome does not store it
+   */
+  record Applied(@Nullable WriteVersion version) implements ApplyResult {}
 
   /** This attempt changed nothing. */
   record Rejected(CurieException error) implements ApplyResult {}

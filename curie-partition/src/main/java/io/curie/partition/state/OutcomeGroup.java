@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +16,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * group = list(varint(body digest) nullable(error) list(varint(slot - previous slot)))
+ *         [list(varint(slot) bytes(version))]
  * </pre>
+ *
+ * Only the applied writes of named keys have versions, since format version 3.
  */
 final class OutcomeGroup {
   /** What happened to a write. {@code failure} is null if it was applied. */
@@ -30,6 +34,8 @@ final class OutcomeGroup {
   }
 
   private final SequencedMap<Outcome, BitSet> slotsByOutcome = new LinkedHashMap<>(2);
+
+  private final Map<Integer, byte[]> versionsBySlot = new TreeMap<>();
 
   boolean isEmpty() {
     return slotsByOutcome.isEmpty();
@@ -53,6 +59,17 @@ final class OutcomeGroup {
     slotsByOutcome.computeIfAbsent(outcome, _ -> new BitSet()).set(slot);
   }
 
+  void addVersion(int slot, WriteVersion version) {
+    var writer = new ByteWriter();
+    WriteVersionCodec.encode(version, writer);
+    versionsBySlot.put(slot, writer.toByteArray());
+  }
+
+  @Nullable WriteVersion findVersion(int slot) {
+    byte[] bytes = versionsBySlot.get(slot);
+    return bytes == null ? null : WriteVersionCodec.decode(new ByteReader(bytes));
+  }
+
   byte[] toBytes() {
     var writer = new ByteWriter().writeVarInt(slotsByOutcome.size());
     slotsByOutcome.forEach(
@@ -66,6 +83,10 @@ final class OutcomeGroup {
             previousSlot = slot;
           }
         });
+    if (!versionsBySlot.isEmpty()) {
+      writer.writeVarInt(versionsBySlot.size());
+      versionsBySlot.forEach((slot, version) -> writer.writeVarInt(slot).writeBytes(version));
+    }
     return writer.toByteArray();
   }
 
@@ -80,6 +101,9 @@ final class OutcomeGroup {
         slots.set(slot);
       }
       group.slotsByOutcome.put(outcome, slots);
+    }
+    for (int count = reader.hasRemaining() ? reader.readCount() : 0; count > 0; count--) {
+      group.versionsBySlot.put(reader.readVarInt(), reader.readBytes());
     }
     return group;
   }

@@ -467,11 +467,18 @@ public final class PartitionState implements PartitionView {
               id.bodyDigest(),
               evaluate(write.key(), before, write.mutation(), context, timestampMillis));
       idempotency.openGroup(id.group()).add(id.slot(), outcome);
+      if (id.isNamed() && outcome.failure() == null) {
+        var version = new WriteVersion(getVersion(), findLocalTip());
+        idempotency.openGroup(id.group()).addVersion(id.slot(), version);
+      }
     } else {
       purges.purgeIfErased(write.key());
     }
     CurieException error = outcome.getError();
-    return error == null ? new ApplyResult.Applied() : new ApplyResult.Rejected(error);
+    return error == null
+        ? new ApplyResult.Applied(
+            id.isNamed() ? idempotency.openGroup(id.group()).findVersion(id.slot()) : null)
+        : new ApplyResult.Rejected(error);
   }
 
   private void startBranch(Command.StartBranch start) {

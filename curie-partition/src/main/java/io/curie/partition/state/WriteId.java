@@ -62,6 +62,11 @@ public record WriteId(Group group, int slot, long bodyDigest, @Nullable WriteId 
     return new WriteId(group, slot, bodyDigest, storedId);
   }
 
+  /** Returns whether the key is the application's. A serial key has no digest. */
+  boolean isNamed() {
+    return bodyDigest != 0;
+  }
+
   private static Group hashKey(IdempotencyKey.Named key, int operationIndex, RecordKey recordKey) {
     var input = new ByteWriter(128).writeString(key.text()).writeVarInt(operationIndex);
     recordKey.encode(input);

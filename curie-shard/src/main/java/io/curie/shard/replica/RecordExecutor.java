@@ -61,7 +61,8 @@ public final class RecordExecutor {
 
   private ReplicaReply toReply(Partition replica, ApplyResult result) {
     return switch (result) {
-      case ApplyResult.Applied _ -> new ReplicaReply.Written(renderer.signVersion(replica));
+      case ApplyResult.Applied applied ->
+          new ReplicaReply.Written(renderer.signVersion(replica, applied.version()));
       case ApplyResult.Rejected(CurieException error) -> new ReplicaReply.Failed(Failure.of(error));
       case ApplyResult.NotLeader _, ApplyResult.NoQuorum _ ->
           new ReplicaReply.NotLeader(replica.getLeaderNode());

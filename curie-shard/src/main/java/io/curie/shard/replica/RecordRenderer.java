@@ -7,6 +7,7 @@ import io.curie.crdt.Projection;
 import io.curie.crdt.ReadCache;
 import io.curie.crdt.RecordKey;
 import io.curie.partition.Partition;
+import io.curie.partition.state.WriteVersion;
 import io.curie.protocol.RecordData;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,13 @@ public record RecordRenderer(
             result.context().withBranches(partition::findBranchId),
             CreationIds.listIds(record)),
         signVersion(partition));
+  }
+
+  /** Returns the {@code written} version, or the present one if that is null. */
+  byte[] signVersion(Partition partition, @Nullable WriteVersion written) {
+    return written == null
+        ? signVersion(partition)
+        : tokens.signVersion(new Version(written.epochs(), partition.getId(), written.tip()));
   }
 
   /** Returns the version of the present state of {@code partition}. */
