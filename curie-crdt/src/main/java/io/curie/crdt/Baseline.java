@@ -173,7 +173,17 @@ final class Baseline {
         reader.scan(EntryKey.ROOT_PATH, entry -> !existedAtRead(entry)) != null
             || record.getSuppressedEntries().entries().stream().anyMatch(this::existedAtRead);
     return !hasRemainingEntry
-        || (!scope.isDeletedConcurrently() && RecordFlags.isDeletedConcurrently(reader));
+        || (Existence.isDeletedConcurrently(reader)
+            && (!scope.isDeletedConcurrently() || hasUnreadTombstone()));
+  }
+
+  private boolean hasUnreadTombstone() {
+    if (context == null) {
+      return false;
+    }
+    VersionVector read = context.getSequences().max(context.getFrontier());
+    return Existence.listTombstones(reader).stream()
+        .anyMatch(tombstone -> !tombstone.getDot().isCoveredBy(read));
   }
 
   /** For a total, returns whether it has increments from before the read that are not removed. */

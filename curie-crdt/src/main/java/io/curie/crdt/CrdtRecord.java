@@ -33,6 +33,11 @@ import org.jspecify.annotations.Nullable;
 public final class CrdtRecord {
   public static final CrdtRecord EMPTY = new CrdtRecord(new byte[0], null, null, 0);
 
+  /**
+   * In {@link #pruneFloors}, the owner of a tombstone, which any site may need. No actor has it.
+   */
+  public static final int ALL_OWNERS = -1;
+
   private static final int FLAGS_OFFSET = 1;
   private static final int FRONTIER_OFFSET = 2;
 
@@ -223,21 +228,24 @@ public final class CrdtRecord {
    */
   public Delta evaluate(
       Mutation mutation, @Nullable ReadContext context, Dot dot, long timestampMillis) {
-    return evaluate(mutation, context, dot, timestampMillis, 0);
+    return evaluate(mutation, context, dot, timestampMillis, 0, getFrontier());
   }
 
   /**
    * As above, but an increment continues only a counter run whose total follows {@code
    * restartSequence}, so that no run is continued on both sides of a {@link Fork}.
+   *
+   * @param sequences what the partition has applied
    */
   public Delta evaluate(
       Mutation mutation,
       @Nullable ReadContext context,
       Dot dot,
       long timestampMillis,
-      long restartSequence) {
+      long restartSequence,
+      VersionVector sequences) {
     var stamp = new Stamp(dot, Math.clamp(timestampMillis, 0, Segment.MAX_TIMESTAMP));
-    return MutationEvaluator.evaluate(this, mutation, context, stamp, restartSequence);
+    return MutationEvaluator.evaluate(this, mutation, context, stamp, restartSequence, sequences);
   }
 
   /**
@@ -308,9 +316,14 @@ public final class CrdtRecord {
       return this;
     }
     List<Entry> before = listStoredEntries();
+    boolean needsTombstones = isPresent() && Existence.needsTombstones(openReader());
     List<Entry> after =
         Entries.removeOrphanFloors(
-            before, floor -> isSeenByOwner.test(Counters.getRunOwner(floor), floor.getDot()));
+            before,
+            floor ->
+                floor.isTombstone()
+                    ? !needsTombstones && isSeenByOwner.test(ALL_OWNERS, floor.getDot())
+                    : isSeenByOwner.test(Counters.getRunOwner(floor), floor.getDot()));
     return isUnchanged(before, after) ? this : create(getFrontier(), after, 0);
   }
 

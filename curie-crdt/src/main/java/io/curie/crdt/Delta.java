@@ -10,9 +10,9 @@ import java.util.Set;
 
 /**
  * The immutable effect of one mutation: new entries, and the removal of each entry other than a
- * floor that has a cleared prefix and a dot in the cleared vector, unless it is spared. These
- * describe only what was removed at the origin, so a delta must be applied exactly once and in
- * causal order.
+ * counter's floor that has a cleared prefix and a dot in the cleared vector, unless it is spared.
+ * These describe only what was removed at the origin, so a delta must be applied exactly once and
+ * in causal order.
  *
  * <pre>
  * delta = version dot varint(timestamp) vector list(bytes(prefix)) list(entry) [list(spared)]
@@ -174,7 +174,7 @@ public final class Delta {
       }
       if (!entry.startsWith(clearedPrefixes.get(prefixIndex))
           || !entry.getDot().isCoveredBy(clearedDots)
-          || entry.isFloor()
+          || (entry.isFloor() && !entry.isTombstone())
           || (!sparedIds.isEmpty() && sparedIds.contains(EntryId.of(entry)))) {
         kept.add(entry);
       }

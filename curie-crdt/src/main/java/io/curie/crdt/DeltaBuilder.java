@@ -288,6 +288,31 @@ final class DeltaBuilder {
     }
   }
 
+  /** Removes the existence entries of the given {@code kinds}, whether observed or not. */
+  void clearExistence(Set<Existence> kinds) {
+    for (Entry entry : reader.list(EntryKey.EXISTENCE_KEY)) {
+      if (kinds.contains(Existence.of(entry))) {
+        removed.add(entry);
+        clearedDots = clearedDots.including(entry.getDot());
+        clearedPrefixes.add(EntryKey.EXISTENCE_KEY);
+      } else {
+        hasSkippedEntries = true;
+      }
+    }
+  }
+
+  /** Removes the tombstones that {@code sequences} cover, also those that this site has pruned. */
+  void clearTombstones(VersionVector sequences) {
+    clearedDots = clearedDots.max(sequences);
+    clearedPrefixes.add(Existence.TOMBSTONE_PREFIX);
+  }
+
+  /** Adds a tombstone that replaces the record's present ones. */
+  void addTombstone() {
+    clearTombstones(record.getFrontier());
+    addFloor(Existence.createTombstone(stamp));
+  }
+
   /** Removes the observed resolutions of a field that is replaced, with what they suppress. */
   void clearResolutions(byte[] path) {
     clearSuppressed(EntryKey.appendKind(path, EntryKey.RESOLUTION));

@@ -61,9 +61,9 @@ record Entry(
     return pathLength == 0 || isFloor() || isResolution() ? 0 : getLength();
   }
 
-  /** Returns whether this is an existence entry that {@code keep} wrote to a record with fields. */
-  boolean confirmsFields() {
-    return pathLength == 0 && valueLength > 0;
+  /** See {@link Existence}. */
+  boolean isTombstone() {
+    return pathLength == 0 && isFloor();
   }
 
   boolean isResolution() {

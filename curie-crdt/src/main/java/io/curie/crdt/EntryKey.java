@@ -164,7 +164,8 @@ final class EntryKey {
   private static boolean isValidKind(int kind, boolean isRoot, int suffixLength) {
     return switch (kind) {
       case MARKER -> suffixLength == 0;
-      case ELEMENT, COUNTER -> !isRoot && suffixLength > 0;
+      case ELEMENT -> !isRoot && suffixLength > 0;
+      case COUNTER -> suffixLength > 0;
       case REGISTER, RESOLUTION -> !isRoot && suffixLength == 0;
       case ERASURE -> isRoot && suffixLength == 0;
       default -> false;

@@ -9,6 +9,7 @@ import io.curie.protocol.Requirement;
 import io.curie.protocol.TypedValue;
 import java.math.BigInteger;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,9 +19,6 @@ import org.jspecify.annotations.Nullable;
 final class MutationEvaluator {
   /** Gateways refuse a smaller update already, but a log of version 0.1.0 can hold one. */
   private static final long MAX_EXPANDED_PATH_BYTES = 4L * Limits.MAX_BODY_BYTES;
-
-  /** The value of an existence entry that {@link Entry#confirmsFields}. */
-  private static final byte[] CONFIRMS_FIELDS = {1};
 
   private final CrdtRecord record;
   private final EntryReader reader;
@@ -67,13 +65,15 @@ final class MutationEvaluator {
       Mutation mutation,
       @Nullable ReadContext context,
       Stamp stamp,
-      long restartSequence) {
+      long restartSequence,
+      VersionVector sequences) {
     if (record.isErased() && !(mutation instanceof Mutation.Erase)) {
       throw new CurieException(ErrorCode.ERASED, "record was erased");
     }
     return switch (mutation) {
       case Mutation.Edit edit ->
-          new MutationEvaluator(record, context, edit, stamp, restartSequence).evaluateEdits(edit);
+          new MutationEvaluator(record, context, edit, stamp, restartSequence)
+              .evaluateEdits(edit, sequences);
       case Mutation.Delete(Requirement requirement, Protection protection, Mutation.Rules rules) ->
           new MutationEvaluator(
                   record,
@@ -116,10 +116,15 @@ final class MutationEvaluator {
     delta.checkMayRemove(EntryKey.ROOT_PATH, List.of());
     baseline.checkIsFullyRead(EntryKey.ROOT_PATH);
     delta.replace(EntryKey.ROOT_PATH);
+    if (!isLegacy
+        && record.isPresent()
+        && (Existence.needsTombstones(reader) || !Existence.listTombstones(reader).isEmpty())) {
+      delta.addTombstone();
+    }
     return delta.build();
   }
 
-  private Delta evaluateEdits(Mutation.Edit mutation) {
+  private Delta evaluateEdits(Mutation.Edit mutation, VersionVector sequences) {
     if (mutation.keep() && context != null && isDeletedSinceRead(mutation)) {
       throw new CurieException(
           ErrorCode.PRECONDITION_FAILED,
@@ -157,7 +162,13 @@ final class MutationEvaluator {
         }
       }
     }
-    updateExistenceEntry(mayCreate && !record.isPresent(), mutation.keep());
+    if (mayCreate && !record.isPresent()) {
+      writeExistenceEntry(Existence.CREATION, Set.of());
+    } else if (isLegacy) {
+      updateVersion2Existence(mutation.keep());
+    } else {
+      updateExistenceEntry(mutation.keep(), sequences);
+    }
     return delta.build();
   }
 
@@ -187,27 +198,51 @@ final class MutationEvaluator {
     }
   }
 
-  /**
-   * The entry of a {@code keep} records that it confirmed fields. If a concurrent delete removes
-   * them all, the record is thereby listed as a conflict again, instead of remaining empty.
-   */
-  private void updateExistenceEntry(boolean isCreation, boolean keep) {
-    if (isCreation || (keep && protection == Protection.NONE)) {
-      writeExistenceEntry(DeltaBuilder.NO_VALUE);
-    } else if (keep || (reader.hasExistenceEntry() && reader.getEntry(0).confirmsFields())) {
-      if (record.isPresent() && delta.getResultDataSize() == 0) {
-        writeExistenceEntry(DeltaBuilder.NO_VALUE);
-      } else if (keep) {
-        writeExistenceEntry(CONFIRMS_FIELDS);
+  private void updateExistenceEntry(boolean keep, VersionVector sequences) {
+    Set<Existence> kinds = Existence.listKinds(reader);
+    boolean isMarked =
+        !kinds.contains(Existence.CREATION)
+            && record.isPresent()
+            && Existence.isDeletedConcurrently(reader);
+    boolean needsFields =
+        kinds.contains(Existence.FIELD_CONFIRMATION)
+            && !kinds.contains(Existence.CONFIRMATION)
+            && !kinds.contains(Existence.CREATION);
+    if (isMarked && keep) {
+      delta.clearTombstones(sequences);
+      boolean confirmsFields = protection != Protection.NONE && delta.getResultDataSize() > 0;
+      writeExistenceEntry(
+          confirmsFields ? Existence.FIELD_CONFIRMATION : Existence.CONFIRMATION, kinds);
+    } else if (isMarked) {
+      if (needsFields && delta.getAddedCount() > 0 && delta.getResultDataSize() > 0) {
+        // A new field must not make a void confirmation valid again.
+        delta.clearExistence(Set.of(Existence.FIELD_CONFIRMATION));
       }
+    } else if (needsFields && delta.getResultDataSize() == 0) {
+      writeExistenceEntry(Existence.CONFIRMATION, kinds);
+    } else if (keep) {
+      writeExistenceEntry(Existence.PRESENCE, Set.of(Existence.PRESENCE));
     }
   }
 
-  private void writeExistenceEntry(byte[] value) {
-    // The creation's entry tells a concurrent unset of the confirmed fields from a delete.
-    delta.clearNamed(
-        EntryKey.EXISTENCE_KEY, entry -> isLegacy || value.length == 0 || entry.confirmsFields());
-    delta.add(EntryKey.EXISTENCE_KEY, value);
+  private void writeExistenceEntry(Existence kind, Set<Existence> replacedKinds) {
+    delta.clearExistence(replacedKinds);
+    delta.add(EntryKey.EXISTENCE_KEY, kind.toValue());
+  }
+
+  private void updateVersion2Existence(boolean keep) {
+    if (!keep
+        && !(reader.hasExistenceEntry()
+            && Existence.of(reader.getEntry(0)) != Existence.CREATION)) {
+      return;
+    }
+    boolean isCreation =
+        (keep && protection == Protection.NONE)
+            || (record.isPresent() && delta.getResultDataSize() == 0);
+    if (keep || isCreation) {
+      delta.clearNamed(EntryKey.EXISTENCE_KEY, _ -> true);
+      writeExistenceEntry(isCreation ? Existence.CREATION : Existence.FIELD_CONFIRMATION, Set.of());
+    }
   }
 
   private void setValue(ValueAssigner assigner, FieldEdit edit, TypedValue value) {

@@ -47,7 +47,7 @@ record ReadScope(
 
     boolean hasCompetingValues = record.hasCompetingValues();
     boolean isDeletedConcurrently =
-        record.hasConflicts() && RecordFlags.isDeletedConcurrently(record.openReader());
+        record.hasConflicts() && Existence.isDeletedConcurrently(record.openReader());
     if (fields == null) {
       return new ReadScope(Extent.ALL, hasCompetingValues, isDeletedConcurrently, Set.of());
     }

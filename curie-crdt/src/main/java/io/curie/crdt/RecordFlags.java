@@ -44,25 +44,16 @@ final class RecordFlags {
 
   /** Computes {@link #HAS_CONFLICTS} of a present record. */
   static boolean hasConflicts(EntryReader entries, boolean hasOverlaps) {
-    return isDeletedConcurrently(entries)
+    return Existence.isDeletedConcurrently(entries)
         || (hasOverlaps
             && new Field(Entries.removeOrphanFloors(entries.listOutline(), _ -> true), 0)
                 .hasNestedConflict());
   }
 
-  /**
-   * Returns whether a present record survived a concurrent delete: it has no existence entry, or
-   * nothing but existence entries that confirmed fields.
-   */
-  static boolean isDeletedConcurrently(EntryReader entries) {
-    return !entries.hasExistenceEntry()
-        || entries.scan(EntryKey.EXISTENCE_KEY, Entry::confirmsFields) == null;
-  }
-
   /** Returns the stamp of the latest edit, or null unless the record was deleted concurrently. */
   static @Nullable Stamp findSurvivingEdit(CrdtRecord record) {
 
-    if (!isDeletedConcurrently(record.openReader())) {
+    if (!Existence.isDeletedConcurrently(record.openReader())) {
       return null;
     }
     Stamp visible = findLatestStamp(record.openReader().listAll());

@@ -2,9 +2,12 @@ package io.curie.crdt;
 
 import static io.curie.protocol.Update.builder;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.curie.crdt.Mutation.Protection;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A keep lifts the mark only of the deletes that its read saw. */
@@ -12,14 +15,12 @@ final class KeepTest {
   private final Replica site = new Replica(0);
 
   @Test
-  @ExpectedToFail("a keep lifts the mark while the record has any field")
   void concurrentDeleteMarksTheEditOfAKeep() {
     createRecord(/* isMarked= */ false);
     assertDeleteMarksRecord("phone", Protection.VALUES);
   }
 
   @Test
-  @ExpectedToFail("a delete that finds nothing to remove leaves no trace")
   void secondDeleteMarksARecordWhoseKeepReplacedEveryField() {
     createRecord(/* isMarked= */ true);
     assertDeleteMarksRecord("name", Protection.VALUES);
@@ -56,6 +57,66 @@ final class KeepTest {
     other.save(builder().set("phone", "0199"), other.getContext());
     site.join(other);
     assertThat(site.read().deletedConcurrently()).isFalse();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "VALUES"})
+  void deleteInAnotherSiteMarksAKeptRecordUntilTheNextKeep(Protection protection) {
+    createRecord(/* isMarked= */ true);
+    var other = new Replica(1);
+    other.join(site);
+    Mutation keep = Mutation.of(builder().keep(true).set("name", "Anna").build(), protection);
+    site.write(keep, site.getContext());
+    other.write(Mutation.DELETE, other.getContext());
+    assertThat(other.record.isPresent()).isFalse();
+    Replica.converge(site, other);
+    other.record = other.record.pruneFloors((_, _) -> true);
+    assertThat(other.read().deletedConcurrently()).isTrue();
+
+    other.receive(site.write(keep, site.getContext()));
+    assertThat(other.record.hasConflicts()).isFalse();
+    assertThat(other.record.hasOrphanFloors()).isFalse();
+  }
+
+  @Test
+  void keepRemovesATombstoneThatOnlyItsOwnSiteHasPruned() {
+    createRecord(/* isMarked= */ true);
+    ReadContext context = site.getContext();
+    site.write(Mutation.DELETE, context);
+    var other = new Replica(1);
+    other.join(site);
+    site.record = site.record.pruneFloors((_, _) -> true);
+    assertThat(site.record.isEmpty()).isTrue();
+
+    other.receive(site.save(builder().set("phone", "0100"), context));
+    other.receive(site.save(builder().keep(true), null));
+    assertThat(other.record.hasConflicts()).isFalse();
+  }
+
+  @Test
+  void keepIsRefusedAfterASecondDeleteThatLeftAReadField() {
+    createRecord(/* isMarked= */ true);
+    ReadContext first = site.getContext();
+    site.save(builder().set("phone", "0100"), first);
+    ReadContext second = site.getContext();
+    site.write(Mutation.DELETE, first);
+    assertThatThrownBy(() -> site.save(builder().keep(true), second))
+        .hasMessageContaining("was deleted");
+  }
+
+  @Test
+  @ExpectedToFail("the first delete of a record leaves no tombstone")
+  void keepOverrulesOnlyOneOfTwoFirstDeletes() {
+    site.update(builder());
+    ReadContext context = site.getContext();
+    site.update(builder().set("name", "Ann"));
+    var other = new Replica(1);
+    other.join(site);
+    other.write(Mutation.DELETE, null);
+    site.write(Mutation.DELETE, context);
+    site.save(builder().keep(true).set("phone", "0100"), site.getContext());
+    site.join(other);
+    assertThat(site.read().deletedConcurrently()).isTrue();
   }
 
   private void createRecord(boolean isMarked) {

@@ -1,5 +1,4 @@
 package io.curie.crdt;
-import java.util.Objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,8 +12,10 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -23,16 +24,29 @@ import org.jspecify.annotations.Nullable;
  * Increments are powers of two, so a counter's sum names them. The model has no dots or contexts.
  */
 final class LiveValuesModel {
+  /** What a write means for the mark {@code deleted_concurrently}. */
+  enum Effect {
+    NONE,
+    CREATE,
+    /** A delete in a site that knows of a creation which no delete has read. */
+    FIRST_DELETE,
+    LATER_DELETE,
+    /** A keep of a marked record. */
+    KEEP
+  }
+
   /** An accepted write, with the tokens that it wrote, removed and discarded. */
   record Operation(
       String site,
       VersionVector dependencies,
+      VersionVector readSequences,
       Delta delta,
       Set<String> written,
       Set<String> removed,
       Set<String> kept,
       @Nullable FieldPath discardPath,
-      Set<String> discarded) {
+      Set<String> discarded,
+      Effect effect) {
     boolean isKnownTo(VersionVector sequences) {
       return delta.getDot().isCoveredBy(sequences);
     }
@@ -82,7 +96,40 @@ final class LiveValuesModel {
       assertThat(replica.record.hasConflicts())
           .isEqualTo(body.deletedConcurrently() || !body.conflicts().isEmpty());
       body.conflicts().values().forEach(candidates -> candidates.forEach(this::checkSite));
+      checkMark(body, replica.sequences);
     }
+  }
+
+  private void checkMark(RecordBody body, VersionVector sequences) {
+    if (hasUndeletedCreation(sequences)) {
+      assertThat(body.deletedConcurrently()).as("mark without a delete").isFalse();
+      return;
+    }
+    List<Operation> keeps = listOperations(sequences, Effect.KEEP);
+    Predicate<Operation> isOverruled =
+        delete -> keeps.stream().anyMatch(keep -> delete.isKnownTo(keep.readSequences));
+    // A first delete leaves no trace, so a keep may overrule those that it has not read too.
+    if (keeps.isEmpty()
+        || !listOperations(sequences, Effect.LATER_DELETE).stream().allMatch(isOverruled)) {
+      assertThat(body.deletedConcurrently()).as("mark after a delete").isTrue();
+    } else if (listOperations(sequences, Effect.FIRST_DELETE).stream().allMatch(isOverruled)
+        && !body.fields().members().isEmpty()) {
+      assertThat(body.deletedConcurrently()).as("mark after a keep").isFalse();
+    }
+  }
+
+  boolean hasUndeletedCreation(VersionVector sequences) {
+    List<Operation> deletes = listOperations(sequences, Effect.FIRST_DELETE);
+    return listOperations(sequences, Effect.CREATE).stream()
+        .anyMatch(
+            creation ->
+                deletes.stream().noneMatch(delete -> creation.isKnownTo(delete.readSequences)));
+  }
+
+  private List<Operation> listOperations(VersionVector sequences, Effect effect) {
+    return operations.stream()
+        .filter(each -> each.effect == effect && each.isKnownTo(sequences))
+        .toList();
   }
 
   private void checkSite(Candidate candidate) {

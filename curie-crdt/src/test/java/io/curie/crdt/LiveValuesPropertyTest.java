@@ -4,6 +4,7 @@ import static io.curie.crdt.LiveValuesModel.listTokens;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Sets;
+import io.curie.crdt.LiveValuesModel.Effect;
 import io.curie.crdt.LiveValuesModel.Operation;
 import io.curie.crdt.Mutation.Protection;
 import io.curie.protocol.CurieException;
@@ -39,17 +40,21 @@ final class LiveValuesPropertyTest {
 
   @Test
   void writesRemoveOnlyWhatTheyReadAndAllElseStaysVisible() {
-    Seeds.runEach(
-        300,
-        seed -> {
-          var history = new History(seed);
-          try {
-            history.runSteps();
-          } catch (AssertionError e) {
-            throw new AssertionError(
-                history.log.stream().map(Supplier::get).collect(Collectors.joining("\n")), e);
-          }
-        });
+    Seeds.runEach(300, seed -> checkHistory(new History(seed, /* deletesOften= */ false)));
+  }
+
+  @Test
+  void recordIsMarkedExactlyUntilAKeepHasReadItsDeletes() {
+    Seeds.runEach(300, seed -> checkHistory(new History(seed, /* deletesOften= */ true)));
+  }
+
+  private static void checkHistory(History history) {
+    try {
+      history.runSteps();
+    } catch (AssertionError e) {
+      throw new AssertionError(
+          history.log.stream().map(Supplier::get).collect(Collectors.joining("\n")), e);
+    }
   }
 
   /** A write, with the tokens that it adds, must remove and may remove. */
@@ -70,10 +75,12 @@ final class LiveValuesPropertyTest {
     private final List<Replica> replicas = List.of(new Replica(0), new Replica(1), new Replica(2));
     private final List<Replica> snapshots = new ArrayList<>();
     private final List<Supplier<String>> log = new ArrayList<>();
+    private final boolean deletesOften;
     private int tokenCount;
     private int incrementCount;
 
-    History(long seed) {
+    History(long seed, boolean deletesOften) {
+      this.deletesOften = deletesOften;
       random = new Random(seed * 0x9E3779B97F4A7C15L);
     }
 
@@ -116,7 +123,7 @@ final class LiveValuesPropertyTest {
       }
       List<Replica> usable =
           snapshots.stream().filter(each -> replica.sequences.covers(each.sequences)).toList();
-      if (usable.isEmpty()) {
+      if (usable.isEmpty() || (deletesOften && random.nextInt(20) == 0)) {
         applyIntent(replica, new Intent(), replica.copy(), null);
         return;
       }
@@ -153,6 +160,7 @@ final class LiveValuesPropertyTest {
       Requirement requirement =
           context != null && context.isEntityTag() ? Requirement.UNCHANGED : Requirement.NONE;
       replica.clockMillis = random.nextInt(20);
+      Effect effect = predictEffect(replica, intent, context);
       Delta delta =
           replica.write(
               intent.isDelete
@@ -162,13 +170,14 @@ final class LiveValuesPropertyTest {
       Replica result = replica.copy();
       log.add(
           () ->
-              "site=%d sequences=%s read=%s edits=%s isDelete=%s result=%s"
+              "site=%d sequences=%s read=%s edits=%s isDelete=%s isKeep=%s result=%s"
                   .formatted(
                       Actor.getSite(result.actor),
                       result.sequences,
                       read.sequences,
                       intent.edits,
                       intent.isDelete,
+                      intent.isKeep,
                       result.record.isPresent() ? result.read() : null));
       Set<String> after = listTokens(replica);
       Set<String> vanished = Set.copyOf(Sets.difference(before, after));
@@ -192,6 +201,7 @@ final class LiveValuesPropertyTest {
           new Operation(
               Replica.SITE_NAMES.get(Actor.getSite(replica.actor)),
               dependencies,
+              read.sequences,
               delta,
               intent.written,
               isDiscard ? Set.of() : Sets.union(vanished, intent.mustRemove),
@@ -199,7 +209,20 @@ final class LiveValuesPropertyTest {
                   ? Set.of()
                   : listKeptTokens(replica, intent.discardPath),
               intent.discardPath,
-              isDiscard ? vanished : Set.of()));
+              isDiscard ? vanished : Set.of(),
+              effect));
+    }
+
+    private Effect predictEffect(Replica replica, Intent intent, @Nullable ReadContext context) {
+      if (!replica.record.isPresent()) {
+        return context == null ? Effect.CREATE : Effect.NONE;
+      }
+      if (intent.isDelete) {
+        return model.hasUndeletedCreation(replica.sequences)
+            ? Effect.FIRST_DELETE
+            : Effect.LATER_DELETE;
+      }
+      return intent.isKeep && replica.read().deletedConcurrently() ? Effect.KEEP : Effect.NONE;
     }
 
     private static Set<String> listKeptTokens(Replica replica, FieldPath path) {
@@ -213,8 +236,8 @@ final class LiveValuesPropertyTest {
         return intent;
       }
       FieldPath path = drawPath();
-      intent.isKeep = random.nextInt(12) == 0;
-      switch (random.nextInt(16)) {
+      intent.isKeep = random.nextInt(deletesOften ? 3 : 12) == 0;
+      switch (deletesOften && random.nextInt(4) == 0 ? 0 : random.nextInt(16)) {
         case 0 -> {
           intent.isDelete = random.nextBoolean();
           intent.edits.add(new FieldEdit.Unset(path));

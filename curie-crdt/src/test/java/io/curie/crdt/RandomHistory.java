@@ -82,9 +82,15 @@ final class RandomHistory {
     replica.record =
         replica.record.pruneFloors(
             (owner, floorDot) ->
-                Stream.concat(snapshots.stream(), replicas.stream())
-                    .filter(state -> state.actor == owner && floorDot.isCoveredBy(state.sequences))
-                    .anyMatch(state -> replica.sequences.covers(state.sequences)));
+                replicas.stream()
+                    .filter(site -> owner == CrdtRecord.ALL_OWNERS || site.actor == owner)
+                    .allMatch(site -> hasReport(replica, site.actor, floorDot)));
+  }
+
+  private boolean hasReport(Replica replica, int owner, Dot floorDot) {
+    return Stream.concat(snapshots.stream(), replicas.stream())
+        .filter(state -> state.actor == owner && floorDot.isCoveredBy(state.sequences))
+        .anyMatch(state -> replica.sequences.covers(state.sequences));
   }
 
   private void joinSnapshot(Replica replica) {

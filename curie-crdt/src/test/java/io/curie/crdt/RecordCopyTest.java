@@ -131,6 +131,12 @@ final class RecordCopyTest {
   private static void writeContent(RecordContent content, Replica target) {
     ReadContext context = target.record.isPresent() ? target.getContext() : null;
     RecordContent written = context == null ? content : new RecordContent(content.fields(), false);
+    if (written.deletedConcurrently() && written.fields().isEmpty()) {
+      // As in an import, a keep without values creates such a record.
+      var emptySet = new TypedValue(TypedValue.Type.SET, Value.from(List.of()));
+      FieldEdit put = new FieldEdit.Put(FieldPath.of("a"), emptySet, true);
+      target.write(Mutation.of(new Update(List.of(put), true, null, Requirement.NONE)), null);
+    }
     for (List<FieldEdit> edits : written.toEditSteps()) {
       // The displayed value must not depend on the clock.
       target.clockMillis -= 1000;

@@ -47,7 +47,11 @@ final class RecordPropertyTest {
             assertThat(stateDigest)
                 .isEqualTo(replica.record.getStateDigest())
                 .isEqualTo(joined.record.getStateDigest());
-            assertThat(replica.record.hasOrphanFloors()).isFalse();
+            assertThat(replica.record.getSummary().orphanCount())
+                .isEqualTo(
+                    Existence.needsTombstones(replica.record.openReader())
+                        ? Existence.listTombstones(replica.record.openReader()).size()
+                        : 0);
             assertThat(replica.record.isEmpty()).isEqualTo(!joined.record.isPresent());
           }
         });

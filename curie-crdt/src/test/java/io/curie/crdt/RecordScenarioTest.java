@@ -73,7 +73,7 @@ final class RecordScenarioTest {
     siteB.receive(deletion);
     assertThat(siteB.isBehind(context)).isFalse();
     siteB.write(Mutation.DELETE, context);
-    assertThat(siteB.record.isEmpty()).isTrue();
+    assertThat(siteB.record.pruneFloors((_, _) -> true).isEmpty()).isTrue();
   }
 
   @Test

@@ -48,7 +48,9 @@ final class Replica {
             MutationCodec.decode(reader),
             reader.readNullable(ReadContext::decode),
             new Dot(actor, sequences.get(actor) + 1),
-            clockMillis++);
+            clockMillis++,
+            0,
+            sequences);
     record = record.apply(delta);
     sequences = sequences.including(delta.getDot());
     return delta;

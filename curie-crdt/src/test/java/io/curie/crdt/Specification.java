@@ -34,10 +34,14 @@ final class Specification {
 
   private record Origin(int id, int site, long timestamp) {}
 
-  /** A MAP write to the empty path creates the record. */
+  /** A MAP write to the empty path creates or keeps the record. */
   private record Write(Origin origin, List<String> path, Type type, Value value) {}
 
-  private record Operation(BitSet observed, List<Write> writes, List<Predicate<Write>> removals) {}
+  private record Operation(
+      BitSet observed,
+      List<Write> writes,
+      List<Predicate<Write>> removals,
+      List<Write> replacedKeeps) {}
 
   /** One of a field's concurrent values; {@code members} are a map's descendant writes. */
   private record Variant(Type type, Value value, Origin origin, List<Write> members) {}
@@ -47,7 +51,18 @@ final class Specification {
           .thenComparingInt(Origin::site)
           .thenComparingInt(Origin::id);
 
+  /** The values of the writes to the empty path. */
+  private static final Value CREATION = Value.NULL;
+
+  private static final Value KEEP_OF_MARKED = Value.TRUE;
+
   private final List<Operation> operations = new ArrayList<>();
+
+  /** The deletes of a record without a creation, or with the keep of a marked record. */
+  private final BitSet laterDeletes = new BitSet();
+
+  /** For each keep of a marked record, the operations that its site had applied. */
+  private final Map<Integer, BitSet> knownByKeep = new HashMap<>();
 
   /**
    * Adds an operation, whose id is the number of earlier operations.
@@ -60,16 +75,35 @@ final class Specification {
     var origin = new Origin(operations.size(), site, timestamp);
     var operation =
         new Operation(
-            (BitSet) (read == null ? known : read).clone(), new ArrayList<>(), new ArrayList<>());
+            (BitSet) (read == null ? known : read).clone(),
+            new ArrayList<>(),
+            new ArrayList<>(),
+            new ArrayList<>());
+    List<Write> visible = listSurvivors(known);
     if (mutation instanceof Mutation.Edit update) {
-      List<Write> visible = listSurvivors(known);
-      if (update.keep() || (read == null && visible.isEmpty())) {
-        operation.removals().add(write -> write.path().isEmpty());
-        operation.writes().add(new Write(origin, List.of(), Type.MAP, Value.NULL));
+      if (read == null && visible.isEmpty()) {
+        operation.writes().add(new Write(origin, List.of(), Type.MAP, CREATION));
+      } else if (update.keep()) {
+        boolean isMarked = isMarked(known);
+        operation.writes().add(new Write(origin, List.of(), Type.MAP, Value.of(isMarked)));
+        operation
+            .replacedKeeps()
+            .addAll(
+                select(
+                    visible,
+                    write ->
+                        write.path().isEmpty() && (isMarked || write.value().equals(Value.FALSE))));
+        if (isMarked) {
+          knownByKeep.put(origin.id(), known);
+        }
       }
       update.edits().forEach(edit -> addEdit(operation, origin, edit, visible));
     } else {
       operation.removals().add(_ -> true);
+      laterDeletes.set(
+          origin.id(),
+          !visible.isEmpty()
+              && (!hasRootWrite(known, CREATION) || hasRootWrite(known, KEEP_OF_MARKED)));
     }
     operations.add(operation);
   }
@@ -129,11 +163,27 @@ final class Specification {
         && update.keep()
         && read != null
         && (listSurvivors(known).stream().noneMatch(write -> read.get(write.origin().id()))
-            || (hasCreation(read) && !hasCreation(known)));
+            || (isMarked(known)
+                && (!isMarked(read)
+                    || listOpenDeletes(known).stream().anyMatch(id -> !read.get(id)))));
   }
 
-  private boolean hasCreation(BitSet known) {
-    return listSurvivors(known).stream().anyMatch(write -> write.path().isEmpty());
+  private boolean isMarked(BitSet known) {
+    return !hasRootWrite(known, CREATION)
+        && (!hasRootWrite(known, KEEP_OF_MARKED) || !listOpenDeletes(known).isEmpty());
+  }
+
+  /** Returns the {@link #laterDeletes} among {@code known} that no keep has overruled. */
+  private BitSet listOpenDeletes(BitSet known) {
+    var ids = (BitSet) laterDeletes.clone();
+    ids.and(known);
+    known.stream().forEach(id -> ids.andNot(knownByKeep.getOrDefault(id, new BitSet())));
+    return ids;
+  }
+
+  private boolean hasRootWrite(BitSet known, Value value) {
+    return listSurvivors(known).stream()
+        .anyMatch(write -> write.path().isEmpty() && write.value().equals(value));
   }
 
   boolean isTypeMismatch(Mutation mutation, BitSet known) {
@@ -162,7 +212,7 @@ final class Specification {
     }
     Map<FieldPath, List<Candidate>> conflicts = new HashMap<>();
     Value.ObjectValue fields = evaluateMap(List.of(), survivors, conflicts);
-    if (survivors.stream().anyMatch(write -> write.path().isEmpty())) {
+    if (!isMarked(known)) {
       return new RecordBody(fields, conflicts, false);
     }
     Origin latest = getNewestOrigin(survivors);
@@ -181,6 +231,7 @@ final class Specification {
           write ->
               operation.observed().get(write.origin().id())
                   && operation.removals().stream().anyMatch(removal -> removal.test(write)));
+      survivors.removeAll(operation.replacedKeeps());
       survivors.addAll(operation.writes());
     }
     return survivors;

@@ -2,6 +2,7 @@ package io.curie.simulator;
 
 import static java.util.Objects.requireNonNull;
 
+import io.curie.crdt.CrdtRecord;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Order;
 import io.curie.protocol.RecordBody;
@@ -150,7 +151,8 @@ final class ConvergenceChecker {
     for (int partition = 0; partition < cluster.getSettings().partitionCount(); partition++) {
       try (var cursor = new RecordCursor(store, partition, null, null)) {
         while (cursor.next()) {
-          if (cursor.getRecord().hasOrphanFloors()) {
+          CrdtRecord record = cursor.getRecord();
+          if (!record.pruneFloors((_, _) -> true).equals(record)) {
             return true;
           }
         }

@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A floor without a total waits for an increment that the run's owner made before it saw the
  * floor. When the owner reports its applied sequences, and its own deltas up to that report are
  * applied here, no such increment is left for the floors that the report covers. A closed owner has
- * increments left only in a salvage, for which the {@link FloorArchive} keeps the amounts.
+ * increments left only in a salvage, for which the {@link FloorArchive} keeps the amounts. The
+ * tombstone of a delete is a floor that waits for all sites in the same way.
  */
 final class FloorPruner implements ProposalListener<Optional<ApplyResult>> {
   /** Examining or pruning this many records takes about one slice. */
@@ -174,5 +175,21 @@ final class FloorPruner implements ProposalListener<Optional<ApplyResult>> {
         }
       }
     }
+    usableReports.put(CrdtRecord.ALL_OWNERS, intersectReports(localActor, streams));
+  }
+
+  /** Returns the sequences to which no site can still have a concurrent delta. */
+  private VersionVector intersectReports(int localActor, StreamExchange streams) {
+    VersionVector common = usableReports.getOrDefault(localActor, VersionVector.EMPTY);
+    for (PeerLink link : streams.getLinks()) {
+      if (!link.isRetired()) {
+        Status status = link.getStatus();
+        if (status == null || state.getClosedActors().contains(status.actor())) {
+          return VersionVector.EMPTY;
+        }
+        common = common.min(usableReports.getOrDefault(status.actor(), VersionVector.EMPTY));
+      }
+    }
+    return common;
   }
 }

@@ -517,7 +517,14 @@ public final class PartitionState implements PartitionView {
     var dot = new Dot(current.actor(), getLocalSequence() + 1);
     Delta delta;
     try {
-      delta = before.evaluate(mutation, context, dot, timestampMillis, restartSequence);
+      delta =
+          before.evaluate(
+              mutation,
+              context,
+              dot,
+              timestampMillis,
+              restartSequence,
+              deltas.getAppliedSequences());
     } catch (CurieException rejection) {
       purges.purgeIfErased(key, before);
       return rejection;

@@ -99,7 +99,7 @@ public final class PeerLink {
     return status != null && status.isInboundLinkUp() && isInboundLinkUp();
   }
 
-  boolean isRetired() {
+  public boolean isRetired() {
     return !isInboundLinkUp() && directory.getLayout().isRetired(site);
   }
 

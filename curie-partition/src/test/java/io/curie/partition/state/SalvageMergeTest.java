@@ -366,7 +366,9 @@ final class SalvageMergeTest {
     private Delta write(int actor, RecordKey key, Mutation mutation) {
       var dot = new Dot(actor, sequences.get(actor) + 1);
       CrdtRecord record = getRecord(key);
-      Delta delta = record.evaluate(mutation, null, dot, timestampMillis, restartSequence);
+      Delta delta =
+          record.evaluate(
+              mutation, null, dot, timestampMillis, restartSequence, record.getFrontier());
       records.put(key, record.apply(delta));
       sequences = sequences.with(actor, dot.sequence());
       return delta;
