@@ -42,6 +42,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class GatewayTest implements Backend {
   private static final Response PAGE = new Response.KeyPage(List.of("case-17"), null);
@@ -220,6 +221,19 @@ final class GatewayTest implements Backend {
 
   @Test
   void countsTheKeysOfBackupInsteadOfListingThem() throws IOException {
+    assertThat(auditBackupPage())
+        .singleElement()
+        .asString()
+        .endsWith("\"keys\":[],\"omitted_key_count\":3}");
+  }
+
+  @Test
+  @ExpectedToFail("a search of the audit log for a key misses the backups that read it")
+  void auditNamesEachKeyOfBackup() throws IOException {
+    assertThat(auditBackupPage()).singleElement().asString().contains("\"b\"");
+  }
+
+  private List<String> auditBackupPage() throws IOException {
     List<Row> rows =
         Stream.of("a", "b", "c")
             .map(
@@ -231,10 +245,7 @@ final class GatewayTest implements Backend {
         "backup.read",
         Map.of("after", ""),
         Map.of("page", AdminArguments.encode(writer -> BackupPageCodec.encode(page, writer))));
-    assertThat(readAuditLog())
-        .singleElement()
-        .asString()
-        .endsWith("\"keys\":[],\"omitted_key_count\":3}");
+    return readAuditLog();
   }
 
   @Test
