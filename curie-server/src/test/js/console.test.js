@@ -475,9 +475,7 @@ test("a result list follows the user's own choice", async () => {
   await waitForText("Matches: 0");
 });
 
-test("the header shows a cut between two other sites", {
-  todo: "the status has only this site's links",
-}, async () => {
+test("the header shows a cut between two other sites", async () => {
   await cluster.run("dev cut 1 2");
   try {
     await waitUntil(async () =>
@@ -485,8 +483,8 @@ test("the header shows a cut between two other sites", {
     );
     await page
       .locator("#site-summary")
-      .filter({ hasNotText: "healthy" })
-      .waitFor({ timeout: 3000 });
+      .filter({ hasText: "link between other sites", hasNotText: "healthy" })
+      .waitFor();
   } finally {
     await cluster.run("dev heal");
   }

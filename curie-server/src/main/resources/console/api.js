@@ -7,7 +7,8 @@ import { parseExactJson } from "./exact-json.js";
  *   disk_full: boolean, replica_count: number, leader_count: number | null}} NodeStatus
  * @typedef {{state: string, bytes?: number, percent?: number, remaining_s?: number | null}} CatchUp
  * @typedef {{site: string, link: string, lag_ms: number | null, sending_catch_up: boolean,
- *   catch_up: CatchUp | null, down_nodes: number[] | null}} PeerStatus
+ *   catch_up: CatchUp | null, down_nodes: number[] | null,
+ *   silent_sites: string[] | null}} PeerStatus
  * @typedef {{site: string, state: string, coordinator: number | null, nodes: NodeStatus[],
  *   peers: PeerStatus[], awaiting_first_sync: boolean | null, token_role: string,
  *   partitions: {count: number, available_count: number | null, moving_count: number,

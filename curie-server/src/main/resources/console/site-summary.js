@@ -10,10 +10,16 @@ import { createBadge } from "./format.js";
 export function createSiteSummary({ site, state, peers, awaiting_first_sync: isClosed }) {
   const activePeers = peers.filter(({ link }) => link !== "retired" && link !== "unknown");
   const isCutOff = activePeers.length > 0 && activePeers.every(({ link }) => link === "down");
+  // A site that this one cannot reach either has a badge of its own.
+  const linkedSites = activePeers.filter(({ link }) => link === "up").map((peer) => peer.site);
+  const hasOtherCut = activePeers.some((peer) =>
+    peer.silent_sites?.some((other) => linkedSites.includes(other)),
+  );
   const problems = [
     ...(state === "healthy" ? [] : [createBadge(state)]),
     ...(isClosed ? [createBadge("awaiting_first_sync")] : []),
     ...(isCutOff ? [createBadge("cut_off")] : activePeers.flatMap(listPeerProblems)),
+    ...(hasOtherCut ? [createBadge("down", "link between other sites ")] : []),
   ];
   return createElement(
     "span",

@@ -21,6 +21,9 @@ final class QueryCommands {
   private QueryCommands() {}
 
   abstract static class FilterCommand extends TableScopedCommand {
+    /** Such a condition would silently test a field like {@code age>}, which no record has. */
+    private static final Pattern COMPARISON = Pattern.compile("[^=]*([<>!~\\s]:?=|==)");
+
     @Parameters(index = "1", paramLabel = "INDEX")
     String index;
 
@@ -62,6 +65,10 @@ final class QueryCommands {
         if (condition.stripLeading().startsWith("{")) {
           JsonArguments.parseObject(option, condition)
               .forEachEntry((field, value) -> new Assignment(field, value).addTo(where));
+        } else if (COMPARISON.matcher(condition).lookingAt()) {
+          throw new IllegalArgumentException(
+              option
+                  + " has only FIELD=STRING and FIELD:=JSON, without spaces; write a comparison as 'age:={\"gte\": 65}', and an unusual name or value as a whole JSON filter");
         } else {
           Assignment.parse(condition).addTo(where);
         }

@@ -105,7 +105,11 @@ final class Target {
 
   ApiClient connectToSite(@Nullable String site) throws IOException {
     ClusterFile cluster = describeCluster();
-    return cluster.connect(listSiteUrls(cluster, site), getTimeout());
+    ApiClient client = cluster.connect(listSiteUrls(cluster, site), getTimeout());
+    if (getUrls().size() > 1) {
+      client.enableSiteCheck();
+    }
+    return client;
   }
 
   /** Returns one client for each node of {@code site}. */

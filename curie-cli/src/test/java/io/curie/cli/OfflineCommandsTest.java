@@ -45,6 +45,8 @@ final class OfflineCommandsTest {
           update -d D cases k --set status          | 2 | expected FIELD=STRING
           update -d D cases k --set a=1 --set a=2   | 2 | field a is given twice
           update -d D cases k --set a:=open         | 2 | invalid JSON
+          count -d D cases i --filter age>=65       | 2 | write a comparison as
+          query -d D cases i -w status!=open        | 2 | write a comparison as
           erase -d D cases k                        | 2 | confirm it with --yes
           server --config D/missing.yaml            | 2 | missing.yaml
           init -d D/new --site a                    | 2 | --site must be NAME=NODE

@@ -178,6 +178,14 @@ final class TransferTest extends TransferFixture {
         .hasSize(6998)
         .doesNotHaveDuplicates()
         .allMatch(line -> line.contains("{\"n\":5}"));
+
+    var outdated = new Exporter(client, "resumed", null, Format.JSONL, createFailingProgress());
+    assertThatThrownBy(() -> outdated.exportToFile(output))
+        .isInstanceOf(CancellationException.class);
+    execute("table drop resumed --delete-all-records").assertSuccess();
+    client.getTable("resumed").create();
+    execute("export resumed " + output).assertSuccess();
+    assertThat(output).isEmptyFile();
   }
 
   @Test

@@ -19,6 +19,7 @@ final class Call {
   private final Consumer<Response> listener;
   private final ByteWriter frame = new ByteWriter(INITIAL_FRAME_CAPACITY);
   private long sentAtNanos;
+  private int nodeTimeoutCount;
 
   /**
    * Encodes {@code request} on the calling thread, which keeps that work off the event loop.
@@ -63,6 +64,19 @@ final class Call {
     return new Response.Failure(
         RetryPolicy.hasSideEffects(request) ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.NO_QUORUM,
         reason);
+  }
+
+  /** Returns whether the call may be sent again if its response is lost. */
+  boolean isRepeatable() {
+    return RetryPolicy.isRetryable(request, createLostResponseFailure(""));
+  }
+
+  void recordNodeTimeout() {
+    nodeTimeoutCount++;
+  }
+
+  int getNodeTimeoutCount() {
+    return nodeTimeoutCount;
   }
 
   void finishAttempt(Response response) {

@@ -45,6 +45,8 @@ final class Connection {
   /** Bulks can keep a healthy node from answering a probe, and resending them adds to its load. */
   private static final int BULK_TIMEOUT_FACTOR = 8;
 
+  private static final int MAX_TIMEOUT_DOUBLINGS = 10;
+
   /** A smaller read has emptied the socket, since each transport offers more room. */
   private static final int LARGE_READ_BYTES = Transport.READ_BUFFER_BYTES / 4;
 
@@ -69,6 +71,7 @@ final class Connection {
   private ByteBuffer output;
   private boolean isEstablished;
   private boolean isClosed;
+  private boolean isRetired;
   private boolean isFlushScheduled;
   private boolean isProbeDue;
 
@@ -90,6 +93,10 @@ final class Connection {
 
   boolean isClosed() {
     return isClosed;
+  }
+
+  boolean acceptsCalls() {
+    return !isClosed && !isRetired;
   }
 
   void send(Call call) {
@@ -149,10 +156,17 @@ final class Connection {
     long silenceNanos = nowNanos - silentSinceNanos;
     // The first TLS handshake of a JVM is slow.
     long timeoutNanos = options.nodeTimeoutNanos() * (isEstablished ? 1 : 2);
-    if (isProbing
+    if (isRetired) {
+      if (sentCalls.isEmpty()) {
+        close("connection is retired");
+      }
+    } else if (isProbing
         && silenceNanos > timeoutNanos
-        && (silenceNanos > BULK_TIMEOUT_FACTOR * timeoutNanos || !hasSentBulk())) {
-      fail("no response within " + TimeUnit.NANOSECONDS.toMillis(silenceNanos) + " ms");
+        && silenceNanos / getTimeoutFactor() > timeoutNanos) {
+      sentCalls.values().forEach(Call::recordNodeTimeout);
+      retire(
+          markNodeDown(
+              "no response within " + TimeUnit.NANOSECONDS.toMillis(silenceNanos) + " ms"));
     } else if (!isProbing && !isIdle() && silenceNanos > probeDelayNanos) {
       isProbing = true;
       isProbeDue = true;
@@ -170,6 +184,23 @@ final class Connection {
             call ->
                 call.getRequest() instanceof Request.RecordRequest
                     && nowNanos - call.getSentAtNanos() > getProbeDelayNanos());
+  }
+
+  /**
+   * Ends the calls that another node can take. A slow node may still answer the others, whose
+   * outcome would otherwise be unknown, so the socket stays open until their deadlines.
+   */
+  void retire(String reason) {
+    if (!acceptsCalls()) {
+      return;
+    }
+    if (sentCalls.values().stream().allMatch(Call::isRepeatable)) {
+      close(reason);
+    } else {
+      isRetired = true;
+      node.addRetiredConnection(this);
+      endCalls(call -> call.isRepeatable() || !sentCalls.containsKey(call.getRequestId()), reason);
+    }
   }
 
   void close(String reason) {
@@ -292,10 +323,17 @@ final class Connection {
 
   private void fail(String cause) {
     if (!isClosed) {
-      String reason = "connection to " + node + " failed: " + cause;
-      node.markDown(reason);
-      close(reason);
+      close(markNodeDown(cause));
     }
+  }
+
+  /** Returns the reason for the connection's calls. */
+  private String markNodeDown(String cause) {
+    String reason = "connection to " + node + " failed: " + cause;
+    if (!isRetired) {
+      node.markDown(reason);
+    }
+    return reason;
   }
 
   private void recordActivity() {
@@ -307,8 +345,16 @@ final class Connection {
     return options.nodeTimeoutNanos() / 4;
   }
 
-  private boolean hasSentBulk() {
-    return sentCalls.values().stream().anyMatch(call -> call.getRequest() instanceof Request.Bulk);
+  /** A probe waits behind a large call, which a slow link can take any time to deliver. */
+  private int getTimeoutFactor() {
+    int maxFactor = 1;
+    for (Call call : sentCalls.values()) {
+      int factor = call.getRequest() instanceof Request.Bulk ? BULK_TIMEOUT_FACTOR : 1;
+      int doublingCount =
+          call.getSizeBytes() > MAX_BATCH_BYTES ? 2 * call.getNodeTimeoutCount() : 0;
+      maxFactor = Math.max(maxFactor, factor << Math.min(doublingCount, MAX_TIMEOUT_DOUBLINGS));
+    }
+    return maxFactor;
   }
 
   private boolean isIdle() {

@@ -24,9 +24,6 @@ final class Dispatcher implements EventLoop.Handler {
   /** A node waits this long for a version before it answers {@code site_behind}. */
   private static final long VERSION_WAIT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  /** A node refuses a request after 4 s, so a long poll that it held for longer was served. */
-  private static final long SERVED_POLL_NANOS = TimeUnit.SECONDS.toNanos(6);
-
   private static final String CLOSED_REASON = "client is closed";
 
   private final EventLoop loop;
@@ -50,11 +47,14 @@ final class Dispatcher implements EventLoop.Handler {
   /** For each site, the attempts that timed out while they awaited the client's own versions. */
   private final List<OutageTimer> versionWaits = new ArrayList<>();
 
+  private final List<VersionProbe> versionProbes = new ArrayList<>();
+
   Dispatcher(EventLoop loop, ClientOptions options) {
     this.loop = loop;
     this.options = options;
     options.sites().forEach(seeds -> sites.add(new Site(loop, options, seeds)));
     sites.forEach(site -> versionWaits.add(new OutageTimer(System.nanoTime())));
+    sites.forEach(site -> versionProbes.add(new VersionProbe(site)));
     history = new CausalHistory(sites.size());
     callerPermits = new Semaphore(options.maxInFlightRequests());
     callbackPermits = new Semaphore(options.maxInFlightRequests());
@@ -89,6 +89,9 @@ final class Dispatcher implements EventLoop.Handler {
       nextTickNanos = nowNanos + TICK_NANOS;
       sites.forEach(site -> site.checkTimeouts(nowNanos));
       sites.get(currentSiteIndex).refreshTopologyIfDue(nowNanos);
+      for (int index = 0; index < sites.size(); index++) {
+        versionProbes.get(index).sendIfDue(history.getUnconfirmedVersions(index), nowNanos);
+      }
     }
     while (!delayedExecutions.isEmpty()) {
       long delayNanos = delayedExecutions.element().retryAtNanos - nowNanos;
@@ -128,6 +131,13 @@ final class Dispatcher implements EventLoop.Handler {
     return request instanceof Request.Admin || request instanceof Request.GetTopology;
   }
 
+  private static boolean hasContext(Request request) {
+    return (request instanceof Request.UpdateRecord write && write.update().context() != null)
+        || (request instanceof Request.DeleteRecord delete && delete.context() != null)
+        || (request instanceof Request.Bulk bulk
+            && bulk.operations().stream().anyMatch(Dispatcher::hasContext));
+  }
+
   private void moveToNextSite(long nowNanos) {
     currentSiteIndex = (currentSiteIndex + 1) % sites.size();
     outage.reset(nowNanos);
@@ -161,6 +171,9 @@ final class Dispatcher implements EventLoop.Handler {
     private @Nullable Response outcome;
     private int failureCount;
     private boolean skipsVersions;
+
+    /** Whether this attempt of a long poll does not wait, so that it shows the site's state. */
+    private boolean skipsWait;
 
     /** When the first attempt started, or the previous one failed. */
     private long waitStartNanos;
@@ -221,6 +234,7 @@ final class Dispatcher implements EventLoop.Handler {
         }
         suspectedVersions = List.of();
         skipsVersions = false;
+        skipsWait = false;
       }
       if (failureCount == 0) {
         waitStartNanos = System.nanoTime();
@@ -230,6 +244,13 @@ final class Dispatcher implements EventLoop.Handler {
           isAboutNodes(request.unwrap()) || skipsVersions || !suspectedVersions.isEmpty()
               ? List.of()
               : history.getUnconfirmedVersions(siteIndex);
+      VersionProbe probe = versionProbes.get(siteIndex);
+      if (!awaitedVersions.isEmpty() && probe.isSiteBehind()) {
+        awaitedVersions = List.of();
+        if (probe.acquireReport()) {
+          reportFailover(FailoverEvent.Type.CHANGES_MISSING, siteIndex);
+        }
+      }
       Call call;
       try {
         boolean isRepeatedPoll =
@@ -261,7 +282,7 @@ final class Dispatcher implements EventLoop.Handler {
             read.waitMillis() - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
         inner =
             new Request.ReadChanges(
-                read.table(), read.limit(), read.cursor(), Math.max(0, waitMillis));
+                read.table(), read.limit(), read.cursor(), skipsWait ? 0 : Math.max(0, waitMillis));
       }
       return new Call(
           allVersions.isEmpty() ? inner : new Request.After(allVersions, inner),
@@ -281,6 +302,14 @@ final class Dispatcher implements EventLoop.Handler {
       updateHistory(response, nowNanos);
       boolean isNodeFailure = updateOutage(summarizeResults(response), nowNanos);
       waitStartNanos = nowNanos;
+      if (skipsWait && response instanceof Response.ChangePage page && page.changes().isEmpty()) {
+        skipsWait = false;
+        outcome = null;
+        retryAtNanos = nowNanos;
+        delayedExecutions.add(this);
+        return;
+      }
+      skipsWait = isLongPoll();
       if (outcome != null && isExpiry(response, nowNanos)) {
         complete(outcome);
         return;
@@ -310,12 +339,13 @@ final class Dispatcher implements EventLoop.Handler {
       }
     }
 
+    private boolean isLongPoll() {
+      return request.unwrap() instanceof Request.ReadChanges read && read.waitMillis() > 0;
+    }
+
     /** Returns whether {@code site_behind} is about this request, and no outage of the site. */
     private boolean isAwaitingOtherSite() {
-      return !awaitedVersions.isEmpty()
-          || request instanceof Request.After
-          || (request instanceof Request.UpdateRecord write && write.update().context() != null)
-          || (request instanceof Request.DeleteRecord delete && delete.context() != null);
+      return !awaitedVersions.isEmpty() || request instanceof Request.After || hasContext(request);
     }
 
     private void updateHistory(Response response, long nowNanos) {
@@ -351,10 +381,11 @@ final class Dispatcher implements EventLoop.Handler {
       if (versions.isEmpty()) {
         return;
       }
-      // The versions of a client that writes in another site advance during each attempt.
-      skipsVersions = siteIndex != currentSiteIndex;
-      if (history.stopAwaiting(
-          siteIndex, skipsVersions ? history.getUnconfirmedVersions(siteIndex) : versions)) {
+      // The versions of a client that also uses another site advance during each attempt.
+      skipsVersions = true;
+      if (!versionProbes.get(siteIndex).isSiteBehind()
+          && history.stopAwaiting(siteIndex, history.getUnconfirmedVersions(siteIndex))) {
+        versionProbes.get(siteIndex).startProbing(versions, nowNanos);
         versionWaits.get(siteIndex).reset(nowNanos);
         reportFailover(FailoverEvent.Type.CHANGES_MISSING, siteIndex);
       }
@@ -381,21 +412,30 @@ final class Dispatcher implements EventLoop.Handler {
           || loop.isClosed()) {
         return isFault;
       }
-      boolean wasHeld =
-          request.unwrap() instanceof Request.ReadChanges read
-              && read.waitMillis() > 0
-              && nowNanos - waitStartNanos > SERVED_POLL_NANOS;
-      if (isBehind || wasHeld || provesService(response)) {
+      // A failover site lacks the definitions that were created during a split.
+      boolean isRefused =
+          hasCode(response, ErrorCode.DISK_FULL)
+              || (siteIndex > 0
+                  && (hasCode(response, ErrorCode.UNKNOWN_TABLE)
+                      || hasCode(response, ErrorCode.UNKNOWN_INDEX)));
+      // The site may have served a long poll until its failure.
+      boolean mayHaveWaited = isVersionTimeout(response, nowNanos) || (isLongPoll() && !skipsWait);
+      if (isBehind || provesService(response)) {
         outage.reset(nowNanos);
       } else if (siteIndex > 0 && hasCode(response, ErrorCode.UNAUTHENTICATED)) {
         moveToNextSite(nowNanos); // A token that was created during a split is unknown here.
       } else if (isFault
-          ? !isVersionTimeout(response, nowNanos)
-          : isOverloaded && outage.getOutageNanos() > 0) {
+          ? !mayHaveWaited
+          : isRefused || (isOverloaded && outage.getOutageNanos() > 0)) {
         // The last node of a site fills up with requests that wait for a majority, so an overload
         // continues an outage. One slow request does not make one.
         long maxNanos = options.failoverDelayNanos() / 2 + 1;
-        outage.recordFailure(nowNanos - Math.min(nowNanos - waitStartNanos, maxNanos), nowNanos);
+        // A refusal takes no time, so the time since the previous failure counts.
+        long failureNanos =
+            isRefused && outage.getOutageNanos() > 0
+                ? maxNanos
+                : Math.min(nowNanos - waitStartNanos, maxNanos);
+        outage.recordFailure(nowNanos - failureNanos, nowNanos);
         if (outage.getOutageNanos() >= options.failoverDelayNanos()) {
           moveToNextSite(nowNanos);
         }
@@ -414,7 +454,19 @@ final class Dispatcher implements EventLoop.Handler {
 
     private void complete(Response response) {
       permits.release(permitCount);
-      callback.accept(response);
+      if (isBoundToFirstSite
+          && currentSiteIndex != 0
+          && request.unwrap() instanceof Request.Write
+          && response instanceof Response.Failure failure
+          && failure.code().isTransient()) {
+        callback.accept(
+            new Response.Failure(
+                failure.code(),
+                failure.message()
+                    + "; a write with the caller's idempotency key goes only to the first site, which may have applied it. Omit the key to fail over"));
+      } else {
+        callback.accept(response);
+      }
     }
   }
 }

@@ -1,7 +1,9 @@
 package io.curie.client;
 
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +15,7 @@ final class Node {
   private final ClientOptions options;
   private final Site site;
   private final InetSocketAddress address;
+  private final List<Connection> retiredConnections = new ArrayList<>();
   private @Nullable Connection[] connectionsByShard = new Connection[1];
   private @Nullable String failureReason;
   private long reconnectAtNanos;
@@ -61,7 +64,7 @@ final class Node {
       connectionsByShard = Arrays.copyOf(connectionsByShard, shardIndex + 1);
     }
     Connection connection = connectionsByShard[shardIndex];
-    if (connection == null || connection.isClosed()) {
+    if (connection == null || !connection.acceptsCalls()) {
       connection = new Connection(loop, options, this, shardIndex);
       connectionsByShard[shardIndex] = connection;
     }
@@ -70,13 +73,15 @@ final class Node {
 
   /** Checks each connection and, while the node is down, reopens those that failed. */
   void checkTimeouts(long nowNanos) {
+    retiredConnections.forEach(connection -> connection.checkTimeouts(nowNanos));
+    retiredConnections.removeIf(Connection::isClosed);
     hasLateCall = false;
     for (int shardIndex = 0; shardIndex < connectionsByShard.length; shardIndex++) {
       Connection connection = connectionsByShard[shardIndex];
       if (connection == null) {
         continue;
       }
-      if (!connection.isClosed()) {
+      if (connection.acceptsCalls()) {
         connection.checkTimeouts(nowNanos);
         hasLateCall |= connection.hasLateCall(nowNanos);
       } else if (!isUp() && nowNanos - reconnectAtNanos >= 0) {
@@ -85,12 +90,22 @@ final class Node {
     }
   }
 
-  void close(String reason) {
+  void addRetiredConnection(Connection connection) {
+    retiredConnections.add(connection);
+  }
+
+  /** See {@link Connection#retire}. */
+  void retireConnections(String reason) {
     for (Connection connection : connectionsByShard) {
       if (connection != null) {
-        connection.close(reason);
+        connection.retire(reason);
       }
     }
+  }
+
+  void close(String reason) {
+    retireConnections(reason);
+    retiredConnections.forEach(connection -> connection.close(reason));
   }
 
   @Override

@@ -184,7 +184,7 @@ final class Site {
     leaders = Arrays.stream(leadersByPartition).filter(Objects::nonNull).distinct().toList();
     for (Node node : previousLeaders) {
       if (node.hasLateCall() && !leaders.contains(node)) {
-        node.close("node " + node + " is slow and has lost its leaderships");
+        node.retireConnections("node " + node + " is slow and has lost its leaderships");
       }
     }
   }

@@ -16,6 +16,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -224,6 +225,22 @@ final class FailoverTest {
   }
 
   @Test
+  void leavesSiteThatRefusesEveryWriteAsFull() throws InterruptedException {
+    firstSite.handler = exchange -> exchange.fail(ErrorCode.DISK_FULL);
+    assertRepeatedWriteSucceeds();
+  }
+
+  private void assertRepeatedWriteSucceeds() throws InterruptedException {
+    var write = new Request.UpdateRecord("cases", "a", UPDATE, null);
+    int siteIndex = client.getCurrentSiteIndex();
+    for (int index = 0; index < 30 && client.getCurrentSiteIndex() == siteIndex; index++) {
+      client.execute(write);
+      Thread.sleep(100);
+    }
+    assertThat(client.execute(write)).isInstanceOf(Response.Written.class);
+  }
+
+  @Test
   void neverResendsWriteToSeedOfAnotherSite() {
     secondSite.name = "other";
     List<MockSite> sites = List.of(firstSite, secondSite);
@@ -270,10 +287,10 @@ final class FailoverTest {
 
   @Test
   void staysInSiteThatHeldItsLongPollBetweenFailures() {
-    var holdMillis = List.of(100, 6100).iterator();
+    var holdMillis = List.of(100, 100, 100).iterator();
     firstSite.handler =
         exchange -> {
-          if (holdMillis.hasNext()) {
+          if (((Request.ReadChanges) exchange.request()).waitMillis() > 0 && holdMillis.hasNext()) {
             CompletableFuture.delayedExecutor(holdMillis.next(), TimeUnit.MILLISECONDS)
                 .execute(() -> exchange.fail(ErrorCode.NO_QUORUM));
           } else {
@@ -281,7 +298,71 @@ final class FailoverTest {
           }
         };
     client.execute(new Request.ReadChanges("cases", 1, null, 300_000));
+    assertThat(holdMillis).isExhausted();
     assertThat(events).isEmpty();
+  }
+
+  @Test
+  void leavesSiteThatHoldsLongPollsAndRefusesOtherReads() {
+    firstSite.handler =
+        exchange -> {
+          if (firstSite.exchanges.size() == 1
+              || ((Request.ReadChanges) exchange.request()).waitMillis() == 0) {
+            exchange.fail(ErrorCode.NO_QUORUM);
+          }
+        };
+    secondSite.handler = exchange -> exchange.fail(ErrorCode.CURSOR_EXPIRED);
+    client.execute(new Request.ReadChanges("cases", 1, null, 30_000));
+    assertThat(client.getCurrentSiteIndex()).isOne();
+  }
+
+  @Test
+  void staysInSiteThatLacksOneContextOfABulk() {
+    firstSite.handler =
+        exchange ->
+            exchange.respond(
+                new Response.BulkResults(
+                    List.of(
+                        firstSite.exchanges.size() < 8
+                            ? new Response.Failure(ErrorCode.SITE_BEHIND, "injected")
+                            : MockSite.createWritten(1))));
+    var delete = new Request.DeleteRecord("cases", "a", new byte[] {1}, null);
+    client.execute(new Request.Bulk("cases", List.of(delete), null));
+    assertThat(events).isEmpty();
+  }
+
+  @Test
+  void leavesFailoverSiteThatLacksItsTable() throws InterruptedException {
+    firstSite.handler = exchange -> exchange.fail(ErrorCode.NO_QUORUM);
+    secondSite.handler = exchange -> exchange.fail(ErrorCode.UNKNOWN_TABLE);
+    ClientAssertions.assertFails(ErrorCode.UNKNOWN_TABLE, () -> table.update("a", UPDATE));
+    firstSite.handler = exchange -> exchange.respond(MockSite.createWritten(2));
+    assertRepeatedWriteSucceeds();
+  }
+
+  @Test
+  void awaitsNoFurtherVersionsUntilTheSplitEnds() throws InterruptedException {
+    firstSite.handler = exchange -> exchange.fail(ErrorCode.NO_QUORUM);
+    table.update("a", UPDATE);
+    firstSite.handler = handleAwaitingRequests(exchange -> exchange.fail(ErrorCode.SITE_BEHIND));
+    secondSite.handler = firstSite.handler;
+    Predicate<Request> isAwaitingWrite =
+        request -> request instanceof Request.After && request.unwrap() instanceof Request.Write;
+
+    for (int index = 0; index < 5; index++) {
+      table.update("a", UPDATE, "key-" + index);
+      table.update("b", UPDATE);
+    }
+
+    assertThat(firstSite.getRequests()).filteredOn(isAwaitingWrite).hasSize(1);
+    assertThat(secondSite.getRequests()).filteredOn(isAwaitingWrite).hasSize(1);
+    secondSite.handler = exchange -> exchange.respond(MockSite.createWritten(1));
+    secondSite.exchanges.clear();
+    MockSite.waitUntil(
+        () -> {
+          table.update("b", UPDATE);
+          return secondSite.getRequests().stream().anyMatch(isAwaitingWrite);
+        });
   }
 
   /** Returns a handler that accepts the writes which await no version. */

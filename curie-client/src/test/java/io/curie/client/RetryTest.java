@@ -8,6 +8,7 @@ import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
+import io.curie.protocol.Value;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -192,6 +193,34 @@ final class RetryTest {
     site.exchanges.element().node().resume();
     site.exchanges.element().respond(new Response.BulkResults(List.of(MockSite.createWritten(1))));
     assertThat(response.join()).isInstanceOf(Response.BulkResults.class);
+  }
+
+  @Test
+  void waitsForAdministrativeOperationOnPausedNode() throws InterruptedException {
+    site.waitUntilTopologyIsApplied();
+    site.handler = exchange -> {};
+    CompletableFuture<Value> result = client.administerAsync("node.add", Map.of());
+    MockSite.waitUntil(() -> !site.exchanges.isEmpty());
+    MockSite.Exchange exchange = site.exchanges.element();
+
+    exchange.node().pause();
+    Thread.sleep(1500);
+    exchange.node().resume();
+    exchange.respond(new Response.Admin(Value.TRUE));
+
+    assertThat(result.join()).isEqualTo(Value.TRUE);
+    assertThat(site.exchanges).hasSize(1);
+  }
+
+  @Test
+  void largeWriteSucceedsAlthoughItDelaysEachProbe() {
+    site.handler =
+        exchange -> {
+          new CompletableFuture<>().completeOnTimeout(0, 1, TimeUnit.SECONDS).join();
+          exchange.respond(MockSite.createWritten(6));
+        };
+    assertThat(table.update("a", Update.builder().set("scan", "x".repeat(1 << 20)).build()))
+        .containsExactly(6);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.curie.cli.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Limits;
 import io.curie.support.HttpClient;
 import io.curie.support.Parallel;
@@ -11,11 +12,16 @@ import java.net.ConnectException;
 import java.net.SocketTimeoutException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +36,9 @@ public final class ApiClient {
   /** A node refuses a request after 4 s. A shorter timeout would make that an unknown outcome. */
   private static final Duration FIRST_ATTEMPT_TIMEOUT = Duration.ofSeconds(6);
 
+  /** Half of the time for which a site remembers an idempotency key. */
+  private static final Duration MAX_RESEND_AGE = Duration.ofMinutes(5);
+
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
   private static final int RECORD_PAGE_SIZE = Limits.MAX_ITEM_COUNT / 10;
 
@@ -38,6 +47,8 @@ public final class ApiClient {
   private final String token;
   private final Duration timeout;
   private final AtomicInteger preferredIndex = new AtomicInteger();
+  private final Map<String, String> sitesByUrl = new ConcurrentHashMap<>();
+  private boolean checksSite;
 
   /**
    * Creates a client without connecting.
@@ -59,11 +70,25 @@ public final class ApiClient {
   }
 
   /**
+   * Makes each node name its site before it gets a change. Another site does not know this one's
+   * idempotency keys, and would apply a retried write again. Call it before the first request.
+   */
+  public void enableSiteCheck() {
+    checksSite = true;
+  }
+
+  /**
    * Returns the body of the successful response.
    *
    * @throws ApiException with {@code outcome_unknown} if any attempt of a write may have applied
    */
   public JsonNode send(ApiRequest request) throws IOException {
+    return send(request, InstantSource.system());
+  }
+
+  /** The wall time of {@code clock} also advances while the machine is suspended. */
+  JsonNode send(ApiRequest request, InstantSource clock) throws IOException {
+    Instant resendDeadline = Instant.MAX;
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     Duration attemptTimeout = FIRST_ATTEMPT_TIMEOUT;
     boolean mayHaveApplied = false;
@@ -72,11 +97,19 @@ public final class ApiClient {
       int urlIndex = preferredIndex.get();
       String url = urls.get(urlIndex);
       ApiException failure;
+      boolean isSent = false;
+      if (!mayHaveApplied && request.hasSideEffects()) {
+        resendDeadline = clock.instant().plus(MAX_RESEND_AGE);
+      }
       try {
+        if (checksSite && request.hasSideEffects()) {
+          checkSite(url, attemptTimeout);
+        }
+        isSent = true;
         return sendOnce(url, request, attemptTimeout.plus(request.serverWait()));
       } catch (ApiException e) {
         // A proxy answers 502 if the node's connection ends.
-        mayHaveApplied |= List.of(500, 502, 504).contains(e.getStatus());
+        mayHaveApplied |= isSent && List.of(500, 502, 504).contains(e.getStatus());
         if (!e.isTransient()) {
           throw mayHaveApplied && !e.isReplicatedRejection()
               ? describeUnknownOutcome(request, e)
@@ -101,7 +134,7 @@ public final class ApiClient {
         String reason = isRefused ? "cannot connect" : e.getMessage();
         failure = new ApiException(ApiException.UNREACHABLE, "unreachable", url + ": " + reason);
         refusedCount = isRefused ? refusedCount + 1 : 0;
-        mayHaveApplied |= !(e instanceof ConnectException);
+        mayHaveApplied |= isSent && !(e instanceof ConnectException);
         if (e instanceof SocketTimeoutException) {
           attemptTimeout = attemptTimeout.multipliedBy(2);
         }
@@ -111,6 +144,9 @@ public final class ApiClient {
         throw mayHaveApplied ? describeUnknownOutcome(request, failure) : failure;
       }
       Polling.sleep(RETRY_DELAY);
+      if (mayHaveApplied && clock.instant().isAfter(resendDeadline)) {
+        throw describeUnknownOutcome(request, failure);
+      }
     }
   }
 
@@ -131,21 +167,37 @@ public final class ApiClient {
    */
   public void forEachPage(ApiRequest request, long maxItemCount, Consumer<JsonNode> action)
       throws IOException {
+    var maxPageSize = new AtomicLong(Limits.MAX_ITEM_COUNT);
     long limit = Math.min(maxItemCount, RECORD_PAGE_SIZE);
-    JsonNode page = send(request.withParameter("limit", limit));
+    JsonNode page = fetchPage(request, limit, maxPageSize);
     long remainingCount = maxItemCount - countItems(page);
     while (remainingCount > 0 && page.path("cursor").isTextual()) {
       JsonNode current = page;
       int pageSize = current.has("records") ? RECORD_PAGE_SIZE : Limits.MAX_ITEM_COUNT;
-      limit = Math.min(remainingCount, pageSize);
-      ApiRequest next =
-          request
-              .withParameter("limit", limit)
-              .withParameter("cursor", page.path("cursor").asText());
-      page = Parallel.callWhileRunning(() -> send(next), () -> action.accept(current));
+      long nextLimit = Math.min(remainingCount, pageSize);
+      ApiRequest next = request.withParameter("cursor", page.path("cursor").asText());
+      page =
+          Parallel.callWhileRunning(
+              () -> fetchPage(next, nextLimit, maxPageSize), () -> action.accept(current));
       remainingCount -= countItems(page);
     }
     action.accept(page);
+  }
+
+  /** A query refuses a page of large records instead of shortening it, so this lowers its limit. */
+  private JsonNode fetchPage(ApiRequest request, long limit, AtomicLong maxPageSize)
+      throws IOException {
+    while (true) {
+      long pageSize = Math.min(limit, maxPageSize.get());
+      try {
+        return send(request.withParameter("limit", pageSize));
+      } catch (ApiException e) {
+        if (pageSize <= 1 || e.getStatus() != ErrorCode.TOO_LARGE.getHttpStatus()) {
+          throw e;
+        }
+        maxPageSize.set(Math.ceilDiv(pageSize, 4));
+      }
+    }
   }
 
   private static int countItems(JsonNode page) {
@@ -165,6 +217,19 @@ public final class ApiClient {
   /** Returns whether the first node responds. It makes one attempt. */
   public boolean isLive() throws IOException {
     return isSuccessful("/healthz");
+  }
+
+  private void checkSite(String url, Duration attemptTimeout) throws IOException {
+    if (!sitesByUrl.containsKey(url)) {
+      sitesByUrl.put(
+          url, sendOnce(url, ApiRequest.getStatus(), attemptTimeout).path("site").asText());
+    }
+    if (Set.copyOf(sitesByUrl.values()).size() > 1) {
+      throw new ApiException(
+          400,
+          "invalid_request",
+          "the URLs must be of one site, but their sites are " + sitesByUrl);
+    }
   }
 
   private boolean tryBulk(ApiRequest request) throws IOException {
@@ -226,7 +291,7 @@ public final class ApiClient {
     return new ApiException(
         504,
         "outcome_unknown",
-        "the write may have been applied; retry it in the same site with idempotency key %s (%s)"
+        "the write may have been applied; within 10 minutes of its start, retry it in the same site with idempotency key %s (%s)"
             .formatted(idempotencyKey, failure.getMessage()));
   }
 }

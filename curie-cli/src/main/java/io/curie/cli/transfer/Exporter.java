@@ -10,6 +10,7 @@ import io.curie.protocol.CurieException;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordContent;
 import io.curie.protocol.RecordData;
+import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.server.PrivateFiles;
 import io.curie.storage.FileSync;
@@ -21,28 +22,34 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Streams a table to a file. Pages are fetched and converted in parallel. */
 public final class Exporter {
   private static final int CONVERTER_COUNT = 4;
+  private static final int SAMPLE_KEY_COUNT = 100;
 
   /**
    * The state after the page that {@code positions} follow, or before the first page.
    *
    * @param job identifies the options
    * @param columnTypes for CSV, the type of each column by its name
+   * @param lastRecords the creation ids of some of the last records, by key; null in version 0.1.0
    */
   record Checkpoint(
       String job,
       Map<String, String> columnTypes,
       List<Position> positions,
       long rowCount,
-      long outputSize) {}
+      long outputSize,
+      @Nullable Map<String, List<Integer>> lastRecords) {}
 
-  private record Page<T>(T content, int rowCount, List<Position> positions) {}
+  private record Page<T>(
+      T content, int rowCount, List<Position> positions, Map<String, List<Integer>> sample) {}
 
   private final CurieClient client;
   private final String table;
@@ -114,14 +121,15 @@ public final class Exporter {
           start.positions(),
           page -> {
             output.append(page.content());
-            if (checkpointFile.isSaveDue()) {
+            if (checkpointFile.isSaveDue() && page.rowCount() > 0) {
               checkpointFile.save(
                   new Checkpoint(
                       start.job(),
                       start.columnTypes(),
                       page.positions(),
                       rowCount,
-                      output.getSize()),
+                      output.getSize(),
+                      page.sample()),
                   output);
             }
           });
@@ -144,11 +152,31 @@ public final class Exporter {
             + fields;
     if (saved != null
         && job.equals(saved.job())
-        && AppendFile.canResume(partialFile, saved.outputSize())) {
+        && AppendFile.canResume(partialFile, saved.outputSize())
+        && hasMostRecords(saved.lastRecords())) {
       progress.printRemark("resuming after " + saved.rowCount() + " records");
       return saved;
     }
-    return new Checkpoint(job, chooseColumnTypes(), ParallelScan.START, 0, 0);
+    return new Checkpoint(job, chooseColumnTypes(), ParallelScan.START, 0, 0, null);
+  }
+
+  /** Is false if the table was emptied or loaded again since {@code sample} was exported. */
+  private boolean hasMostRecords(@Nullable Map<String, List<Integer>> sample) throws IOException {
+    if (sample == null) {
+      return false;
+    }
+    var read =
+        new Request.MultiGet(table, List.copyOf(sample.keySet()), List.of(FieldPath.of("_")));
+    long count =
+        Responses.cast(client.execute(read), Response.Records.class).records().stream()
+            .filter(data -> data != null && listCreationIds(data).equals(sample.get(data.key())))
+            .count();
+    return 2 * count > sample.size();
+  }
+
+  private static List<Integer> listCreationIds(RecordData data) {
+    return Objects.requireNonNullElse(
+        ContextAuthenticator.findCreationIds(data.context()), List.of());
   }
 
   /** CSV needs its columns before the first row, so it takes a scan of its own. */
@@ -219,7 +247,12 @@ public final class Exporter {
       while (scan.hasNext()) {
         List<RecordData> records = scan.next();
         List<Position> nextPositions = scan.getPositions();
-        pipeline.submit(() -> new Page<>(converter.apply(records), records.size(), nextPositions));
+        Map<String, List<Integer>> sample =
+            records.stream()
+                .limit(SAMPLE_KEY_COUNT)
+                .collect(Collectors.toMap(RecordData::key, Exporter::listCreationIds));
+        pipeline.submit(
+            () -> new Page<>(converter.apply(records), records.size(), nextPositions, sample));
       }
       pipeline.finishAll();
     } catch (CurieException e) {

@@ -12,11 +12,14 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -84,6 +87,79 @@ final class ApiClientTest {
         .isThrownBy(
             () -> client.send(ApiRequest.countIndex("cases", "by_status", Json.createObject())))
         .withMessageStartingWith("unreachable");
+  }
+
+  @Test
+  void writeOfUnknownOutcomeIsNotSentToAnotherSite() throws IOException {
+    Iterator<String> sites = List.of("east", "west").iterator();
+    var writeCount = new AtomicInteger();
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            boolean isStatus = exchange.getRequestMethod().equals("GET");
+            exchange.sendResponseHeaders(
+                isStatus || writeCount.incrementAndGet() > 1 ? 200 : 504, 0);
+            exchange
+                .getResponseBody()
+                .write(
+                    "{\"site\": \"%s\"}".formatted(isStatus ? sites.next() : "").getBytes(UTF_8));
+          }
+        });
+    // A leading zero in the port gives the server a second URL.
+    var client =
+        new ApiClient(
+            List.of(url, url.replace("1:", "1:0")), "token", null, ApiClient.DEFAULT_TIMEOUT);
+    client.enableSiteCheck();
+
+    assertThatExceptionOfType(ApiException.class)
+        .isThrownBy(() -> client.send(ApiRequest.writeBulk("cases", List.of())))
+        .withMessageContainingAll("outcome_unknown", "must be of one site");
+    assertThat(writeCount).hasValue(1);
+  }
+
+  @Test
+  void writeIsNotResentAfterItsKeyMayHaveExpired() throws IOException {
+    var attemptCount = new AtomicInteger();
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            exchange.sendResponseHeaders(attemptCount.incrementAndGet() < 4 ? 504 : 200, -1);
+          }
+        });
+    var client = new ApiClient(List.of(url), "token", null, Duration.ofHours(1));
+    InstantSource clock = () -> Instant.ofEpochSecond(240L * attemptCount.get());
+
+    assertThatExceptionOfType(ApiException.class)
+        .isThrownBy(() -> client.send(ApiRequest.deleteRecord("cases", "k"), clock))
+        .withMessageStartingWith("outcome_unknown");
+    assertThat(attemptCount).hasValue(2);
+  }
+
+  @Test
+  void pageThatIsTooLargeIsRequestedWithALowerLimit() throws IOException {
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            int limit = Json.parse(exchange.getRequestBody().readAllBytes()).path("limit").asInt();
+            exchange.sendResponseHeaders(limit > 20 ? 413 : 200, -1);
+          }
+        });
+    var client = new ApiClient(List.of(url), "token", null, ApiClient.DEFAULT_TIMEOUT);
+    var pageCount = new AtomicInteger();
+
+    client.forEachPage(
+        ApiRequest.queryIndex("cases", "by_status", Json.createObject()),
+        _ -> pageCount.incrementAndGet());
+
+    assertThat(pageCount).hasValue(1);
+  }
+
+  @Test
+  void parsesLongMemberName() {
+    assertThat(Json.parse("{\"" + "x".repeat(60_000) + "\": 1}")).hasSize(1);
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.curie.control.api.SiteLayout;
 import io.curie.control.api.TransferSize;
 import io.curie.control.coordinator.StallDetector.Stall;
 import io.curie.control.layout.Placement;
+import io.curie.crdt.Actor;
 import io.curie.protocol.Value;
 import io.curie.runtime.ClusterConfig.Node;
 import io.curie.runtime.Environment;
@@ -202,6 +203,9 @@ final class StatusReport {
     description.put(
         "down_nodes",
         link != null && link.isInboundLinkUp() && update != null ? update.downNodeIds() : null);
+    description.put(
+        "silent_sites",
+        link != null && link.isInboundLinkUp() && update != null ? listSilentSites(update) : null);
     description.put("stall", view == null ? null : describeStall(view, site));
     description.put("sending_catch_up", epoch != null && PinPlanner.findPin(epoch, site) != null);
     CatchUp catchUp = epoch == null ? null : epoch.catchUp();
@@ -209,6 +213,17 @@ final class StatusReport {
         "catch_up",
         catchUp == null || catchUp.sourceSite() != site ? null : describeCatchUp(catchUp));
     return description;
+  }
+
+  /** Returns the third sites from which the sender of {@code update} receives nothing. */
+  private List<String> listSilentSites(PeerUpdate update) {
+    return IntStream.range(0, environment.cluster().sites().size())
+        .filter(site -> site != update.getSite() && site != environment.address().site())
+        .filter(site -> layout == null || !layout.isRetired(site))
+        .filter(
+            site -> update.heardActors().stream().noneMatch(actor -> Actor.getSite(actor) == site))
+        .mapToObj(this::getSiteName)
+        .toList();
   }
 
   private static @Nullable Map<String, Object> describeStall(CoordinatorView view, int site) {
