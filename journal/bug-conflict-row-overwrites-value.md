@@ -5,5 +5,5 @@
 - **Cause:** Any stored value counted as a partly written conflict.
 - **Fix:** a conflict is completed only if the stored values are among the row's, and are not just the displayed one. A first fix let imports reject
   such rows; an independent tester showed that a crash then left 1,500 records with only a hidden value.
-- **Cost:** after a crash, a conflict among the last rows that was resolved to a hidden value still returns.
+- **Cost:** a conflict that was resolved to a hidden value needed [another fix](bug-resumed-import-restores-conflict.md).
 - **Test:** `TransferTest.restoredConflictReplacesNoLiveValue`.

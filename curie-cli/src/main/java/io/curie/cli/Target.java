@@ -1,6 +1,8 @@
 package io.curie.cli;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.curie.cli.api.ApiClient;
+import io.curie.cli.api.ApiException;
 import io.curie.cli.api.ApiRequest;
 import io.curie.cli.api.ClusterFile;
 import io.curie.client.CurieClient;
@@ -10,9 +12,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -90,17 +94,55 @@ final class Target {
     return new ClusterFile(token.strip(), caFile, List.of());
   }
 
-  /** Returns a client for each site of the directory by name, or one for the given URLs. */
+  /** Returns a client for each site of the directory by name, or for each of the given URLs. */
   Map<String, ApiClient> connectToAllSites() throws IOException {
     Map<String, ApiClient> clients = new LinkedHashMap<>();
     if (!getUrls().isEmpty()) {
-      ApiClient client = connectToSite(null);
-      return Map.of(client.send(ApiRequest.getStatus()).path("site").asText(), client);
+      return connectToSitesOfUrls();
     }
     for (ClusterFile.Site site : describeCluster().sites()) {
       clients.put(site.name(), connectToSite(site.name()));
     }
     return clients;
+  }
+
+  /** An unreachable URL that no site lists among its nodes counts as a site of its own. */
+  private Map<String, ApiClient> connectToSitesOfUrls() throws IOException {
+    ClusterFile cluster = describeCluster();
+    Map<String, String> sitesByEndpoint = new HashMap<>();
+    for (String url : getUrls()) {
+      try {
+        if (!sitesByEndpoint.containsKey(getEndpoint(url))) {
+          JsonNode status =
+              cluster.connect(List.of(url), getTimeout()).send(ApiRequest.getStatus());
+          String site = status.path("site").asText();
+          sitesByEndpoint.put(getEndpoint(url), site);
+          status
+              .path("nodes")
+              .forEach(node -> sitesByEndpoint.putIfAbsent(node.path("endpoint").asText(), site));
+        }
+      } catch (ApiException e) {
+        if (!e.isTransient() || (sitesByEndpoint.isEmpty() && url.equals(getUrls().getLast()))) {
+          throw e;
+        }
+      }
+    }
+    Map<String, List<String>> urlsBySite =
+        getUrls().stream()
+            .collect(
+                Collectors.groupingBy(
+                    url -> sitesByEndpoint.getOrDefault(getEndpoint(url), url),
+                    LinkedHashMap::new,
+                    Collectors.toList()));
+    Map<String, ApiClient> clients = new LinkedHashMap<>();
+    for (Map.Entry<String, List<String>> site : urlsBySite.entrySet()) {
+      clients.put(site.getKey(), cluster.connect(site.getValue(), getTimeout()));
+    }
+    return clients;
+  }
+
+  private static String getEndpoint(String url) {
+    return url.replaceAll("^https?://|/$", "");
   }
 
   ApiClient connectToSite(@Nullable String site) throws IOException {

@@ -3,6 +3,7 @@ package io.curie.cli;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.cli.api.ClusterFile;
 import io.curie.cli.api.Json;
 import io.curie.client.CurieRecord;
 import io.curie.client.Table;
@@ -22,6 +23,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -287,6 +289,17 @@ final class ImportedRowTest extends TransferFixture {
     } finally {
       execute("dev heal").assertSuccess();
     }
+  }
+
+  @Test
+  void erasureStatusAsksTheSiteOfEachUrl() throws IOException {
+    createTable("erased").erase("k");
+    execute("table create erased --site 1").assertSuccess();
+    List<ClusterFile.Site> sites = cluster.describe().sites();
+    String urls =
+        sites.stream().map(site -> site.nodes().getFirst().http()).collect(Collectors.joining(","));
+    assertThat(execute("erasure-status erased k --url " + urls).output())
+        .contains(sites.getFirst().name(), sites.getLast().name());
   }
 
   @Test

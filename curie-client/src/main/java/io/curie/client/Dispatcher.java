@@ -420,7 +420,7 @@ final class Dispatcher implements EventLoop.Handler {
                       || hasCode(response, ErrorCode.UNKNOWN_INDEX)));
       // The site may have served a long poll until its failure.
       boolean mayHaveWaited = isVersionTimeout(response, nowNanos) || (isLongPoll() && !skipsWait);
-      if (isBehind || provesService(response)) {
+      if (provesService(response)) {
         outage.reset(nowNanos);
       } else if (siteIndex > 0 && hasCode(response, ErrorCode.UNAUTHENTICATED)) {
         moveToNextSite(nowNanos); // A token that was created during a split is unknown here.

@@ -317,6 +317,19 @@ final class FailoverTest {
   }
 
   @Test
+  void leavesClosedSiteAlthoughSomeRequestsHaveAContext() {
+    firstSite.handler = exchange -> exchange.fail(ErrorCode.SITE_BEHIND);
+    var read = client.executeAsync(new Request.Get("cases", "a", null));
+    while (!read.isDone()) {
+      client
+          .executeAsync(
+              new Request.DeleteRecord("cases", "a", new byte[] {1}, null), Duration.ofMillis(20))
+          .join();
+    }
+    assertThat(client.getCurrentSiteIndex()).isOne();
+  }
+
+  @Test
   void staysInSiteThatLacksOneContextOfABulk() {
     firstSite.handler =
         exchange ->

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts the cells of a CSV row to a record. Thread-safe. */
 final class CsvRowParser {
+  private static final String SHIFT_ERROR =
+      "quote values that contain the separator, or remove the last separators";
   private static final String NON_RECORD_ERROR = "this looks like a row of ";
 
   /**
@@ -204,8 +206,15 @@ final class CsvRowParser {
     }
     if (cells.size() > maxCellCount) {
       throw CurieException.invalidRequest(
-          "the row has %d cells, but the others have %d; quote values that contain the separator, or remove the last separators"
-              .formatted(cells.size(), maxCellCount));
+          "the row has %d cells, but the others have %d; %s"
+              .formatted(cells.size(), maxCellCount, SHIFT_ERROR));
+    }
+    // Among rejected rows a surplus cell can be usual, and a spreadsheet gives it to all of them.
+    if (!header.isTitled(cells.size() - 1)
+        && getReservedCell(RowReader.ERROR_NAME, cells).contains(SHIFT_ERROR)) {
+      throw CurieException.invalidRequest(
+          "the row's cells may still be shifted; %s, or empty its %s"
+              .formatted(SHIFT_ERROR, RowReader.ERROR_NAME));
     }
   }
 

@@ -90,6 +90,9 @@ final class MemberMapper {
               if (target == null) {
                 return;
               }
+              if (values.size() > 1) {
+                checkConflictMembers(path, target, values);
+              }
               TypedValue value =
                   values.size() == 1 ? convertValue(path, values.getFirst()) : values.getFirst();
               if (value == null || (values.size() == 1 && ColumnType.isEmptySet(List.of(value)))) {
@@ -108,6 +111,25 @@ final class MemberMapper {
     return new RecordContent(fields, content.deletedConcurrently(), sharedPaths);
   }
 
+  /** A conflict's objects are written whole, so no option can apply to one of their members. */
+  private void checkConflictMembers(FieldPath root, FieldPath target, List<TypedValue> values) {
+    SortedMap<FieldPath, List<TypedValue>> members = new TreeMap<>();
+    values.forEach(value -> RecordContent.addLeaves(root, value, members));
+    for (FieldPath member : members.keySet()) {
+      if (!replacePrefix(member, root, target).equals(mappings.getUnchecked(member).target())) {
+        throw CurieException.invalidRequest(
+            "%s is skipped or renamed, but %s is in conflict; resolve that and export again, or set --skip %2$s"
+                .formatted(member, root));
+      }
+    }
+  }
+
+  private static FieldPath replacePrefix(FieldPath path, FieldPath prefix, FieldPath replacement) {
+    List<String> segments = new ArrayList<>(replacement.segments());
+    segments.addAll(path.segments().subList(prefix.segments().size(), path.segments().size()));
+    return new FieldPath(segments);
+  }
+
   /** Skipping or renaming an object applies to its members. */
   private Mapping createMapping(FieldPath path) {
     FieldPath target = path;
@@ -118,9 +140,7 @@ final class MemberMapper {
         return new Mapping(null, null, Set.of());
       }
       if (rule.renamedPath() != null) {
-        List<String> segments = new ArrayList<>(rule.renamedPath().segments());
-        segments.addAll(path.segments().subList(prefix.segments().size(), path.segments().size()));
-        target = new FieldPath(segments);
+        target = replacePrefix(path, prefix, rule.renamedPath());
       }
     }
     ColumnRules.Rule rule = rules.getRule(path.toString());

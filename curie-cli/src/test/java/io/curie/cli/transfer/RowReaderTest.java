@@ -302,6 +302,32 @@ final class RowReaderTest {
   }
 
   @Test
+  void shiftedRowIsRejectedAgainInTheFileOfRejectedRows() throws IOException {
+    String error =
+        readRows(Format.CSV, "key,name,notes\na,Smith, John,\nb,Bo,\n".getBytes(UTF_8)).getFirst();
+    String text = "_error,key,name,notes\n" + ("\"" + error + "\",a,%1$s,\n").repeat(3);
+    assertThat(readRows(Format.CSV, text.formatted("Smith,John").getBytes(UTF_8)).getFirst())
+        .contains("may still be shifted");
+    assertThat(readRows(Format.CSV, text.formatted("John Smith").getBytes(UTF_8)).getFirst())
+        .startsWith("{");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "--skip,p.name,is in conflict",
+    "--rename,p.name=p.n,is in conflict",
+    "--rename,p=q,conflicts"
+  })
+  void optionForMemberOfConflictRejectsTheRow(String option, String value, String expected)
+      throws IOException {
+    String text =
+        """
+        {"key":"k","fields":{"p":{"a":1}},"conflicts":{"p":[{"value":{"a":1}},{"value":{"name":"Ann"}}]}}""";
+    assertThat(readRows(Format.JSONL, text.getBytes(UTF_8), option, value).getFirst())
+        .contains(expected);
+  }
+
+  @Test
   void missingMarkerMatchesNoName() throws IOException {
     assertThat(readRows(Format.CSV, "key,a,b\nk,Na,na".getBytes(UTF_8), "--missing", "NA"))
         .containsExactly("{\"key\":\"k\",\"fields\":{\"a\":\"Na\"}}");
