@@ -37,6 +37,7 @@ public final class Placement {
       throw new IllegalArgumentException(
           "nodeCount=%d is less than the replica count %d".formatted(nodes.size(), REPLICA_COUNT));
     }
+    // This ignores zones, since nodes derive it again at restarts. The rebalancer corrects it.
     List<Integer> controlMembers =
         addControlMembers(List.of(), nodes, getControlGroupSize(nodes.size()));
     var rotated =
@@ -66,7 +67,17 @@ public final class Placement {
     return nodes.stream().sorted(Comparator.comparing(Node::zone)).toList();
   }
 
-  static int getControlGroupSize(int nodeCount) {
+  /** Returns three instead of five if only that keeps one zone from holding the majority. */
+  static int getControlGroupSize(List<Node> nodes) {
+    Multiset<String> zones = HashMultiset.create(nodes.stream().map(Node::zone).toList());
+    int usableCount =
+        zones.entrySet().stream()
+            .mapToInt(zone -> Math.min(zone.getCount(), LARGE_CONTROL_GROUP_SIZE / 2))
+            .sum();
+    return getControlGroupSize(getZoneLimit(nodes) == 1 ? usableCount : nodes.size());
+  }
+
+  private static int getControlGroupSize(int nodeCount) {
     return nodeCount >= LARGE_CONTROL_GROUP_SIZE ? LARGE_CONTROL_GROUP_SIZE : REPLICA_COUNT;
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.curie.control.TestNetwork;
 import io.curie.control.api.SiteLayout;
 import io.curie.control.api.SiteLayout.Move;
+import io.curie.multiraft.GroupHost;
 import io.curie.runtime.ClusterConfig.Node;
 import java.util.Collections;
 import java.util.IntSummaryStatistics;
@@ -114,6 +115,23 @@ final class PlacementTest {
     SiteLayout duringOutage = rebalance(createLayout(9, 3, 12), _ -> {}, Set.of(2, 5, 8));
     assertThat(duringOutage.controlMembers()).doesNotContain(2, 5, 8);
     checkControlZones(rebalance(duringOutage, _ -> {}, Set.of()));
+  }
+
+  @Test
+  void controlGroupGrowsOnlyIfNoZoneGetsItsMajority() {
+    SiteLayout layout = createLayout(3, 3, 12);
+    for (int id : List.of(3, 6, 9)) {
+      layout = rebalance(layout, editor -> editor.putNode(TestNetwork.createNode(id, 3)), Set.of());
+      assertThat(layout.controlMembers()).containsExactlyInAnyOrder(0, 1, 2);
+    }
+    SiteLayout repaired =
+        rebalance(
+            layout,
+            editor -> editor.setReplicas(GroupHost.CONTROL_GROUP, List.of(0, 3, 6, 1, 2)),
+            Set.of());
+    assertThat(repaired.controlMembers()).hasSize(3).contains(1, 2);
+    layout = rebalance(layout, editor -> editor.putNode(TestNetwork.createNode(4, 3)), Set.of());
+    assertThat(layout.controlMembers()).hasSize(5).contains(1, 2, 4);
   }
 
   @Test
