@@ -46,10 +46,12 @@ public final class MessageCodec {
       case ScrubDigest digest -> ScrubDigestCodec.encode(digest, writer.writeByte(SCRUB));
       case LocalMessage(int actor, Message content) ->
           encode(content, writer.writeByte(LOCAL).writeInt(actor));
-      case RelayMessage(List<Address> route, Message content) ->
-          encode(content, writer.writeByte(RELAY).writeList(route, AddressCodec::encode));
+      case RelayMessage(List<Address> route, long processId, Message content) ->
+          encode(
+              content,
+              writer.writeByte(RELAY).writeList(route, AddressCodec::encode).writeLong(processId));
       case RelayMessage.Probe probe ->
-          writer.writeByte(probe == RelayMessage.Probe.PING ? PING : PONG);
+          writer.writeByte(probe.isReply() ? PONG : PING).writeLong(probe.sendNanos());
       default -> throw new IllegalArgumentException("no protocol has " + message.getClass());
     }
   }
@@ -61,12 +63,13 @@ public final class MessageCodec {
       return decodeUnrelayed(tag, reader);
     }
     List<Address> route = reader.readList(AddressCodec::decode);
+    long processId = reader.readLong();
     int contentTag = reader.readByte();
     return new RelayMessage(
         route,
+        processId,
         switch (contentTag) {
-          case PING -> RelayMessage.Probe.PING;
-          case PONG -> RelayMessage.Probe.PONG;
+          case PING, PONG -> new RelayMessage.Probe(contentTag == PONG, reader.readLong());
           default -> decodeUnrelayed(contentTag, reader);
         });
   }

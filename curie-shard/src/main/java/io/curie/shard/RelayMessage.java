@@ -8,13 +8,12 @@ import java.util.List;
  * A message of {@link RelayNetwork}.
  *
  * @param route the sender, the shards that forward the message, and its destination
+ * @param processId tells apart two processes that act as the sender
  */
-public record RelayMessage(List<Address> route, Message content) implements Message {
-  /** The content that tests a route. */
-  enum Probe implements Message {
-    PING,
-    PONG
-  }
+public record RelayMessage(List<Address> route, long processId, Message content)
+    implements Message {
+  /** A ping that tests a route, or its reply. {@code sendNanos} is by the pinging shard's clock. */
+  record Probe(boolean isReply, long sendNanos) implements Message {}
 
   @Override
   public boolean isBulk() {

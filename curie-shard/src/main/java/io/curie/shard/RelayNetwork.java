@@ -19,7 +19,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Routes the messages of all protocols around cut links between nodes. A peer that stays silent is
  * pinged: first directly, then also through another node of this site, of its site, or of both. Its
- * messages take the first route that answers, until a direct ping does.
+ * messages take the first route that answers, until a direct ping does. Within a site, peers are
+ * also pinged periodically, and a link whose round trip exceeds a tick yields to a faster route.
  */
 final class RelayNetwork implements Network {
   private static final Logger LOG = LoggerFactory.getLogger(RelayNetwork.class);
@@ -36,6 +37,9 @@ final class RelayNetwork implements Network {
   /** After this many attempts, a peer is probably down, and only every so many ticks has one. */
   private static final int QUICK_ATTEMPT_COUNT = 4;
 
+  /** The ticks between two pings of a peer in this site that answers. */
+  private static final int PING_PERIOD_TICK_COUNT = 8;
+
   private static final int MAX_IDLE_TICK_COUNT = 240;
 
   /** A route may be in use briefly while the connections return after a restart or a split. */
@@ -47,7 +51,11 @@ final class RelayNetwork implements Network {
     /** Null while messages are sent directly. */
     @Nullable List<Address> route;
 
+    /** The process that answered the last direct ping, unless it has since missed some. */
+    @Nullable Long directProcessId;
+
     boolean isProbed;
+    int ageTickCount;
     int idleTickCount;
 
     /** The ticks with a message to the peer, since the last direct one from it. */
@@ -65,6 +73,7 @@ final class RelayNetwork implements Network {
 
   private final Environment host;
   private final Address address;
+  private final long processId;
   private final IntFunction<List<Integer>> nodeIdsBySite;
   private final BiConsumer<Address, Message> receiver;
   private final Map<Address, Peer> peers = new LinkedHashMap<>();
@@ -78,6 +87,7 @@ final class RelayNetwork implements Network {
     this.nodeIdsBySite = nodeIdsBySite;
     this.receiver = receiver;
     address = host.address();
+    processId = host.clock().getMonotonicNanos();
   }
 
   void start() {
@@ -134,26 +144,58 @@ final class RelayNetwork implements Network {
     }
     Address source = route.getFirst();
     boolean isDirect = route.size() == 2;
-    if (message.content() == Probe.PONG) {
-      if (isDirect) {
-        peers.remove(source);
-      } else {
-        recordWorkingRoute(route.reversed());
-      }
-    } else if (message.content() == Probe.PING) {
-      sendOnRoute(route.reversed(), Probe.PONG);
+    if (!isDirect && isFromSecondProcess(source, message.processId())) {
+      return;
+    }
+    if (!(message.content() instanceof Probe probe)) {
+      receiver.accept(source, message.content());
+    } else if (!probe.isReply()) {
+      sendOnRoute(route.reversed(), new Probe(/* isReply= */ true, probe.sendNanos()));
       if (!isDirect) {
         // If only this shard's direction is cut, the source is not silent.
         peers.computeIfAbsent(source, Peer::new).isProbed = true;
       }
+    } else if (isDirect) {
+      recordDirectReply(source, message.processId(), isLate(source, probe));
     } else {
-      receiver.accept(source, message.content());
+      recordWorkingRoute(route.reversed(), isLate(source, probe));
     }
   }
 
-  private void recordWorkingRoute(List<Address> route) {
+  /** The transport refuses such a process, but knows only its direct connections. */
+  private boolean isFromSecondProcess(Address source, long sourceProcessId) {
+    Peer peer = peers.get(source);
+    if (peer == null || peer.directProcessId == null || peer.directProcessId == sourceProcessId) {
+      return false;
+    }
+    // The first process may have ended.
+    peer.isProbed = true;
+    peer.idleTickCount = 0;
+    return true;
+  }
+
+  private boolean isLate(Address source, Probe reply) {
+    return source.site() == address.site()
+        && host.clock().getMonotonicNanos() - reply.sendNanos() > TICK.toNanos();
+  }
+
+  private void recordDirectReply(Address source, long sourceProcessId, boolean isLate) {
+    Peer peer = peers.get(source);
+    if (peer != null && isLate) {
+      peer.silentTickCount = 0;
+    } else if (peer != null) {
+      var direct = new Peer(source);
+      direct.directProcessId = sourceProcessId;
+      direct.idleTickCount = peer.idleTickCount;
+      peers.put(source, direct);
+    }
+  }
+
+  private void recordWorkingRoute(List<Address> route, boolean isLate) {
     Peer peer = peers.get(route.getLast());
-    if (peer != null && peer.unansweredDirectPingCount >= MAX_SILENT_TICK_COUNT) {
+    if (peer != null
+        && peer.unansweredDirectPingCount >= MAX_SILENT_TICK_COUNT
+        && (!isLate || peer.silentTickCount >= MAX_SILENT_TICK_COUNT)) {
       peer.route = route;
       peer.unansweredRoutePingCount = 0;
       peer.attemptCount = 0;
@@ -166,6 +208,9 @@ final class RelayNetwork implements Network {
       if (peer.idleTickCount++ == 0 && ++peer.silentTickCount >= MAX_SILENT_TICK_COUNT) {
         peer.isProbed = true;
       }
+      if (peer.address.site() == address.site() && ++peer.ageTickCount >= PING_PERIOD_TICK_COUNT) {
+        peer.isProbed = true;
+      }
       if (peer.route != null
           || (peer.isProbed && peer.idleTickCount <= MAX_PROBED_IDLE_TICK_COUNT)) {
         sendPings(peer);
@@ -174,10 +219,14 @@ final class RelayNetwork implements Network {
   }
 
   private void sendPings(Peer peer) {
-    sendOnRoute(List.of(address, peer.address), Probe.PING);
+    var ping = new Probe(/* isReply= */ false, host.clock().getMonotonicNanos());
+    sendOnRoute(List.of(address, peer.address), ping);
     int pingCount = ++peer.unansweredDirectPingCount;
+    if (pingCount >= MAX_SILENT_TICK_COUNT) {
+      peer.directProcessId = null;
+    }
     if (peer.route != null && peer.unansweredRoutePingCount++ < MAX_SILENT_TICK_COUNT) {
-      sendOnRoute(peer.route, Probe.PING);
+      sendOnRoute(peer.route, ping);
       if (++peer.routeTickCount == UNLOGGED_TICK_COUNT) {
         LOG.warn("The link to {} is cut; messages take the route {}", peer.address, peer.route);
       }
@@ -186,7 +235,15 @@ final class RelayNetwork implements Network {
     peer.route = null;
     if (pingCount >= MAX_SILENT_TICK_COUNT
         && (peer.attemptCount < QUICK_ATTEMPT_COUNT || pingCount % QUICK_ATTEMPT_COUNT == 0)) {
-      sendOnRoute(chooseRoute(peer.address, peer.attemptCount++), Probe.PING);
+      // Within a site, the quick attempts together cover all relays.
+      boolean isQuick =
+          peer.attemptCount < QUICK_ATTEMPT_COUNT && peer.address.site() == address.site();
+      int relayCount = Math.max(1, nodeIdsBySite.apply(address.site()).size() - 2);
+      int routeCount = isQuick ? Math.ceilDiv(relayCount, QUICK_ATTEMPT_COUNT) : 1;
+      for (int index = 0; index < routeCount; index++) {
+        sendOnRoute(chooseRoute(peer.address, peer.attemptCount * routeCount + index), ping);
+      }
+      peer.attemptCount++;
     }
   }
 
@@ -226,7 +283,7 @@ final class RelayNetwork implements Network {
   }
 
   private void sendOnRoute(List<Address> route, Message content) {
-    host.network().send(route.get(1), new RelayMessage(route, content));
+    host.network().send(route.get(1), new RelayMessage(route, processId, content));
   }
 
   private boolean isInCluster(Address shard) {

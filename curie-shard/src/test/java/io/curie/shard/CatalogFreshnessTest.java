@@ -53,6 +53,14 @@ final class CatalogFreshnessTest {
   }
 
   @Test
+  void revocationIsAcknowledgedOnlyOnceSilentNodeRefusesTheToken() {
+    site.runFor(Duration.ofSeconds(3));
+    cutLinks(4, 0, 1, 2, 3);
+    assertThat(site.execute(0, REVOCATION)).isInstanceOf(Response.Admin.class);
+    assertThat(acceptsToken(4)).isFalse();
+  }
+
+  @Test
   void restartedNodeAcceptsTokensWithoutTheSystemPartition() {
     site.stoppedNodes.addAll(List.of(0, 1));
     site.crashNode(3, /* isWiped= */ false);

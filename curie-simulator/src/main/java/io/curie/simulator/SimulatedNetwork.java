@@ -6,12 +6,14 @@ import io.curie.runtime.Message;
 import io.curie.shard.LocalMessage;
 import io.curie.shard.MessageCodec;
 import io.curie.shard.RelayMessage;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
+import java.util.function.ToLongBiFunction;
 
 /** Carries encoded messages between shards, with delay, cuts, loss, duplication and reordering. */
 final class SimulatedNetwork {
@@ -54,6 +56,7 @@ final class SimulatedNetwork {
   private final List<Observer> observers = new ArrayList<>();
   private long traceHash;
   private long remoteNanosPerByte;
+  private ToLongBiFunction<Address, Address> extraDelayNanos = (_, _) -> 0;
 
   SimulatedNetwork(
       EventQueue events, RandomSource random, ClusterSettings settings, Receiver receiver) {
@@ -78,6 +81,12 @@ final class SimulatedNetwork {
   /** Limits each connection between sites to {@code megabitsPerSecond}. */
   void limitBandwidth(int megabitsPerSecond) {
     remoteNanosPerByte = Byte.SIZE * 1000L / megabitsPerSecond;
+  }
+
+  /** Adds {@code delay} to the messages that match {@code filter}, and keeps their order. */
+  void setExtraDelay(BiPredicate<Address, Address> filter, Duration delay) {
+    extraDelayNanos =
+        (source, destination) -> filter.test(source, destination) ? delay.toNanos() : 0;
   }
 
   void heal() {
@@ -133,7 +142,7 @@ final class SimulatedNetwork {
     for (Observer observer : observers) {
       observer.observeMessage(source, destination, message);
     }
-    long extraNanos = 0;
+    long extraNanos = extraDelayNanos.applyAsLong(source, destination);
     for (LinkFault fault : faults) {
       if (fault.filter().test(source, destination) && fault.protocol().isInstance(message)) {
         if (random.nextBoolean(fault.lossProbability())) {

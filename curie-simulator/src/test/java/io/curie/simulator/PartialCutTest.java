@@ -6,7 +6,11 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.runtime.Address;
+import io.curie.runtime.Message;
 import io.curie.runtime.Tuning;
+import io.curie.shard.RelayMessage;
+import io.curie.shard.rpc.RequestMessage;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -62,6 +66,67 @@ final class PartialCutTest {
     sites.runSeconds(5);
     findNode(0, 2).crash();
     verifyWritesAndReplication();
+  }
+
+  @Test
+  void slowLinkInsideASite() {
+    SimulatedNode first = findNode(0, 1);
+    SimulatedNode second = findNode(0, 2);
+    BiPredicate<Address, Address> link =
+        (from, to) -> first.hasAddress(from) && second.hasAddress(to);
+    sites
+        .cluster
+        .getNetwork()
+        .setExtraDelay(
+            (from, to) -> link.test(from, to) || link.test(to, from), Duration.ofMillis(400));
+    verifyWritesAndReplication();
+  }
+
+  @Test
+  void findsTheOnlyRelayOfALargeSiteQuickly() {
+    var large = new ScriptedCluster(1, ClusterSettings.of(1, 16, 16, 1, Tuning.DEFAULT));
+    large
+        .cluster
+        .getNetwork()
+        .cut(
+            (from, to) ->
+                (from.node() == 0) != (to.node() == 0) && from.node() != 15 && to.node() != 15);
+    List<Response> responses = new ArrayList<>();
+    Update update = Update.builder().increment("count", 1).build();
+    large.runSeconds(5);
+    for (int partition = 0; partition < 16; partition++) {
+      large
+          .cluster
+          .getNodes(0)
+          .getFirst()
+          .submit(
+              new Request.UpdateRecord(
+                  ScriptedCluster.TABLE, large.findKey(partition), update, null),
+              responses::add);
+    }
+    large.runSeconds(6);
+    assertThat(responses).hasSize(16).hasOnlyElementsOfType(Response.Written.class);
+  }
+
+  @Test
+  void secondProcessOfANodeIsNotHeardThroughARelay() {
+    SimulatedNetwork network = sites.cluster.getNetwork();
+    List<Address> route = List.of(new Address(0, 0, 0), new Address(0, 1, 0), new Address(0, 2, 0));
+    List<Long> answeredIds = new ArrayList<>();
+    network.addObserver(
+        (_, _, message) -> {
+          if (message instanceof RequestMessage.Opened opened) {
+            answeredIds.add(opened.clientId());
+          }
+        });
+    sites.runSeconds(5);
+    for (int second = 0; second < 5; second++) {
+      Message open = network.addIncarnation(route.get(0), route.get(2), new RequestMessage.Open(1));
+      network.send(route.get(1), route.get(2), new RelayMessage(route, -1, open));
+      network.send(route.get(0), route.get(2), new RequestMessage.Open(2));
+      sites.runSeconds(1);
+    }
+    assertThat(answeredIds).contains(2L).doesNotContain(1L);
   }
 
   private void cutBothWays(BiPredicate<Address, Address> link) {
