@@ -106,4 +106,5 @@ The deletes ran with `--bulks-in-flight 8`. With the default of 48, 18 of 900 bu
 ## Discarding on slow disks
 
 From the tag sweep on, `AbandonedRestoreTest` failed: with 100 ms per sync, discarding 25,000 staged rows took over a minute. A discard now takes the write-back's 96 keys
-per step instead of 24, and the unchanged test passes. Why the sweep slowed it was not traced; the first step waits for the sweep's end.
+per step instead of 24, and the unchanged test passes. The cause was found later: the first step waits for the sweep, which read four blocks per wait for the disk, and so took 36 s.
+It now reads 64 ahead, and the test bounds the whole discarding, which takes 11 s.

@@ -138,7 +138,7 @@ public final class IndexStore {
   /** Runs a whole flush. Each step goes to {@code executor} once its blocks are loaded. */
   public void runFlush(Consumer<Runnable> executor, Runnable onFlushed) {
     startFlush();
-    continueFlush(executor, onFlushed);
+    continueFlush(executor, 0, onFlushed);
   }
 
   /**
@@ -259,10 +259,10 @@ public final class IndexStore {
         .anyMatch(view -> IntStream.range(0, view.leaves().size()).anyMatch(view::hasEndedTags));
   }
 
-  private void continueFlush(Consumer<Runnable> executor, Runnable onFlushed) {
+  private void continueFlush(Consumer<Runnable> executor, int stepIndex, Runnable onFlushed) {
     List<byte[]> blockKeys =
         writers.stream()
-            .map(writer -> writer.getTree().listFlushedBlocks())
+            .map(writer -> writer.getTree().listFlushedBlocks(stepIndex))
             .filter(keys -> !keys.isEmpty())
             .findFirst()
             .orElse(List.of());
@@ -271,7 +271,7 @@ public final class IndexStore {
           if (flushStep()) {
             onFlushed.run();
           } else {
-            continueFlush(executor, onFlushed);
+            continueFlush(executor, stepIndex + 1, onFlushed);
           }
         };
     store.load(StoreTable.POSTING_BLOCKS, blockKeys, () -> executor.accept(step));

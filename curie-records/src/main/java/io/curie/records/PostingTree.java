@@ -140,18 +140,23 @@ final class PostingTree {
     return blockKeys;
   }
 
-  /** Returns the keys of the blocks that the next {@link #flushStep} rewrites. */
-  List<byte[]> listFlushedBlocks() {
+  /**
+   * Returns the keys of the blocks that the next {@link #flushStep} rewrites. For some values of
+   * {@code stepIndex} it adds those of the following steps, which then share one wait for the disk.
+   */
+  List<byte[]> listFlushedBlocks(int stepIndex) {
+    boolean readsAhead = stepIndex % (READ_AHEAD_LEAF_COUNT / FLUSHED_LEAVES_PER_STEP) == 0;
+    int leafCount = readsAhead ? READ_AHEAD_LEAF_COUNT : FLUSHED_LEAVES_PER_STEP;
     IntStream leafIndexes =
         hasChangeBelow(flushPosition)
             ? changedLeaves.stream()
-                .limit(FLUSHED_LEAVES_PER_STEP)
+                .limit(leafCount)
                 .mapToInt(leaf -> leaves.find(leaf.lowerBound()))
             : IntStream.iterate(leaves.find(sweepKey), index -> index > 0, index -> index - 1)
                 .filter(index -> leaves.get(index).hasOrphanBound() || view.hasEndedTags(index))
-                .limit(FLUSHED_LEAVES_PER_STEP)
+                .limit(leafCount)
                 .flatMap(index -> IntStream.of(index - 1, index));
-    return leafIndexes.mapToObj(this::getBlockKey).toList();
+    return leafIndexes.distinct().mapToObj(this::getBlockKey).toList();
   }
 
   /** Selects all changes so far for {@link #flushStep}. */

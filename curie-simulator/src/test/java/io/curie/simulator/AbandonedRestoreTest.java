@@ -40,7 +40,10 @@ final class AbandonedRestoreTest {
     sites.cluster.getNodes(0).forEach(node -> node.setSyncNanos(Duration.ofMillis(100).toNanos()));
     sites.runSeconds(62);
 
+    long startNanos = sites.cluster.getEvents().getNowNanos();
     pushChunk(createChunks(startRestore()).getFirst());
+    assertThat(Duration.ofNanos(sites.cluster.getEvents().getNowNanos() - startNanos))
+        .isLessThan(Duration.ofSeconds(25));
 
     assertThat(sites.scan(0)).isEmpty();
   }
