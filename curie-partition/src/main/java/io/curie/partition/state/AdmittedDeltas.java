@@ -19,6 +19,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The deltas of the admission in progress that are not merged yet. All deltas of one key are merged
@@ -39,6 +40,8 @@ final class AdmittedDeltas {
 
   /** A record is rewritten once per batch, so batches are as large as the memory allows. */
   private long batchBytes = MIN_BATCH_BYTES;
+
+  private @Nullable Runnable deferredPruning;
 
   AdmittedDeltas(DeltaLog log, BiConsumer<RecordKey, List<Delta>> merger) {
     this.log = log;
@@ -69,6 +72,14 @@ final class AdmittedDeltas {
   /** Returns whether the admission still needs entries of the {@link DeltaLog}. */
   boolean hasUnloadedDeltas() {
     return !unloadedByActor.isEmpty();
+  }
+
+  /** Runs {@code pruning} once no delta is unloaded. A later call or a restart cancels it. */
+  void runWhenLoaded(Runnable pruning) {
+    deferredPruning = hasUnloadedDeltas() ? pruning : null;
+    if (deferredPruning == null) {
+      pruning.run();
+    }
   }
 
   void save(ByteWriter writer) {
@@ -174,6 +185,10 @@ final class AdmittedDeltas {
               .map(UnloadedDeltas::readFirst)
               .min(Comparator.comparingLong(Header::rank))
               .orElseThrow();
+      // A batch stays in memory while the other partitions take their turns.
+      if (loadedBytes > 0 && loadedBytes + next.sizeBytes() > batchBytes) {
+        return;
+      }
       loadDelta(next);
       loadedBytes += next.sizeBytes();
     }
@@ -187,6 +202,9 @@ final class AdmittedDeltas {
     if (unloaded != null) {
       unloaded.remove(header.dot());
       unloadedByActor.values().removeIf(UnloadedDeltas::isEmpty);
+      if (deferredPruning != null) {
+        runWhenLoaded(deferredPruning);
+      }
     }
   }
 }

@@ -237,7 +237,7 @@ public final class PartitionState implements PartitionView {
         && !rows.hasUnfinishedStep()
         && switch (Command.fromBytes(command)) {
           case Command.Write _, Command.StartBranch _, Command.StageDeltas _ -> true;
-          case Command.PruneBacklog _ -> !hasUnloadedDeltas();
+          case Command.PruneBacklog _ -> true;
           case Command.Advance(Epoch next, boolean isVersion1) ->
               !isVersion1 && !needsAdvance(next);
           default -> false;
@@ -498,7 +498,7 @@ public final class PartitionState implements PartitionView {
   }
 
   private void pruneBacklog(Command.PruneBacklog prune) {
-    changes.prune(prune.acknowledged(), prune.delivered());
+    admittedDeltas.runWhenLoaded(() -> changes.prune(prune.acknowledged(), prune.delivered()));
     long acknowledgedSequence = epoch == null ? 0 : prune.acknowledged().get(epoch.actor());
     while (restartEpochs.size() > MIN_RETAINED_RESTART_COUNT
         && restartEpochs.firstKey() <= acknowledgedSequence) {

@@ -76,6 +76,39 @@ final class ResumedCommandTest implements PartitionState.Listener {
   }
 
   @Test
+  void pruningNeitherWaitsForALargeEpochNorDropsItsDeltas() {
+    for (int sequence = 1; sequence <= 100; sequence++) {
+      stageDelta(sequence, 1);
+    }
+    advance(1, 1, List.of(), null);
+    VersionVector sequences = state.getDeltas().getAppliedSequences();
+    var pruning = new Command.PruneBacklog(sequences, sequences);
+
+    assertThat(state.mayOvertake(pruning.toBytes())).isTrue();
+    state.apply(pruning);
+    state.continueCommand(() -> true);
+
+    verifyRecords(100);
+    assertThat(state.getDeltas().getByteCount()).isZero();
+  }
+
+  @Test
+  void batchOfLargeEpochHoldsNoDeltaBeyondItsShare() {
+    state = new PartitionState(new RecordStore(store, 1 << 16), 0, 4096, Tuning.DEFAULT, this);
+    Mutation small = Mutation.of(Update.builder().set("status", "open").build());
+    stageDelta(CrdtRecord.EMPTY.evaluate(small, null, new Dot(REMOTE_ACTOR, 1), 0), 1);
+    stageDelta(2, 1);
+    advance(1, 1, List.of(), null);
+    state.save();
+    store.checkpoint(() -> {});
+
+    assertThat(state.continueCommand(() -> false)).isEqualTo(1);
+    state.save();
+
+    assertThat(store.getBufferedBytes()).as("includes the loaded deltas").isLessThan(50_000);
+  }
+
+  @Test
   void deltaThatVersion1RowsCoverLeavesThemIntact() {
     VersionVector empty = VersionVector.EMPTY;
     var catchUp = new CatchUp(CATCH_UP_ID, 1, 0, empty, empty);
@@ -185,9 +218,14 @@ final class ResumedCommandTest implements PartitionState.Listener {
   }
 
   private void stageDelta(int sequence, long epoch) {
+    stageDelta(createDelta(sequence), epoch);
+  }
+
+  private void stageDelta(Delta delta, long epoch) {
+    long sequence = delta.getDot().sequence();
     var entry = new ByteWriter().writeVarLong(epoch).writeVarLong(epoch);
     getKey(sequence).encode(entry);
-    createDelta(sequence).encode(entry);
+    delta.encode(entry);
     state.apply(
         new Command.StageDeltas(
             new DeltaRun(REMOTE_ACTOR, sequence, List.of(entry.toByteArray())), 0));
