@@ -52,8 +52,15 @@ final class NodeCommand {
       NodeConfig template =
           NodeConfig.read(ClusterInitializer.getConfigFile(directory, siteName, templateId));
 
+      ClusterInitializer.NodeFile nodeFile;
+      try {
+        nodeFile = ClusterInitializer.addNode(directory, template, siteIndex, node);
+      } finally {
+        // Until the node is registered, a repetition must choose the same id.
+        Files.deleteIfExists(ClusterInitializer.getConfigFile(directory, siteName, id));
+      }
       register(new Membership(connect()), node);
-      var nodeFile = ClusterInitializer.addNode(directory, template, siteIndex, node);
+      nodeFile.config().write(nodeFile.file());
       cluster.withNode(nodeFile.config()).write(directory);
       printResult(nodeFile.file());
       printRemark("Registered node " + id + ". Copy its directory to its machine and start it.");

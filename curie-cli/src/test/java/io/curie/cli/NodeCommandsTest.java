@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.curie.cli.api.ClusterFile;
+import io.curie.cli.api.Json;
 import io.curie.client.CurieClient;
 import io.curie.client.Table;
 import io.curie.protocol.Update;
@@ -97,6 +98,11 @@ final class NodeCommandsTest {
   }
 
   private void replaceNodes() throws IOException {
+    Path blockingFile = Files.createFile(directory.resolve("east/node3"));
+    assertThat(execute("node add " + describeNode(3)).exitCode()).isNotZero();
+    assertThat(Json.parse(execute("status --json").output()).path("nodes")).hasSize(3);
+    Files.delete(blockingFile);
+
     execute("node add " + describeNode(3)).assertSuccess();
     startNode(3);
     waitUntilSettled(0, 1, 2, 3);

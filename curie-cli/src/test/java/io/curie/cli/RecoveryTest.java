@@ -12,8 +12,17 @@ import io.curie.cli.dev.ClusterShape;
 import io.curie.cli.dev.DevCluster;
 import io.curie.cli.dev.NodeId;
 import io.curie.cli.dev.RunOptions;
+import io.curie.client.CurieClient;
 import io.curie.protocol.AdminOperation;
+import io.curie.protocol.FieldEdit;
+import io.curie.protocol.FieldPath;
 import io.curie.protocol.Limits;
+import io.curie.protocol.Request;
+import io.curie.protocol.Requirement;
+import io.curie.protocol.Response;
+import io.curie.protocol.TypedValue;
+import io.curie.protocol.Update;
+import io.curie.protocol.Value;
 import io.curie.support.Polling;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -318,6 +327,40 @@ final class RecoveryTest {
     execute("backup restore " + backups).assertSuccess();
 
     assertThat(execute("get cases large").parseJson().at("/conflicts/scan")).hasSize(3);
+  }
+
+  @Test
+  void conflictingObjectLargerThanARequestIsCopied() throws IOException {
+    update(0, "large", "{'set':{'lab':'pending'}}");
+    String url = cluster.describe().sites().getFirst().nodes().getFirst().http();
+    try (CurieClient client =
+        CurieClient.builder(url)
+            .token(cluster.describe().token())
+            .requestTimeout(TIMEOUT)
+            .build()) {
+      // The merge of five sites' writes gives the same record.
+      for (int index = 0; index < 5; index++) {
+        var put =
+            new FieldEdit.Put(
+                FieldPath.parse("lab.scan" + index),
+                TypedValue.plain(Value.of("x".repeat(3_500_000))),
+                /* isConcurrent= */ true);
+        var update = new Update(List.of(put), false, null, Requirement.NONE).asRestore();
+        assertThat(client.execute(new Request.UpdateRecord("cases", "large", update, null)))
+            .isInstanceOf(Response.Written.class);
+      }
+    }
+    execute("backup create " + backups).assertSuccess();
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      execute("backup restore-table " + backups + " cases copy").assertSuccess();
+
+      JsonNode copy = execute("get copy large").parseJson();
+      assertThat(copy.at("/fields/lab").size()).isEqualTo(5);
+      assertThat(copy.at("/conflicts/lab/1/value").asText()).isEqualTo("pending");
+      // Leaves the copy as an interrupted restore does.
+      execute("update copy large --unset lab.scan4 --overwrite").assertSuccess();
+    }
   }
 
   @Test

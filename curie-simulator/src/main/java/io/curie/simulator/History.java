@@ -79,9 +79,10 @@ final class History {
   }
 
   /**
-   * Accepts either outcome of the writes that match {@code filter}, unless another site has them.
+   * Accepts either outcome of the writes that match {@code filter}, unless another site has them. A
+   * rejection stays final unless the write {@code mayBeRetried}.
    */
-  void recordLoss(Predicate<Write> filter) {
+  void recordLoss(Predicate<Write> filter, Predicate<Write> mayBeRetried) {
     for (Write write : writes) {
       boolean isReplicated =
           IntStream.range(0, siteFacts.size())
@@ -89,7 +90,7 @@ final class History {
       if (!isReplicated && filter.test(write)) {
         cluster.log(() -> write + " may be lost");
         write.mayBeLost = true;
-        write.isRejected = false;
+        write.isRejected &= !mayBeRetried.test(write);
         // A salvage may hold another attempt, which observed other writes.
         write.commonTrace = null;
         getKey(write.key).bodies.keySet().removeIf(trace -> trace.contains(write));

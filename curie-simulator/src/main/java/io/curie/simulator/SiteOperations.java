@@ -337,7 +337,7 @@ final class SiteOperations {
     heal.run();
     Backups.Salvage salvage = backups.createSalvage(site);
     removeObserver.run();
-    history.recordLoss(survivingLogs::mayHaveLost);
+    history.recordLoss(survivingLogs::mayHaveLost, survivingLogs::mayHaveRetried);
     rejoin(/* followsRollback= */ false, List.of(site), List.of(salvage), endOutage);
   }
 

@@ -49,6 +49,15 @@ final class SurvivingLogs implements SimulatedNetwork.Observer {
             .anyMatch(logged -> !survives(logged.position()));
   }
 
+  /**
+   * Returns whether {@code write} may be in several entries, so that a salvage can hold another
+   * than the one that answered.
+   */
+  boolean mayHaveRetried(Write write) {
+    return loggedWrites.stream().filter(logged -> mayBeAttempt(logged.command(), write)).count()
+        > 1;
+  }
+
   @Override
   public void observeMessage(Address source, Address destination, Message message) {
     if (source.site() != site) {

@@ -37,6 +37,17 @@ final class NodeScenarioTest {
   private final MembershipChanges membership = new MembershipChanges(cluster);
 
   @Test
+  void verificationFailsWhileAnotherIsRunning() {
+    List<Response> responses = new ArrayList<>();
+    for (int index = 0; index < 2; index++) {
+      nodes.getFirst().submit(new Request.Admin("verify", Value.from(Map.of())), responses::add);
+    }
+    sites.runSeconds(5);
+
+    assertThat(responses).hasSize(2).hasAtLeastOneElementOfType(Response.Failure.class);
+  }
+
+  @Test
   void firstVerificationAfterARestartReachesEveryReplica() {
     var verify = new Request.Admin("verify", Value.from(Map.of()));
     for (boolean isOutageNoticed : List.of(false, true)) {

@@ -44,7 +44,15 @@ public record ClusterFile(String token, @Nullable String caCertificate, List<Sit
       throw new NoSuchFileException(
           file.toString(), null, "not found; `curie dev up` or `curie init` creates it");
     }
-    return Json.readFile(file, ClusterFile.class);
+    ClusterFile cluster = Json.readFile(file, ClusterFile.class);
+    if (cluster.caCertificate == null || Files.exists(Path.of(cluster.caCertificate))) {
+      return cluster;
+    }
+    // The path is absolute, so it is outdated in a directory that was moved or restored.
+    Path moved = directory.toAbsolutePath().resolve(Path.of(cluster.caCertificate).getFileName());
+    return Files.exists(moved)
+        ? new ClusterFile(cluster.token, moved.toString(), cluster.sites)
+        : cluster;
   }
 
   public void write(Path directory) throws IOException {

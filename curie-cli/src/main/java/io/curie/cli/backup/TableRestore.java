@@ -29,6 +29,9 @@ public final class TableRestore {
   private static final int BATCH_BYTES = 2 << 20;
   private static final int MAX_PRINTED_ERROR_COUNT = 10;
 
+  /** Each object of a record up to this size is within the limits of one update. */
+  private static final int MAX_UNDIVIDED_RECORD_BYTES = 512 << 10;
+
   /** What happened to the records. */
   public record Counts(long copiedCount, long erasedCount, long rejectedCount) {
     private Counts add(Counts other) {
@@ -142,20 +145,30 @@ public final class TableRestore {
       isTableDeclared = true;
     }
     Set<String> erasedKeys = findErasedKeys(batch);
-    List<KeyedContent> contents =
-        batch.stream()
-            .filter(keyed -> !erasedKeys.contains(keyed.key().getKey()))
-            .map(TableRestore::toContent)
-            .toList();
+    List<KeyedContent> contents = new ArrayList<>();
+    List<ContentWriter.Outcome> outcomes = new ArrayList<>();
+    for (KeyedRecord keyed : batch) {
+      if (erasedKeys.contains(keyed.key().getKey())) {
+        continue;
+      }
+      KeyedContent content = toContent(keyed);
+      if (keyed.record().getSizeBytes() > MAX_UNDIVIDED_RECORD_BYTES
+          && content.content().fields().values().stream().anyMatch(values -> values.size() > 1)) {
+        outcomes.add(writer.replayRecord(content.key(), keyed.record()));
+      } else {
+        contents.add(content);
+      }
+    }
+    outcomes.addAll(writer.write(contents, /* uncertainKeys= */ Set.of()));
     long rejectedCount = 0;
-    for (ContentWriter.Outcome outcome : writer.write(contents, /* uncertainKeys= */ Set.of())) {
+    for (ContentWriter.Outcome outcome : outcomes) {
       if (outcome.status() == ContentWriter.Status.REJECTED) {
         rejectedCount++;
         printError(outcome.error());
       }
     }
     counts.accumulateAndGet(
-        new Counts(contents.size() - rejectedCount, erasedKeys.size(), rejectedCount), Counts::add);
+        new Counts(outcomes.size() - rejectedCount, erasedKeys.size(), rejectedCount), Counts::add);
   }
 
   private synchronized void printError(String error) {

@@ -1,6 +1,8 @@
 package io.curie.cli.transfer;
 
 import io.curie.client.CurieClient;
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.WriteReplay;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldEdit;
@@ -180,6 +182,27 @@ public final class ContentWriter {
       applyUpdates(existing, log);
     }
     return tasks.stream().map(task -> task.outcome).toList();
+  }
+
+  /** Copies {@code source} by a {@link WriteReplay}, which replaces an incomplete copy. */
+  public Outcome replayRecord(String key, CrdtRecord source) throws IOException {
+    RecordContent expected = RecordContent.fromBody(source.render(null, List.of()));
+    var task = new Task(new KeyedContent(key, expected), /* mayBeWritten= */ false);
+    RecordData stored =
+        Responses.cast(fetchRecords(List.of(task.record)), Response.Records.class)
+            .records()
+            .getFirst();
+    if (stored != null && stored.decodeContent().fields().equals(expected.fields())) {
+      return Outcome.of(Status.UNCHANGED);
+    }
+    if (stored != null) {
+      Responses.cast(
+          client.execute(new Request.DeleteRecord(table, key, stored.context(), null)),
+          Response.Written.class);
+    }
+    task.steps.addAll(WriteReplay.listSteps(source));
+    applyUpdates(List.of(task), null);
+    return task.outcome;
   }
 
   private RowBaseline.@Nullable Ancestor findExport(KeyedContent record) {

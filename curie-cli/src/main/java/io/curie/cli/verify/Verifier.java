@@ -1,10 +1,14 @@
 package io.curie.cli.verify;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.curie.cli.api.ApiClient;
 import io.curie.cli.api.ApiException;
 import io.curie.cli.api.ApiRequest;
 import io.curie.cli.api.ClusterFile;
+import io.curie.protocol.AdminOperation;
 import io.curie.support.Polling;
 import java.io.IOException;
 import java.time.Duration;
@@ -99,6 +103,9 @@ public final class Verifier {
     if (nodeReports != null) {
       sites.forEach(site -> nodeReports.addFindings(site, differences, warnings));
       differences.removeIf(found -> found.table() != null && !tables.contains(found.table()));
+      if (selectedTables.isEmpty()) {
+        compareTokens(differences);
+      }
     } else if (asksNodes) {
       warnings.add("comparing the replicas needs an admin token and nodes of this version");
     }
@@ -132,6 +139,32 @@ public final class Verifier {
     }
     return new Report(
         sites.size(), tables.size(), indexCount, recordCount, List.copyOf(differences), warnings);
+  }
+
+  private void compareTokens(Set<Difference> differences) throws IOException {
+    Multiset<JsonNode> expected = readTokens(sites.getFirst());
+    for (Site site : sites.subList(1, sites.size())) {
+      if (!readTokens(site).equals(expected)) {
+        differences.add(
+            new Difference(
+                null, null, site.name() + " has other tokens than " + sites.getFirst().name()));
+      }
+    }
+  }
+
+  /**
+   * Omits the state, which depends on a site's clock and restores, and the members that older
+   * releases lack.
+   */
+  private static Multiset<JsonNode> readTokens(Site site) throws IOException {
+    Multiset<JsonNode> tokens = HashMultiset.create();
+    for (JsonNode token :
+        site.client()
+            .send(ApiRequest.administer(AdminOperation.CREDENTIAL_LIST, Map.of()))
+            .path("credentials")) {
+      tokens.add(((ObjectNode) token).retain("name", "role", "tables"));
+    }
+    return tokens;
   }
 
   private static TableDefinition findDefinition(

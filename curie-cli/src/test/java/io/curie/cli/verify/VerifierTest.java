@@ -109,6 +109,18 @@ final class VerifierTest {
     assertThat(report.differences()).singleElement().asString().contains("partition 0 differ");
   }
 
+  @Test
+  void reportsARevocationThatHasNotReplicated() throws IOException {
+    replicaReport = "{\"partition_digests\": [], \"credentials\": []}";
+    Verifier.Site first = startSite("a=x", "a=x", 0);
+    replicaReport = "{\"partition_digests\": [], \"credentials\": [{\"name\": \"clinic\"}]}";
+    List<Verifier.Site> sites = List.of(first, startSite("a=x", "a=x", 0));
+
+    Report report = new Verifier(sites, List.of(), Verifier.Method.NODE_DIGESTS).verifyOnce();
+
+    assertThat(report.differences()).singleElement().asString().contains("other tokens");
+  }
+
   private Verifier.Site startSite(String records, String postings, int countError)
       throws IOException {
     String report = replicaReport;
@@ -133,7 +145,7 @@ final class VerifierTest {
       HttpExchange exchange, String report, String records, String postings, int countError)
       throws IOException {
     return switch (exchange.getRequestURI().getPath().replaceAll(".*/", "")) {
-      case "verify" -> Json.parse(report);
+      case "verify", "credential.list" -> Json.parse(report);
       case "tables" -> Map.of("tables", List.of(Map.of("name", "cases")));
       case "indexes" ->
           Map.of("indexes", List.of(Map.of("name", "i", "fields", List.of("status"))));

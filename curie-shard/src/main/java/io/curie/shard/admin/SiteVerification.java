@@ -3,6 +3,7 @@ package io.curie.shard.admin;
 import io.curie.control.api.AdminArguments;
 import io.curie.crdt.RecordKey;
 import io.curie.partition.scrub.TableDigest;
+import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Limits;
 import io.curie.protocol.Response;
 import io.curie.protocol.Value;
@@ -43,7 +44,17 @@ public final class SiteVerification {
     siteClient.broadcast(
         shard -> new ReplicaRequest.VerifyShard(siteClient.selector().getPartitions(shard), tables),
         TIMEOUT,
-        replies -> callback.accept(new Response.Admin(summarize(siteClient, replies))));
+        replies ->
+            callback.accept(
+                replies.values().stream().anyMatch(SiteVerification::isOverloaded)
+                    ? new Response.Failure(
+                        ErrorCode.OVERLOADED, "a shard is overloaded, or runs another verify")
+                    : new Response.Admin(summarize(siteClient, replies))));
+  }
+
+  private static boolean isOverloaded(ReplicaReply reply) {
+    return reply instanceof ReplicaReply.Failed failed
+        && failed.failure().code() == ErrorCode.OVERLOADED;
   }
 
   private static Value summarize(SiteClient siteClient, Map<Address, ReplicaReply> replies) {

@@ -1,0 +1,113 @@
+package io.curie.crdt;
+
+import io.curie.protocol.FieldEdit;
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.RecordBody;
+import io.curie.protocol.TypedValue;
+import io.curie.protocol.Value;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * Copies a record by repeating the writes that its entries come from. Unlike in {@link
+ * io.curie.protocol.RecordContent#toEditSteps}, no object is larger than the write that created it.
+ */
+public final class WriteReplay {
+  private final VersionVector frontier;
+  private final List<List<FieldEdit>> steps = new ArrayList<>();
+
+  /** By path, the number of steps up to its last edit. */
+  private final NavigableMap<FieldPath, Integer> stepCounts = new TreeMap<>();
+
+  private WriteReplay(VersionVector frontier) {
+    this.frontier = frontier;
+  }
+
+  /** Returns the edits of the updates that create a copy of {@code record}, in order. */
+  public static List<List<FieldEdit>> listSteps(CrdtRecord record) {
+    record TypedPath(FieldPath path, int kind) {}
+    Map<Stamp, List<Entry>> writes = new TreeMap<>();
+    Map<TypedPath, List<Entry>> setsAndCounters = new LinkedHashMap<>();
+    for (Entry entry : Entries.removeOrphanFloors(record.openReader().listAll(), _ -> true)) {
+      if (entry.pathLength() > 0) {
+        switch (entry.getKind()) {
+          case EntryKey.MARKER, EntryKey.REGISTER ->
+              writes.computeIfAbsent(entry.stamp(), _ -> new ArrayList<>()).add(entry);
+          case EntryKey.ELEMENT, EntryKey.COUNTER ->
+              setsAndCounters
+                  .computeIfAbsent(
+                      new TypedPath(
+                          EntryKey.decodePath(entry.bytes(), entry.offset(), entry.pathLength()),
+                          entry.getKind()),
+                      _ -> new ArrayList<>())
+                  .add(entry);
+          default -> {}
+        }
+      }
+    }
+    var replay = new WriteReplay(record.getFrontier());
+    writes.values().forEach(replay::addEntries);
+    setsAndCounters.values().forEach(replay::addEntries);
+    if (!render(record).deletedConcurrently()) {
+      // Concurrent values alone create a record that is marked as deleted concurrently.
+      replay.steps.addFirst(List.of());
+    }
+    return replay.steps;
+  }
+
+  private static RecordBody render(CrdtRecord record) {
+    return RecordBody.fromBytes(record.render(null, List.of()));
+  }
+
+  private void addEntries(List<Entry> entries) {
+    CrdtRecord part =
+        CrdtRecord.EMPTY.join(
+            VersionVector.EMPTY,
+            RecordDiff.create(entries, frontier, VersionVector.EMPTY),
+            VersionVector.EMPTY);
+    addFields(new Field(entries, 0), render(part).fields());
+  }
+
+  private void addFields(Field map, Value.ObjectValue values) {
+    for (Field field : map.listChildren()) {
+      switch (field.getKind()) {
+        case EntryKey.ELEMENT -> addPut(field.getPath(), TypedValue.Type.SET, values);
+        case EntryKey.COUNTER -> addPut(field.getPath(), TypedValue.Type.COUNTER, values);
+        default -> {
+          if (field.entries().getFirst().pathLength() == field.pathLength()) {
+            addPut(field.getPath(), TypedValue.Type.PLAIN, values);
+          } else {
+            addFields(field, values);
+          }
+        }
+      }
+    }
+  }
+
+  /** Adds the edit to the first step that follows all edits of overlapping paths. */
+  private void addPut(FieldPath path, TypedValue.Type type, Value.ObjectValue values) {
+    int index = 0;
+    for (var descendant : stepCounts.tailMap(path).entrySet()) {
+      if (!descendant.getKey().startsWith(path)) {
+        break;
+      }
+      index = Math.max(index, descendant.getValue());
+    }
+    for (int length = 1; length < path.segments().size(); length++) {
+      index =
+          Math.max(
+              index, stepCounts.getOrDefault(new FieldPath(path.segments().subList(0, length)), 0));
+    }
+    if (index == steps.size()) {
+      steps.add(new ArrayList<>());
+    }
+    var value = new TypedValue(type, Objects.requireNonNull(values.get(path)));
+    steps.get(index).add(new FieldEdit.Put(path, value, /* isConcurrent= */ true));
+    stepCounts.put(path, index + 1);
+  }
+}
