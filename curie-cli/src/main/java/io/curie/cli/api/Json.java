@@ -35,7 +35,11 @@ public final class Json {
       JsonFactory.builder()
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .streamReadConstraints(
-              StreamReadConstraints.builder().maxNameLength(Limits.MAX_BODY_BYTES).build())
+              StreamReadConstraints.builder()
+                  .maxNameLength(Limits.MAX_BODY_BYTES)
+                  // A page of a backup is one string, and a merged record has no size limit.
+                  .maxStringLength(Integer.MAX_VALUE)
+                  .build())
           .build();
   private static final ObjectMapper MAPPER =
       new ObjectMapper()
