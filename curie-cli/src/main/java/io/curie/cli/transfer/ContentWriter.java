@@ -381,7 +381,15 @@ public final class ContentWriter {
             .filter(version -> version.length > 0)
             .toList();
     if (versions.isEmpty()) {
-      return client.execute(read);
+      Response response = client.execute(read);
+      // A get returns a record of any size.
+      if (Responses.isTooLarge(response)
+          && rows.size() == 1
+          && client.execute(new Request.Get(table, rows.getFirst().key(), null))
+              instanceof Response.Found found) {
+        return new Response.Records(List.of(found.record()));
+      }
+      return response;
     }
     return switch (client.execute(new Request.After(versions, read))) {
       // The secret was rotated since the export.
