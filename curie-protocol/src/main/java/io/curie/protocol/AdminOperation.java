@@ -14,6 +14,7 @@ public enum AdminOperation {
   NODE_REMOVE(Service.COORDINATOR),
   NODE_OK_TO_STOP(Service.COORDINATOR),
   SITE_DESCRIBE(Service.COORDINATOR),
+  SITE_GET_EPOCHS(Service.COORDINATOR),
   SITE_FENCE(Service.COORDINATOR),
   SITE_OPEN(Service.COORDINATOR),
   SITE_RETIRE(Service.COORDINATOR),
@@ -62,6 +63,14 @@ public enum AdminOperation {
   public boolean changesCatalog() {
     return (service == Service.CREDENTIALS || service == Service.TABLE_DROPS)
         && !ReadOnlyOperations.containsName(wireName);
+  }
+
+  /** Returns whether this operation edits the site's nodes, and so honors an idempotency key. */
+  public boolean changesNodes() {
+    return switch (this) {
+      case NODE_ADD, NODE_DRAIN, NODE_REPLACE, NODE_SET_ENDPOINTS, NODE_REMOVE -> true;
+      default -> false;
+    };
   }
 
   public String getWireName() {

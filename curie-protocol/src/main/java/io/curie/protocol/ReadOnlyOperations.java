@@ -11,6 +11,7 @@ public final class ReadOnlyOperations {
           AdminOperation.LAYOUT_GET_VERSION,
           AdminOperation.NODE_OK_TO_STOP,
           AdminOperation.SITE_DESCRIBE,
+          AdminOperation.SITE_GET_EPOCHS,
           AdminOperation.BACKUP_CHECK,
           AdminOperation.BACKUP_READ,
           AdminOperation.SALVAGE_READ,

@@ -82,8 +82,8 @@ public sealed interface Request {
   }
 
   /**
-   * Gives an idempotency key to a change of a table, index or token, so that its attempts apply
-   * once within a site. Other administrative operations ignore the key.
+   * Gives an idempotency key to a change of a table, index, token or node, so that its attempts
+   * apply once within a site. Other administrative operations ignore the key.
    */
   @Tag(22)
   record Keyed(String idempotencyKey, Request request) implements Request {

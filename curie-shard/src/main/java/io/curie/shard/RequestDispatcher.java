@@ -9,11 +9,14 @@ import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Limits;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
+import io.curie.protocol.Value;
 import io.curie.records.IndexDefinition;
 import io.curie.shard.admin.CatalogService;
 import io.curie.shard.admin.CatalogWriter;
 import io.curie.shard.admin.CredentialService;
+import io.curie.shard.admin.DroppedTableCleaner;
 import io.curie.shard.admin.MaintenanceService;
+import io.curie.shard.admin.SiteBarrier;
 import io.curie.shard.admin.SiteVerification;
 import io.curie.shard.admin.TableDropService;
 import io.curie.shard.catalog.Catalog;
@@ -26,9 +29,12 @@ import io.curie.shard.record.WriteService;
 import io.curie.shard.replica.RecordRenderer;
 import io.curie.shard.replica.Tokens;
 import io.curie.shard.rpc.CallServer;
+import io.curie.shard.rpc.LeaderWrite;
 import io.curie.shard.rpc.SiteClient;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Resolves an admitted request's names in the catalog, and starts the operation that serves it. */
 final class RequestDispatcher {
@@ -51,7 +57,8 @@ final class RequestDispatcher {
       SiteDirectory directory,
       RecordRenderer renderer,
       CatalogCache catalogs,
-      ReplicaExecutor localExecutor) {
+      ReplicaExecutor localExecutor,
+      SiteBarrier barrier) {
     this.siteClient = siteClient;
     this.epochs = epochs;
     this.directory = directory;
@@ -61,7 +68,7 @@ final class RequestDispatcher {
     writes = new WriteService(siteClient, renderer.contextAuthenticator());
     queries = new QueryService(siteClient, epochs, tokens, localExecutor.counter());
     catalogService = new CatalogService(siteClient, catalogs, gets, new CatalogWriter(writes));
-    drops = new TableDropService(catalogService, queries);
+    drops = new TableDropService(catalogService, queries, barrier);
     credentials =
         new CredentialService(catalogService, directory, siteClient.environment().clock());
     maintenance = new MaintenanceService(siteClient, directory);
@@ -91,6 +98,19 @@ final class RequestDispatcher {
    */
   void dispatch(
       Request request, boolean allowsStaleness, long deadlineNanos, Consumer<Response> callback) {
+    RequestDispatcher dispatcher =
+        Request.Keyed.acceptsRequest(request)
+            ? new RequestDispatcher(this, createWriter(request, deadlineNanos))
+            : this;
+    dispatcher.startOperation(request, allowsStaleness, deadlineNanos, callback);
+  }
+
+  private CatalogWriter createWriter(Request request, long deadlineNanos) {
+    return new CatalogWriter(writes, request, () -> siteClient.hasPassed(deadlineNanos));
+  }
+
+  private void startOperation(
+      Request request, boolean allowsStaleness, long deadlineNanos, Consumer<Response> callback) {
     try {
       checkDeadline(deadlineNanos);
       switch (request) {
@@ -98,7 +118,7 @@ final class RequestDispatcher {
             drops.withResolvedDrops(
                 put.table()::equals,
                 callback,
-                catalog -> catalogService.putTable(catalog, put, callback));
+                catalog -> catalogService.putTable(catalog, put, drops, callback));
         case Request.TableRequest tableRequest ->
             resolveTable(tableRequest, allowsStaleness, deadlineNanos, callback);
         case Request.ListTables _ ->
@@ -119,13 +139,32 @@ final class RequestDispatcher {
       executeAdmin(admin, callback);
       return;
     }
-    var writer = new CatalogWriter(writes, keyed, () -> siteClient.hasPassed(deadlineNanos));
-    new RequestDispatcher(this, writer)
-        .dispatch(
-            keyed.request(),
-            /* allowsStaleness= */ false,
-            deadlineNanos,
-            response -> writer.finishAttempt(response, callback));
+    CatalogWriter writer = createWriter(keyed, deadlineNanos);
+    var attempt = new RequestDispatcher(this, writer);
+    Response success = findSingleChangeResult(keyed.request());
+    attempt.startOperation(
+        keyed.request(),
+        /* allowsStaleness= */ false,
+        deadlineNanos,
+        response -> {
+          if (success != null
+              && response instanceof Response.Failure refusal
+              && !LeaderWrite.isTransient(refusal.code())) {
+            attempt.catalogService.refuseUnlessRepeated(refusal, success, callback);
+          } else {
+            writer.finishAttempt(response, callback);
+          }
+        });
+  }
+
+  /** Returns the result of {@code request} if one write of the catalog completes it. */
+  private static @Nullable Response findSingleChangeResult(Request request) {
+    return switch (request) {
+      case Request.PutIndex _, Request.DropIndex _ -> new Response.Done();
+      case Request.Admin admin when admin.findOperation() == AdminOperation.TABLE_DROP ->
+          new Response.Admin(Value.from(Map.of()));
+      default -> null;
+    };
   }
 
   private void executeAdmin(Request.Admin request, Consumer<Response> callback) {
@@ -141,6 +180,10 @@ final class RequestDispatcher {
       case TABLE_DROPS -> drops.dropTable(catalogService, arguments, callback);
       case COORDINATOR -> throw new IllegalArgumentException("the router serves " + operation);
     }
+  }
+
+  DroppedTableCleaner createCleaner() {
+    return new DroppedTableCleaner(siteClient, drops);
   }
 
   void confirmSuspendedTokens() {
@@ -209,7 +252,7 @@ final class RequestDispatcher {
       case Request.ReadChanges read ->
           new ChangeFeedRead(siteClient, tokens, directory.getLayout().actor(), read, callback)
               .startRound();
-      case Request.PutTable put -> catalogService.putTable(catalog, put, callback);
+      case Request.PutTable put -> catalogService.putTable(catalog, put, drops, callback);
       case Request.GetTable _ -> callback.accept(describeTable(table));
       case Request.PutIndex put -> catalogService.putIndex(put, callback);
       case Request.DropIndex drop ->
@@ -220,9 +263,7 @@ final class RequestDispatcher {
               indexes -> callback.accept(indexes.getFirst()));
       case Request.ListIndexes _ ->
           catalogService.describeIndexes(
-              catalog.getIndexes().stream()
-                  .filter(index -> index.table().equals(table.name()))
-                  .toList(),
+              catalog.listIndexes(table.name()),
               indexes -> callback.accept(new Response.Indexes(indexes)));
     }
   }

@@ -1,10 +1,12 @@
 package io.curie.shard;
 
+import io.curie.control.api.AdminArguments;
 import io.curie.control.api.EpochService;
 import io.curie.control.api.SiteDirectory;
 import io.curie.crdt.ContextAuthenticator;
 import io.curie.crdt.ReadCache;
 import io.curie.partition.Maintenance;
+import io.curie.partition.Partition;
 import io.curie.partition.Partitions;
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.CurieException;
@@ -12,6 +14,7 @@ import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Response.Failure;
+import io.curie.protocol.Value;
 import io.curie.records.IndexDefinition;
 import io.curie.records.RecordStore;
 import io.curie.runtime.Address;
@@ -22,8 +25,10 @@ import io.curie.runtime.Scheduler;
 import io.curie.runtime.memory.MemoryBudget;
 import io.curie.runtime.work.WorkScheduler;
 import io.curie.shard.admin.ChunkUploads;
+import io.curie.shard.admin.DroppedTableCleaner;
 import io.curie.shard.admin.MaintenanceExecutor;
 import io.curie.shard.admin.ShardVerifier;
+import io.curie.shard.admin.SiteBarrier;
 import io.curie.shard.admission.AdmissionControl;
 import io.curie.shard.admission.RequestSize;
 import io.curie.shard.catalog.Catalog;
@@ -55,7 +60,9 @@ import io.curie.shard.rpc.RequestMessage;
 import io.curie.shard.rpc.SiteClient;
 import io.curie.storage.Store;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -67,6 +74,7 @@ import java.util.function.LongConsumer;
 public final class RequestRouter {
   private static final int MAX_LONG_POLL_COUNT = 1024;
   private static final Duration CONFIRMATION_PERIOD = Duration.ofSeconds(1);
+  private static final Duration CLEANER_POLL_PERIOD = Duration.ofSeconds(10);
 
   private static final Failure OVERLOADED =
       new Failure(ErrorCode.OVERLOADED, "the node has too many requests in flight");
@@ -76,6 +84,7 @@ public final class RequestRouter {
   private final Environment environment;
   private final SiteDirectory directory;
   private final EpochService epochs;
+  private final Partitions partitions;
   private final BiConsumer<Request.Admin, Consumer<Response>> controlHandler;
   private final AdmissionControl admission;
   private final Tokens tokens;
@@ -110,6 +119,7 @@ public final class RequestRouter {
     this.environment = environment;
     this.directory = directory;
     this.epochs = epochs;
+    this.partitions = partitions;
     this.controlHandler = controlHandler;
     ClusterConfig cluster = environment.cluster();
     Scheduler scheduler = environment.scheduler();
@@ -154,7 +164,15 @@ public final class RequestRouter {
                 maintenance, readBatcher, new ChunkUploads(environment, partitions, maintenance)));
     refusalClassifier = new RefusalClassifier(environment, partitions, epochs);
     callServer = new CallServer(environment, this::execute);
-    dispatcher = new RequestDispatcher(siteClient, epochs, directory, renderer, catalogs, executor);
+    dispatcher =
+        new RequestDispatcher(
+            siteClient,
+            epochs,
+            directory,
+            renderer,
+            catalogs,
+            executor,
+            new SiteBarrier(siteClient, controlHandler));
   }
 
   /** Starts the periodic refresh of the catalog, and a {@link FirstBuildReporter}. */
@@ -170,6 +188,15 @@ public final class RequestRouter {
         .schedulePoll();
     if (environment.address().shard() == 0) {
       environment.scheduler().repeat(CONFIRMATION_PERIOD, dispatcher::confirmSuspendedTokens);
+      DroppedTableCleaner cleaner = dispatcher.createCleaner();
+      environment.scheduler().repeat(CLEANER_POLL_PERIOD, () -> pollCleaner(cleaner));
+    }
+  }
+
+  private void pollCleaner(DroppedTableCleaner cleaner) {
+    Partition replica = partitions.get(CatalogCache.SYSTEM_PARTITION);
+    if (replica != null && replica.getLeaderNode() == environment.address().node()) {
+      cleaner.startRoundIfDue(catalogs.get());
     }
   }
 
@@ -215,7 +242,8 @@ public final class RequestRouter {
   public void submit(Request request, Consumer<Response> callback) {
     Request operation = request.unwrap();
     if (operation instanceof Request.Admin admin && isForCoordinator(admin)) {
-      controlHandler.accept(admin, callback); // Operators need the status most during an overload.
+      // Operators need the status most during an overload.
+      controlHandler.accept(addIdempotencyKey(admin, request), callback);
     } else if (!directory.hasLayout()) {
       callback.accept(NO_LAYOUT);
     } else if (operation instanceof Request.GetTopology) {
@@ -230,6 +258,20 @@ public final class RequestRouter {
   private static boolean isForCoordinator(Request.Admin request) {
     AdminOperation operation = request.findOperation();
     return operation != null && operation.getService() == AdminOperation.Service.COORDINATOR;
+  }
+
+  private static Request.Admin addIdempotencyKey(Request.Admin admin, Request request) {
+    AdminOperation operation = admin.findOperation();
+    Request inner = request instanceof Request.After(_, Request wrapped) ? wrapped : request;
+    if (operation == null
+        || !operation.changesNodes()
+        || !(inner instanceof Request.Keyed keyed)
+        || !(admin.arguments() instanceof Value.ObjectValue object)) {
+      return admin;
+    }
+    Map<String, Value> arguments = new HashMap<>(object.members());
+    arguments.put(AdminArguments.IDEMPOTENCY_KEY, Value.of(keyed.idempotencyKey()));
+    return new Request.Admin(operation, Value.from(arguments));
   }
 
   private static boolean isRestoreStep(Request operation) {

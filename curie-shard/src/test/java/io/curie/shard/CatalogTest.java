@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class CatalogTest {
   private static final Request COUNT_ALL = new Request.Count(TABLE, "index", Where.ALL, null);
@@ -92,11 +91,10 @@ final class CatalogTest {
   }
 
   @Test
-  @ExpectedToFail("the marker of a dropped table is never removed")
   void droppedTableIsForgotten() {
     createAndDropTable("import");
 
-    site.runFor(Duration.ofMinutes(30));
+    IntStream.range(0, 7).forEach(_ -> site.runFor(Duration.ofMinutes(1)));
 
     assertThat(site.getRouter(0).getCatalog().getDroppedTables()).isEmpty();
   }

@@ -8,9 +8,11 @@ import io.curie.control.api.EpochService;
 import io.curie.control.api.PartitionProgress;
 import io.curie.control.api.ShardWeight;
 import io.curie.control.api.SiteDirectory;
+import io.curie.control.api.SiteEpochs;
 import io.curie.control.api.SiteLayout;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.Partition;
+import io.curie.protocol.AdminOperation;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.ErrorCode;
@@ -19,6 +21,7 @@ import io.curie.protocol.Partitioner;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
+import io.curie.protocol.Value;
 import io.curie.records.RecordStore;
 import io.curie.runtime.Address;
 import io.curie.runtime.Clock;
@@ -151,7 +154,7 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
               /* maintenance= */ null,
               this,
               this,
-              (admin, callback) -> callback.accept(new Response.Admin(admin.arguments())));
+              (admin, callback) -> callback.accept(new Response.Admin(answerAdmin(admin))));
       routers.put(address, router);
       router.start(_ -> {});
     }
@@ -229,6 +232,14 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
       assertThat(nowNanos).as("simulated time").isLessThan(deadlineNanos);
       nowNanos = nextNanos;
     }
+  }
+
+  /** Stands for a coordinator whose peers have all of its epochs. */
+  private static Value answerAdmin(Request.Admin admin) {
+    VersionVector epochs = VersionVector.EMPTY.with(0, 1);
+    return admin.findOperation() == AdminOperation.SITE_GET_EPOCHS
+        ? new SiteEpochs(epochs, epochs, epochs).toValue()
+        : admin.arguments();
   }
 
   void runFor(Duration duration) {

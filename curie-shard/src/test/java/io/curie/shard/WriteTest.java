@@ -107,7 +107,7 @@ final class WriteTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"plain", "after", "definition"})
+  @ValueSource(strings = {"plain", "after", "definition", "unkeyed definition"})
   void writeThatWaitedThroughLongPauseIsNeverProposed(String kind) {
     for (int step = 0; step < 100; step++) {
       byte[] version = site.update("other", Update.builder().set("step", step)).version();
@@ -119,6 +119,7 @@ final class WriteTest {
                 case "after" -> new Request.After(List.of(version), write);
                 case "definition" ->
                     new Request.Keyed("paused", new Request.PutTable("table" + step, true));
+                case "unkeyed definition" -> new Request.PutTable("table" + step, true);
                 default -> write;
               });
       site.runFor(Duration.ofNanos(50_000L * step));

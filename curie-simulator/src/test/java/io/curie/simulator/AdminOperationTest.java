@@ -33,6 +33,25 @@ final class AdminOperationTest {
   }
 
   @Test
+  void lateAttemptOfANodeOperationUndoesNoLaterOne() {
+    var script = new ScriptedCluster(1, 1, ScriptedCluster.SMALL_BOUNDS);
+    var operator = new SiteOperator(script, 0);
+    Map<String, ?> node =
+        Map.of("id", 7, "zone", "a", "peer_endpoint", "spare:1", "client_endpoint", "spare:2");
+    var first =
+        new Request.Keyed("retried", new Request.Admin(AdminOperation.NODE_ADD, Value.from(node)));
+    assertThat(script.call(0, first)).isInstanceOf(Response.Admin.class);
+    operator.execute("node.remove", Map.of("id", 7));
+    script.runSeconds(90);
+    script.cluster.getNodes(0).forEach(SimulatedNode::crash);
+    script.cluster.getNodes(0).forEach(SimulatedNode::start);
+    script.runSeconds(5);
+
+    assertThat(script.call(0, first)).isInstanceOf(Response.Admin.class);
+    assertThat(operator.listNodeValues("id")).hasSize(3);
+  }
+
+  @Test
   void unknownOperationIsAnInvalidRequest() {
     assertThat(cluster.startNodes()).isTrue();
     for (String name : List.of("stats", "node_add", "backup.list", "credential.get")) {

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes of tables, indexes and tokens that are concurrent, or arrive again after later ones. */
 final class DefinitionOrderTest {
@@ -120,13 +119,101 @@ final class DefinitionOrderTest {
   }
 
   @Test
-  @ExpectedToFail("creating a dropped table again deletes its index definitions in all sites")
   void concurrentWriteRestoresTheIndexesOfRecreatedTable() {
     script.isolate(0);
     script.update(1, "case", Update.builder().set("status", "open"));
     callAll(0, DROP_TABLE, PUT_TABLE);
     healSites();
 
+    assertThat(script.call(1, GET_INDEX)).isInstanceOf(Response.IndexInfo.class);
+  }
+
+  @Test
+  void recreationWaitsForAConcurrentWriteOfAConnectedSite() {
+    script.cluster.getNodes(0).getFirst().submit(DROP_TABLE, _ -> {});
+    script.update(1, "case", Update.builder().set("status", "open"));
+    callAll(0, PUT_TABLE);
+    script.runSeconds(3);
+
+    assertThat(script.call(1, GET_INDEX)).isInstanceOf(Response.IndexInfo.class);
+  }
+
+  @Test
+  void unusedTableIsRecreatedWithoutIndexes() {
+    callAll(0, DROP_TABLE, PUT_TABLE);
+
+    assertThat(script.call(0, new Request.ListIndexes(TABLE)))
+        .isEqualTo(new Response.Indexes(List.of()));
+  }
+
+  @Test
+  void indexThatARecreationKeptYieldsToAConcurrentReplacement() {
+    List<FieldPath> fields = List.of(FieldPath.parse("ward"));
+    script.isolate(0);
+    callAll(1, new Request.PutIndex(TABLE, INDEX, fields));
+    callAll(0, DROP_TABLE, PUT_TABLE);
+    healSites();
+
+    assertThat(((Response.IndexInfo) script.call(0, GET_INDEX)).fields()).isEqualTo(fields);
+    callAll(0, DROP_INDEX);
+    assertThat(script.call(0, GET_INDEX)).isInstanceOf(Response.Failure.class);
+  }
+
+  @Test
+  void recreationDefeatsARemoteDropThatArrivesMeanwhile() {
+    for (int delayMillis = 0; delayMillis <= 200; delayMillis += 4) {
+      script.cluster.getNodes(1).getFirst().submit(DROP_TABLE, _ -> {});
+      callAll(0, DROP_TABLE);
+      script.runSeconds(delayMillis / 1000.0);
+      callAll(0, PUT_TABLE, GET_TABLE);
+      script.runSeconds(1);
+    }
+  }
+
+  @Test
+  void defaultRecreationLeavesTheSettingOfAConcurrentOne() {
+    var unprotected = new Request.PutTable(TABLE, false);
+    callAll(0, unprotected, DROP_TABLE);
+    for (SimulatedNode node : script.cluster.getNodes(0)) {
+      node.submit(unprotected, _ -> {});
+      node.submit(PUT_TABLE, _ -> {});
+    }
+    script.runSeconds(5);
+
+    assertThat(script.call(0, GET_TABLE)).isEqualTo(new Response.TableInfo(TABLE, false));
+  }
+
+  @Test
+  void retryOfAppliedDropSucceeds() {
+    for (Request drop : List.of(DROP_INDEX, DROP_TABLE)) {
+      var keyed = new Request.Keyed("retried", drop);
+      Response first = script.call(0, keyed);
+      assertThat(script.call(0, keyed)).isEqualTo(first).isNotInstanceOf(Response.Failure.class);
+      var refused = new Request.Keyed("other", drop);
+      assertThat(List.of(script.call(0, refused), script.call(0, refused)))
+          .hasOnlyElementsOfType(Response.Failure.class);
+    }
+  }
+
+  @Test
+  void droppedTableIsForgottenOnlyIfAllSitesLeftItEmpty() {
+    script.isolate(0);
+    script.update(1, "case", Update.builder().set("status", "open"));
+    callAll(
+        0,
+        DROP_TABLE,
+        new Request.PutTable("other", null),
+        new Request.PutIndex("other", INDEX, List.of(FieldPath.parse("status"))),
+        createAdmin(AdminOperation.TABLE_DROP, Map.of("table", "other")));
+    script.runSeconds(400);
+    script.heal();
+    script.runSeconds(400);
+
+    // A site that is cut off would keep any index that it still knows.
+    script.isolate(0);
+    callAll(1, new Request.PutTable("other", null));
+    assertThat(script.call(1, new Request.ListIndexes("other")))
+        .isEqualTo(new Response.Indexes(List.of()));
     assertThat(script.call(1, GET_INDEX)).isInstanceOf(Response.IndexInfo.class);
   }
 

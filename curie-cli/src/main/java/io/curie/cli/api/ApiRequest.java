@@ -34,7 +34,7 @@ public record ApiRequest(
   public static ApiRequest administer(AdminOperation operation, Map<String, ?> arguments) {
     String path = "/v1/admin/" + operation.getWireName();
     JsonNode body = Json.toTree(arguments);
-    return operation.changesCatalog()
+    return operation.changesCatalog() || operation.changesNodes()
         ? createWrite("POST", path, body)
         : create("POST", path, body);
   }

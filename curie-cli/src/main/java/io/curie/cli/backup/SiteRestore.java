@@ -12,18 +12,12 @@ import io.curie.partition.catchup.RestoreChunks;
 import io.curie.partition.catchup.Row;
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.ByteWriter;
-import io.curie.protocol.Limits;
-import io.curie.protocol.RecordBody;
-import io.curie.protocol.Value;
 import io.curie.records.KeyedRecord;
-import io.curie.shard.catalog.Catalog;
 import io.curie.shard.catalog.Credential;
-import io.curie.shard.catalog.cache.CatalogCache;
 import io.curie.support.Parallel;
 import io.curie.support.Polling;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
@@ -109,18 +103,8 @@ public record SiteRestore(ApiClient site, BackupDirectory directory) {
 
   /** A token in the backup may have been revoked since, so it must not be valid on admission. */
   private void suspendTokens(Manifest manifest) throws IOException {
-    Map<String, Value> definitions = new HashMap<>();
-    try (var reader =
-        PartitionReader.open(
-            directory, directory.readChain(manifest), CatalogCache.SYSTEM_PARTITION)) {
-      for (KeyedRecord next = reader.readRecord(); next != null; next = reader.readRecord()) {
-        if (next.key().getTable().equals(Limits.SYSTEM_TABLE) && next.record().isPresent()) {
-          RecordBody body = RecordBody.fromBytes(next.record().render(null, List.of()));
-          definitions.putAll(Catalog.listDefinitions(next.key().getKey(), body));
-        }
-      }
-    }
-    List<Credential> credentials = new Catalog(Value.from(definitions)).getCredentials().getAll();
+    List<Credential> credentials =
+        BackupCatalog.readCatalog(directory, manifest).getCredentials().getAll();
     for (List<Credential> batch : Lists.partition(credentials, SUSPENSION_BATCH_SIZE)) {
       List<String> hashes = batch.stream().map(Credential::tokenHash).toList();
       site.send(

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The arguments of an administrative operation. A bad one is an {@code invalid_request}. */
 public final class AdminArguments {
+  /** The member in which a gateway passes a request's idempotency key to the coordinator. */
+  public static final String IDEMPOTENCY_KEY = "idempotency_key";
+
   private final Map<String, Value> members;
 
   public AdminArguments(Value arguments) {

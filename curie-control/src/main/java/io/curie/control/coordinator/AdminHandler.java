@@ -1,17 +1,21 @@
 package io.curie.control.coordinator;
 
+import com.google.common.hash.Hashing;
 import io.curie.control.api.AdminArguments;
+import io.curie.control.api.SiteEpochs;
 import io.curie.control.api.SiteLayout;
 import io.curie.control.coordinator.CoordinatorMessage.AdminReply;
 import io.curie.control.coordinator.CoordinatorMessage.AdminRequest;
 import io.curie.control.coordinator.CoordinatorMessage.AdminRetry;
 import io.curie.control.layout.LayoutEditor;
+import io.curie.crdt.VersionVector;
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.Value;
 import io.curie.runtime.Address;
 import io.curie.runtime.Environment;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -30,6 +34,7 @@ final class AdminHandler {
   private final NodeTracker nodes;
   private final BackupOperations backups;
   private final Retirements retirements;
+  private final List<SiteLink> links;
   private final Supplier<StatusReport> statusSupplier;
   private final Set<Long> runningChangeIds = new HashSet<>();
   private long nonce;
@@ -42,6 +47,7 @@ final class AdminHandler {
       NodeTracker nodes,
       BackupOperations backups,
       Retirements retirements,
+      List<SiteLink> links,
       Supplier<StatusReport> statusSupplier) {
     this.environment = environment;
     this.term = term;
@@ -50,6 +56,7 @@ final class AdminHandler {
     this.nodes = nodes;
     this.backups = backups;
     this.retirements = retirements;
+    this.links = links;
     this.statusSupplier = statusSupplier;
     nonce = environment.random().nextLong();
   }
@@ -58,7 +65,7 @@ final class AdminHandler {
   void receive(Address source, AdminRequest request) {
     Runnable answer = () -> answerRequest(source, request);
     switch (request.operation()) {
-      case STATUS, SITE_DESCRIBE -> answer.run();
+      case STATUS, SITE_DESCRIBE, SITE_GET_EPOCHS -> answer.run();
       // Only reports that follow the request show a node that was stopped just before it.
       case NODE_OK_TO_STOP -> environment.scheduler().schedule(NodeTracker.HEALTH_TIMEOUT, answer);
       case LAYOUT_GET_VERSION -> layoutManager.confirmLeadership(answer);
@@ -102,6 +109,7 @@ final class AdminHandler {
       case LAYOUT_GET_VERSION -> onResult.accept(describeLayoutVersion());
       case SITE_DESCRIBE ->
           onResult.accept(retirements.describeSite(new AdminArguments(arguments)));
+      case SITE_GET_EPOCHS -> onResult.accept(getSiteEpochs().toValue());
       case SITE_FENCE -> onResult.accept(retirements.fence(new AdminArguments(arguments)));
       case BACKUP_PIN, BACKUP_UNPIN, BACKUP_CHECK, BACKUP_RESTORE ->
           onResult.accept(backups.execute(operation, new AdminArguments(arguments), retirements));
@@ -110,13 +118,43 @@ final class AdminHandler {
       case NODE_OK_TO_STOP ->
           onResult.accept(
               new NodeOperations(layout, arguments).checkStop(nodes.listUnhealthyNodes(layout)));
-      default -> commitEdit(new NodeOperations(layout, arguments).planEdit(operation), onResult);
+      default -> editNodes(request, new NodeOperations(layout, arguments), onResult);
     }
+  }
+
+  /** A client's delayed attempt can fetch the current nonce, so it needs an idempotency key. */
+  private void editNodes(
+      AdminRequest request, NodeOperations operations, Consumer<Value> onResult) {
+    if (!new AdminArguments(request.arguments()).contains(AdminArguments.IDEMPOTENCY_KEY)) {
+      commitEdit(operations.planEdit(request.operation()), onResult);
+      return;
+    }
+    Value identity = Value.from(List.of(request.operation().getWireName(), request.arguments()));
+    layoutManager.commitEditOnce(
+        Hashing.sha256().hashBytes(identity.toBytes()).asLong(),
+        () -> operations.planEdit(request.operation()),
+        term.createListener(() -> onResult.accept(describeLayoutVersion())));
   }
 
   private void commitEdit(Consumer<LayoutEditor> edit, Consumer<Value> onResult) {
     layoutManager.commitEdit(
         edit, term.createListener(() -> onResult.accept(describeLayoutVersion())));
+  }
+
+  private SiteEpochs getSiteEpochs() {
+    VersionVector admitted = state.getEpoch().vector();
+    VersionVector acknowledged = admitted;
+    VersionVector reported = VersionVector.EMPTY;
+    for (SiteLink link : links) {
+      PeerUpdate update = link.findLiveUpdate();
+      if (update != null) {
+        acknowledged = acknowledged.min(update.vector());
+        reported = reported.with(update.actor(), Math.max(0, update.getEpoch() - 1));
+      } else if (!state.getLayout().isRetired(link.getSite())) {
+        acknowledged = VersionVector.EMPTY;
+      }
+    }
+    return new SiteEpochs(admitted, acknowledged, reported);
   }
 
   private Value describeLayoutVersion() {

@@ -36,6 +36,10 @@ sealed interface ControlCommand {
   @Tag(3)
   record MarkComplete(@Fixed int actor) implements ControlCommand {}
 
+  /** Like {@link SetLayout}, for a request that must apply only once. */
+  @Tag(4)
+  record ApplyRequest(SiteLayout layout, @Fixed long requestId) implements ControlCommand {}
+
   default byte[] toBytes() {
     return ControlCommandCodec.encode(this, ControlCodecs.createVersionedWriter()).toByteArray();
   }

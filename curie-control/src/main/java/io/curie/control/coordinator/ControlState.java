@@ -2,6 +2,7 @@ package io.curie.control.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.EvictingQueue;
 import io.curie.control.api.ControlCodecs;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.EpochCodec;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -36,6 +38,10 @@ final class ControlState {
 
   private static final int HISTORY_CHUNK_BYTES = 16 << 10;
 
+  /** Exceeds the node operations of the minute for which a paused node can hold an attempt. */
+  private static final int MAX_REQUEST_ID_COUNT = 256;
+
+  private final Queue<Long> requestIds = EvictingQueue.create(MAX_REQUEST_ID_COUNT);
   private final Store store;
   private final Map<Integer, SequenceLog> histories = new TreeMap<>();
   private final Set<Integer> completeActors = new TreeSet<>();
@@ -61,6 +67,10 @@ final class ControlState {
       if (reader.hasRemaining()) {
         completeActors.addAll(ControlCodecs.readIds(reader));
       }
+      requestIds.clear();
+      if (reader.hasRemaining()) {
+        requestIds.addAll(reader.readList(ByteReader::readLong));
+      }
     }
   }
 
@@ -69,6 +79,7 @@ final class ControlState {
     writer.writeNullable(layout, SiteLayout::encode).writeNullable(epoch, EpochCodec::encode);
     TermHistoryCodec.encode(terms, writer.writeBoolean(isRolledBack));
     ControlCodecs.writeIds(List.copyOf(completeActors), writer);
+    writer.writeList(List.copyOf(requestIds), (id, output) -> output.writeLong(id));
     store.put(StoreTable.STREAMS, KEY_PREFIX, writer.toByteArray());
     histories.values().forEach(SequenceLog::save);
   }
@@ -77,6 +88,10 @@ final class ControlState {
     switch (command) {
       case StartEpoch start -> startEpoch(start);
       case SetLayout set -> layout = set.layout();
+      case ControlCommand.ApplyRequest request -> {
+        layout = request.layout();
+        requestIds.add(request.requestId());
+      }
       case MarkRolledBack _ -> isRolledBack = true;
       case ControlCommand.MarkComplete(int actor) -> completeActors.add(actor);
     }
@@ -96,6 +111,10 @@ final class ControlState {
 
   Epoch getEpoch() {
     return requireNonNull(epoch, "no epoch is committed");
+  }
+
+  boolean hasApplied(long requestId) {
+    return requestIds.contains(requestId);
   }
 
   boolean isRolledBack() {

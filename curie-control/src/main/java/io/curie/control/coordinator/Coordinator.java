@@ -131,6 +131,7 @@ public final class Coordinator {
             nodes,
             backups,
             retirements,
+            links,
             this::createStatusReport);
     peerUpdateSender =
         new PeerUpdateSender(

@@ -11,10 +11,12 @@ import io.curie.multiraft.BarrierListener;
 import io.curie.multiraft.Group;
 import io.curie.multiraft.GroupHost;
 import io.curie.multiraft.ProposalListener;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Commits the coordinator's changes to the layout: node lists, moves and register members. */
@@ -27,6 +29,7 @@ final class LayoutManager {
   /** A term's proposals commit in order or not at all, so each edit builds on the previous one. */
   private SiteLayout proposedLayout;
 
+  private final Set<Long> proposedRequestIds = new HashSet<>();
   private int confirmedRegisterVersion;
 
   LayoutManager(
@@ -57,6 +60,21 @@ final class LayoutManager {
   /** Proposes the result of {@code edit} even if it changes nothing, to confirm the outcome. */
   void commitEdit(Consumer<LayoutEditor> edit, ProposalListener<Boolean> listener) {
     proposeLayout(applyEdit(edit), listener);
+  }
+
+  /** Like {@link #commitEdit}, but changes nothing if an earlier attempt had {@code requestId}. */
+  void commitEditOnce(
+      long requestId,
+      Supplier<Consumer<LayoutEditor>> planner,
+      ProposalListener<Boolean> listener) {
+    proposedRequestIds.removeIf(state::hasApplied);
+    if (proposedRequestIds.contains(requestId) || state.hasApplied(requestId)) {
+      commitEdit(_ -> {}, listener);
+      return;
+    }
+    proposedLayout = applyEdit(planner.get());
+    proposedRequestIds.add(requestId);
+    group.propose(new ControlCommand.ApplyRequest(proposedLayout, requestId).toBytes(), listener);
   }
 
   /** Runs {@code onConfirmed} if no later coordinator had committed a layout before this call. */

@@ -1,18 +1,41 @@
 package io.curie.shard.admin;
 
+import io.curie.protocol.FieldEdit;
+import io.curie.protocol.FieldPath;
 import io.curie.protocol.Limits;
 import io.curie.protocol.Request;
 import io.curie.protocol.Requirement;
+import io.curie.protocol.TypedValue;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.shard.catalog.Catalog;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A write of the system table's record {@code key}. A null {@code definition} deletes it. */
+/**
+ * A write of the system table's record {@code key}. A null {@code definition} deletes it.
+ *
+ * @param isOptional whether the following changes apply although {@code require} is false
+ */
 record CatalogChange(
-    String key, @Nullable Value definition, Requirement require, byte @Nullable [] context) {
+    String key,
+    String field,
+    @Nullable Value definition,
+    Requirement require,
+    boolean isOptional,
+    byte @Nullable [] context) {
   CatalogChange(String key, @Nullable Value definition, Requirement require) {
-    this(key, definition, require, null);
+    this(key, Catalog.DEFINITION_FIELD, definition, require, false, null);
+  }
+
+  static CatalogChange putIf(Requirement require, String key, Value definition) {
+    return new CatalogChange(key, Catalog.DEFINITION_FIELD, definition, require, true, null);
+  }
+
+  /** See {@link Catalog#FALLBACK_FIELD}. */
+  static CatalogChange putFallback(String key, Value definition) {
+    return new CatalogChange(
+        key, Catalog.FALLBACK_FIELD, definition, Requirement.EXISTS, true, null);
   }
 
   static CatalogChange put(String key, Value definition) {
@@ -23,16 +46,17 @@ record CatalogChange(
     return new CatalogChange(key, null, Requirement.NONE);
   }
 
-  CatalogChange withContext(byte[] readContext) {
-    return new CatalogChange(key, definition, require, readContext);
+  CatalogChange withContext(byte @Nullable [] readContext) {
+    return new CatalogChange(key, field, definition, require, isOptional, readContext);
   }
 
   Request.RecordWrite toRequest() {
     if (definition == null) {
       return new Request.DeleteRecord(Limits.SYSTEM_TABLE, key, context, null);
     }
-    Update.Builder update = Update.builder().set(Catalog.DEFINITION_FIELD, definition);
-    return new Request.UpdateRecord(
-        Limits.SYSTEM_TABLE, key, update.require(require).context(context).build(), null);
+    // Unlike a set, a put also writes the value that was read, which then survives a deletion.
+    FieldEdit edit = new FieldEdit.Put(FieldPath.of(field), TypedValue.plain(definition), false);
+    var update = new Update(List.of(edit), /* keep= */ false, context, require);
+    return new Request.UpdateRecord(Limits.SYSTEM_TABLE, key, update, null);
   }
 }

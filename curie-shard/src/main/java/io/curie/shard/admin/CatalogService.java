@@ -17,7 +17,9 @@ import io.curie.shard.rpc.ReplicaRequest;
 import io.curie.shard.rpc.Scatter;
 import io.curie.shard.rpc.SiteClient;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -68,7 +70,11 @@ public final class CatalogService {
   }
 
   /** Declares a table, given the current {@code catalog}. */
-  public void putTable(Catalog catalog, Request.PutTable request, Consumer<Response> callback) {
+  public void putTable(
+      Catalog catalog,
+      Request.PutTable request,
+      TableDropService drops,
+      Consumer<Response> callback) {
     var table = new Catalog.Table(request.table(), !Boolean.FALSE.equals(request.requireContext()));
     boolean isDefault = request.requireContext() == null;
     Catalog.Table existing = catalog.findTable(table.name());
@@ -76,7 +82,12 @@ public final class CatalogService {
       syncAndRespond(callback);
     } else if (catalog.getDroppedTables().contains(table.name())) {
       new TableRecreation(
-              this, gets, table, current -> putTable(current, request, callback), callback)
+              this,
+              drops,
+              table,
+              isDefault,
+              current -> putTable(current, request, drops, callback),
+              callback)
           .start(catalog);
     } else {
       declareTable(table, isDefault, callback);
@@ -89,22 +100,53 @@ public final class CatalogService {
   private void declareTable(Catalog.Table table, boolean isDefault, Consumer<Response> callback) {
     Requirement require = isDefault ? Requirement.ABSENT : Requirement.NONE;
     String key = Catalog.getTableKey(table.name());
-    applyUnlessPreempted(
-        List.of(new CatalogChange(key, Catalog.toDefinition(table), require)), callback);
+    applyChanges(List.of(CatalogChange.putIf(require, key, Catalog.toDefinition(table))), callback);
   }
 
-  /** Applies {@code changes}. A failed requirement means that another request has done the rest. */
-  void applyUnlessPreempted(List<CatalogChange> changes, Consumer<Response> callback) {
-    applyChanges(
-        changes,
+  /** Reads {@code keys} in order, and calls back with the contexts of those that exist. */
+  void readContexts(
+      List<String> keys, Consumer<Response> onFailure, Consumer<Map<String, byte[]>> onSuccess) {
+    readContexts(keys.iterator(), new HashMap<>(), onFailure, onSuccess);
+  }
+
+  private void readContexts(
+      Iterator<String> keys,
+      Map<String, byte[]> contexts,
+      Consumer<Response> onFailure,
+      Consumer<Map<String, byte[]>> onSuccess) {
+    if (!keys.hasNext()) {
+      onSuccess.accept(contexts);
+      return;
+    }
+    String key = keys.next();
+    gets.getRecord(
+        new Request.Get(Limits.SYSTEM_TABLE, key, null),
         response -> {
-          if (response instanceof Failure failure
-              && failure.code() == ErrorCode.PRECONDITION_FAILED) {
-            syncAndRespond(callback);
-          } else {
-            callback.accept(response);
+          if (response instanceof Response.Found found) {
+            contexts.put(key, found.record().context());
+          } else if (!(response instanceof Failure failure)
+              || failure.code() != ErrorCode.NOT_FOUND) {
+            onFailure.accept(response);
+            return;
           }
+          siteClient
+              .environment()
+              .scheduler()
+              .defer(() -> readContexts(keys, contexts, onFailure, onSuccess));
         });
+  }
+
+  /**
+   * Answers a request of one change that the present catalog refuses. Its own earlier attempt may
+   * be the cause, in which case {@code callback} gets {@code success}.
+   */
+  public void refuseUnlessRepeated(Failure refusal, Response success, Consumer<Response> callback) {
+    runIfRepeated(
+        () ->
+            syncAndRespond(
+                response -> callback.accept(response instanceof Failure ? response : success)),
+        refusal,
+        callback);
   }
 
   public void putIndex(Request.PutIndex request, Consumer<Response> callback) {

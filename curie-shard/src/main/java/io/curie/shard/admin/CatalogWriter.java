@@ -43,7 +43,7 @@ public final class CatalogWriter {
   private final BooleanSupplier isExpired;
   private boolean hasWritten;
 
-  /** Creates a writer that any number of requests without a key may share. */
+  /** Creates a writer that any number of background tasks may share. */
   public CatalogWriter(WriteService writes) {
     this.writes = writes;
     group = null;
@@ -51,10 +51,10 @@ public final class CatalogWriter {
   }
 
   /** Creates the writer of one attempt, which writes nothing more once it {@code isExpired}. */
-  public CatalogWriter(WriteService writes, Request.Keyed request, BooleanSupplier isExpired) {
+  public CatalogWriter(WriteService writes, Request request, BooleanSupplier isExpired) {
     this.writes = writes;
     this.isExpired = isExpired;
-    group = hashRequest(request);
+    group = request instanceof Request.Keyed ? hashRequest(request) : null;
   }
 
   private static WriteId.Group hashRequest(Request request) {
@@ -105,30 +105,31 @@ public final class CatalogWriter {
 
   /** Writes {@code changes} in order, up to the first failure. */
   void writeChanges(List<CatalogChange> changes, Runnable onSuccess, Consumer<Response> onFailure) {
-    List<Request.RecordWrite> requests = changes.stream().map(CatalogChange::toRequest).toList();
     Hasher digest = Hashing.sha256().newHasher();
-    requests.forEach(request -> digest.putBytes(request.computeDigest()));
-    writeFrom(0, requests, digest.hash().asLong(), onSuccess, onFailure);
+    changes.forEach(change -> digest.putBytes(change.toRequest().computeDigest()));
+    writeFrom(0, changes, digest.hash().asLong(), onSuccess, onFailure);
   }
 
   private void writeFrom(
       int index,
-      List<Request.RecordWrite> requests,
+      List<CatalogChange> changes,
       long digest,
       Runnable onSuccess,
       Consumer<Response> onFailure) {
-    if (index == requests.size()) {
+    if (index == changes.size()) {
       onSuccess.run();
       return;
     }
     hasWritten = true;
+    CatalogChange change = changes.get(index);
     Consumer<Response> onResult =
         result -> {
-          if (result instanceof Failure failure) {
+          if (result instanceof Failure failure
+              && !(change.isOptional() && failure.code() == ErrorCode.PRECONDITION_FAILED)) {
             onFailure.accept(
                 failure.code() == ErrorCode.IDEMPOTENCY_KEY_REUSED ? SUPERSEDED : failure);
           } else {
-            writeFrom(index + 1, requests, digest, onSuccess, onFailure);
+            writeFrom(index + 1, changes, digest, onSuccess, onFailure);
           }
         };
     if (isExpired.getAsBoolean()) {
@@ -137,9 +138,9 @@ public final class CatalogWriter {
               ? CallServer.EXPIRED
               : new Failure(ErrorCode.OUTCOME_UNKNOWN, CallServer.EXPIRED.message()));
     } else if (group == null) {
-      writes.write(SYSTEM_TABLE, requests.get(index), onResult);
+      writes.write(SYSTEM_TABLE, change.toRequest(), onResult);
     } else {
-      writes.write(SYSTEM_TABLE, requests.get(index), WriteId.of(group, index, digest), onResult);
+      writes.write(SYSTEM_TABLE, change.toRequest(), WriteId.of(group, index, digest), onResult);
     }
   }
 }

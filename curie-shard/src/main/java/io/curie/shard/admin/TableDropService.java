@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * Drops tables. A drop deletes no record: it hides a table for as long as the table is empty. So a
  * write that the drop did not see, in any site, brings the table back with its indexes.
  */
-public record TableDropService(CatalogService catalogService, QueryService queries) {
+public record TableDropService(
+    CatalogService catalogService, QueryService queries, SiteBarrier barrier) {
   private static final int CONCURRENT_SCAN_COUNT = 64;
 
   /** Drops a table through {@code requestService}, which has the request's idempotency key. */

@@ -38,6 +38,9 @@ public final class Catalog {
 
   public static final String DEFINITION_FIELD = "definition";
 
+  /** A copy of the definition, which survives a concurrent deletion but yields to a replacement. */
+  public static final String FALLBACK_FIELD = "fallback";
+
   private static final Logger LOGGER = LoggerFactory.getLogger(Catalog.class);
 
   /** Replaces the marker of a drop when its table is created again. */
@@ -85,7 +88,8 @@ public final class Catalog {
         definitions.put(key, candidate);
       }
     }
-    Value displayed = body.fields().get(DEFINITION_FIELD);
+    Value displayed =
+        body.fields().members().getOrDefault(DEFINITION_FIELD, body.fields().get(FALLBACK_FIELD));
     return definitions.isEmpty() && displayed != null ? Map.of(key, displayed) : definitions;
   }
 
@@ -113,7 +117,7 @@ public final class Catalog {
       return;
     }
     indexes.add(index);
-    indexesByTable.computeIfAbsent(table, _ -> new HashMap<>()).put(name, index);
+    indexesByTable.computeIfAbsent(table, _ -> new LinkedHashMap<>()).put(name, index);
   }
 
   public @Nullable Table findTable(String name) {
@@ -131,6 +135,18 @@ public final class Catalog {
   /** Returns the tables that are hidden while they are empty. Their indexes stay defined. */
   public List<String> getDroppedTables() {
     return Collections.unmodifiableList(droppedTables);
+  }
+
+  /** Returns the keys of a dropped table's records, with that of its marker last. */
+  public List<String> listDroppedKeys(String table) {
+    List<String> keys = new ArrayList<>();
+    listIndexes(table).forEach(index -> keys.add(getIndexKey(table, index.name())));
+    keys.addAll(List.of(getTableKey(table), getDropKey(table)));
+    return keys;
+  }
+
+  public List<IndexDefinition> listIndexes(String table) {
+    return List.copyOf(indexesByTable.getOrDefault(table, Map.of()).values());
   }
 
   public @Nullable IndexDefinition findIndex(String table, String name) {
