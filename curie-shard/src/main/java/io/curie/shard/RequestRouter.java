@@ -285,8 +285,9 @@ public final class RequestRouter {
   private void admit(Request request, Consumer<Response> callback) {
     var size = RequestSize.of(request.unwrap());
     long sizeBytes = size.getInFlightBytes();
+    boolean isWrite = request.unwrap() instanceof Request.Write;
     Failure violation = size.findViolation();
-    if (violation != null || !admission.tryAcquire(sizeBytes)) {
+    if (violation != null || !admission.tryAcquire(sizeBytes, isWrite)) {
       callback.accept(violation == null ? OVERLOADED : violation);
       return;
     }
@@ -296,7 +297,7 @@ public final class RequestRouter {
     dispatch(
         request,
         response -> {
-          admission.release(sizeBytes);
+          admission.release(sizeBytes, isWrite);
           if (isSampled && !(response instanceof Failure)) {
             admission.recordLatency(startNanos, environment.clock().getMonotonicNanos());
           }

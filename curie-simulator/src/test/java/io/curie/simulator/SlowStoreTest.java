@@ -19,19 +19,44 @@ final class SlowStoreTest {
   }
 
   @Test
-  @ExpectedToFail("after almost 4 s of backlog, the gateway refuses requests as overloaded")
+  void backlogThatShedsWritesRefusesNoRead() {
+    ScriptedCluster sites = createSlowSite();
+    List<Response> responses = scheduleWrites(sites, 2000);
+    assertThat(
+            sites
+                .cluster
+                .getEvents()
+                .runUntil(
+                    () -> !responses.isEmpty() && responses.getLast() instanceof Response.Failure,
+                    Duration.ofSeconds(4)))
+        .isTrue();
+
+    List<Response> reads = new ArrayList<>();
+    for (int index = 0; index < 30; index++) {
+      sites.cluster.submit(0, new Request.Get(TABLE, "read", null), reads::add);
+    }
+    sites.runSeconds(0.5);
+
+    assertThat(reads).hasSize(30).hasOnlyElementsOfType(Response.Found.class);
+  }
+
+  @Test
+  @ExpectedToFail("after almost 4 s of backlog, the gateway refuses writes as overloaded")
   void longerWriteBacklogFailsNoRequest() {
     verifyBacklog(2000, 3.5);
   }
 
-  /** The log commits a write every 2 ms, which is faster than checkpoints can store them. */
-  private static void verifyBacklog(int writeCount, double secondsBeforeRead) {
+  private static ScriptedCluster createSlowSite() {
     var sites =
         new ScriptedCluster(1, ClusterSettings.of(1, 3, 1, 1, ScriptedCluster.SMALL_BOUNDS));
-    var operator = new SiteOperator(sites, 0);
-    EventQueue events = sites.cluster.getEvents();
     sites.update(0, "read", Update.builder().set("status", "open"));
     sites.cluster.getNodes(0).forEach(node -> node.setSyncNanos(60_000_000));
+    return sites;
+  }
+
+  /** The log commits a write every 2 ms, which is faster than checkpoints can store them. */
+  private static List<Response> scheduleWrites(ScriptedCluster sites, int writeCount) {
+    EventQueue events = sites.cluster.getEvents();
     Update update = Update.builder().set("note", "x".repeat(1500)).build();
     List<Response> responses = new ArrayList<>();
     for (int index = 0; index < writeCount; index++) {
@@ -39,6 +64,14 @@ final class SlowStoreTest {
       events.schedule(
           Duration.ofMillis(2L * index), () -> sites.cluster.submit(0, request, responses::add));
     }
+    return responses;
+  }
+
+  private static void verifyBacklog(int writeCount, double secondsBeforeRead) {
+    ScriptedCluster sites = createSlowSite();
+    var operator = new SiteOperator(sites, 0);
+    EventQueue events = sites.cluster.getEvents();
+    List<Response> responses = scheduleWrites(sites, writeCount);
     sites.runSeconds(secondsBeforeRead);
     long epoch = operator.getStatus("epoch").asLong();
     long startNanos = events.getNowNanos();

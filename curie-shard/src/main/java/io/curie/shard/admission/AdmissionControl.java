@@ -8,10 +8,11 @@ import java.time.Duration;
  *
  * <p>As in CoDel, the least latency in an interval tells a standing queue from a burst or from a
  * few slow requests. While it exceeds the target the count limit shrinks, and otherwise it grows
- * back.
+ * back. Some reads are admitted beyond it, since writes may be queueing only for a disk.
  */
 public final class AdmissionControl {
   static final int MIN_COUNT_LIMIT = 256;
+  private static final int GUARANTEED_READ_COUNT = MIN_COUNT_LIMIT / 4;
   public static final int MAX_COUNT_LIMIT = 16_384;
 
   private static final long TARGET_LATENCY_NANOS = Duration.ofMillis(100).toNanos();
@@ -22,6 +23,7 @@ public final class AdmissionControl {
 
   private final MemoryLimit memoryLimit;
   private int count;
+  private int readCount;
   private long bytes;
   private int countLimit = MAX_COUNT_LIMIT;
   private long intervalEndNanos;
@@ -33,16 +35,20 @@ public final class AdmissionControl {
   }
 
   /** Admits a request that holds about {@code requestBytes}, unless the gateway is overloaded. */
-  public boolean tryAcquire(long requestBytes) {
-    if (count >= countLimit || !memoryLimit.admits(0, bytes, requestBytes)) {
+  public boolean tryAcquire(long requestBytes, boolean isWrite) {
+    boolean isGuaranteed = !isWrite && readCount < GUARANTEED_READ_COUNT;
+    if (count >= (isGuaranteed ? MAX_COUNT_LIMIT : countLimit)
+        || !memoryLimit.admits(0, bytes, requestBytes)) {
       return false;
     }
     count++;
+    readCount += isWrite ? 0 : 1;
     bytes += requestBytes;
     return true;
   }
 
-  public void release(long requestBytes) {
+  public void release(long requestBytes, boolean isWrite) {
+    readCount -= isWrite ? 0 : 1;
     count--;
     bytes -= requestBytes;
   }

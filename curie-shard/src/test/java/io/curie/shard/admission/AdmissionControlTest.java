@@ -19,17 +19,17 @@ final class AdmissionControlTest {
       nowNanos += MILLISECOND;
       if (count > 0) {
         for (int released = 0; released < 100; released++, count--) {
-          admission.release(1);
+          admission.release(1, false);
         }
         long latencyNanos = latenciesMillis[step % latenciesMillis.length] * MILLISECOND;
         admission.recordLatency(nowNanos - latencyNanos, nowNanos);
       }
-      while (admission.tryAcquire(1)) {
+      while (admission.tryAcquire(1, false)) {
         count++;
       }
     }
     for (int released = 0; released < count; released++) {
-      admission.release(1);
+      admission.release(1, false);
     }
     return count;
   }
@@ -43,11 +43,11 @@ final class AdmissionControlTest {
 
   @Test
   void oversizedRequestExcludesAllButSmallOnes() {
-    assertThat(admission.tryAcquire(10)).isTrue();
-    assertThat(admission.tryAcquire(2 * MAX_BYTES)).isTrue();
-    assertThat(admission.tryAcquire(11)).isFalse();
-    assertThat(admission.tryAcquire(10)).isTrue();
-    admission.release(2 * MAX_BYTES);
-    assertThat(admission.tryAcquire(11)).isTrue();
+    assertThat(admission.tryAcquire(10, false)).isTrue();
+    assertThat(admission.tryAcquire(2 * MAX_BYTES, false)).isTrue();
+    assertThat(admission.tryAcquire(11, false)).isFalse();
+    assertThat(admission.tryAcquire(10, false)).isTrue();
+    admission.release(2 * MAX_BYTES, false);
+    assertThat(admission.tryAcquire(11, false)).isTrue();
   }
 }
