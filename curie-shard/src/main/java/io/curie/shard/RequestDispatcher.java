@@ -250,7 +250,8 @@ final class RequestDispatcher {
       case Request.Scan scan -> queries.scan(scan, callback);
       case Request.ListConflicts list -> queries.listConflicts(list, callback);
       case Request.ReadChanges read ->
-          new ChangeFeedRead(siteClient, tokens, directory.getLayout().actor(), read, callback)
+          new ChangeFeedRead(
+                  siteClient, gets, tokens, directory.getLayout().actor(), read, callback)
               .startRound();
       case Request.PutTable put -> catalogService.putTable(catalog, put, drops, callback);
       case Request.GetTable _ -> callback.accept(describeTable(table));

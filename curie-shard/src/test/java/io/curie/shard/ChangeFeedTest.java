@@ -3,6 +3,7 @@ package io.curie.shard;
 import static io.curie.shard.FakeSite.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.crdt.RecordKey;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
@@ -11,6 +12,7 @@ import io.curie.protocol.Update;
 import io.curie.shard.rpc.ClientCallback;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -83,6 +85,31 @@ final class ChangeFeedTest {
     assertThat(page.changes()).extracting(Response.Change::key).containsExactly("key");
     var timingOut = new Request.ReadChanges(TABLE, 10, page.cursor(), 1000);
     assertThat(site.execute(timingOut, ChangePage.class).changes()).isEmpty();
+  }
+
+  @Test
+  void consumerFarBehindAnotherTableGetsItsProgressInTime() {
+    site.execute(new Request.PutTable("other", false), Response.Done.class);
+    ChangePage page = readChanges(1, null);
+    site.groups
+        .get(site.getPartition("key"))
+        .changes
+        .addAll(Collections.nCopies(1_000_000, RecordKey.of("other", "key")));
+    site.update("key", Update.builder().set("value", 1));
+
+    List<Response.Change> changes = new ArrayList<>();
+    do {
+      long startNanos = site.getMonotonicNanos();
+      page = readChanges(1, page.cursor());
+      assertThat(Duration.ofNanos(site.getMonotonicNanos() - startNanos))
+          .isLessThan(Duration.ofSeconds(3));
+      changes.addAll(page.changes());
+    } while (!page.changes().isEmpty());
+
+    assertThat(changes)
+        .filteredOn(change -> change.record() != null)
+        .extracting(Response.Change::key)
+        .containsExactly("key");
   }
 
   @Test

@@ -29,7 +29,7 @@ final class FakeGroup {
   private final FakeSite site;
   private final int id;
   final List<Integer> nodes;
-  private final List<RecordKey> changes = new ArrayList<>();
+  final List<RecordKey> changes = new ArrayList<>();
   private final Map<List<?>, Outcome> outcomes = new HashMap<>();
 
   private final WriteHolds writeHolds;

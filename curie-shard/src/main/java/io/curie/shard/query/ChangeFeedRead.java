@@ -4,10 +4,12 @@ import io.curie.crdt.Actor;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Response.Change;
+import io.curie.shard.record.GetService;
 import io.curie.shard.replica.ChangeExecutor;
 import io.curie.shard.replica.Tokens;
 import io.curie.shard.rpc.ClientCallback;
@@ -44,6 +46,10 @@ import org.jspecify.annotations.Nullable;
 public final class ChangeFeedRead {
   private static final Duration MIN_POLL_INTERVAL = Duration.ofMillis(20);
   private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(250);
+  private static final Duration MAX_SKIP_DURATION = Duration.ofSeconds(2);
+
+  /** Fills a page that has only a new cursor, since an empty one means that the feed is drained. */
+  private static final String PLACEHOLDER_KEY = "_placeholder";
 
   private final SiteClient siteClient;
   private final Tokens tokens;
@@ -52,6 +58,7 @@ public final class ChangeFeedRead {
   private final Consumer<Response> callback;
   private final Reservation reservation;
   private final BooleanSupplier isWaitOver;
+  private final GetService gets;
   private final Map<String, Change> changesByKey = new LinkedHashMap<>();
   private List<Long> positions = List.of();
 
@@ -61,6 +68,9 @@ public final class ChangeFeedRead {
   private @Nullable PageCursor scanCursor;
   private Duration pollInterval = MIN_POLL_INTERVAL;
 
+  /** Set while consecutive rounds find only changes of other tables. */
+  private @Nullable Long skipDeadlineNanos;
+
   /**
    * Prepares a read in the site incarnation {@code actor}.
    *
@@ -68,11 +78,13 @@ public final class ChangeFeedRead {
    */
   public ChangeFeedRead(
       SiteClient siteClient,
+      GetService gets,
       Tokens tokens,
       int actor,
       Request.ReadChanges request,
       Consumer<Response> callback) {
     this.siteClient = siteClient;
+    this.gets = gets;
     this.tokens = tokens;
     this.actor = actor;
     this.request = request;
@@ -187,11 +199,35 @@ public final class ChangeFeedRead {
       byte[] cursor = tokens.sign(getScope(), payload);
       callback.accept(new Response.ChangePage(List.copyOf(changesByKey.values()), cursor));
     } else if (hasMore) {
-      siteClient.schedule(Duration.ZERO, this::startRound);
+      continueSkipping();
     } else {
+      skipDeadlineNanos = null;
       siteClient.schedule(pollInterval, this::startRound);
       pollInterval = Collections.min(List.of(pollInterval.multipliedBy(2), MAX_POLL_INTERVAL));
     }
+  }
+
+  /** Returns the progress before the client times out, or each retry would start over. */
+  private void continueSkipping() {
+    if (skipDeadlineNanos == null) {
+      skipDeadlineNanos = siteClient.getDeadlineNanos(MAX_SKIP_DURATION);
+    }
+    if (!siteClient.hasPassed(skipDeadlineNanos)) {
+      siteClient.schedule(Duration.ZERO, this::startRound);
+      return;
+    }
+    gets.getRecord(
+        new Request.Get(request.table(), PLACEHOLDER_KEY, null),
+        response -> {
+          if (response instanceof Response.Failure failure
+              && failure.code() != ErrorCode.NOT_FOUND) {
+            callback.accept(failure);
+            return;
+          }
+          RecordData record = response instanceof Response.Found found ? found.record() : null;
+          changesByKey.put(PLACEHOLDER_KEY, new Change(PLACEHOLDER_KEY, record));
+          respondOrPoll(/* hasMore= */ true);
+        });
   }
 
   /** The first byte is no {@link PageSource}'s tag, so no other cursor has this scope. */
