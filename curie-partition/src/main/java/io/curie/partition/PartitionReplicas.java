@@ -147,6 +147,12 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
   }
 
   @Override
+  public boolean isMergingLargeAdmission() {
+    return replicas.values().stream()
+        .anyMatch(replica -> replica.isIntact() && replica.getState().hasUnloadedDeltas());
+  }
+
+  @Override
   public List<StoppedReplica> stopReplicas() {
     stoppedReplicas =
         groupStopper.get().stream()

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.curie.protocol.Request;
 import io.curie.protocol.Update;
 import io.curie.runtime.Tuning;
+import io.curie.storage.Store;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -31,6 +34,28 @@ final class LargeAdmissionTest {
     assertThat(IntStream.range(0, 10_000).anyMatch(_ -> sites.get(0, "effect") != null)).isTrue();
 
     assertThat(sites.scan(0)).hasSize(keyCount + 1);
+  }
+
+  @Test
+  void salvageKeepsALargeAdmissionOutOfTheHeap() {
+    var sites =
+        new ScriptedCluster(1, ClusterSettings.of(2, 3, 1, 1, ScriptedCluster.SMALL_BOUNDS));
+    var operator = new SiteOperator(sites, 0);
+    List<SimulatedNode> nodes = sites.cluster.getNodes(0);
+    nodes.forEach(node -> node.setSyncNanos(20_000_000));
+    Update update = Update.builder().set("note", "x".repeat(10_000)).build();
+    for (int index = 0; index < 100; index++) {
+      sites.cluster.submit(
+          1, new Request.UpdateRecord(Schema.TABLE, "case-" + index, update, null), _ -> {});
+    }
+    assertThat(IntStream.range(0, 100_000).anyMatch(_ -> sites.get(0, "case-99") != null)).isTrue();
+
+    operator.execute("salvage.stop", Map.of());
+
+    assertThat(nodes)
+        .flatMap(SimulatedNode::getStores)
+        .map(Store::getBufferedBytes)
+        .allMatch(sizeBytes -> sizeBytes < 4 * ScriptedCluster.SMALL_BOUNDS.checkpointBytes());
   }
 
   @Test
