@@ -23,6 +23,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -183,7 +184,7 @@ public final class CatalogService {
       List<IndexDefinition> indexes, Consumer<List<Response.IndexInfo>> callback) {
     syncAllShards(
         /* awaitsBuild= */ false,
-        building ->
+        (building, _) ->
             callback.accept(
                 indexes.stream()
                     .map(
@@ -195,7 +196,7 @@ public final class CatalogService {
 
   /**
    * Writes {@code changes} in order up to the first failure, and responds once every reachable
-   * shard of the site uses them, and no other can renew a copy without them.
+   * shard of the site uses them, and no other serves with a copy without them.
    */
   void applyChanges(List<CatalogChange> changes, Consumer<Response> callback) {
     writer.writeChanges(changes, () -> syncAndRespond(callback), callback);
@@ -222,23 +223,32 @@ public final class CatalogService {
   }
 
   private void syncAndRespond(Consumer<Response> callback) {
-    syncAllShards(/* awaitsBuild= */ true, _ -> publishCatalog(callback));
+    syncAllShards(/* awaitsBuild= */ true, (_, isComplete) -> publishCatalog(isComplete, callback));
   }
 
-  private void publishCatalog(Consumer<Response> callback) {
+  /** Unless {@code isSynced}, it also waits until the silent shards' copies have expired. */
+  private void publishCatalog(boolean isSynced, Consumer<Response> callback) {
     catalogs.refresh(
         isCurrent -> {
           if (isCurrent) {
             catalogs.publishCopy(
-                isStored -> callback.accept(isStored ? new Response.Done() : UNPUBLISHED));
+                isStored -> {
+                  if (isStored && !isSynced) {
+                    siteClient.schedule(
+                        CatalogCache.MAX_AGE, () -> callback.accept(new Response.Done()));
+                  } else {
+                    callback.accept(isStored ? new Response.Done() : UNPUBLISHED);
+                  }
+                });
           } else {
             callback.accept(UNPUBLISHED);
           }
         });
   }
 
-  /** Calls back with the indexes that some shard is building. Shards that fail are left out. */
-  private void syncAllShards(boolean awaitsBuild, Consumer<Set<IndexDefinition>> callback) {
+  /** Calls back with the indexes that some shard is building, and whether all have answered. */
+  private void syncAllShards(
+      boolean awaitsBuild, BiConsumer<Set<IndexDefinition>, Boolean> callback) {
     siteClient.broadcast(
         _ -> new ReplicaRequest.SyncCatalog(awaitsBuild),
         SYNC_TIMEOUT,
@@ -249,7 +259,9 @@ public final class CatalogService {
               building.addAll(synced.buildingIndexes());
             }
           }
-          callback.accept(building);
+          callback.accept(
+              building,
+              replies.values().stream().allMatch(ReplicaReply.CatalogSynced.class::isInstance));
         });
   }
 }

@@ -32,7 +32,7 @@ import java.util.function.Consumer;
 public final class CatalogCache {
   public static final int SYSTEM_PARTITION = 0;
 
-  private static final Duration MAX_AGE = Duration.ofSeconds(2);
+  public static final Duration MAX_AGE = Duration.ofSeconds(2);
   private static final byte[] STORE_KEY = {'k'};
   private static final int FORMAT = 3;
   private static final int FIRST_VERSIONED_FORMAT = 3;
