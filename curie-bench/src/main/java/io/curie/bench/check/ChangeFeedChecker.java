@@ -13,13 +13,59 @@ import java.util.stream.Collectors;
  * to an earlier phase, and the copy must end equal to the site's final records.
  */
 final class ChangeFeedChecker {
+  /** Another site's writes enter the feed at most this long after their acknowledgment. */
+  private static final long MAX_SPLIT_MICROS = 60_000_000;
+
+  /** So many changes always fit in a partition's feed of 16 MiB, beside the unrecorded ones. */
+  private static final int RETAINED_CHANGE_COUNT = 100_000;
+
   private ChangeFeedChecker() {}
 
-  static void check(History history, Findings findings) {
+  static void check(History history, boolean areFaultsKnown, Findings findings) {
     history.listOperations(Table.CASES).stream()
         .collect(Collectors.groupingBy(Operation::site, TreeMap::new, Collectors.toList()))
         .values()
-        .forEach(operations -> checkSite(operations, findings));
+        .forEach(
+            operations -> {
+              checkSite(operations, findings);
+              if (areFaultsKnown) {
+                checkExpiries(history, operations, findings);
+              }
+            });
+  }
+
+  /** A cursor expires only if its site was rebuilt, or if its consumer is far behind. */
+  private static void checkExpiries(
+      History history, List<Operation> operations, Findings findings) {
+    long issuedMicros = 0;
+    long caughtUpMicros = 0;
+    for (Operation page : operations) {
+      if (page.kind() == Call.Kind.CHANGES && page.isOk()) {
+        issuedMicros = page.startMicros();
+        if (page.parseResponse().path("changes").isEmpty()) {
+          caughtUpMicros = issuedMicros;
+        }
+      } else if (page.error().equals("cursor_expired")) {
+        findings.check(
+            Guarantee.CHANGE_FEED,
+            mayExpire(history, page, issuedMicros, caughtUpMicros),
+            () -> "the cursor expired, although its site was not rebuilt and has all its changes",
+            page);
+      }
+    }
+  }
+
+  private static boolean mayExpire(
+      History history, Operation page, long issuedMicros, long caughtUpMicros) {
+    return history.listFaults(Fault.Effect.REBUILT, page.site()).stream()
+            .anyMatch(
+                fault ->
+                    fault.startMicros() <= page.endMicros() && issuedMicros <= fault.endMicros())
+        || history.operations().stream()
+                .filter(write -> write.kind().isWrite() && write.mayAffect(page))
+                .filter(write -> write.endMicros() >= caughtUpMicros - MAX_SPLIT_MICROS)
+                .count()
+            > RETAINED_CHANGE_COUNT;
   }
 
   private static void checkSite(List<Operation> operations, Findings findings) {

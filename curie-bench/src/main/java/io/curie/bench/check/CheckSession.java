@@ -4,10 +4,15 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.locks.Lock;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One client: a home site, a transport and a retry policy. It records every call that it makes. */
@@ -102,13 +107,14 @@ final class CheckSession {
             : null;
     Reply reply = exchange(targetSite, call, idempotencyKey);
     if (call.kind() == Call.Kind.BULK) {
-      recordBulk(call, startMicros, reply);
+      recordBulk(call, startMicros, reply, idempotencyKey);
     } else {
       record(targetSite, call, startMicros, reply);
     }
     if (isDuplicated && reply.isOk() && reply.body().findValue("error") == null) {
       // It is not recorded, so any effect that it has is a violation.
-      transport.send(targetSite, call, idempotencyKey);
+      transport.send(
+          targetSite, call.kind() == Call.Kind.BULK ? drawPartialBulk(call) : call, idempotencyKey);
     }
     return reply;
   }
@@ -189,17 +195,76 @@ final class CheckSession {
     }
   }
 
-  /** Records each operation of a bulk as an update of its own. */
-  private void recordBulk(Call bulk, long startMicros, Reply reply) {
-    JsonNode updates = bulk.body().path("operations");
-    for (int index = 0; index < updates.size(); index++) {
-      ObjectNode update = (ObjectNode) updates.get(index);
+  /**
+   * Records each operation of a bulk as an update of its own. With retries, the records that have a
+   * failed operation are first sent again.
+   */
+  private void recordBulk(Call bulk, long startMicros, Reply reply, @Nullable String idempotencyKey)
+      throws InterruptedException {
+    List<String> keys = listKeys(bulk);
+    List<Reply> results = new ArrayList<>();
+    Set<String> failedKeys = new LinkedHashSet<>();
+    for (String key : keys) {
+      results.add(getResult(reply, results.size()));
+      if (Reply.TRANSIENT_ERRORS.contains(results.getLast().error())) {
+        failedKeys.add(key);
+      }
+    }
+    if (mode == Mode.HTTP_WITH_RETRIES && !failedKeys.isEmpty()) {
+      List<Integer> indexes = listIndexes(keys, List.copyOf(failedKeys).reversed());
+      Reply retry = transport.send(site, selectOperations(bulk, indexes), idempotencyKey);
+      for (int position = 0; position < indexes.size(); position++) {
+        Reply first = results.get(indexes.get(position));
+        Reply second = getResult(retry, position);
+        if (!first.isOk()) {
+          results.set(
+              indexes.get(position),
+              first.outcome() == Outcome.UNKNOWN ? second.afterUnknownAttempt() : second);
+        }
+      }
+    }
+    for (int index = 0; index < keys.size(); index++) {
+      var update = (ObjectNode) bulk.body().path("operations").get(index);
       record(
           site,
-          new Call(Call.Kind.UPDATE, bulk.table(), update.path("key").asText(), update, null),
+          new Call(Call.Kind.UPDATE, bulk.table(), keys.get(index), update, null),
           startMicros,
-          reply.isOk() ? Reply.ofBody(reply.body().path("results").required(index)) : reply);
+          results.get(index));
     }
+  }
+
+  /** Returns the operations of some records of {@code bulk}, at other positions. */
+  private Call drawPartialBulk(Call bulk) {
+    List<String> keys = listKeys(bulk);
+    List<String> selected = new ArrayList<>(new LinkedHashSet<>(keys));
+    Collections.shuffle(selected, random);
+    return selectOperations(
+        bulk, listIndexes(keys, selected.subList(0, 1 + draw(selected.size()))));
+  }
+
+  private static List<String> listKeys(Call bulk) {
+    return bulk.body().path("operations").findValuesAsText("key");
+  }
+
+  private static List<Integer> listIndexes(List<String> keys, List<String> selectedKeys) {
+    return selectedKeys.stream()
+        .flatMap(
+            key ->
+                IntStream.range(0, keys.size())
+                    .filter(index -> keys.get(index).equals(key))
+                    .boxed())
+        .toList();
+  }
+
+  private static Call selectOperations(Call bulk, List<Integer> indexes) {
+    JsonNode operations = bulk.body().path("operations");
+    return bulk.with("/operations", indexes.stream().map(operations::get).toList());
+  }
+
+  private static Reply getResult(Reply bulkReply, int index) {
+    return bulkReply.isOk()
+        ? Reply.ofBody(bulkReply.body().path("results").required(index))
+        : bulkReply;
   }
 
   private static void removeTokens(JsonNode node) {

@@ -94,6 +94,7 @@ final class EditChecker {
       }
     }
     lastReadByWrite.forEach(this::addRemovals);
+    lastReadByWrite.forEach(this::checkRefusedDiscard);
     items.values().forEach(item -> item.certainRemovals.removeIf(item::mayUndo));
     operations.stream()
         .filter(read -> read.kind() == Call.Kind.GET && read.isOk())
@@ -141,6 +142,36 @@ final class EditChecker {
         item.keepingDiscards.add(new Discard(write, observedWrites));
       }
     }
+  }
+
+  /** A discard of registers is refused only if the value that it keeps is gone. */
+  private void checkRefusedDiscard(Operation write, Operation lastRead) {
+    if (!write.error().equals("precondition_failed")) {
+      return;
+    }
+    JsonNode request = FormWorkload.expandRequest(write, lastRead);
+    Set<String> keptItems = listRecordItems(lastRead);
+    keptItems.removeAll(listItems(request.path("remove")));
+    request
+        .path("discard")
+        .forEachEntry(
+            (field, _) ->
+                findings.check(
+                    Guarantee.DOCUMENTED_ERRORS,
+                    keptItems.stream()
+                        .filter(name -> name.startsWith(field + ":"))
+                        .map(items::get)
+                        .filter(Objects::nonNull)
+                        .allMatch(
+                            item ->
+                                item.possibleRemovals.stream()
+                                    .anyMatch(
+                                        removal ->
+                                            removal.mayAffect(write)
+                                                && history.mayObserve(write, removal))),
+                    () -> "a discard was refused, but no write can have removed the kept value",
+                    lastRead,
+                    write));
   }
 
   private void checkRead(Operation read) {

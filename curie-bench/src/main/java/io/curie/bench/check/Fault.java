@@ -16,6 +16,8 @@ record Fault(Effect effect, List<Integer> sites, long startMicros, long endMicro
     MAJORITY_AT_RISK,
     /** The site must not acknowledge a write. */
     NO_MAJORITY,
+    /** The site gets a new incarnation, so the cursors of its change feed expire. */
+    REBUILT,
     /** The site has empty disks and no link, so it must not serve any request. */
     AWAITING_SYNC
   }

@@ -23,6 +23,8 @@ public enum FaultKind {
    * form a majority, because only the third has the latest writes.
    */
   STALE_MAJORITY,
+  /** Wipes a node, and kills another while it is being refilled. */
+  INTERRUPTED_REFILL,
   /** Adds a node to a site, and removes a random one. */
   MEMBERSHIP,
   /** Stops and starts each node of a site in turn, as for an upgrade. */

@@ -107,7 +107,7 @@ public final class HistoryCheck {
     IndexChecker.check(history, new Staleness(0, staleness.remoteMicros()), findings);
     LookupChecker.check(history, staleness, findings);
     ContextChecker.check(history, findings);
-    ChangeFeedChecker.check(history, findings);
+    ChangeFeedChecker.check(history, areFaultsKnown, findings);
   }
 
   private CheckReport runPhases(@Nullable ManagedCluster cluster)

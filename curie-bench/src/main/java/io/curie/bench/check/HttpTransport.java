@@ -23,6 +23,7 @@ final class HttpTransport implements Transport, AutoCloseable {
   /** Exceeds the time after which a node reports {@code no_quorum}, so that refusals are seen. */
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(6);
 
+  private static final Duration PROBE_TIMEOUT = Duration.ofMillis(500);
   private static final Duration ADMINISTRATION_TIMEOUT = Duration.ofSeconds(60);
 
   private final HttpClient client;
@@ -89,6 +90,11 @@ final class HttpTransport implements Transport, AutoCloseable {
             REQUEST_TIMEOUT)
         .getText("/ok")
         .equals("true");
+  }
+
+  boolean isReachable(String url) throws InterruptedException {
+    Reply reply = exchange(url, buildRequest("GET", "/v1/status", ""), PROBE_TIMEOUT);
+    return !reply.error().equals(Reply.UNREACHABLE);
   }
 
   /** Returns the state in the status of {@code site}. */

@@ -54,6 +54,7 @@ final class OutcomeChecker {
         || (operation.table() == Table.CONTEXTS && operation.parseRequest().has("context"));
   }
 
+  /** {@link EditChecker} and {@link ChangeFeedChecker} check refused discards and cursors. */
   private static boolean isExpectedRefusal(Operation operation) {
     JsonNode request = operation.parseRequest();
     return switch (operation.error()) {

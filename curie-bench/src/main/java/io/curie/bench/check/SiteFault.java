@@ -64,12 +64,15 @@ final class SiteFault {
       case SITE_CRASH -> crashSite();
       case MAJORITY_LOSS -> removeMajority(nodes.subList(1, nodes.size()));
       case STALE_MAJORITY -> leaveStaleMajority(nodes);
+      case INTERRUPTED_REFILL -> interruptRefill(nodes.get(0), nodes.get(1));
       case MEMBERSHIP -> replaceNode(nodes.getFirst());
       case ROLLING_RESTART -> cluster.restartInTurn(site);
       default -> throw new IllegalArgumentException("kind=" + kind + " is not a fault of nodes");
     }
-    // The status is healthy during a refill. Neither of these kinds wipes nodes.get(1).
-    boolean needsRefill = kind == FaultKind.WIPE || kind == FaultKind.STALE_MAJORITY;
+    // The status is healthy during a refill. None of these kinds wipes nodes.get(1).
+    boolean needsRefill =
+        Set.of(FaultKind.WIPE, FaultKind.STALE_MAJORITY, FaultKind.INTERRUPTED_REFILL)
+            .contains(kind);
     boolean isHealthy =
         Polling.pollUntil(
             RECOVERY_TIMEOUT,
@@ -77,7 +80,11 @@ final class SiteFault {
               restartCrashedNodes();
               return http.isHealthy(site) && (!needsRefill || http.isOkToStop(site, nodes.get(1)));
             });
-    if (Set.of(FaultKind.SITE_CRASH, FaultKind.MAJORITY_LOSS, FaultKind.STALE_MAJORITY)
+    if (Set.of(
+            FaultKind.SITE_CRASH,
+            FaultKind.MAJORITY_LOSS,
+            FaultKind.STALE_MAJORITY,
+            FaultKind.INTERRUPTED_REFILL)
         .contains(kind)) {
       recorder.addFault(Fault.Effect.MAJORITY_AT_RISK, List.of(site), startMicros);
     }
@@ -188,6 +195,26 @@ final class SiteFault {
             () -> {
               Thread.sleep(random.nextInt(6000, 10_000));
               apply(NodeFault.RESTART, currentNode);
+            }));
+  }
+
+  /** A wipe returns only when its node is ready, so the second fault waits for its first answer. */
+  private void interruptRefill(int wipedNode, int sourceNode)
+      throws IOException, InterruptedException {
+    String url = http.listUrls(site).get(cluster.listNodes(site).indexOf(wipedNode));
+    apply(NodeFault.KILL, List.of(wipedNode));
+    Parallel.runAll(
+        List.of(
+            () -> {
+              apply(NodeFault.WIPE, List.of(wipedNode));
+              apply(NodeFault.RESTART, List.of(wipedNode));
+            },
+            () -> {
+              Polling.waitUntil(
+                  "the wiped node answers", RECOVERY_TIMEOUT, () -> http.isReachable(url));
+              Thread.sleep(random.nextInt(1000));
+              apply(NodeFault.KILL, List.of(sourceNode));
+              apply(NodeFault.RESTART, List.of(sourceNode));
             }));
   }
 

@@ -30,6 +30,7 @@ record SiteOperation(
   void run(FaultKind kind) throws IOException, InterruptedException {
     recorder.printProgress(
         kind == FaultKind.SITE_ADDITION ? kind.toString() : kind + " of site " + site);
+    long startMicros = recorder.getMicros();
     switch (kind) {
       case SITE_ADDITION -> {
         cluster.addSite();
@@ -43,6 +44,9 @@ record SiteOperation(
       }
       case SITE_ROLLBACK -> rollBack();
       default -> throw new IllegalArgumentException("kind=" + kind + " is not a site operation");
+    }
+    if (kind != FaultKind.SITE_ADDITION) {
+      recorder.addFault(Fault.Effect.REBUILT, List.of(site), startMicros);
     }
     recorder.printProgress(kind + " is complete");
   }
