@@ -10,5 +10,7 @@
 - **Cost:** a bulk that an upgrade interrupts is retried under ids that the old release did not store. So each operation of a bulk with a
   named key also carries its former id: about 28 bytes in the log, one more lookup, and a second hash of the body. The time was not
   measured. Single writes and the Java client's generated keys are unchanged.
+- **Still open:** a part of a bulk that an earlier release applied counts twice if it is resent at other positions after the upgrade. Those ids are hashes,
+  so only trying all 10,000 positions finds one. That is 100 million lookups per full bulk on each replica, new bulks included, and was not built.
 - **Tests:** `RetriedWriteTest.operationOfBulkAppliesOnceAtAnyPosition` and `partOfOneRecordsOperationsIsRefused`;
   `IdempotencyTableTest.bulkRetriedAfterUpgradeFindsItsVersion2Outcome`.

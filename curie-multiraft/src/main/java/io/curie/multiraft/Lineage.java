@@ -15,6 +15,9 @@ final class Lineage {
   private static final int MAX_GENERATION_COUNT = 64;
   private static final int RANDOM_BITS = 16;
 
+  /** In the year 4199. Half of the generations remain after a clock that is further ahead. */
+  private static final long MAX_WALL_MILLIS = Long.MAX_VALUE >>> (RANDOM_BITS + 1);
+
   private final NavigableMap<Long, Long> endPositions = new TreeMap<>();
   private long generation;
 
@@ -43,7 +46,8 @@ final class Lineage {
    */
   long chooseGeneration(long lostGeneration, long wallMillis, RandomGenerator random) {
     long previous = Math.max(generation, lostGeneration) >>> RANDOM_BITS;
-    return Math.max(previous + 1, wallMillis) << RANDOM_BITS | random.nextInt(1 << RANDOM_BITS);
+    return Math.max(previous + 1, Math.min(wallMillis, MAX_WALL_MILLIS)) << RANDOM_BITS
+        | random.nextInt(1 << RANDOM_BITS);
   }
 
   void apply(ShardRecord.GenerationStart start) {

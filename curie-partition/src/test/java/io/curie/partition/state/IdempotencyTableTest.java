@@ -3,7 +3,9 @@ package io.curie.partition.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.crdt.RecordKey;
+import io.curie.crdt.VersionVector;
 import io.curie.partition.state.OutcomeGroup.Outcome;
+import io.curie.partition.stream.BranchTip;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
@@ -17,6 +19,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class IdempotencyTableTest {
   private static final Outcome APPLIED = Outcome.of(0, null);
@@ -88,6 +91,29 @@ final class IdempotencyTableTest {
     table.openGroup(secondId.group()).add(0, Outcome.of(77, null));
 
     assertThat(table.findOutcome(secondId)).isNull();
+  }
+
+  @Test
+  @ExpectedToFail("earlier releases stored an outcome under a hash of its position in the bulk")
+  void partOfABulkRetriedAfterUpgradeFindsItsVersion2Outcome() {
+    var key = new IdempotencyKey.Named("bulk");
+    var recordKey = RecordKey.of("cases", "case");
+    WriteId id = WriteId.of(key, 0, recordKey, 1);
+    WriteId firstId = id.withVersion2Id(key, 5, recordKey, 77);
+    table.openGroup(firstId.version2Id().group()).add(0, Outcome.of(77, null));
+
+    assertThat(table.findOutcome(id.withVersion2Id(key, 0, recordKey, 78))).isNotNull();
+  }
+
+  @Test
+  void versionOfANamedWriteSurvivesARestart() {
+    WriteId id = WriteId.of(new IdempotencyKey.Named("key"), 3, RecordKey.of("cases", "case"), 1);
+    var version = new WriteVersion(VersionVector.EMPTY.with(2, 9), new BranchTip(2, 5, 7));
+    table.openGroup(id.group()).add(id.slot(), Outcome.of(1, null));
+    table.openGroup(id.group()).addVersion(id.slot(), version);
+    reopenTable();
+
+    assertThat(table.openGroup(id.group()).findVersion(id.slot())).isEqualTo(version);
   }
 
   private static WriteId createId(int source, int number) {

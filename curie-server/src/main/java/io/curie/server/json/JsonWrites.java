@@ -127,7 +127,8 @@ public final class JsonWrites {
 
   /** A type applies only to an absent field, for which a blank input does nothing. */
   private static TypedValue parseInput(Value value, TypedValue.Type type) {
-    return FieldEdit.FormInput.isBlank(value)
+    boolean isSet = type == TypedValue.Type.SET && value instanceof Value.ArrayValue;
+    return FieldEdit.FormInput.isBlank(value) && !isSet
         ? TypedValue.plain(value)
         : new TypedValue(type, value);
   }
