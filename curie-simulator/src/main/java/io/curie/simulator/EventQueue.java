@@ -3,6 +3,7 @@ package io.curie.simulator;
 import java.time.Duration;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 
 /** Simulated time: events in order of their due time, then of their creation. */
@@ -17,7 +18,10 @@ final class EventQueue {
 
   private final Queue<Event> events = new PriorityQueue<>();
   private long nowNanos;
-  private long eventCount;
+
+  /** Atomic because the {@link Watchdog} reads it. */
+  private final AtomicLong eventCount = new AtomicLong();
+
   private long maxEventCount = Long.MAX_VALUE;
 
   /** Makes the run fail once more than {@code count} events have been scheduled. */
@@ -26,7 +30,7 @@ final class EventQueue {
   }
 
   long getEventCount() {
-    return eventCount;
+    return eventCount.get();
   }
 
   long getNowNanos() {
@@ -34,7 +38,7 @@ final class EventQueue {
   }
 
   void schedule(long delayNanos, Runnable action) {
-    events.add(new Event(nowNanos + delayNanos, eventCount++, action));
+    events.add(new Event(nowNanos + delayNanos, eventCount.getAndIncrement(), action));
   }
 
   void schedule(Duration delay, Runnable action) {
@@ -62,7 +66,7 @@ final class EventQueue {
   }
 
   private void checkTermination() {
-    if (eventCount > maxEventCount) {
+    if (eventCount.get() > maxEventCount) {
       throw new Violation(
           "termination",
           "the run exceeds maxEventCount=" + maxEventCount + " at nowNanos=" + nowNanos);

@@ -13,7 +13,7 @@ public final class Main {
       "usage: curie-simulator SEED | curie-simulator FIRST_SEED SEED_COUNT THREAD_COUNT";
 
   private static final long MAX_FAILURE_COUNT = Long.getLong("maxFailureCount", Long.MAX_VALUE);
-  private static final Duration SEED_TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration EVENT_TIMEOUT = Duration.ofSeconds(30);
 
   private final AtomicLong nextSeed;
   private final AtomicLong traceHash = new AtomicLong();
@@ -76,7 +76,9 @@ public final class Main {
   private void runRemainingSeeds() {
     for (long seed; (seed = nextSeed.getAndIncrement()) < endSeed; ) {
       var simulation = new Simulation(seed);
-      Throwable failure = Watchdog.findFailure(simulation::run, SEED_TIMEOUT);
+      EventQueue events = simulation.getCluster().getEvents();
+      Throwable failure =
+          Watchdog.findFailure(simulation::run, events::getEventCount, EVENT_TIMEOUT);
       if (failure != null) {
         if (failureCount.incrementAndGet() >= MAX_FAILURE_COUNT) {
           nextSeed.set(endSeed);
@@ -87,7 +89,7 @@ public final class Main {
       }
       runCount.incrementAndGet();
       traceHash.addAndGet(simulation.getCluster().getNetwork().getTraceHash());
-      EventQueue events = simulation.getCluster().getEvents();
+
       simulatedMillis.addAndGet(events.getNowNanos() / 1_000_000);
       maxEventCount.accumulateAndGet(events.getEventCount(), Math::max);
     }

@@ -3,7 +3,10 @@ package io.curie.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 
@@ -29,8 +32,24 @@ final class TerminationTest {
           }
         };
 
-    assertThat(Watchdog.findFailure(loop, Duration.ofMillis(10)))
+    assertThat(Watchdog.findFailure(loop, () -> 0, Duration.ofMillis(10)))
         .hasMessageStartingWith("termination: the run exceeds timeout=");
+  }
+
+  @Test
+  void slowRunThatAdvancesHasNoWallTimeout() {
+    var remainingChecks = new CountDownLatch(10);
+    var progress = new AtomicLong();
+
+    assertThat(
+            Watchdog.findFailure(
+                () -> Uninterruptibles.awaitUninterruptibly(remainingChecks),
+                () -> {
+                  remainingChecks.countDown();
+                  return progress.incrementAndGet();
+                },
+                Duration.ofMillis(1)))
+        .isNull();
   }
 
   private void scheduleForever() {
