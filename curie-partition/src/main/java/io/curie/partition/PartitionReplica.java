@@ -313,7 +313,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
 
   @Override
   public boolean isScannable() {
-    return isIntact() && !state.getRows().hasUnjoinedRows();
+    return isIntact() && !state.getRows().hasUnjoinedRows() && !state.hasPartlyMergedKey();
   }
 
   @Override

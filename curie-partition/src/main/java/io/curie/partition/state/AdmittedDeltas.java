@@ -1,5 +1,6 @@
 package io.curie.partition.state;
 
+import com.google.common.collect.Iterators;
 import io.curie.crdt.Delta;
 import io.curie.crdt.Dot;
 import io.curie.crdt.RecordKey;
@@ -8,10 +9,13 @@ import io.curie.partition.stream.StreamEntry.Header;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -25,11 +29,11 @@ import org.jspecify.annotations.Nullable;
  * The deltas of the admission in progress that are not merged yet. All deltas of one key are merged
  * together, so that between two slices its postings are those from before or after the admission.
  *
- * <p>An epoch can have any size, so a large admission is loaded and merged in batches instead, in
- * causal order.
+ * <p>An epoch can have any size, so a large admission is loaded one key at a time. Only a key with
+ * megabytes of deltas takes several slices; see {@link #hasPartlyMergedKey}.
  */
 final class AdmittedDeltas {
-  private static final int MIN_BATCH_BYTES = 16 << 10;
+
   private static final int KEY_BATCH_BYTES = 1 << 20;
 
   private final BiConsumer<RecordKey, List<Delta>> merger;
@@ -37,9 +41,6 @@ final class AdmittedDeltas {
 
   private final Map<Integer, UnloadedDeltas> unloadedByActor = new TreeMap<>();
   private final DeltaLog log;
-
-  /** A record is rewritten once per batch, so batches are as large as the memory allows. */
-  private long batchBytes = MIN_BATCH_BYTES;
 
   private @Nullable Runnable deferredPruning;
 
@@ -54,10 +55,14 @@ final class AdmittedDeltas {
    */
   void addAll(List<Header> entries, long maxLoadedBytes) {
     if (entries.stream().mapToLong(Header::sizeBytes).sum() <= maxLoadedBytes) {
-      entries.forEach(this::loadDelta);
+      for (Header entry : entries) {
+        deltasByKey
+            .computeIfAbsent(entry.key(), _ -> new ArrayList<>(1))
+            .add(log.readDelta(entry.dot()));
+      }
       return;
     }
-    batchBytes = Math.max(MIN_BATCH_BYTES, maxLoadedBytes);
+
     entries.stream()
         .map(Header::dot)
         .collect(Collectors.groupingBy(Dot::actor, Collectors.summarizingLong(Dot::sequence)))
@@ -80,6 +85,11 @@ final class AdmittedDeltas {
     if (deferredPruning == null) {
       pruning.run();
     }
+  }
+
+  /** Returns whether a key's postings are those between two of its admitted deltas. */
+  boolean hasPartlyMergedKey() {
+    return hasUnloadedDeltas() && !deltasByKey.isEmpty();
   }
 
   void save(ByteWriter writer) {
@@ -108,7 +118,7 @@ final class AdmittedDeltas {
   }
 
   boolean contains(RecordKey key) {
-    return !isEmpty() && (deltasByKey.containsKey(key) || !findUnloaded(key).isEmpty());
+    return !isEmpty() && (deltasByKey.containsKey(key) || findUnloaded(key).hasNext());
   }
 
   /** Merges one key, and further ones while {@code hasTime}; returns the number of deltas. */
@@ -117,27 +127,17 @@ final class AdmittedDeltas {
     for (boolean isFirst = true;
         !isEmpty() && (isFirst || hasTime.getAsBoolean());
         isFirst = false) {
-      if (deltasByKey.isEmpty()) {
-        loadBatch();
-      }
-      Map.Entry<RecordKey, List<Delta>> first = deltasByKey.pollFirstEntry();
-      merger.accept(first.getKey(), first.getValue());
-      deltaCount += first.getValue().size();
+      deltaCount +=
+          mergeBatch(
+              deltasByKey.isEmpty() ? readFirstUnloadedKey() : deltasByKey.firstEntry().getKey());
     }
     return deltaCount;
   }
 
   void mergeKey(RecordKey key) {
-    long loadedBytes = 0;
-    for (Header header : findUnloaded(key)) {
-      loadDelta(header);
-      loadedBytes += header.sizeBytes();
-      if (loadedBytes >= KEY_BATCH_BYTES) {
-        mergeLoaded(key);
-        loadedBytes = 0;
-      }
+    while (contains(key)) {
+      mergeBatch(key);
     }
-    mergeLoaded(key);
   }
 
   /**
@@ -162,49 +162,43 @@ final class AdmittedDeltas {
     merge(() -> true);
   }
 
-  private void mergeLoaded(RecordKey key) {
-    List<Delta> deltas = deltasByKey.isEmpty() ? null : deltasByKey.remove(key);
-    if (deltas != null) {
-      merger.accept(key, deltas);
+  /** Merges the next deltas of {@code key}, which must have some, and returns their number. */
+  private int mergeBatch(RecordKey key) {
+    List<Delta> deltas = Objects.requireNonNullElseGet(deltasByKey.remove(key), ArrayList::new);
+    Iterator<Header> headers = findUnloaded(key);
+    for (long loadedBytes = 0; loadedBytes < KEY_BATCH_BYTES && headers.hasNext(); ) {
+      Header header = headers.next();
+      deltas.add(log.readDelta(header.dot()));
+      Objects.requireNonNull(unloadedByActor.get(header.dot().actor())).remove(header.dot());
+      loadedBytes += header.sizeBytes();
     }
+    if (headers.hasNext()) {
+      deltasByKey.put(key, new ArrayList<>());
+    }
+    unloadedByActor.values().removeIf(UnloadedDeltas::isEmpty);
+    merger.accept(key, deltas);
+    if (deferredPruning != null) {
+      runWhenLoaded(deferredPruning);
+    }
+    return deltas.size();
   }
 
-  private List<Header> findUnloaded(RecordKey key) {
+  /** Returns the headers in causal order. */
+  private Iterator<Header> findUnloaded(RecordKey key) {
     return hasUnloadedDeltas()
-        ? unloadedByActor.values().stream()
-            .flatMap(unloaded -> unloaded.findDeltas(key))
-            .sorted(Comparator.comparingLong(Header::rank))
-            .toList()
-        : List.of();
+        ? Iterators.mergeSorted(
+            unloadedByActor.values().stream()
+                .map(unloaded -> unloaded.findDeltas(key).iterator())
+                .toList(),
+            Comparator.comparingLong(Header::rank))
+        : Collections.emptyIterator();
   }
 
-  private void loadBatch() {
-    for (long loadedBytes = 0; loadedBytes < batchBytes && hasUnloadedDeltas(); ) {
-      Header next =
-          unloadedByActor.values().stream()
-              .map(UnloadedDeltas::readFirst)
-              .min(Comparator.comparingLong(Header::rank))
-              .orElseThrow();
-      // A batch stays in memory while the other partitions take their turns.
-      if (loadedBytes > 0 && loadedBytes + next.sizeBytes() > batchBytes) {
-        return;
-      }
-      loadDelta(next);
-      loadedBytes += next.sizeBytes();
-    }
-  }
-
-  private void loadDelta(Header header) {
-    deltasByKey
-        .computeIfAbsent(header.key(), _ -> new ArrayList<>(1))
-        .add(log.readDelta(header.dot()));
-    UnloadedDeltas unloaded = unloadedByActor.get(header.dot().actor());
-    if (unloaded != null) {
-      unloaded.remove(header.dot());
-      unloadedByActor.values().removeIf(UnloadedDeltas::isEmpty);
-      if (deferredPruning != null) {
-        runWhenLoaded(deferredPruning);
-      }
-    }
+  private RecordKey readFirstUnloadedKey() {
+    return unloadedByActor.values().stream()
+        .map(UnloadedDeltas::readFirst)
+        .min(Comparator.comparingLong(Header::rank))
+        .orElseThrow()
+        .key();
   }
 }

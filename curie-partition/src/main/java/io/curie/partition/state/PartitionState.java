@@ -200,6 +200,10 @@ public final class PartitionState implements PartitionView {
     return admittedDeltas.hasUnloadedDeltas();
   }
 
+  public boolean hasPartlyMergedKey() {
+    return admittedDeltas.hasPartlyMergedKey();
+  }
+
   @Override
   public boolean isBetweenEpochs() {
     return pendingAdvance != null;

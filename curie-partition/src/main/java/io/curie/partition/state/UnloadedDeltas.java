@@ -1,18 +1,19 @@
 package io.curie.partition.state;
 
+import com.google.common.hash.Hashing;
 import io.curie.crdt.Dot;
 import io.curie.crdt.RecordKey;
 import io.curie.partition.stream.DeltaLog;
 import io.curie.partition.stream.StreamEntry.Header;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import java.util.Arrays;
 import java.util.BitSet;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * One actor's deltas of a large admission that are only in the {@link DeltaLog}, which must retain
- * them. Each occupies two bytes of memory.
+ * them. Each occupies eight bytes of memory.
  */
 final class UnloadedDeltas {
   private final DeltaLog log;
@@ -21,8 +22,11 @@ final class UnloadedDeltas {
   /** The offsets from {@link #first}. */
   private final BitSet remaining;
 
-  /** By offset. The first search for a key fills it. */
-  private short[] keyHashes = {};
+  /** Each key's hash followed by its offset, sorted. The first search for a key fills it. */
+  private long[] keyIndex = {};
+
+  /** No lower offset remains. */
+  private int minOffset;
 
   UnloadedDeltas(DeltaLog log, Dot first, int deltaCount) {
     this(log, first, new BitSet(deltaCount));
@@ -56,7 +60,8 @@ final class UnloadedDeltas {
   }
 
   Header readFirst() {
-    return readHeader(remaining.nextSetBit(0));
+    minOffset = remaining.nextSetBit(minOffset);
+    return readHeader(minOffset);
   }
 
   Stream<Header> readAll() {
@@ -64,18 +69,21 @@ final class UnloadedDeltas {
   }
 
   Stream<Header> findDeltas(RecordKey key) {
-    if (keyHashes.length == 0) {
-      keyHashes = new short[remaining.length()];
-      remaining.stream().forEach(offset -> keyHashes[offset] = hashKey(readHeader(offset).key()));
+    if (keyIndex.length == 0) {
+      keyIndex =
+          remaining.stream()
+              .mapToLong(offset -> createIndexEntry(readHeader(offset).key(), offset))
+              .sorted()
+              .toArray();
     }
-    short hash = hashKey(key);
-    IntStream.Builder offsets = IntStream.builder();
-    for (int offset = remaining.nextSetBit(0); offset < keyHashes.length; offset++) {
-      if (keyHashes[offset] == hash && remaining.get(offset)) {
-        offsets.add(offset);
-      }
-    }
-    return offsets.build().mapToObj(this::readHeader).filter(header -> header.key().equals(key));
+    long lowerBound = createIndexEntry(key, 0);
+    int position = Arrays.binarySearch(keyIndex, lowerBound);
+    return Arrays.stream(keyIndex, position < 0 ? -position - 1 : position, keyIndex.length)
+        .takeWhile(entry -> entry <= lowerBound + Integer.MAX_VALUE)
+        .mapToInt(entry -> (int) entry)
+        .filter(remaining::get)
+        .mapToObj(this::readHeader)
+        .filter(header -> header.key().equals(key));
   }
 
   void remove(Dot dot) {
@@ -86,7 +94,8 @@ final class UnloadedDeltas {
     return log.readHeader(new Dot(first.actor(), first.sequence() + offset));
   }
 
-  private static short hashKey(RecordKey key) {
-    return (short) (key.hashCode() ^ (key.hashCode() >>> Short.SIZE));
+  private static long createIndexEntry(RecordKey key, int offset) {
+    return ((long) Hashing.murmur3_32_fixed().hashBytes(key.toBytes()).asInt() << Integer.SIZE)
+        + offset;
   }
 }

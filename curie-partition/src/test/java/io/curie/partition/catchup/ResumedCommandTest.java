@@ -109,6 +109,33 @@ final class ResumedCommandTest implements PartitionState.Listener {
   }
 
   @Test
+  void largeEpochMergesAllDeltasOfAKeyInOneSlice() {
+    for (int sequence = 1; sequence <= 60; sequence++) {
+      stageDelta(createDelta(sequence), 1, getKey(sequence % 30));
+    }
+    advance(1, 1, List.of(), null);
+
+    while (state.hasRemainingWork()) {
+      assertThat(state.continueCommand(() -> false)).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void keyWithMegabytesOfDeltasIsFinishedFirstAfterARestart() {
+    for (int sequence = 1; sequence <= 30; sequence++) {
+      stageDelta(createDelta(sequence), 1, getKey(sequence % 2));
+    }
+    advance(1, 1, List.of(), null);
+    state.continueCommand(() -> false);
+    restart();
+
+    assertThat(state.hasPartlyMergedKey()).isTrue();
+    state.continueCommand(() -> false);
+    assertThat(state.hasPartlyMergedKey()).isFalse();
+    assertThat(state.mayHavePendingChange(getKey(1))).isFalse();
+  }
+
+  @Test
   void deltaThatVersion1RowsCoverLeavesThemIntact() {
     VersionVector empty = VersionVector.EMPTY;
     var catchUp = new CatchUp(CATCH_UP_ID, 1, 0, empty, empty);
@@ -222,13 +249,17 @@ final class ResumedCommandTest implements PartitionState.Listener {
   }
 
   private void stageDelta(Delta delta, long epoch) {
-    long sequence = delta.getDot().sequence();
+    stageDelta(delta, epoch, getKey(delta.getDot().sequence()));
+  }
+
+  private void stageDelta(Delta delta, long epoch, RecordKey key) {
     var entry = new ByteWriter().writeVarLong(epoch).writeVarLong(epoch);
-    getKey(sequence).encode(entry);
+    key.encode(entry);
     delta.encode(entry);
     state.apply(
         new Command.StageDeltas(
-            new DeltaRun(REMOTE_ACTOR, sequence, List.of(entry.toByteArray())), 0));
+            new DeltaRun(REMOTE_ACTOR, delta.getDot().sequence(), List.of(entry.toByteArray())),
+            0));
   }
 
   private void advance(long number, long remoteEpoch, List<Pin> pins, CatchUp catchUp) {
