@@ -162,6 +162,17 @@ final class QueryTest {
   }
 
   @Test
+  void queryWaitsForSilentReplicasWhileOneLacksTheIndex() {
+    FakeSite site = createSite(4, 1, 1);
+    site.getRecords(2, 0).getIndexes().setDefinitions(List.of());
+    site.cutLinks.addAll(List.of(List.of(3, 0), List.of(3, 1)));
+    site.scheduler.schedule(Duration.ofSeconds(2), site.cutLinks::clear);
+
+    assertThat(site.execute(3, new Request.Count(TABLE, "by_status", OPEN, null)))
+        .isInstanceOf(Response.Counts.class);
+  }
+
+  @Test
   void onlyTheFirstReadWaitsForALaggingReplica() {
     FakeSite site = createSite(3, 1, 8);
     var count = new Request.Count(TABLE, "by_status", OPEN, null);

@@ -8,6 +8,7 @@ import io.curie.shard.rpc.ReplyBudget.Reservation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -44,7 +45,7 @@ public final class Scatter<R extends ReplicaReply> {
   private final RetryDeadline deadline;
   private final BitSet unanswered;
   private final Map<Address, BitSet> excluded;
-  private final BitSet building = new BitSet();
+  private final Map<Address, BitSet> buildingByShard = new HashMap<>();
   private final BitSet refusedForNow = new BitSet();
   private int retryCount;
   private boolean hasFailed;
@@ -165,14 +166,25 @@ public final class Scatter<R extends ReplicaReply> {
 
   /** Handles {@code partitions}, none of whose replicas has served them. */
   private void retryLater(BitSet partitions) {
-    // A replica that has refused may have the index, as when only a refilled node builds it.
-    if (partitions.intersects(building) && !partitions.intersects(refusedForNow)) {
+    // A replica that has refused may have the index.
+    if (isBuilding(partitions) && !partitions.intersects(refusedForNow)) {
       fail(INDEX_BUILDING);
     } else {
       excluded.values().forEach(refused -> refused.andNot(partitions));
       refusedForNow.andNot(partitions);
       siteClient.scheduleRetry(++retryCount, () -> dispatch(partitions));
     }
+  }
+
+  /** One replica's answer proves nothing, because a refilled node builds its indexes alone. */
+  private boolean isBuilding(BitSet partitions) {
+    return partitions.stream()
+        .anyMatch(
+            partition ->
+                buildingByShard.values().stream()
+                        .filter(building -> building.get(partition))
+                        .count()
+                    > 1);
   }
 
   private void onReply(Assignment assignment, ReplicaReply reply) {
@@ -187,7 +199,9 @@ public final class Scatter<R extends ReplicaReply> {
       case ReplicaReply.Unknown _, ReplicaReply.NotSent _ ->
           reassign(assignment, assignment.partitions());
       case ReplicaReply.IndexBuilding _ -> {
-        building.or(assignment.partitions());
+        buildingByShard
+            .computeIfAbsent(assignment.shard(), _ -> new BitSet())
+            .or(assignment.partitions());
         reassign(assignment, assignment.partitions());
       }
       default -> addPart(new Part<>(assignment.partitions(), replyType.cast(reply)));
@@ -214,10 +228,7 @@ public final class Scatter<R extends ReplicaReply> {
   private void reassign(Assignment assignment, BitSet refused) {
     excluded.computeIfAbsent(assignment.shard(), _ -> new BitSet()).or(refused);
     if (deadline.hasPassed()) {
-      fail(
-          refused.intersects(building)
-              ? INDEX_BUILDING
-              : deadline.createFailure(refused.nextSetBit(0)));
+      fail(isBuilding(refused) ? INDEX_BUILDING : deadline.createFailure(refused.nextSetBit(0)));
     } else {
       dispatch(assignment.partitions());
     }
