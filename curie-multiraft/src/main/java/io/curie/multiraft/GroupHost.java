@@ -157,6 +157,10 @@ public final class GroupHost {
           snapshotReceivers.onOffer(replicasById.get(offer.id().groupId()), source, offer);
       case SnapshotChunk chunk ->
           snapshotReceivers.onChunk(replicasById.get(chunk.id().groupId()), source, chunk);
+      case GroupMessage.SnapshotProbe probe ->
+          snapshotReceivers.onProbe(replicasById.get(probe.id().groupId()), source, probe);
+      case GroupMessage.SnapshotGap gap ->
+          snapshotSenders.onGap(replicasById.get(gap.id().groupId()), source.node(), gap);
       case GroupMessage.CreditGrant(int groupId, long index) -> {
         GroupReplica<?> replica = replicasById.get(groupId);
         if (replica != null) {

@@ -74,6 +74,25 @@ public sealed interface GroupMessage extends Message {
     static final long REJECTED = -1;
   }
 
+  /**
+   * Follows the messages before {@code sentCount}, and so proves the loss of those that it
+   * overtakes.
+   *
+   * @param retransmissionCount how often the sender has repeated lost chunks
+   */
+  @Tag(5)
+  record SnapshotProbe(TransferId id, long retransmissionCount, long sentCount)
+      implements GroupMessage {
+    @Override
+    public boolean isBulk() {
+      return true;
+    }
+  }
+
+  /** Answers a {@link SnapshotProbe} that has arrived without all earlier chunks. */
+  @Tag(6)
+  record SnapshotGap(TransferId id, long retransmissionCount) implements GroupMessage {}
+
   /** Tells a leader that the sender has charged the background entries up to {@code index}. */
   @Tag(4)
   record CreditGrant(int groupId, long index) implements GroupMessage {}

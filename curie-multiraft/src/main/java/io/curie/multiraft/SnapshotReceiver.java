@@ -12,6 +12,7 @@ import io.curie.raft.RaftMessageCodec;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 
 /**
  * Installs one snapshot in place. A checkpoint taken meanwhile records that the replica has no
@@ -67,9 +68,19 @@ final class SnapshotReceiver {
         acceptsChunks()
             && chunk.sequence() >= nextSequence
             && pendingChunks.putIfAbsent(chunk.sequence(), chunk) == null;
-    // The reply to a retransmission replaces a lost one, or shows that a stalled receiver is alive.
+
     if (!isNew) {
       acknowledge();
+    }
+  }
+
+  /** The reply replaces a lost one, or shows that a stalled receiver is alive. */
+  void onProbe(GroupMessage.SnapshotProbe probe) {
+    acknowledge();
+    if (acceptsChunks()
+        && !LongStream.range(nextSequence, probe.sentCount())
+            .allMatch(pendingChunks::containsKey)) {
+      channel.accept(new GroupMessage.SnapshotGap(offer.id(), probe.retransmissionCount()));
     }
   }
 

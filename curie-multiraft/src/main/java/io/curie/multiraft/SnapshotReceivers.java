@@ -6,6 +6,7 @@ import io.curie.multiraft.GroupMessage.SnapshotReply;
 import io.curie.multiraft.GroupMessage.TransferId;
 import io.curie.runtime.Address;
 import io.curie.runtime.Environment;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,13 +49,26 @@ final class SnapshotReceivers {
   }
 
   void onChunk(@Nullable GroupReplica<?> replica, Address source, SnapshotChunk chunk) {
+    dispatchMessage(replica, source, chunk.id(), receiver -> receiver.onChunk(chunk));
+  }
+
+  void onProbe(
+      @Nullable GroupReplica<?> replica, Address source, GroupMessage.SnapshotProbe probe) {
+    dispatchMessage(replica, source, probe.id(), receiver -> receiver.onProbe(probe));
+  }
+
+  private void dispatchMessage(
+      @Nullable GroupReplica<?> replica,
+      Address source,
+      TransferId id,
+      Consumer<SnapshotReceiver> handler) {
     if (replica != null
         && replica.snapshotReceiver != null
-        && replica.snapshotReceiver.getId().equals(chunk.id())) {
-      replica.snapshotReceiver.onChunk(chunk);
+        && replica.snapshotReceiver.getId().equals(id)) {
+      handler.accept(replica.snapshotReceiver);
       driver.schedule(replica);
     } else {
-      rejectSnapshot(source, chunk.id());
+      rejectSnapshot(source, id);
     }
   }
 

@@ -20,7 +20,7 @@ final class SnapshotSender {
   /** A chunk ends with a whole record, which may have megabytes. */
   private static final int WINDOW_BYTES = 1 << 20;
 
-  private static final int RETRANSMISSION_TICKS = 10;
+  private static final int PROBE_TICKS = 10;
   private static final int TIMEOUT_TICKS = 200;
 
   final TransferId id;
@@ -32,6 +32,7 @@ final class SnapshotSender {
   private final Consumer<GroupMessage> channel;
   private final Queue<GroupMessage> unacknowledged = new ArrayDeque<>();
   private long acknowledgedCount;
+  private long retransmissionCount;
   private int stalledTicks;
   private int silentTicks;
 
@@ -102,12 +103,26 @@ final class SnapshotSender {
     }
   }
 
+  /**
+   * Only a proven loss repeats chunks: after a timeout, they would queue behind their originals.
+   */
+  void onGap(GroupMessage.SnapshotGap gap) {
+    if (gap.retransmissionCount() == retransmissionCount) {
+      retransmissionCount++;
+      unacknowledged.forEach(channel);
+    }
+  }
+
   void tick() {
     // A read that waits for its turn is not the member's fault.
     silentTicks += unacknowledged.isEmpty() && !isIdle() ? 0 : 1;
     fillWindow();
-    if (!unacknowledged.isEmpty() && ++stalledTicks % RETRANSMISSION_TICKS == 0) {
-      unacknowledged.forEach(channel);
+    if (!unacknowledged.isEmpty() && ++stalledTicks % PROBE_TICKS == 0) {
+      channel.accept(
+          acknowledgedCount == 0
+              ? unacknowledged.element()
+              : new GroupMessage.SnapshotProbe(
+                  id, retransmissionCount, acknowledgedCount + unacknowledged.size()));
     }
   }
 

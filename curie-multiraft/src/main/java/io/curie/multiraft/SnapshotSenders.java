@@ -64,6 +64,13 @@ final class SnapshotSenders {
     }
   }
 
+  void onGap(@Nullable GroupReplica<?> replica, int node, GroupMessage.SnapshotGap gap) {
+    SnapshotSender sender = senders.get(replica);
+    if (sender != null && sender.node == node && sender.id.equals(gap.id())) {
+      sender.onGap(gap);
+    }
+  }
+
   /** Ends, continues or starts the transfer of {@code replica}'s group. */
   void tick(GroupReplica<?> replica, long tickCount) {
     Leader leader = replica.raft.getLeader();

@@ -8,7 +8,10 @@ import io.curie.protocol.Update;
 import io.curie.runtime.Message;
 import java.time.Duration;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -76,6 +79,97 @@ final class CatchUpSourceTest {
     loseMessages(stoppedSite, CoordinatorMessage.class);
     sites.runSeconds(25);
     assertThat(sites.scan(0)).hasSize(KEY_COUNT);
+  }
+
+  @Test
+  void sourceReleasesThePinOfAReceiverWhoseEpochsHaveStopped() {
+    int sourceSite = startTransfer(1);
+    var source = new SiteOperator(sites, sourceSite);
+    loseMessages(0, CoordinatorMessage.class);
+    sites.runSeconds(170);
+    assertThat(source.getStatus("peers", 0, "sending_catch_up").asBoolean()).isTrue();
+    sites.runSeconds(20);
+    assertThat(source.getStatus("peers", 0, "sending_catch_up").asBoolean()).isFalse();
+
+    sites.heal();
+    assertThat(sites.awaitConvergence()).hasSize(KEY_COUNT);
+  }
+
+  /** Site 2 is cut off from the source, so it could not continue the transfer. */
+  @Test
+  void sourceWhoseEpochsHaveStoppedIsKeptWhileItsRowsArrive() {
+    sites = new ScriptedCluster(1, 3, ScriptedCluster.SMALL_BOUNDS);
+    sites.isolate(1);
+    sites.isolate(2);
+    for (int index = 0; index < KEY_COUNT; index++) {
+      sites.update(1, "case-" + index, Update.builder().set("note", "x".repeat(40_000)));
+      sites.update(2, "other-" + index, Update.builder().set("status", "open"));
+    }
+    sites.runSeconds(5);
+    var rows = new RowObserver(sites, 0);
+    sites.heal();
+    sites.isolate(2);
+    sites.cluster.getNetwork().limitBandwidth(1);
+    rows.awaitRows(1);
+    sites.heal();
+    sites.cluster.getNetwork().cut((from, to) -> from.site() + to.site() == 3);
+    loseMessages(1, CoordinatorMessage.class);
+    rows.awaitAdmission();
+
+    assertThat(sites.get(0, "case-0")).isNotNull();
+  }
+
+  /** The new leader's disk is so slow that it receives deltas before it has applied the abort. */
+  @Test
+  void streamsRestartIfTheLeaderChangesWhenACatchUpIsAborted() {
+    sites = new ScriptedCluster(1, ClusterSettings.of(3, 3, 2, 1, ScriptedCluster.SMALL_BOUNDS));
+    String key = sites.findKey(1);
+    Update.Builder update = Update.builder().increment("count", 1).set("note", "x".repeat(300));
+    sites.isolate(0);
+    for (int index = 0; index < KEY_COUNT; index++) {
+      sites.update(2, key, update);
+    }
+    sites.runSeconds(5);
+    sites.heal();
+    sites.isolate(2);
+    sites.runSeconds(0.5);
+    // Only partition 1 completes its transfer.
+    sites
+        .cluster
+        .getNetwork()
+        .addFault(
+            new SimulatedNetwork.LinkFault(
+                (from, _) -> from.site() == 1 && from.node() == 0, RowChunk.class, 1, 0, 0, 0));
+    new RowObserver(sites, 0).awaitRows(1);
+    sites.runSeconds(1);
+    sites.heal();
+    sites.isolate(1);
+    List<SimulatedNode> nodes = sites.cluster.getNodes(0);
+    var isAborted = new AtomicBoolean();
+    sites
+        .cluster
+        .getNetwork()
+        .addObserver(
+            (from, _, message) -> {
+              if (from.site() == 0
+                  && message instanceof CoordinatorMessage.Announcement announcement
+                  && announcement.epoch().catchUp() == null) {
+                isAborted.set(true);
+              }
+            });
+    assertThat(sites.cluster.getEvents().runUntil(isAborted::get, Duration.ofMinutes(1))).isTrue();
+
+    nodes.get(1).kill();
+    long syncNanos = nodes.getFirst().getSyncNanos();
+    nodes.forEach(node -> node.setSyncNanos(Duration.ofSeconds(3).toNanos()));
+    for (int index = 0; index < 300; index++) {
+      sites.update(2, key, update);
+      sites.runSeconds(0.05);
+    }
+    nodes.forEach(node -> node.setSyncNanos(syncNanos));
+    sites.runSeconds(15);
+
+    assertThat(sites.get(0, key)).isEqualTo(sites.get(2, key));
   }
 
   private void loseMessages(int site, Class<? extends Message> type) {

@@ -7,7 +7,10 @@ import io.curie.protocol.Update;
 import io.curie.raft.Integrity;
 import io.curie.raft.RaftMessage;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -48,6 +51,27 @@ final class SnapshotTransferTest {
     assertThat(recoveredGroups).hasSize(GROUP_COUNT);
     assertThat(transfers).hasSize(GROUP_COUNT);
     assertThat(sites.awaitQuiescence()).hasSize(KEY_COUNT);
+  }
+
+  @Test
+  void slowReceiverIsSentEachChunkOnce() {
+    IntStream.range(0, KEY_COUNT).forEach(this::writeRecord);
+    receiver.wipe();
+    List<Map.Entry<GroupMessage.TransferId, Long>> sentChunks = new ArrayList<>();
+    sites
+        .cluster
+        .getNetwork()
+        .addObserver(
+            (_, _, message) -> {
+              if (message instanceof GroupMessage.SnapshotChunk chunk) {
+                pauseForNewTransfer(chunk.id());
+                sentChunks.add(Map.entry(chunk.id(), chunk.sequence()));
+              }
+            });
+    receiver.start();
+
+    assertThat(sites.awaitQuiescence()).hasSize(KEY_COUNT);
+    assertThat(sentChunks).isNotEmpty().doesNotHaveDuplicates();
   }
 
   /** Makes each transfer outlast many times the log's retention of 16 KiB. */

@@ -223,7 +223,8 @@ final class CatchUpPlanner {
   private boolean isPinLost(CatchUp catchUp) {
     SiteLink source = findSource(catchUp);
     return (source != null
-            && (sources.hasTimedOut(source, catchUp) || hasReleasedPin(source, catchUp)))
+            && (sources.hasTimedOut(source, catchUp, updateRounds(catchUp).getIdleDuration())
+                || hasReleasedPin(source, catchUp)))
         || progress.listCurrent().stream()
             .anyMatch(report -> report.lostPinId() == catchUp.pinId());
   }

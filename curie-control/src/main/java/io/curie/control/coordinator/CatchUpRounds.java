@@ -42,6 +42,8 @@ final class CatchUpRounds {
   private final Map<Integer, SiteProgress> progressBySite = new TreeMap<>();
   private final Set<Integer> awaitedSites = new TreeSet<>();
   private TransferSize size = TransferSize.NONE;
+  private long maxByteCount;
+  private long lastRowsNanos;
   private int round;
   private int stagedRound;
   private int targetRound;
@@ -58,6 +60,10 @@ final class CatchUpRounds {
 
   /** Records the current round, and whether all partitions have staged it. */
   void recordProgress(int currentRound, boolean isStaged, TransferSize currentSize) {
+    if (currentSize.byteCount() > maxByteCount) {
+      maxByteCount = currentSize.byteCount();
+      lastRowsNanos = clock.getMonotonicNanos();
+    }
     size = currentSize;
     if (currentRound != round) {
       startRound(currentRound);
@@ -66,6 +72,11 @@ final class CatchUpRounds {
       stagedRound = round;
       evaluateRound();
     }
+  }
+
+  /** Returns the time since the last rows were staged. */
+  Duration getIdleDuration() {
+    return Duration.ofNanos(clock.getMonotonicNanos() - Math.max(lastRowsNanos, roundStartNanos));
   }
 
   RoundStatus getStatus() {

@@ -20,6 +20,10 @@ final class PinPlanner {
   static List<Pin> planPins(Epoch current, List<SiteLink> links) {
     List<Pin> pins = new ArrayList<>();
     for (SiteLink link : links) {
+      if (link.hasStoppedEpochsFor(RECEIVER_TIMEOUT)) {
+        // It can admit nothing, and its pin would delay this site's purges.
+        continue;
+      }
       Pin pin = findPin(current, link.getSite());
       PeerUpdate update = link.findLiveUpdate();
       if (pin != null && isInUse(pin, link)) {

@@ -21,7 +21,7 @@ final class SiteLink {
   /** No shorter interruption makes a site drop its backlog. */
   private static final Duration CUT_DURATION = Duration.ofSeconds(3);
 
-  private static final long EPOCH_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final Duration EPOCH_TIMEOUT = Duration.ofSeconds(10);
 
   private final Environment environment;
   private final int site;
@@ -146,7 +146,11 @@ final class SiteLink {
    * partitions has no majority. It can then grant no pin, and may not finish a transfer.
    */
   boolean hasStoppedEpochs() {
-    return lastUpdate != null && lastUpdateNanos - lastNewEpochNanos >= EPOCH_TIMEOUT_NANOS;
+    return hasStoppedEpochsFor(EPOCH_TIMEOUT);
+  }
+
+  boolean hasStoppedEpochsFor(Duration duration) {
+    return lastUpdate != null && lastUpdateNanos - lastNewEpochNanos >= duration.toNanos();
   }
 
   /** Like {@link #findLiveUpdate}, but null if the site cannot be the source of a catch-up. */

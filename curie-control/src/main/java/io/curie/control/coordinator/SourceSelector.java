@@ -107,10 +107,14 @@ final class SourceSelector {
   /**
    * Returns whether {@code source} has been unreachable or stopped for too long to wait for its
    * pin.
+   *
+   * @param idleDuration the time since the last rows arrived
    */
-  boolean hasTimedOut(SiteLink source, CatchUp catchUp) {
+  boolean hasTimedOut(SiteLink source, CatchUp catchUp, Duration idleDuration) {
+    boolean hasStopped =
+        source.hasStoppedEpochs() && idleDuration.compareTo(SOURCE_SWITCH_TIMEOUT) >= 0;
     return source.isDisconnectedFor(SOURCE_TIMEOUT)
-        || ((source.isDisconnectedFor(SOURCE_SWITCH_TIMEOUT) || source.hasStoppedEpochs())
+        || ((source.isDisconnectedFor(SOURCE_SWITCH_TIMEOUT) || hasStopped)
             && hasOtherSource(catchUp));
   }
 

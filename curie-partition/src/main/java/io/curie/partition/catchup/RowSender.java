@@ -178,7 +178,7 @@ final class RowSender {
       long sequence = chunk.end().getSequence();
       flow.recordTransmission(sequence, chunk.rows().length);
       largeMessages.recordMessage(
-          receiver.site(), chunk.rows().length, () -> releasedSequence >= sequence);
+          receiver.site(), chunk.rows().length, () -> releasedSequence >= sequence, () -> isClosed);
       environment.network().send(receiver, chunk);
     }
     sentPosition = chunks.getLast().end();

@@ -59,6 +59,10 @@ public final class PartitionLeader implements ChunkProposer.Host {
   private Epoch latestEpoch;
   private long proposedEpoch;
   private @Nullable CatchUpReceiver catchUp;
+
+  /** The catch-up that the state last held. The latest epoch may already have aborted it. */
+  private long lastCatchUpId;
+
   private @Nullable PartitionProgress reportedProgress;
   private List<VersionVector> lastPruning = List.of();
   private boolean isClosed;
@@ -77,6 +81,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
     this.catchUpSource = catchUpSource;
     this.latestEpoch = latestEpoch;
     proposedEpoch = state.getEpochNumber();
+    lastCatchUpId = state.getRows().getCatchUpId();
     update = services.environment().scheduler().createTrigger(this::update);
     writeHolds = new WriteHolds(services.environment().scheduler());
     backpressure = new WriteBackpressure(services.environment().clock(), group);
@@ -349,11 +354,13 @@ public final class PartitionLeader implements ChunkProposer.Host {
   private void updateCatchUp() {
     StagedRowsView rows = state.getRows();
     long pinId = rows.getTransfer().getPinId();
+    if (lastCatchUpId != 0
+        && lastCatchUpId != rows.getCatchUpId()
+        && lastCatchUpId != rows.getAppliedCatchUpId()) {
+      streams.restartStreams();
+    }
+    lastCatchUpId = rows.getCatchUpId();
     if (catchUp != null && catchUp.getPinId() != pinId) {
-      if (catchUp.getCatchUpId() != rows.getCatchUpId()
-          && catchUp.getCatchUpId() != rows.getAppliedCatchUpId()) {
-        streams.restartStreams();
-      }
       catchUp = null;
     }
     CatchUp listed = latestEpoch.catchUp();

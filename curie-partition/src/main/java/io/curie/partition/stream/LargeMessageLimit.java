@@ -15,10 +15,15 @@ public final class LargeMessageLimit {
   private static final int LARGE_MESSAGE_BYTES = 256 << 10;
   private static final int MAX_IN_FLIGHT_BYTES = 3 << 20;
 
-  /** Releases a message whose acknowledgment was lost, or whose sender no longer leads. */
+  /** A message whose sender awaits no acknowledgment any more may be in flight for this long. */
   private static final long TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
 
-  private record SentMessage(int site, int byteCount, long sendNanos, BooleanSupplier isReleased) {}
+  private record SentMessage(
+      int site,
+      int byteCount,
+      long sendNanos,
+      BooleanSupplier isReleased,
+      BooleanSupplier isAbandoned) {}
 
   private final Clock clock;
   private final List<SentMessage> messages = new ArrayList<>();
@@ -37,7 +42,10 @@ public final class LargeMessageLimit {
     }
     long nowNanos = clock.getMonotonicNanos();
     messages.removeIf(
-        each -> each.isReleased().getAsBoolean() || nowNanos - each.sendNanos() > TIMEOUT_NANOS);
+        each ->
+            each.isReleased().getAsBoolean()
+                || (nowNanos - each.sendNanos() > TIMEOUT_NANOS
+                    && each.isAbandoned().getAsBoolean()));
     return messages.stream()
             .filter(each -> each.site() == site)
             .mapToLong(SentMessage::byteCount)
@@ -45,10 +53,15 @@ public final class LargeMessageLimit {
         >= MAX_IN_FLIGHT_BYTES;
   }
 
-  /** Counts a sent message, if it is large, until {@code isReleased} or the timeout. */
-  public void recordMessage(int site, int byteCount, BooleanSupplier isReleased) {
+  /**
+   * Counts a sent message, if it is large, until {@code isReleased}. It times out only if {@code
+   * isAbandoned}, because a slow link may take any time.
+   */
+  public void recordMessage(
+      int site, int byteCount, BooleanSupplier isReleased, BooleanSupplier isAbandoned) {
     if (isLarge(byteCount)) {
-      messages.add(new SentMessage(site, byteCount, clock.getMonotonicNanos(), isReleased));
+      messages.add(
+          new SentMessage(site, byteCount, clock.getMonotonicNanos(), isReleased, isAbandoned));
     }
   }
 }

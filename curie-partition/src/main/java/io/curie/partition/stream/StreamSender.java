@@ -149,7 +149,8 @@ final class StreamSender {
         largeMessages.recordMessage(
             link.getSite(),
             run.getByteCount(),
-            () -> subscription.acknowledgedSequence >= lastSequence);
+            () -> subscription.acknowledgedSequence >= lastSequence,
+            () -> !subscription.equals(subscriptions.get(actor)) || link.isDisconnected());
         return run;
       }
       subscription.refusedSequence = firstSequence;

@@ -13,7 +13,7 @@ final class LargeMessageLimitTest implements Clock {
 
   @Test
   void largeMessageSuspendsItsSiteUntilItIsReleased() {
-    limit.recordMessage(1, 4 << 20, () -> isReleased);
+    limit.recordMessage(1, 4 << 20, () -> isReleased, () -> false);
     assertThat(limit.isReached(1)).isTrue();
     assertThat(limit.isReached(2)).isFalse();
     isReleased = true;
@@ -21,8 +21,8 @@ final class LargeMessageLimitTest implements Clock {
   }
 
   @Test
-  void lostAcknowledgmentTimesOut() {
-    limit.recordMessage(1, 4 << 20, () -> false);
+  void abandonedMessageTimesOut() {
+    limit.recordMessage(1, 4 << 20, () -> false, () -> true);
     nowNanos = Duration.ofSeconds(5).toNanos();
     assertThat(limit.isReached(1)).isTrue();
     nowNanos++;
