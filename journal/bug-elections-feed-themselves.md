@@ -11,6 +11,6 @@
     and each took 10% of a shard's time.
 - **Fix:** a majority of the shards returns to full weight at once, and a shard sheds 32 leaderships per announcement. `FailureDetector` backs off for a peer that
   stalls repeatedly. A late tick sends heartbeats. The keys of all partitions come from one search, and reports are compared once per message.
-- **Failed attempt:** the last three changes alone left 54,000 changes in 3 minutes.
+- **Failed attempt:** the heartbeats and the two quadratic costs alone left 54,000 changes in 3 minutes.
 - **Cost:** after its second stall within 15 s, a shard that fails silently is replaced after 0.8 to 1.6 s instead of 0.4. A cold node may skip its ramp while another is down.
 - **Tests:** `ElectionStormTest`, `WeightControllerTest.majorityReturnsToFullWeightAfterAllShardsWereSilent`. None measures the two quadratic costs.

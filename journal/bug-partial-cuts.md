@@ -11,3 +11,4 @@
 - **Cost:** one map lookup for each message sent and received, and about five pings a second for each silent shard that still gets messages. A relay
   decodes and encodes what it forwards. None of that is measured. A shard trusts a relay, which has the cluster's secret, to name the sender.
 - **Test:** `PartialCutTest`.
+- **Follow-up:** a relayed link was only logged. After 5 s the status is now `degraded` and lists it, and `node ok-to-stop` refuses the node that a majority needs as its relay.

@@ -5,6 +5,7 @@ import io.curie.cli.api.ApiException;
 import io.curie.cli.api.ApiRequest;
 import io.curie.cli.text.TextTable;
 import java.io.IOException;
+import java.util.List;
 import java.util.Locale;
 import java.util.StringJoiner;
 import picocli.CommandLine.Command;
@@ -74,6 +75,18 @@ final class StatusCommand extends SiteCommand {
                     getText(stall, "cause"),
                     getText(stall, "partition_count"),
                     stall.path("nodes")));
+      }
+    }
+    for (JsonNode node : status.path("nodes")) {
+      List<String> peers =
+          node.path("relayed_links")
+              .valueStream()
+              .map(link -> "node %s of %s".formatted(getText(link, "node"), getText(link, "site")))
+              .toList();
+      if (!peers.isEmpty()) {
+        sections.add(
+            "Node %s has a cut or slow link to %s; other nodes relay its messages."
+                .formatted(getText(node, "id"), String.join(", ", peers)));
       }
     }
     sections.add(tabulateNodes(status).toString());

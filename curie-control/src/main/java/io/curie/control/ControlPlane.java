@@ -143,6 +143,11 @@ public final class ControlPlane implements EpochService {
     coordinatorClient.reportScrub(status);
   }
 
+  /** Reports the shards that this one reaches only through a relay. */
+  public void reportRelayedPeers(List<Address> peers) {
+    coordinatorClient.reportRelayedPeers(peers);
+  }
+
   /** Reports that this shard has built all indexes that {@code epoch} defines. */
   public void reportIndexedEpoch(long epoch) {
     coordinatorClient.reportIndexedEpoch(epoch);

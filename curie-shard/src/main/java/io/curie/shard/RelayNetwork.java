@@ -1,5 +1,6 @@
 package io.curie.shard;
 
+import io.curie.partition.stream.StreamMessage;
 import io.curie.runtime.Address;
 import io.curie.runtime.Environment;
 import io.curie.runtime.Message;
@@ -10,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,13 @@ final class RelayNetwork implements Network {
   private static final int PING_PERIOD_TICK_COUNT = 8;
 
   private static final int MAX_IDLE_TICK_COUNT = 240;
+
+  /**
+   * A shard of another site that is silent for longer is sent no statuses. A connection that
+   * outlives a cut would deliver millions of them, and stall the heal. Pings detect the link's
+   * return.
+   */
+  private static final int MAX_STATUS_TICK_COUNT = 8;
 
   /** A route may be in use briefly while the connections return after a restart or a split. */
   private static final int UNLOGGED_TICK_COUNT = 20;
@@ -90,8 +99,23 @@ final class RelayNetwork implements Network {
     processId = host.clock().getMonotonicNanos();
   }
 
-  void start() {
-    host.scheduler().repeat(TICK, this::tick);
+  /** Starts the pings, and periodically passes {@link #listRelayedPeers} to {@code listener}. */
+  void start(Consumer<List<Address>> listener) {
+    host.scheduler()
+        .repeat(
+            TICK,
+            () -> {
+              tick();
+              listener.accept(listRelayedPeers());
+            });
+  }
+
+  /** Returns the shards to which messages have been relayed for several seconds. */
+  private List<Address> listRelayedPeers() {
+    return peers.values().stream()
+        .filter(peer -> peer.route != null && peer.routeTickCount >= UNLOGGED_TICK_COUNT)
+        .map(peer -> peer.address)
+        .toList();
   }
 
   boolean isRelayed(Address destination) {
@@ -106,6 +130,9 @@ final class RelayNetwork implements Network {
       peer.idleTickCount = 0;
       if (peer.route != null) {
         sendOnRoute(peer.route, message);
+        return;
+      }
+      if (message instanceof StreamMessage.Status && peer.silentTickCount > MAX_STATUS_TICK_COUNT) {
         return;
       }
     }

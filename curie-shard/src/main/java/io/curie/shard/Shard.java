@@ -114,7 +114,7 @@ public final class Shard {
 
   /** Recovers from the log and the store, and starts to serve at {@code peerEndpoint}. */
   public void start(String peerEndpoint) {
-    relays.start();
+    relays.start(control::reportRelayedPeers);
     replicas.start();
     groups.start(peerEndpoint);
     control.start(groups);

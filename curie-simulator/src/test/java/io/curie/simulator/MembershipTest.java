@@ -66,6 +66,37 @@ final class MembershipTest {
   }
 
   @Test
+  void lastIntactReplicaOfAPartitionWithoutALeaderMayNotStop() {
+    startOneSite(6);
+    for (int nodeId : List.of(3, 4)) {
+      operator.getNode(nodeId).wipe();
+      operator.getNode(nodeId).start();
+    }
+    sites.runSeconds(8);
+
+    assertThat(operator.execute("node.ok_to_stop", Map.of("id", 5)))
+        .containsEntry("blocking_nodes", Value.from(List.of(3, 4)));
+  }
+
+  @Test
+  void statusIsDegradedWhileADeadDrainedNodeHasReplicas() {
+    startOneSite(4);
+    sites
+        .cluster
+        .getNetwork()
+        .addFault(
+            new SimulatedNetwork.LinkFault(
+                (_, _) -> true, GroupMessage.SnapshotChunk.class, 1, 0, 0, 0));
+    operator.getNode(3).crash();
+    operator.execute("node.drain", Map.of("id", 3));
+    sites.runSeconds(5);
+    assertThat(operator.getStatus("state")).isEqualTo(Value.from("degraded"));
+
+    sites.heal();
+    operator.waitUntil(site -> site.getStatus("state").equals(Value.from("healthy")));
+  }
+
+  @Test
   void statusNamesANodeWhoseDiskIsFull() {
     var site = new SiteOperator(new ScriptedCluster(1, 1, ScriptedCluster.SMALL_BOUNDS), 0);
     site.getNode(1).setDiskFull(true);
@@ -306,5 +337,12 @@ final class MembershipTest {
 
   private static List<Value> toValues(Integer... numbers) {
     return Value.from(List.of(numbers)).asList();
+  }
+
+  private void startOneSite(int nodeCount) {
+    sites =
+        new ScriptedCluster(
+            1, ClusterSettings.of(1, nodeCount, nodeCount, 1, ScriptedCluster.SMALL_BOUNDS));
+    operator = new SiteOperator(sites, 0);
   }
 }

@@ -2,9 +2,11 @@ package io.curie.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.partition.stream.StreamMessage;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
+import io.curie.protocol.Value;
 import io.curie.runtime.Address;
 import io.curie.runtime.Message;
 import io.curie.runtime.Tuning;
@@ -13,6 +15,7 @@ import io.curie.shard.rpc.RequestMessage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -127,6 +130,38 @@ final class PartialCutTest {
       sites.runSeconds(1);
     }
     assertThat(answeredIds).contains(2L).doesNotContain(1L);
+  }
+
+  @Test
+  void statusNamesARelayedLinkAndItsRelayMayNotStop() {
+    var operator = new SiteOperator(sites, 0);
+    cutBothWays(
+        (from, to) -> operator.getNode(1).hasAddress(from) && operator.getNode(2).hasAddress(to));
+    sites.runSeconds(10);
+
+    assertThat(operator.getStatus("state")).isEqualTo(Value.of("degraded"));
+    assertThat(operator.getStatus("nodes", 1, "relayed_links"))
+        .isEqualTo(Value.from(List.of(Map.of("site", "site0", "node", 2))));
+    assertThat(operator.execute("node.ok_to_stop", Map.of("id", 0)))
+        .containsEntry("ok", Value.of(false));
+    assertThat(operator.execute("node.ok_to_stop", Map.of("id", 1)))
+        .containsEntry("ok", Value.of(true));
+    sites.heal();
+    sites.runSeconds(2);
+    assertThat(operator.getStatus("state")).isEqualTo(Value.of("healthy"));
+  }
+
+  @Test
+  void noStatusesQueueUpBehindACut() {
+    sites.isolate(1);
+    sites.runSeconds(10);
+    List<Message> messages = new ArrayList<>();
+    sites.cluster.getNetwork().addObserver((_, _, message) -> messages.add(message));
+    sites.runSeconds(2);
+
+    assertThat(messages).isNotEmpty().doesNotHaveAnyElementsOfTypes(StreamMessage.Status.class);
+    sites.heal();
+    verifyWritesAndReplication();
   }
 
   private void cutBothWays(BiPredicate<Address, Address> link) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.catchup.CatchUpMessage.RowRequest;
+import io.curie.partition.stream.StreamMessage;
 import io.curie.partition.stream.StreamMessage.Batch;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
@@ -44,6 +45,42 @@ final class SlowLinkTest {
     sites.runSeconds(20);
     assertThat(sites.get(1, "later")).isNotNull();
     assertThat(sentBytes).isLessThan(keyCount * valueBytes * 11L / 10);
+  }
+
+  @Test
+  void largeDeltasInFlightStayBoundedHoweverLongTheyTake() {
+    startSites(48, Tuning.DEFAULT);
+    sites.cluster.getNetwork().limitBandwidth(1);
+    writeKeys(9, 3_200_000);
+    sites.runSeconds(20);
+
+    // Each of the three shards has sent one, which takes 26 s.
+    assertThat(sentBytes).isBetween(3_200_000L, 10_000_000L);
+  }
+
+  /** After a heal, the old connection delivers its queue beside the new one. */
+  @Test
+  void overtakenStatusesRestartNoStream() {
+    startSites(6, Tuning.DEFAULT);
+    sites
+        .cluster
+        .getNetwork()
+        .addFault(
+            new LinkFault(
+                (from, to) -> from.site() != to.site(),
+                StreamMessage.Status.class,
+                0,
+                1,
+                0,
+                8_000_000_000L));
+    writeInSplit(100, 4000);
+
+    sites.cluster.getNetwork().limitBandwidth(1);
+    sentBytes = 0;
+    sites.heal();
+
+    assertThat(sites.awaitConvergence()).hasSize(100);
+    assertThat(sentBytes).isBetween(800_000L, 880_000L);
   }
 
   @Test

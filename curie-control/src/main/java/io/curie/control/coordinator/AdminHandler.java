@@ -116,8 +116,7 @@ final class AdminHandler {
       case SITE_OPEN -> commitEdit(LayoutEditor::openSite, onResult);
       case SITE_RETIRE -> commitEdit(retirements.retire(new AdminArguments(arguments)), onResult);
       case NODE_OK_TO_STOP ->
-          onResult.accept(
-              new NodeOperations(layout, arguments).checkStop(nodes.listUnhealthyNodes(layout)));
+          onResult.accept(new NodeOperations(layout, arguments).checkStop(nodes));
       default -> editNodes(request, new NodeOperations(layout, arguments), onResult);
     }
   }

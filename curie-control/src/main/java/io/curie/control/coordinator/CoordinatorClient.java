@@ -26,6 +26,7 @@ public final class CoordinatorClient {
 
   private List<Integer> movedGroups = List.of();
   private List<Integer> laggingNodeIds = List.of();
+  private List<Address> relayedPeers = List.of();
   private boolean isDiskFull;
 
   /** True until the replicas have been inspected. */
@@ -76,6 +77,11 @@ public final class CoordinatorClient {
   /** Sets the scrub's status for the following reports. */
   public void reportScrub(ScrubStatus status) {
     scrub = status;
+  }
+
+  /** Sets {@link ShardReport#relayedPeers} for the following reports. */
+  public void reportRelayedPeers(List<Address> peers) {
+    relayedPeers = peers;
   }
 
   /** Reports that this shard has built all indexes that {@code epoch} defines. */
@@ -150,6 +156,7 @@ public final class CoordinatorClient {
               List.copyOf(unsentProgress.values()),
               movedGroups,
               laggingNodeIds,
+              relayedPeers,
               isDiskFull,
               isRecovering,
               indexedEpoch,

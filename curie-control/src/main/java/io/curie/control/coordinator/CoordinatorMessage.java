@@ -11,6 +11,7 @@ import io.curie.protocol.Encoded.Fixed;
 import io.curie.protocol.Encoded.Signed;
 import io.curie.protocol.Encoded.Tag;
 import io.curie.protocol.Value;
+import io.curie.runtime.Address;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,7 @@ public sealed interface CoordinatorMessage extends ControlMessage {
    *
    * @param movedGroups the groups whose move, as listed in {@code layoutVersion}, is complete
    * @param laggingNodeIds the voters that do not keep up in some group that the shard leads
+   * @param relayedPeers the shards that it reaches only through a relay
    * @param isRecovering whether a replica is being refilled, other than the new one of a move
    * @param indexedEpoch until the site opens, the last epoch whose indexes the shard has all built
    * @param delayMicros how long its thread, its log and its unapplied entries have lately kept work
@@ -53,6 +55,7 @@ public sealed interface CoordinatorMessage extends ControlMessage {
       List<PartitionProgress> progress,
       List<@Signed Integer> movedGroups,
       List<@Signed Integer> laggingNodeIds,
+      List<Address> relayedPeers,
       boolean isDiskFull,
       boolean isRecovering,
       long indexedEpoch,

@@ -2,15 +2,19 @@ package io.curie.control.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import io.curie.control.api.AdminArguments;
 import io.curie.control.api.SiteLayout;
 import io.curie.control.layout.LayoutEditor;
 import io.curie.control.layout.Placement;
+import io.curie.crdt.Actor;
 import io.curie.multiraft.GroupHost;
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Value;
+import io.curie.runtime.Address;
 import io.curie.runtime.ClusterConfig.Node;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,7 +56,13 @@ final class NodeOperations {
   }
 
   /** Returns whether every group of the node keeps a healthy majority without it. */
-  Value checkStop(Set<Integer> unhealthyNodeIds) {
+  Value checkStop(NodeTracker nodes) {
+    Set<Integer> unhealthyNodeIds = nodes.listUnhealthyNodes(layout);
+
+    Map<Integer, List<Address>> relayedPeers =
+        Maps.toMap(
+            Lists.transform(layout.nodes(), Node::id), id -> nodes.listRelayedPeers(layout, id));
+    int site = Actor.getSite(layout.actor());
     int nodeId = getExistingId("id");
     Set<Integer> blockingNodeIds = new TreeSet<>();
     int movingCount = 0;
@@ -60,7 +70,16 @@ final class NodeOperations {
       List<Integer> others = new ArrayList<>(layout.getReplicas(group));
       int majoritySize = others.size() / 2 + 1;
       others.remove(Integer.valueOf(nodeId));
-      List<Integer> unhealthy = others.stream().filter(unhealthyNodeIds::contains).toList();
+      // The node may be the only relay between the others.
+      List<Integer> unhealthy =
+          others.stream()
+              .filter(
+                  id ->
+                      unhealthyNodeIds.contains(id)
+                          || relayedPeers.getOrDefault(id, List.of()).stream()
+                              .anyMatch(
+                                  peer -> peer.site() == site && others.contains(peer.node())))
+              .toList();
       if (others.size() - unhealthy.size() < majoritySize) {
         blockingNodeIds.addAll(unhealthy);
       }

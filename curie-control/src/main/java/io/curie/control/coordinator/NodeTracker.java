@@ -11,6 +11,7 @@ import io.curie.runtime.Environment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -112,6 +113,24 @@ final class NodeTracker {
     return nodeIds;
   }
 
+  Set<Integer> listRelayedNodes(SiteLayout layout) {
+    return listNodes(layout, report -> !report.relayedPeers().isEmpty());
+  }
+
+  /** Returns shard 0 of each node that {@code nodeId} reaches only through a relay. */
+  List<Address> listRelayedPeers(SiteLayout layout, int nodeId) {
+    List<Address> downShards = listDownShards(layout);
+    return listShards(layout).stream()
+        .filter(shard -> shard.node() == nodeId && !downShards.contains(shard))
+        .map(lastReports::get)
+        .filter(Objects::nonNull)
+        .flatMap(report -> report.relayedPeers().stream())
+        .map(peer -> new Address(peer.site(), peer.node(), 0))
+        .distinct()
+        .sorted(Comparator.comparingInt(Address::site).thenComparingInt(Address::node))
+        .toList();
+  }
+
   Set<Integer> listDownNodes(SiteLayout layout) {
     return listSilentNodes(layout, DOWN_TIMEOUT);
   }
@@ -141,6 +160,8 @@ final class NodeTracker {
   Set<Integer> listUnhealthyNodes(SiteLayout layout) {
     Set<Integer> nodeIds = listUnconfirmedNodes(layout);
     nodeIds.addAll(listFullNodes(layout));
+    // In a group without a leader, nobody reports them as lagging.
+    nodeIds.addAll(listRecoveringNodes(layout));
     List<Address> silentShards = listSilentShards(layout, HEALTH_TIMEOUT);
     silentShards.forEach(shard -> nodeIds.add(shard.node()));
     for (Address shard : listShards(layout)) {

@@ -12,6 +12,7 @@ import io.curie.control.coordinator.StallDetector.Stall;
 import io.curie.control.layout.Placement;
 import io.curie.crdt.Actor;
 import io.curie.protocol.Value;
+import io.curie.runtime.Address;
 import io.curie.runtime.ClusterConfig.Node;
 import io.curie.runtime.Environment;
 import java.util.ArrayList;
@@ -98,10 +99,19 @@ final class StatusReport {
         layout != null
             && view.stallsBySite().isEmpty()
             && view.progress().size() == environment.cluster().partitionCount()
-            && layout.drainedNodeIds().containsAll(view.nodes().listUnconfirmedNodes(layout))
-            && layout.drainedNodeIds().containsAll(recoveringNodeIds)
-            && layout.drainedNodeIds().containsAll(fullNodeIds);
+            && areEmptied(layout, view.nodes().listUnconfirmedNodes(layout))
+            && areEmptied(layout, recoveringNodeIds)
+            && areEmptied(layout, fullNodeIds)
+            && areEmptied(layout, view.nodes().listRelayedNodes(layout));
     return isHealthy ? "healthy" : "degraded";
+  }
+
+  private static boolean areEmptied(SiteLayout layout, Set<Integer> nodeIds) {
+    return nodeIds.stream()
+        .allMatch(
+            id ->
+                layout.drainedNodeIds().contains(id)
+                    && NodeOperations.listGroups(layout, id).isEmpty());
   }
 
   private List<Map<String, @Nullable Object>> describeNodes() {
@@ -131,9 +141,22 @@ final class StatusReport {
           layout == null ? 0 : NodeOperations.listGroups(layout, node.id()).size());
       description.put("leader_count", view == null ? null : countLeaders(view, node.id()));
       description.put("weight_percent", view == null ? null : findLeastWeight(view, node.id()));
+      description.put(
+          "relayed_links",
+          view == null || layout == null
+              ? null
+              : describeLinks(view.nodes().listRelayedPeers(layout, node.id())));
       descriptions.add(description);
     }
     return descriptions;
+  }
+
+  /** While a site is being added, only the restarted nodes know its name. */
+  private List<Map<String, Object>> describeLinks(List<Address> peers) {
+    return peers.stream()
+        .filter(peer -> peer.site() < environment.cluster().sites().size())
+        .map(peer -> Map.<String, Object>of("site", getSiteName(peer.site()), "node", peer.node()))
+        .toList();
   }
 
   private static int findLeastWeight(CoordinatorView view, int nodeId) {

@@ -26,6 +26,7 @@ public final class PeerLink {
   private @Nullable Status status;
   private VersionVector comparedEpochs = VersionVector.EMPTY;
   private long lastHeardNanos;
+  private long lastStatusNanos;
   private int lookupCount;
 
   PeerLink(Environment environment, SiteDirectory directory, int site) {
@@ -70,7 +71,19 @@ public final class PeerLink {
     status = newStatus;
     comparedEpochs = newComparedEpochs;
     lastHeardNanos = environment.clock().getMonotonicNanos();
+    lastStatusNanos = lastHeardNanos;
     return isNew;
+  }
+
+  /**
+   * Returns whether a newer status has recently overtaken {@code other}, whose subscriptions would
+   * restart the streams. The time limit admits a restarted sender.
+   */
+  boolean isOutdated(Status other) {
+    return status != null
+        && status.sender().equals(other.sender())
+        && other.sendMillis() < status.sendMillis()
+        && environment.clock().getMonotonicNanos() - lastStatusNanos < LINK_TIMEOUT_NANOS;
   }
 
   VersionVector getComparedEpochs() {

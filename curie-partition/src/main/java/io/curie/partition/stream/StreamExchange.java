@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
 import java.util.function.ToLongFunction;
@@ -81,7 +82,8 @@ public final class StreamExchange {
   public void receive(Address sender, StreamMessage message) {
     switch (message) {
       case Status status -> {
-        if (verifier.verifyStatus(status)
+        if (!getLink(status.sender().site()).isOutdated(status)
+            && verifier.verifyStatus(status)
             && directory.mayStreamWith(
                 status.actor(), getLink(status.sender().site()).isStreamActive(status.actor()))) {
           receiveStatus(status);
@@ -281,6 +283,7 @@ public final class StreamExchange {
             partition,
             environment.address(),
             0,
+            TimeUnit.NANOSECONDS.toMillis(environment.clock().getMonotonicNanos()),
             localActor,
             link.isInboundLinkUp(),
             isRestartAcknowledged(),

@@ -17,6 +17,7 @@ public sealed interface StreamMessage extends PartitionMessage {
    * A leader's heartbeat, acknowledgment and subscription. A node that does not lead the partition
    * forwards it, which is how leaders in different sites find each other.
    *
+   * @param sendMillis the sender's monotonic time
    * @param isInboundLinkUp whether the sender has recently heard from the destination's site
    * @param isRestartAcknowledged see {@link StreamExchange#isRestartAcknowledged}
    * @param hasAllSeals whether the sender's site can admit no epoch on an earlier leader's seals
@@ -31,6 +32,7 @@ public sealed interface StreamMessage extends PartitionMessage {
       int partition,
       Address sender,
       int hopCount,
+      long sendMillis,
       @Fixed int actor,
       boolean isInboundLinkUp,
       boolean isRestartAcknowledged,
@@ -57,6 +59,7 @@ public sealed interface StreamMessage extends PartitionMessage {
           partition,
           sender,
           hopCount + 1,
+          sendMillis,
           actor,
           isInboundLinkUp,
           isRestartAcknowledged,
