@@ -35,12 +35,12 @@ the leader back to an old incarnation. The next reply switches it again, for the
 New learners take the same path. That also covers a node that leaves a group, forgets its votes and
 rejoins.
 
-## Known gaps
+## Five voters
 
-- With 5 voters, a candidate could count a vote, stay paused while that voter is wiped and recovers
-  without it, and then finish its election. With 3 voters the recovery needs the candidate itself.
-- Damage is handled per shard. One bad frame makes all of the shard's replicas recovering, although
-  they keep their intact prefix and usually need no snapshot.
+A candidate can count a vote, and stay paused while that voter is wiped and recovers without it. That looked unsafe, but the recovery's entry needs all three
+other voters, which then refuse the candidate's older log. `FiveVotersTest` shows it.
+
+A replica that knows what it lost [keeps its vote](bug-two-bad-frames-stop-site.md).
 
 ## A full follower blocked reads
 

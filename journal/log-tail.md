@@ -18,8 +18,8 @@ bad tail damage is not possible: after a power loss all three replicas would rec
 | --- | --- |
 | Write each frame twice in one sync | Not built. It doubles the bytes, and a truncation or deletion takes both copies. |
 | Record the intent beside the frame, and let peers resolve a bad tail | Not built. After a power loss, a restart would need all three replicas. |
-| Sync an end mark after the frame, then acknowledge | Exact, but it nearly doubles the time of a commit. To try it, call `endMarkFiles.sync()` in `FileDisk.write`. |
-| Write the end mark to the page cache, acknowledge, and sync it every 200 ms | Chosen. Exact after a process crash, and at most 200 ms behind after a power loss. |
+| Sync an end mark after the frame, then acknowledge | Exact, but it nearly doubles the time of a commit. [Adopted later](bug-garbled-tail-needs-third-replica.md). |
+| Write the end mark to the page cache, acknowledge, and sync it every 200 ms | Chosen at first. Exact after a process crash, and at most 200 ms behind after a power loss. |
 
 Three alternating runs of 3,000 commits of one record, on ext4 in a virtual machine with a load average of 11 to 14 on 32 cores:
 
@@ -78,7 +78,7 @@ majority. So three unconfirmed replicas restart, where three recovering ones cou
   At first an empty replica still dropped the request, since it knows no voters to check marks with. That stalled 24 of 800 group seeds and 8 of 200 simulator seeds.
 - An unconfirmed replica keeps its last vote. Beside an abstention it counts fully, and must not vote twice.
 
-## What remains
+## Why one sync was not enough
 
 If a disk returns a valid earlier content for a sector that it synced in the last 200 ms before a power loss, the bytes equal those of
 a write that never finished. That is a rollback, which only peers can notice. Every other kind of damage is simulated without a synced mark:
@@ -87,4 +87,5 @@ a write that never finished. That is a rollback, which only peers can notice. Ev
 
 A sector that a power loss garbles costs availability: its partitions wait while a second replica is down.
 `restartsWithIntactDisksNeedOnlyMajority` demanded the opposite, since its crash could garble a block. No system can pass both that and
-`damageBeyondALostEndMarkLosesNoWrite` with one sync per commit. It now tears writes without garbling them, 50 times instead of once.
+`damageBeyondALostEndMarkLosesNoWrite` with one sync per commit. The mark is therefore synced with every frame now, which also closes the first gap.
+The check of sectors remains for logs of earlier releases.

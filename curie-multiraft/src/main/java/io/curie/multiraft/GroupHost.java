@@ -282,6 +282,7 @@ public final class GroupHost {
   public boolean holdsEntry(int groupId, long index) {
     GroupReplica<?> replica = requireNonNull(replicasById.get(groupId));
     return replica.raft.getLog().getBaseIndex() < index
+        || replica.raft.hasDetachedLog()
         || snapshotSenders.maySpoolEntry(replica, index);
   }
 
@@ -454,6 +455,7 @@ public final class GroupHost {
       log.checkSpace();
     }
     if (tickCount % MARK_PERSISTENCE_TICKS == 0 && log.hasSpace()) {
+      log.summarizeLog();
       peers.persistMarks();
     }
     int backgroundGroupCount =

@@ -365,7 +365,7 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
       reportTruncatedCommands();
       applier.loadEntries(update.entries());
     }
-    return log.appendUpdate(id, update);
+    return log.appendUpdate(id, update, raft.getLog().getTerm(update.firstIndex() - 1));
   }
 
   @Override

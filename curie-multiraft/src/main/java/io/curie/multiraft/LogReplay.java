@@ -28,7 +28,8 @@ final class LogReplay {
 
   /** Returns what the first pass keeps of {@code record}. */
   ShardRecord trimRecord(ShardRecord record) {
-    if (!(record instanceof ShardRecord.ReplicaUpdate(int groupId, LogUpdate update))) {
+    if (!(record
+        instanceof ShardRecord.ReplicaUpdate(int groupId, LogUpdate update, long previousTerm))) {
       return record;
     }
     loadedBytes += getSizeBytes(update);
@@ -38,7 +39,8 @@ final class LogReplay {
     List<Entry> entries = update.entries().stream().map(this::trimEntry).toList();
     return new ShardRecord.ReplicaUpdate(
         groupId,
-        new LogUpdate(update.hardState(), update.firstIndex(), entries, update.commitIndex()));
+        new LogUpdate(update.hardState(), update.firstIndex(), entries, update.commitIndex()),
+        previousTerm);
   }
 
   /** Runs the second pass, if any data was omitted. Nothing may use the replicas' logs before. */
@@ -49,7 +51,7 @@ final class LogReplay {
     loadedBytes = 0;
     log.readRecoveredRecords(
         record -> {
-          if (record instanceof ShardRecord.ReplicaUpdate(int groupId, LogUpdate update)) {
+          if (record instanceof ShardRecord.ReplicaUpdate(int groupId, LogUpdate update, long _)) {
             GroupReplica<?> replica = replicasById.get(groupId);
             if (replica != null) {
               restoreUpdate(replica, update);
@@ -94,7 +96,7 @@ final class LogReplay {
     replica.raft.getLog().compact(replica.getAppliedIndex());
   }
 
-  private static long getSizeBytes(LogUpdate update) {
+  static long getSizeBytes(LogUpdate update) {
     return update.entries().stream().mapToLong(Entry::getSizeBytes).sum();
   }
 }

@@ -219,10 +219,7 @@ final class Peers {
     do {
       int end = start;
       for (long bytes = 0; end < envelopes.size() && bytes < MAX_BATCH_BYTES; end++) {
-        bytes +=
-            envelopes.get(end).message() instanceof RaftMessage.Append append
-                ? append.getSizeBytes()
-                : 0;
+        bytes += envelopes.get(end).message().getSizeBytes();
       }
       var batch =
           new Batch(

@@ -40,11 +40,13 @@ final class ShardLog {
   private final Environment environment;
   private final WriteAheadLog log;
   private final Store store;
+  private final LogSummarizer summarizer = new LogSummarizer();
   private final long maxUnsyncedBytes;
   private final long maxLogBytes;
   private final List<Runnable> checkpointCallbacks = new ArrayList<>();
   private final Queue<Waiter> durabilityWaiters = new ArrayDeque<>();
   private long structurePosition;
+  private long durableCheckpointPosition;
   private long checkpointNanos;
   private boolean isCheckpointRunning;
   private boolean hadSpace = true;
@@ -59,7 +61,9 @@ final class ShardLog {
     log.setMaxUnsyncedBytes(maxUnsyncedBytes);
   }
 
-  /** Replays the log onto the last checkpoint, and returns false if synced records are lost. */
+  /**
+   * Replays the log onto the last checkpoint. Returns false if records of unknown effect are lost.
+   */
   boolean recover(UnaryOperator<ShardRecord> trimmer, Runnable durabilityListener) {
     log.setDurabilityListener(
         () -> {
@@ -67,14 +71,25 @@ final class ShardLog {
           completeWaiters();
         });
     checkpointNanos = environment.clock().getMonotonicNanos();
-    return log.recover(
-        state.checkpointPosition,
-        reader -> state.apply(trimmer.apply(ShardRecordCodec.decode(reader))));
+    durableCheckpointPosition = state.checkpointPosition;
+    if (log.recover(
+        state.checkpointPosition, reader -> state.apply(trimmer.apply(ShardRecord.read(reader))))) {
+      return true;
+    }
+    if (!new GapReplay(state, trimmer, environment.tuning().retainedLogBytes())
+        .replayRecords(log)) {
+      return false;
+    }
+    LOGGER.error(
+        "The write-ahead log of {} has corrupt frames; its peers will replace their entries",
+        environment.address());
+    requestCheckpoint(() -> {});
+    return true;
   }
 
   /** Reads the records of {@link #recover} again. */
   void readRecoveredRecords(Consumer<ShardRecord> visitor) {
-    log.readRecoveredRecords(reader -> visitor.accept(ShardRecordCodec.decode(reader)));
+    log.readRecoveredRecords(reader -> visitor.accept(ShardRecord.read(reader)));
   }
 
   /**
@@ -98,15 +113,25 @@ final class ShardLog {
   }
 
   /** Logs a change that Raft has already made to a replica's state, and returns its position. */
-  long appendUpdate(int groupId, LogUpdate update) {
-    var record = new ShardRecord.ReplicaUpdate(groupId, update);
-    return log.append(writer -> ShardRecordCodec.encode(record, writer));
+  long appendUpdate(int groupId, LogUpdate update, long previousTerm) {
+    return writeRecord(new ShardRecord.ReplicaUpdate(groupId, update, previousTerm));
   }
 
   /** Logs and applies {@code record}. */
   void append(ShardRecord record) {
-    log.append(writer -> ShardRecordCodec.encode(record, writer));
+    writeRecord(record);
     state.apply(record);
+  }
+
+  private long writeRecord(ShardRecord record) {
+    ShardRecord summary =
+        log.isFrameEmpty() ? summarizer.createSummary(log.getEndPosition()) : null;
+    if (summary != null) {
+      log.append(writer -> ShardRecordCodec.encode(summary, writer));
+    }
+    long position = log.append(writer -> ShardRecordCodec.encode(record, writer));
+    summarizer.addRecord(record, position);
+    return position;
   }
 
   /** Logs and applies a record that must be durable before any further message is sent. */
@@ -158,6 +183,11 @@ final class ShardLog {
 
   boolean hasReserve() {
     return log.hasReserve() && !store.isOutOfSpace();
+  }
+
+  /** Lets the replicas survive the loss of any number of the frames so far, after the next one. */
+  void summarizeLog() {
+    summarizer.extendNextSummary(durableCheckpointPosition);
   }
 
   void checkSpace() {
@@ -262,6 +292,7 @@ final class ShardLog {
                 .defer(
                     () -> {
                       isCheckpointRunning = false;
+                      durableCheckpointPosition = state.checkpointPosition;
                       log.truncate(state.checkpointPosition);
                       callbacks.forEach(Runnable::run);
                       onDurable.run();

@@ -7,13 +7,23 @@ import io.curie.protocol.Encoded.Fixed;
 import io.curie.protocol.Encoded.Tag;
 import io.curie.raft.LogUpdate;
 import io.curie.raft.ReplicaState;
+import java.util.List;
 
 /** A record of the write-ahead log: one change to the {@link ShardState}. */
 @Encoded
 sealed interface ShardRecord {
 
+  /** Reads a record, and converts one of an earlier format version. */
+  static ShardRecord read(ByteReader reader) {
+    ShardRecord record = ShardRecordCodec.decode(reader);
+    return record instanceof LegacyReplicaUpdate(int groupId, LogUpdate update)
+        ? new ReplicaUpdate(groupId, update, 0)
+        : record;
+  }
+
+  /** An update from before format version 3. It never follows a gap that a summary covers. */
   @Tag(0)
-  record ReplicaUpdate(int groupId, LogUpdate update) implements ShardRecord {}
+  record LegacyReplicaUpdate(int groupId, LogUpdate update) implements ShardRecord {}
 
   @Tag(1)
   record ReplicaCreation(int groupId, ReplicaState state) implements ShardRecord {
@@ -37,4 +47,15 @@ sealed interface ShardRecord {
   /** The highest mark that this shard has seen from its peer on {@code node}. */
   @Tag(4)
   record PeerMark(int node, LogMark mark) implements ShardRecord {}
+
+  /** {@code previousTerm} is the term of the entry before the update's first index. */
+  @Tag(5)
+  record ReplicaUpdate(int groupId, LogUpdate update, long previousTerm) implements ShardRecord {}
+
+  /**
+   * States where the records from {@code startPosition} up to this one have left the replicas that
+   * they changed. Those records are only updates, peer marks and summaries.
+   */
+  @Tag(6)
+  record Summary(long startPosition, List<LogEnd> ends) implements ShardRecord {}
 }

@@ -57,7 +57,7 @@ final class ShardState {
 
   void apply(ShardRecord record) {
     switch (record) {
-      case ReplicaUpdate(int groupId, var update) ->
+      case ReplicaUpdate(int groupId, var update, long _) ->
           requireNonNull(replicas.get(groupId)).raftState.replay(update);
       case ReplicaCreation(int groupId, var raftState) -> {
         replicas.put(groupId, new StoredReplica(raftState, 0));
@@ -70,6 +70,9 @@ final class ShardState {
       }
       case GenerationStart start -> lineage.apply(start);
       case PeerMark(int node, var mark) -> peerMarks.put(node, mark);
+      case ShardRecord.Summary _ -> {}
+      case ShardRecord.LegacyReplicaUpdate _ ->
+          throw new IllegalArgumentException("a legacy update was not converted");
     }
   }
 

@@ -218,7 +218,7 @@ final class GroupHostTest {
   @Test
   void restartsWithIntactDisksNeedOnlyMajority() {
     for (int round = 0; round < 50; round++) {
-      crashDuringWrites(round % 5, /* mayGarble= */ false);
+      crashDuringWrites(round % 5);
       second.start();
       third.start();
       cluster.runUntil(1_500, () -> cluster.findLeader(GROUP) != null);
@@ -260,6 +260,9 @@ final class GroupHostTest {
       cluster.runFor(2_000);
       writeCommands(2 + round % 4);
       List.of(first, second, third).forEach(TestNode::crash);
+      if (round % 2 == 0) {
+        second.rewindEndMark();
+      }
       second.damageLog(kind);
       cluster.setIsolated(third.id, false);
       second.start();
@@ -274,7 +277,8 @@ final class GroupHostTest {
   @Test
   void groupRestartsAfterAPowerLossThatGarblesBlocks() {
     for (int round = 0; round < 50; round++) {
-      crashDuringWrites(round % 5, /* mayGarble= */ true);
+      crashDuringWrites(round % 5);
+      List.of(first, second, third).forEach(TestNode::rewindEndMark);
       List.of(first, second, third).forEach(TestNode::start);
       cluster.runUntil(1_500, () -> cluster.findLeader(GROUP) != null);
       writeCommands(1);
@@ -282,13 +286,13 @@ final class GroupHostTest {
     }
   }
 
-  private void crashDuringWrites(int delayMillis, boolean mayGarble) {
+  private void crashDuringWrites(int delayMillis) {
     TestNode leader = cluster.findLeader(GROUP);
     for (int count = 0; count < 200; count++) {
       cluster.propose(leader, GROUP);
     }
     cluster.runFor(delayMillis);
-    List.of(first, second, third).forEach(node -> node.crash(mayGarble));
+    List.of(first, second, third).forEach(TestNode::crash);
   }
 
   @Test
@@ -450,7 +454,6 @@ final class GroupHostTest {
     cluster.runFor(2_000);
     cluster.setIsolated(third.id, true);
     writeCommands(5);
-    second.syncEndMark();
     first.crash();
     second.crash();
     damage.run();
@@ -461,11 +464,11 @@ final class GroupHostTest {
     assertThat(second.getGroup(GROUP).isRecovering()).isTrue();
     assertThat(cluster.findLeader(GROUP)).isNull();
 
-    // The leader and the recovering replica are not a majority either.
+    // The leader and the damaged replica are a majority only if the latter knows what it lost.
     cluster.setIsolated(third.id, true);
     first.start();
     cluster.runFor(5_000);
-    assertThat(cluster.findLeader(GROUP)).isNull();
+    assertThat(cluster.findLeader(GROUP) == null).isEqualTo(second.host.hasLostData());
     cluster.setIsolated(third.id, false);
   }
 

@@ -13,7 +13,10 @@ final class ShardRecordTest {
     var entry = new Entry(3, Entry.Type.COMMAND, new byte[] {1, 2, 3});
     for (ShardRecord record :
         List.of(
-            new ShardRecord.ReplicaUpdate(1, new LogUpdate(null, 7, List.of(entry, entry), 6)),
+            new ShardRecord.LegacyReplicaUpdate(
+                1, new LogUpdate(null, 7, List.of(entry, entry), 6)),
+            new ShardRecord.ReplicaUpdate(1, new LogUpdate(null, 7, List.of(entry, entry), 6), 2),
+            new ShardRecord.Summary(500, List.of(new LogEnd(1, null, 8, 3))),
             new ShardRecord.ReplicaCreation(2, ReplicaState.createInitial(List.of(0, 1, 2), 5)),
             new ShardRecord.ReplicaDestruction(3),
             new ShardRecord.GenerationStart(4, 500, true),

@@ -19,6 +19,8 @@ import java.util.function.BooleanSupplier;
 
 /** Seeded group hosts in simulated time. Every proposal and barrier checks its own outcome. */
 final class TestCluster {
+  static final int COMMAND_BYTES = 48;
+
   private record Event(long timeMicros, long order, Runnable task) {}
 
   /** The outcome of a proposal or a barrier. */
@@ -46,12 +48,12 @@ final class TestCluster {
   int minDelayMicros = 100;
   int maxDelayMicros = 500;
   long messageCount;
+  long commandCount;
 
   private final Queue<Event> events =
       new PriorityQueue<>(
           Comparator.comparingLong(Event::timeMicros).thenComparingLong(Event::order));
   private long eventCount;
-  private long commandCount;
 
   TestCluster(long seed, int nodeCount) {
     random = new Random(seed * 0x9E3779B97F4A7C15L);
@@ -95,7 +97,11 @@ final class TestCluster {
 
   Outcome propose(TestNode node, int groupId) {
     long command = ++commandCount;
-    byte[] bytes = new ByteWriter().writeLong(command).writeRaw(new byte[40]).toByteArray();
+    byte[] bytes =
+        new ByteWriter()
+            .writeLong(command)
+            .writeRaw(new byte[COMMAND_BYTES - Long.BYTES])
+            .toByteArray();
     var outcome = new Outcome();
     var listener =
         new ProposalListener<Integer>() {

@@ -1,5 +1,7 @@
 package io.curie.multiraft;
 
+import com.google.common.primitives.Bytes;
+import io.curie.protocol.ByteWriter;
 import io.curie.runtime.Address;
 import io.curie.runtime.Clock;
 import io.curie.runtime.ClusterConfig;
@@ -11,6 +13,7 @@ import io.curie.runtime.Tuning;
 import io.curie.runtime.work.WorkScheduler;
 import io.curie.storage.MemoryStorage;
 import io.curie.storage.Store;
+import io.curie.storage.wal.EndMark;
 import io.curie.storage.wal.MemoryDisk;
 import io.curie.storage.wal.WriteAheadLog;
 import java.time.Duration;
@@ -132,9 +135,24 @@ final class TestNode implements Clock, Network {
     return false;
   }
 
-  /** Leaves the end mark as a crash of the process alone does. */
-  void syncEndMark() {
-    disk.syncEndMark();
+  /** Leaves the end mark behind the log, as a power loss could before format version 3. */
+  void rewindEndMark() {
+    EndMark mark = disk.readEndMark();
+    disk.resetEndMark(new EndMark(0, mark.checkpointPosition(), mark.segmentId(), false));
+  }
+
+  /** Corrupts each frame that holds {@code command}, and returns whether there is one. */
+  boolean corruptCommand(long command) {
+    byte[] pattern =
+        new ByteWriter().writeByte(TestCluster.COMMAND_BYTES).writeLong(command).toByteArray();
+    boolean isFound = false;
+    for (String name : disk.listFiles()) {
+      for (int offset; (offset = Bytes.indexOf(disk.readFile(name), pattern)) >= 0; ) {
+        disk.corrupt(name, offset);
+        isFound = true;
+      }
+    }
+    return isFound;
   }
 
   void damageLog(MemoryDisk.Damage kind) {

@@ -23,7 +23,9 @@ final class Candidate implements Role {
     this.timeoutTicks = timeoutTicks;
     long term = local.getTerm() + (isPreVote ? 1 : 0);
     request = new VoteRequest(term, isPreVote, local.log.getLastIndex(), local.log.getLastTerm());
-    votes.put(local.node, local.getGrant());
+    if (local.state.detachedLog == null) {
+      votes.put(local.node, local.getGrant());
+    }
   }
 
   boolean isPreVote() {

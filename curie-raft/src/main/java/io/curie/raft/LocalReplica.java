@@ -69,7 +69,7 @@ final class LocalReplica {
     writtenIndex = log.getLastIndex();
     durableIndex = writtenIndex;
     CommitBound bound = CommitBound.findLast(log, node);
-    if (bound != null && !isRecovering()) {
+    if (bound != null && !isRecovering() && state.detachedLog == null) {
       advanceCommitIndex(bound.commitIndex());
       readableTerm = log.getLastTerm();
     }
@@ -169,6 +169,7 @@ final class LocalReplica {
 
   /** Passes the changes since the last call to the host, as one update. */
   void persistChanges() {
+    state.releaseDetachedLog();
     long lastIndex = log.getLastIndex();
     if (!isHardStateChanged && writtenIndex == lastIndex) {
       return;

@@ -13,4 +13,14 @@ import org.jspecify.annotations.Nullable;
  */
 @Encoded
 public record LogUpdate(
-    @Nullable HardState hardState, long firstIndex, List<Entry> entries, long commitIndex) {}
+    @Nullable HardState hardState, long firstIndex, List<Entry> entries, long commitIndex) {
+  /** Returns the index at which the log ends after this update. */
+  public long getLastIndex() {
+    return firstIndex + entries.size() - 1;
+  }
+
+  /** Returns the term at {@link #getLastIndex}, given that of the entry before the first index. */
+  public long getLastTerm(long previousTerm) {
+    return entries.isEmpty() ? previousTerm : entries.getLast().term();
+  }
+}

@@ -2,6 +2,7 @@ package io.curie.raft;
 
 import io.curie.raft.RaftMessage.Append;
 import io.curie.raft.RaftMessage.AppendReply;
+import io.curie.raft.RaftMessage.LogOffer;
 import io.curie.raft.RaftMessage.ReadIndexReply;
 import io.curie.raft.RaftMessage.ReadIndexRequest;
 import io.curie.raft.RaftMessage.ReadProbe;
@@ -32,6 +33,7 @@ public final class Raft {
   private static final int MAX_ELECTION_BACKOFF = 8;
 
   private final LocalReplica local;
+  private final LogRepair repair;
   private Role role;
 
   /** Campaigns since a leader was last known. They back off, in case disks are slow. */
@@ -43,6 +45,7 @@ public final class Raft {
   /** Starts a follower. {@code state} must be durable before the host sends any message. */
   public Raft(int node, ReplicaState state, RaftHost host, RandomGenerator random) {
     local = new LocalReplica(node, state, host, random);
+    repair = new LogRepair(local);
     List<Integer> voters = local.getMembership().voters();
     boolean isNewGroup = getTerm() == 0;
     int delayTicks = isNewGroup ? Timeouts.PREFERRED_LEADER_TICKS : 0;
@@ -74,7 +77,12 @@ public final class Raft {
   }
 
   public boolean isRecovering() {
-    return local.isRecovering();
+    return local.isRecovering() || hasDetachedLog();
+  }
+
+  /** Returns whether the replica lacks entries that it once had, but knows where they ended. */
+  public boolean hasDetachedLog() {
+    return local.state.detachedLog != null;
   }
 
   /** Returns whether the replica abstains from elections. */
@@ -210,6 +218,7 @@ public final class Raft {
     if (role instanceof Leader || !canCampaign()) {
       becomeFollower(NO_NODE);
     } else {
+      repair.attachDetachedLog();
       startPreVote();
     }
   }
@@ -220,6 +229,11 @@ public final class Raft {
       case ReadProbe probe -> follow(sender).onReadProbe(probe);
       case ReadIndexReply reply -> follow(sender).onReadIndexReply(reply);
       case VoteRequest request -> answerVote(sender, request);
+      case LogOffer offer when getLeaderNode() == NO_NODE && canCampaign() -> {
+        if (repair.acceptOffer(offer)) {
+          onTimeout();
+        }
+      }
       case TimeoutNow _ when canCampaign() -> startElection();
       case VoteReply reply when role instanceof Candidate candidate -> {
         candidate.onVoteReply(sender, reply);
@@ -269,6 +283,9 @@ public final class Raft {
       // voter is down, neither the sender nor any other voter can win.
       startPreVote();
     }
+    if (!isContested) {
+      repair.offerEntries(sender, request);
+    }
     local.send(
         sender,
         new VoteReply(
@@ -289,10 +306,7 @@ public final class Raft {
   }
 
   private boolean canSupport(VoteRequest request) {
-    RaftLog log = local.log;
-    return request.lastTerm() == log.getLastTerm()
-        ? request.lastIndex() >= log.getLastIndex()
-        : request.lastTerm() > log.getLastTerm();
+    return !local.state.getVotingLog().endsAfter(request.lastIndex(), request.lastTerm());
   }
 
   private boolean canLead() {

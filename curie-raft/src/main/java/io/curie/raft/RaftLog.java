@@ -111,7 +111,7 @@ public final class RaftLog {
     return replacedIndex;
   }
 
-  long getTerm(long index) {
+  public long getTerm(long index) {
     return index == baseIndex ? baseTerm : getEntry(index).term();
   }
 
@@ -123,6 +123,16 @@ public final class RaftLog {
   boolean matches(long index, long term) {
     // Compacted entries are committed, so every later leader has them.
     return index < baseIndex || (index <= lastIndex && getTerm(index) == term);
+  }
+
+  /** Returns whether the base or a retained entry has {@code index} and {@code term}. */
+  boolean contains(long index, long term) {
+    return index >= baseIndex && matches(index, term);
+  }
+
+  /** Returns whether this log is more up to date than one that ends with that entry. */
+  boolean endsAfter(long index, long term) {
+    return getLastTerm() == term ? lastIndex > index : getLastTerm() > term;
   }
 
   /** Returns a copy of the entries in ({@code afterIndex}, {@code toIndex}]. */

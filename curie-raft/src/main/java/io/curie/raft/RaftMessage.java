@@ -12,6 +12,19 @@ public sealed interface RaftMessage {
   /** Returns the sender's term; in a pre-vote request or grant, the term of the campaign. */
   long term();
 
+  default List<Entry> entries() {
+    return List.of();
+  }
+
+  /** Returns the size of the {@link #entries}. */
+  default long getSizeBytes() {
+    long sizeBytes = 0;
+    for (Entry entry : entries()) {
+      sizeBytes += entry.getSizeBytes();
+    }
+    return sizeBytes;
+  }
+
   /**
    * Replicates {@code entries} after {@code previousIndex}. Without entries it is a heartbeat.
    *
@@ -29,15 +42,7 @@ public sealed interface RaftMessage {
       long replicatedIndex,
       @Nullable @Fixed Integer recoveredIncarnation,
       boolean isDurable)
-      implements RaftMessage {
-    public long getSizeBytes() {
-      long sizeBytes = 0;
-      for (Entry entry : entries) {
-        sizeBytes += entry.getSizeBytes();
-      }
-      return sizeBytes;
-    }
-  }
+      implements RaftMessage {}
 
   /** The meaning of an {@link AppendReply}'s index. The ordinals are part of the wire format. */
   enum AppendStatus {
@@ -99,4 +104,9 @@ public sealed interface RaftMessage {
 
   @Tag(8)
   record ReadIndexReply(long term, long round, long commitIndex, long tag) implements RaftMessage {}
+
+  /** Gives a candidate entries that it needs for the vote of a sender that cannot lead itself. */
+  @Tag(9)
+  record LogOffer(long term, long previousIndex, long previousTerm, List<Entry> entries)
+      implements RaftMessage {}
 }

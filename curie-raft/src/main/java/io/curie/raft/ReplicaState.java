@@ -3,18 +3,28 @@ package io.curie.raft;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a replica keeps across restarts. The host encodes it in each checkpoint, and after a restart
  * replays the later {@link LogUpdate}s onto it.
  */
 public final class ReplicaState {
+  private static final int STATE_FLAG = 1;
+  private static final int DETACHED_LOG_FLAG = 2;
+
   final RaftLog log;
   HardState hardState;
   long commitIndex;
 
   /** Whether the state machine is valid. If not, only a snapshot can advance this replica. */
   boolean hasState;
+
+  /**
+   * The true end of the log, if damage has destroyed entries between {@link #log} and its base. The
+   * replica may have acknowledged all of them, so it votes by this end until its log reaches it.
+   */
+  @Nullable RaftLog detachedLog;
 
   private ReplicaState(HardState hardState, LogPrefix prefix, boolean hasState) {
     this.hardState = hardState;
@@ -42,26 +52,88 @@ public final class ReplicaState {
       hardState = update.hardState();
     }
     if (!update.entries().isEmpty()) {
-      log.truncate(update.firstIndex() - 1);
-      update.entries().forEach(log::append);
+      // The refill after a transient read error repeats entries, and must not drop the later ones.
+      if (!log.contains(update.getLastIndex(), update.entries().getLast().term())) {
+        replaceSuffix(log, update);
+      }
       commitIndex = Math.max(commitIndex, update.commitIndex());
+      releaseDetachedLog();
     }
+  }
+
+  /**
+   * Returns whether {@code update}, which follows an entry of {@code previousTerm}, fits the log.
+   */
+  public boolean canReplay(LogUpdate update, long previousTerm) {
+    return log.contains(update.firstIndex() - 1, previousTerm);
+  }
+
+  /** Replays an update that follows lost entries, the last of which had {@code previousTerm}. */
+  public void replayDetached(LogUpdate update, long previousTerm) {
+    if (update.hardState() != null) {
+      hardState = update.hardState();
+    }
+    long previousIndex = update.firstIndex() - 1;
+    if (getVotingLog().endsAfter(update.getLastIndex(), update.getLastTerm(previousTerm))) {
+      return;
+    }
+    if (detachedLog == null || !detachedLog.contains(previousIndex, previousTerm)) {
+      detachedLog = new RaftLog(new LogPrefix(previousIndex, previousTerm, Membership.EMPTY));
+    }
+    replaceSuffix(detachedLog, update);
+  }
+
+  /** Frees the detached entries up to {@code index}. The replica still votes by their end. */
+  public void compactDetachedLog(long index) {
+    if (detachedLog != null) {
+      detachedLog.compact(Math.min(index, detachedLog.getLastIndex()));
+    }
+  }
+
+  /** Returns the log whose end a candidate must have reached. */
+  RaftLog getVotingLog() {
+    releaseDetachedLog();
+    return detachedLog == null ? log : detachedLog;
+  }
+
+  /** Drops the detached log once the log is as up to date. */
+  void releaseDetachedLog() {
+    if (detachedLog != null && !detachedLog.endsAfter(log.getLastIndex(), log.getLastTerm())) {
+      detachedLog = null;
+    }
+  }
+
+  private static void replaceSuffix(RaftLog target, LogUpdate update) {
+    target.truncate(update.firstIndex() - 1);
+    update.entries().forEach(target::append);
   }
 
   /** Writes the state as if the log were compacted up to {@code baseIndex}. */
   public void encode(ByteWriter writer, long baseIndex) {
     HardStateCodec.encode(hardState, writer);
     LogPrefixCodec.encode(log.getPrefix(baseIndex), writer);
-    writer.writeBoolean(hasState).writeVarLong(commitIndex);
+    writer.writeByte((hasState ? STATE_FLAG : 0) | (detachedLog == null ? 0 : DETACHED_LOG_FLAG));
+    writer.writeVarLong(commitIndex);
     writer.writeList(log.getEntries(baseIndex, log.getLastIndex()), EntryCodec::encode);
+    if (detachedLog != null) {
+      long index = detachedLog.getBaseIndex();
+      LogPrefixCodec.encode(detachedLog.getPrefix(index), writer);
+      writer.writeList(
+          detachedLog.getEntries(index, detachedLog.getLastIndex()), EntryCodec::encode);
+    }
   }
 
   public static ReplicaState decode(ByteReader reader) {
-    var state =
-        new ReplicaState(
-            HardStateCodec.decode(reader), LogPrefixCodec.decode(reader), reader.readBoolean());
+    HardState hardState = HardStateCodec.decode(reader);
+    LogPrefix prefix = LogPrefixCodec.decode(reader);
+    int flags = reader.readByte();
+    var state = new ReplicaState(hardState, prefix, (flags & STATE_FLAG) != 0);
     state.commitIndex = reader.readVarLong();
     reader.readList(EntryCodec::decode).forEach(state.log::append);
+    if ((flags & DETACHED_LOG_FLAG) != 0) {
+      state.detachedLog = new RaftLog(LogPrefixCodec.decode(reader));
+      reader.readList(EntryCodec::decode).forEach(state.detachedLog::append);
+    }
     return state;
   }
 }

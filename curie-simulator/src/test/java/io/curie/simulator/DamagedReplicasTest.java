@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A site after a power loss that has damaged some logs, but no acknowledged write on two nodes. */
 final class DamagedReplicasTest {
@@ -36,8 +35,6 @@ final class DamagedReplicasTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "a garbled sector may have been acknowledged, so that vote needs the third replica")
   void twoReplicasServeAlthoughOneHasAGarbledTail() {
     crashAllNodes();
     damageLog(1, DamagedReplicasTest::garbleUnusedSectors);
@@ -45,7 +42,6 @@ final class DamagedReplicasTest {
   }
 
   @Test
-  @ExpectedToFail("two recovering replicas abstain, since they cannot tell which entries they lost")
   void intactReplicaRefillsTwoWithOneBadFrameEach() {
     corruptFramesOfTwoNodes();
     startNodesAndVerifyReads(0, 1, 2);
@@ -53,7 +49,11 @@ final class DamagedReplicasTest {
 
   @Test
   void statusWithoutACoordinatorNamesTheRecoveringNodes() {
-    corruptFramesOfTwoNodes();
+    crashAllNodes();
+    for (int nodeId : List.of(1, 2)) {
+      damageLog(
+          nodeId, log -> log.damage(MemoryDisk.Damage.CORRUPT_LAST_WRITE, new RandomSource(1)));
+    }
     sites.cluster.getNodes(0).forEach(SimulatedNode::start);
     sites.runSeconds(3);
     assertThat(site.getStatus("state")).isEqualTo(Value.from("no_coordinator"));

@@ -31,23 +31,19 @@ public interface Disk {
   void createFile(String name, int sizeBytes, Consumer<Boolean> onDone);
 
   /**
-   * Returns the latest end mark, or null if it is missing or damaged. A power loss may undo the
-   * marks since the last {@link #syncEndMark}. Blocks; used only at start.
+   * Returns the latest end mark, or null if it is missing or damaged. Blocks; used only at start.
    */
   @Nullable EndMark readEndMark();
 
   /** Durably replaces the end mark, after {@link #readEndMark}. Blocks; used only at start. */
   void resetEndMark(EndMark mark);
 
-  /** Makes the latest end mark durable in the background. */
-  void syncEndMark();
-
   /**
    * Writes and syncs the first {@code length} bytes of {@code data}, padded with zeros to whole
-   * blocks, and then sets the end mark to {@code mark}. The file grows if necessary. Until {@code
-   * onDurable} runs, the caller neither changes {@code data} nor starts another write.
+   * blocks, and then durably sets the end mark to {@code mark}. The file grows if necessary. Until
+   * {@code onDurable} runs, the caller neither changes {@code data} nor starts another write.
    *
-   * @param offset a multiple of {@link #BLOCK_BYTES}. If it is 0, the end mark is synced too.
+   * @param offset a multiple of {@link #BLOCK_BYTES}
    */
   void write(String name, int offset, byte[] data, int length, EndMark mark, Runnable onDurable);
 

@@ -8,10 +8,16 @@ package io.curie.storage.wal;
  * @param checkpointPosition the log position of the store's last durable checkpoint
  * @param segmentId the only segment that can hold acknowledged frames after {@code logPosition}, or
  *     {@link #NO_SEGMENT}
+ * @param isExact whether no frame after {@code logPosition} was acknowledged. Before format version
+ *     3, marks were synced late.
  */
-public record EndMark(long logPosition, long checkpointPosition, long segmentId) {
+public record EndMark(long logPosition, long checkpointPosition, long segmentId, boolean isExact) {
   static final long NO_SEGMENT = 0;
 
   /** The mark that every log and store satisfy. */
-  public static final EndMark ZERO = new EndMark(0, 0, NO_SEGMENT);
+  public static final EndMark ZERO = new EndMark(0, 0, NO_SEGMENT, false);
+
+  EndMark toInexact() {
+    return new EndMark(logPosition, checkpointPosition, segmentId, false);
+  }
 }

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * sequence:8 logPosition:8 checkpointPosition:8 segmentId:8 checksum:4
  * </pre>
  *
- * Writes go to the page cache, and move to the other file after each sync. Only one file has
- * unsynced data at a time, so a power loss cannot garble both. Not thread-safe.
+ * The sequence is negated if the mark is exact. Writes alternate between the files and are synced,
+ * so a power loss cannot garble both. Not thread-safe.
  */
 final class EndMarkFiles implements AutoCloseable {
   private static final int CHECKSUM_OFFSET = 4 * Long.BYTES;
@@ -30,7 +30,7 @@ final class EndMarkFiles implements AutoCloseable {
   private FileChannel activeFile;
   private FileChannel syncedFile;
   private long sequence;
-  private boolean hasUnsyncedWrite;
+  private boolean hasInvalidFile;
 
   EndMarkFiles(Path directory) throws IOException {
     activeFile = FileChannel.open(directory.resolve("end0"), CREATE, READ, WRITE);
@@ -47,44 +47,43 @@ final class EndMarkFiles implements AutoCloseable {
     }
     // The previous process may have ended before its sync.
     syncedFile.force(/* metaData= */ false);
-    return activeMark == null ? syncedMark : activeMark;
+    EndMark mark = activeMark == null ? syncedMark : activeMark;
+    // An invalid file may have held a later mark.
+    return mark != null && hasInvalidFile ? mark.toInexact() : mark;
   }
 
-  /** Writes a mark that survives the process at once, and a power loss after {@link #sync}. */
+  /** Durably replaces the mark. */
   void write(EndMark mark) throws IOException {
-    buffer.clear().putLong(++sequence);
+    sequence++;
+    buffer.clear().putLong(mark.isExact() ? -sequence : sequence);
     buffer.putLong(mark.logPosition()).putLong(mark.checkpointPosition()).putLong(mark.segmentId());
     buffer.putInt(computeChecksum()).flip();
     while (buffer.hasRemaining()) {
       activeFile.write(buffer, buffer.position());
     }
-    hasUnsyncedWrite = true;
-  }
-
-  void sync() throws IOException {
-    if (hasUnsyncedWrite) {
-      activeFile.force(/* metaData= */ false);
-      hasUnsyncedWrite = false;
-      swapFiles();
-    }
+    activeFile.force(/* metaData= */ false);
+    swapFiles();
   }
 
   @Override
   public void close() throws IOException {
-    try (var _ = activeFile;
-        var _ = syncedFile) {
-      sync();
+    try (var _ = activeFile) {
+      syncedFile.close();
     }
   }
 
   private @Nullable EndMark readIfNewer(FileChannel file) throws IOException {
     if (file.read(buffer.clear(), 0) != FILE_BYTES
-        || buffer.getInt(CHECKSUM_OFFSET) != computeChecksum()
-        || buffer.getLong(0) <= sequence) {
+        || buffer.getInt(CHECKSUM_OFFSET) != computeChecksum()) {
+      hasInvalidFile = true;
       return null;
     }
-    sequence = buffer.flip().getLong();
-    return new EndMark(buffer.getLong(), buffer.getLong(), buffer.getLong());
+    long storedSequence = buffer.flip().getLong();
+    if (Math.abs(storedSequence) <= sequence) {
+      return null;
+    }
+    sequence = Math.abs(storedSequence);
+    return new EndMark(buffer.getLong(), buffer.getLong(), buffer.getLong(), storedSequence < 0);
   }
 
   private void swapFiles() {

@@ -86,7 +86,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   }
 
   /**
-   * Reports the nanoseconds of each write and its sync to {@code observer}, on the writing thread.
+   * Reports the nanoseconds of each write and its syncs to {@code observer}, on the writing thread.
    */
   public void setSyncObserver(LongConsumer observer) {
     syncObserver = observer;
@@ -136,15 +136,9 @@ public final class FileDisk implements Disk, AutoCloseable {
   public void resetEndMark(EndMark mark) {
     try {
       endMarkFiles.write(mark);
-      endMarkFiles.sync();
     } catch (IOException exception) {
       throw wrapFailure(exception);
     }
-  }
-
-  @Override
-  public void syncEndMark() {
-    runInBackground(writer, endMarkFiles::sync);
   }
 
   @Override
@@ -161,9 +155,6 @@ public final class FileDisk implements Disk, AutoCloseable {
           frameWriter.write(offset, data, length);
           frameWriter.sync();
           endMarkFiles.write(mark);
-          if (offset == 0) {
-            endMarkFiles.sync();
-          }
           syncObserver.accept(System.nanoTime() - startNanos);
           shardExecutor.execute(onDurable);
         });

@@ -25,7 +25,7 @@ public final class MemoryDisk implements Disk {
     DELETED_FILE_AND_END_MARK
   }
 
-  private record Write(String name, int offset, byte[] data) {
+  private record Write(String name, int offset, byte[] data, EndMark mark) {
     int getEndOffset() {
       return Disk.alignToBlock(offset + data.length);
     }
@@ -37,8 +37,6 @@ public final class MemoryDisk implements Disk {
   private @Nullable Write lastWrite;
   private @Nullable Write previousWrite;
   private @Nullable EndMark endMark;
-  private @Nullable EndMark syncedEndMark;
-  private boolean isUnsyncedEndMarkLost;
   private int crashCount;
   private boolean isFull;
   private boolean isNearlyFull;
@@ -50,7 +48,7 @@ public final class MemoryDisk implements Disk {
 
   /**
    * Cancels the operations in progress. Each block of a pending write ends up old, new or garbled,
-   * and an unsynced end mark may be lost.
+   * and its end mark may be stored if all are new.
    */
   public void crash(RandomGenerator random) {
     crash(random, /* mayGarble= */ true);
@@ -59,7 +57,7 @@ public final class MemoryDisk implements Disk {
   /** Like {@link #crash(RandomGenerator)}, but blocks end up garbled only if {@code mayGarble}. */
   public void crash(RandomGenerator random, boolean mayGarble) {
     crashCount++;
-    isUnsyncedEndMarkLost |= random.nextBoolean();
+    boolean isEndMarkLost = random.nextBoolean();
     Write write = pendingWrite;
     pendingWrite = null;
     if (write == null) {
@@ -68,6 +66,9 @@ public final class MemoryDisk implements Disk {
     byte[] oldContent = Arrays.copyOf(getContent(write.name()), write.getEndOffset());
     applyWrite(write);
     int lossPercent = random.nextInt(3) * 50;
+    if (lossPercent == 0 && !isEndMarkLost) {
+      endMark = write.mark();
+    }
     int firstOffset = write.offset() / BLOCK_BYTES * BLOCK_BYTES;
     for (int offset = firstOffset; offset < write.getEndOffset(); offset += BLOCK_BYTES) {
       if (random.nextInt(100) < lossPercent) {
@@ -99,9 +100,7 @@ public final class MemoryDisk implements Disk {
     content[offset] = (byte) ~content[offset];
   }
 
-  /**
-   * Damages the latest synced writes after a {@link #crash}, which may have lost their end mark.
-   */
+  /** Damages the latest synced writes after a {@link #crash}. */
   public void damage(Damage kind, RandomGenerator random) {
     Write write = lastWrite;
     if (write == null || !files.containsKey(write.name())) {
@@ -178,34 +177,24 @@ public final class MemoryDisk implements Disk {
 
   @Override
   public @Nullable EndMark readEndMark() {
-    return isUnsyncedEndMarkLost ? syncedEndMark : endMark;
+    return endMark;
   }
 
   @Override
   public void resetEndMark(@Nullable EndMark mark) {
     endMark = mark;
-    syncedEndMark = mark;
-    isUnsyncedEndMarkLost = false;
-  }
-
-  @Override
-  public void syncEndMark() {
-    syncedEndMark = endMark;
   }
 
   @Override
   public void write(
       String name, int offset, byte[] data, int length, EndMark mark, Runnable onDurable) {
-    var write = new Write(name, offset, Arrays.copyOf(data, length));
+    var write = new Write(name, offset, Arrays.copyOf(data, length), mark);
     pendingWrite = write;
     scheduleCompletion(
         () -> {
           applyWrite(write);
           endMark = mark;
           pendingWrite = null;
-          if (offset == 0) {
-            syncEndMark();
-          }
           if (length > 0) {
             previousWrite = lastWrite;
             lastWrite = write;

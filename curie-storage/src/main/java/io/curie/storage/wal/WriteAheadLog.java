@@ -11,6 +11,7 @@ import java.util.Deque;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
 
@@ -20,8 +21,8 @@ import java.util.regex.Pattern;
  *
  * <p>At most one {@link Frame} is being written, and it shares no block with another, so a crash
  * damages no synced frame. A gap before an intact frame or before the {@link EndMark} is therefore
- * lost data. After a power loss the mark may lag, but only within the segment that it names. If
- * that segment's later {@link Sectors} are all valid, an incomplete frame was never synced.
+ * lost data, and nothing after an exact mark was acknowledged. Any other mark may lag. If the later
+ * {@link Sectors} of the segment that it names are all valid, an incomplete frame was never synced.
  * Otherwise the log {@link #hasUncertainTail}.
  *
  * <p>Segments are prewritten and recycled, so that a sync changes no file metadata. They need no
@@ -64,7 +65,7 @@ public final class WriteAheadLog {
   private Runnable durabilityListener = () -> {};
   private long maxUnsyncedBytes = DEFAULT_MAX_UNSYNCED_BYTES;
 
-  /** The frames that continue the checkpoint of {@link #recover}, until the next one. */
+  /** The frames after the checkpoint of {@link #recover}, until the next one. */
   private List<FrameLocation> recoveredFrames = List.of();
 
   private long submittedPosition;
@@ -119,8 +120,10 @@ public final class WriteAheadLog {
     EndMark mark = requireNonNullElse(storedMark, EndMark.ZERO);
     markedSegmentId = mark.segmentId();
     List<FrameLocation> frames = readSegments(checkpointPosition);
+    hasUncertainTail &= !mark.isExact();
     // Later records may depend on a snapshot that only the lost checkpoint held.
-    boolean isIntact = checkpointPosition >= mark.checkpointPosition();
+    boolean hasCheckpoint = checkpointPosition >= mark.checkpointPosition();
+    boolean isIntact = hasCheckpoint;
     long position = checkpointPosition;
     int intactCount = 0;
     for (FrameLocation frame : frames) {
@@ -139,16 +142,49 @@ public final class WriteAheadLog {
     submittedPosition = durablePosition;
     highestCheckpointPosition = Math.max(checkpointPosition, mark.checkpointPosition());
     readRecords(frames.subList(0, intactCount), checkpointPosition, recordReader);
-    disk.resetEndMark(createEndMark(markedSegmentId));
+    EndMark newMark = createEndMark(markedSegmentId);
+    disk.resetEndMark(hasUncertainTail ? newMark.toInexact() : newMark);
     truncate(checkpointPosition);
-    recoveredFrames = frames.subList(0, intactCount);
+    recoveredFrames = hasCheckpoint ? frames : List.of();
     tick();
     return isIntact && position == durablePosition;
   }
 
-  /** Reads the records of {@link #recover} again. It must precede the next checkpoint. */
+  /**
+   * Reads the records of {@link #recover} again, and those after gaps. It must precede the next
+   * checkpoint.
+   */
   public void readRecoveredRecords(Consumer<ByteReader> recordReader) {
     readRecords(recoveredFrames, truncatedPosition, recordReader);
+  }
+
+  /**
+   * Reads the records that {@link #recover} has skipped. It must precede the next write.
+   *
+   * @param gapListener receives the start of each gap, before the records that follow it
+   * @return false if the log's end or its checkpoint is lost
+   */
+  public boolean readRecordsAfterGaps(LongConsumer gapListener, Consumer<ByteReader> recordReader) {
+    long position = truncatedPosition;
+    for (int start = 0, end = 0; start < recoveredFrames.size(); start = end) {
+      long gapPosition = position;
+      do {
+        position = recoveredFrames.get(end++).endPosition();
+      } while (end < recoveredFrames.size() && recoveredFrames.get(end).position() == position);
+      if (recoveredFrames.get(start).position() > gapPosition) {
+        gapListener.accept(gapPosition);
+        readRecords(recoveredFrames.subList(start, end), gapPosition, recordReader);
+      } else if (start > 0) {
+        // Frames overlap only if the segments come from different histories.
+        return false;
+      }
+    }
+    return !recoveredFrames.isEmpty() && position == durablePosition;
+  }
+
+  /** Returns whether the next record will be the first of its frame. */
+  public boolean isFrameEmpty() {
+    return getEndPosition() == submittedPosition;
   }
 
   /** Sets the size of the unsynced records from which {@link #hasSpace} is false. */
@@ -157,9 +193,9 @@ public final class WriteAheadLog {
   }
 
   /**
-   * Returns whether {@link #recover} found an invalid sector after the last frame. Either a power
-   * loss garbled a write in progress, or acknowledged frames are damaged. Every recovery finds the
-   * same until the next frame is durable.
+   * Returns whether {@link #recover} found an invalid sector after the last frame, and no exact end
+   * mark. Either a power loss garbled a write in progress, or acknowledged frames are damaged.
+   * Every recovery finds the same until the next frame is durable.
    */
   public boolean hasUncertainTail() {
     return hasUncertainTail;
@@ -192,7 +228,7 @@ public final class WriteAheadLog {
     if (isWriting) {
       return;
     }
-    if (getEndPosition() == submittedPosition) {
+    if (isFrameEmpty()) {
       if (segmentOffset == 0 && !isMarked(usedSegments.getLast())) {
         // The mark alone moves to a replacement segment, so that the obsolete one can be deleted.
         startWrite(usedSegments.getLast(), 0);
@@ -291,15 +327,11 @@ public final class WriteAheadLog {
         && getEndPosition() - durablePosition < maxUnsyncedBytes;
   }
 
-  /**
-   * Refreshes {@link #hasSpace}, retries a failed allocation and syncs the end mark. Call it
-   * periodically.
-   */
+  /** Refreshes {@link #hasSpace} and retries a failed allocation. Call it periodically. */
   public void tick() {
     hasFreeSpace = disk.hasFreeSpace();
     hasReserve = hasFreeSpace || disk.hasReserve();
     allocateSpareSegment();
-    disk.syncEndMark();
   }
 
   private boolean isMarked(Segment segment) {
@@ -307,7 +339,7 @@ public final class WriteAheadLog {
   }
 
   private EndMark createEndMark(long segmentId) {
-    return new EndMark(submittedPosition, highestCheckpointPosition, segmentId);
+    return new EndMark(submittedPosition, highestCheckpointPosition, segmentId, true);
   }
 
   private void readRecords(

@@ -102,10 +102,11 @@ final class FileDiskTest {
 
   @Test
   void writesEndMarkBeforeReportingDurability() throws Exception {
-    var mark = new EndMark(7, 3, 5);
+    var mark = new EndMark(7, 3, 5, true);
     try (var disk = new FileDisk(directory, 0, completions::add);
         var files = new EndMarkFiles(directory)) {
       assertThat(disk.readEndMark()).isNull();
+      disk.resetEndMark(EndMark.ZERO);
       Files.createFile(directory.resolve("a.wal"));
       disk.write("a.wal", 0, new byte[1], 1, mark, () -> {});
       completions.take().run();
@@ -116,23 +117,21 @@ final class FileDiskTest {
   @Test
   void keepsSyncedEndMarkWhenLaterWritesAreGarbled() throws Exception {
     for (int syncCount = 1; syncCount < 5; syncCount++) {
-      var syncedMark = new EndMark(syncCount, 0, 0);
+      var syncedMark = new EndMark(syncCount, 0, 0, true);
       byte[] syncedContent;
       try (var files = new EndMarkFiles(directory)) {
         files.read();
         for (int count = 0; count < syncCount; count++) {
           files.write(syncedMark);
-          files.sync();
         }
         syncedContent = Files.readAllBytes(directory.resolve("end0"));
-        files.write(new EndMark(100, 0, 0));
-        files.write(new EndMark(101, 0, 0));
+        files.write(new EndMark(100, 0, 0, true));
       }
       boolean isFirstUnchanged =
           Arrays.equals(syncedContent, Files.readAllBytes(directory.resolve("end0")));
       Files.writeString(directory.resolve(isFirstUnchanged ? "end1" : "end0"), "x".repeat(28));
       try (var files = new EndMarkFiles(directory)) {
-        assertThat(files.read()).isEqualTo(syncedMark);
+        assertThat(files.read()).isEqualTo(syncedMark.toInexact());
       }
     }
   }

@@ -116,7 +116,6 @@ final class WriteAheadLogTest {
       disk = new MemoryDisk(completions::add);
       recover(0);
       IntStream.range(0, recordCount).forEach(this::appendAndSync);
-      disk.syncEndMark();
       disk.crash(random);
       disk.damage(kind, random);
 
@@ -141,6 +140,10 @@ final class WriteAheadLogTest {
       long checkpointPosition = log.getEndPosition();
       IntStream.range(0, 2).forEach(this::appendAndSync);
       disk.crash(random);
+      // Before format version 3, only the first frame of a segment synced the mark.
+      if (recordCount % (SEGMENT_BYTES / Disk.BLOCK_BYTES) != 1) {
+        disk.resetEndMark(new EndMark(0, 0, disk.readEndMark().segmentId(), false));
+      }
       disk.damage(kind, random);
 
       for (int startCount = 0; startCount < 2; startCount++) {
@@ -180,10 +183,25 @@ final class WriteAheadLogTest {
         }
         disk = oldDisk.copy();
         disk.putFile(name, content);
+        disk.resetEndMark(disk.readEndMark().toInexact());
         assertThat(recover(checkpointPosition)).isTrue();
         assertThat(log.hasUncertainTail()).as("writtenMask=%d", writtenMask).isFalse();
         assertThat(replayed).isEmpty();
       }
+    }
+  }
+
+  @Test
+  void garbledWriteLeavesACertainTail() {
+    recover(0);
+    for (int round = 0; round < 50; round++) {
+      appendAndSync(0);
+      append(1, 2 * Disk.BLOCK_BYTES);
+      log.flush();
+      disk.crash(random);
+
+      assertThat(recover(0)).isTrue();
+      assertThat(log.hasUncertainTail()).as("round=%d", round).isFalse();
     }
   }
 

@@ -1,0 +1,15 @@
+# One bad frame on each of two nodes stopped the site
+
+- **Found by** an independent tester of the known bugs.
+- **Symptom:** after one flipped bit in each of two logs, no group elected a leader, although every write had two good copies.
+- **Cause:** recovery dropped everything after a gap. No replica of the shard knew what it had acknowledged or voted for, so all abstained.
+- **Fix:** each frame starts with a summary of the previous one, and once a second of the whole log. Updates name their previous term, so those after a gap
+  can be replayed. A replica that did lose entries keeps the later ones as a *detached log*. It votes by that log's end, does not count its own vote, and offers
+  its entries to candidates that lack them.
+- **Rejected:** a bound from the later frames alone says nothing about an idle group or a lost vote. A bound without the later entries still blocks a group
+  whose intact replica lagged, which it does whenever nodes stop one after the other.
+- **Cost:** about 6 bytes per frame, 7 more per group in the previous frame, and one per update. Two record types, and an optional part of a checkpoint's replica.
+  A damaged log is read up to twice more at the start. Speed was not measured.
+- **Limit:** nothing covers the last frame, or one with a start or a replica's creation or destruction. Such damage still makes the whole shard recovering. On two nodes
+  at once that needs a salvage: an entry in both last frames may have been acknowledged, and the disks look the same if it was not.
+- **Tests:** `DamagedFramesTest`, `DamagedReplicasTest.intactReplicaRefillsTwoWithOneBadFrameEach`.
