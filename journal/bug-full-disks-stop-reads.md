@@ -7,8 +7,9 @@
   commands, although it had up to 256 MiB free.
 - **Fix:** if no majority has space, the leader sends its log to a full follower that has over 128 MiB free. It refuses clients' writes as before, and now
   also stages no deltas, so that log stays short.
-- **Cost:** a full node can use half of its reserve.
-- **Still open:** a follower that needs a snapshot, or has less space, cannot help. Reads then stop if the second node fails with an admission pending, or
-  with the third. A snapshot does not fit, and an admission cannot be applied outside the log. Syncing the commit index before each acknowledgment would
-  help only sites without remote writes, and was not built.
+  A full follower that needs a snapshot gets one on the same condition. It first compacts the partition's cleared records, so it needs room mainly for their growth.
+- **Cost:** a full node can use half of its reserve. Reads of a partition wait for that snapshot.
+- **Still open:** a follower with less space cannot help. Reads then stop if the second node fails with an admission pending, or with the third.
+  An admission cannot be applied outside the log. The follower could acknowledge entries without storing them, but the loss of the leader's disk would then
+  stop the partition for good, where now it loses nothing. Syncing the commit index before each acknowledgment would help only sites without remote writes.
 - **Tests:** `DiskReserveTest`.

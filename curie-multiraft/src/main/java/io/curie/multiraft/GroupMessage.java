@@ -51,7 +51,7 @@ public sealed interface GroupMessage extends Message {
 
   /** Message 0 of a transfer. It is acknowledged once the receiver has cleared its state. */
   @Tag(1)
-  record SnapshotOffer(TransferId id, LogPrefix prefix, LogPrefix senderBase)
+  record SnapshotOffer(TransferId id, LogPrefix prefix, LogPrefix senderBase, boolean mayUseReserve)
       implements GroupMessage {}
 
   /**

@@ -21,6 +21,8 @@ import java.util.stream.LongStream;
 final class SnapshotReceiver {
   private enum Phase {
     CLEARING,
+    /** The disk is full, so the old state must leave its files first. */
+    RECLAIMING,
     RECEIVING,
     CHECKPOINTING,
     /** The state is durable. Further chunks come from the leader's {@link LogSpool}. */
@@ -53,6 +55,10 @@ final class SnapshotReceiver {
     this.offer = offer;
     this.log = log;
     this.channel = channel;
+  }
+
+  static boolean hasSpace(ShardLog log, SnapshotOffer offer) {
+    return offer.mayUseReserve() ? log.hasReserve() : log.hasSpace();
   }
 
   TransferId getId() {
@@ -88,7 +94,7 @@ final class SnapshotReceiver {
     return phase == Phase.CLEARING
         || (acceptsChunks()
             && pendingChunks.containsKey(nextSequence)
-            && log.hasSpace()
+            && hasSpace(log, offer)
             && replica.applier.getApplicableCount() == 0);
   }
 
@@ -97,7 +103,7 @@ final class SnapshotReceiver {
     StateMachine<?> stateMachine = replica.getStateMachine();
     if (phase == Phase.CLEARING) {
       if (stateMachine.clearStep()) {
-        advance(Phase.RECEIVING);
+        finishClearing();
       }
       return;
     }
@@ -126,6 +132,16 @@ final class SnapshotReceiver {
 
   void acknowledge() {
     channel.accept(new SnapshotReply(offer.id(), nextSequence));
+  }
+
+  private void finishClearing() {
+    if (log.hasSpace()) {
+      advance(Phase.RECEIVING);
+    } else {
+      phase = Phase.RECLAIMING;
+      log.requestCheckpoint(
+          () -> replica.getStateMachine().reclaimSpace(() -> advance(Phase.RECEIVING)));
+    }
   }
 
   private boolean acceptsChunks() {

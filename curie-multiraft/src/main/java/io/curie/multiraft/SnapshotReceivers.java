@@ -30,7 +30,7 @@ final class SnapshotReceivers {
     if (receiver != null && receiver.getId().equals(id)) {
       receiver.acknowledge();
     } else if (replica != null
-        && log.hasSpace()
+        && SnapshotReceiver.hasSpace(log, offer)
         && (receiver == null || receiver.canBeReplacedBy(id))
         && replica.raft.acceptSnapshot(
             source.node(), id.term(), offer.prefix(), offer.senderBase())) {

@@ -28,6 +28,7 @@ final class SnapshotSender {
 
   private final Leader leader;
   private final long index;
+  private final boolean mayUseReserve;
   private final SnapshotChunks chunks;
   private final Consumer<GroupMessage> channel;
   private final Queue<GroupMessage> unacknowledged = new ArrayDeque<>();
@@ -54,6 +55,7 @@ final class SnapshotSender {
     this.channel = channel;
     id = offer.id();
     index = offer.prefix().index();
+    mayUseReserve = offer.mayUseReserve();
     send(offer);
   }
 
@@ -62,7 +64,10 @@ final class SnapshotSender {
    * caught up from the log.
    */
   boolean isFinished() {
-    return isRejected || silentTicks > TIMEOUT_TICKS || (isInstalled() && leader.isCaughtUp(node));
+    return isRejected
+        || silentTicks > TIMEOUT_TICKS
+        || (isInstalled() && leader.isCaughtUp(node))
+        || (!mayUseReserve && leader.needsDiskReserve(node));
   }
 
   boolean belongsTo(Leader currentLeader) {

@@ -125,7 +125,8 @@ final class SnapshotSenders {
         new SnapshotOffer(
             new TransferId(replica.getId(), replica.getTerm(), tickCount),
             log.getPrefix(replica.getAppliedIndex()),
-            log.getPrefix(log.getBaseIndex()));
+            log.getPrefix(log.getBaseIndex()),
+            leader.needsDiskReserve(node));
     senders.put(
         replica,
         new SnapshotSender(

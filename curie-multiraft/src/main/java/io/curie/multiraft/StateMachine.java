@@ -81,6 +81,11 @@ public interface StateMachine<R> {
   /** Deletes a bounded part of the state, and returns true when nothing is left. */
   boolean clearStep();
 
+  /** Frees the disk space of the durably cleared state, and then runs {@code onDone}. */
+  default void reclaimSpace(Runnable onDone) {
+    onDone.run();
+  }
+
   /**
    * Adds the next chunk of a snapshot to the cleared state. Clearing may start again instead.
    *

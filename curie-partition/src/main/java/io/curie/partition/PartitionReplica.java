@@ -31,7 +31,9 @@ import io.curie.runtime.Address;
 import io.curie.runtime.Environment;
 import io.curie.runtime.PartitionMessage;
 import io.curie.runtime.work.WorkClass;
+import io.curie.storage.StoreKeys;
 import io.curie.storage.StoreReader;
+import io.curie.storage.StoreTable;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -268,6 +270,15 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
   public boolean clearStep() {
     closeState();
     return PartitionSnapshot.clearStep(services.records(), partition);
+  }
+
+  @Override
+  public void reclaimSpace(Runnable onDone) {
+    byte[] prefix = StoreKeys.getPartitionPrefix(partition);
+    services
+        .records()
+        .getStore()
+        .compactRange(StoreTable.RECORDS, prefix, StoreKeys.getPrefixEnd(prefix), onDone);
   }
 
   @Override

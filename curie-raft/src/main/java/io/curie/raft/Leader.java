@@ -87,7 +87,16 @@ public final class Leader implements Role {
   /** Returns whether {@code node} responds but cannot be served from the log. */
   public boolean needsSnapshot(int node) {
     Replicator replicator = findReplicator(node);
-    return replicator != null && replicator.needsSnapshot();
+    return replicator != null && replicator.needsSnapshot(needsDiskReserve(node));
+  }
+
+  /** Returns whether nothing can commit unless {@code node} puts a snapshot on its full disk. */
+  public boolean needsDiskReserve(int node) {
+    Replicator replicator = findReplicator(node);
+    return replicator != null
+        && !replicator.hasDiskSpace()
+        && otherVoters.contains(replicator)
+        && isBlockedByFullDisk();
   }
 
   /** Resumes replication to {@code node} after the durable snapshot at {@code index}. */

@@ -72,10 +72,10 @@ final class Replicator {
     return isKeepingUp && !isRecovering() && silentTicks < Timeouts.LEADER_CONTACT_TICKS;
   }
 
-  boolean needsSnapshot() {
+  boolean needsSnapshot(boolean mayUseReserve) {
     return incarnation != null
         && isResponsive()
-        && hasDiskSpace
+        && (hasDiskSpace || (mayUseReserve && hasDiskReserve))
         && (!hasState || sentIndex < local.log.getBaseIndex());
   }
 

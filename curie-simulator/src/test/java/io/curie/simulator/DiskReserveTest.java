@@ -58,7 +58,6 @@ final class DiskReserveTest {
   }
 
   @Test
-  @ExpectedToFail("an admission cannot commit while the full replica needs a snapshot")
   void readsContinueWithASecondNodeDownAfterTheLogWasCompacted() {
     fillFirstDisk(ScriptedCluster.SMALL_BOUNDS);
     awaitPendingAdmission().kill();
@@ -66,12 +65,20 @@ final class DiskReserveTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "the restarted replica does not know its commit index, and the full one needs a snapshot")
   void readsContinueAfterOneOfTwoNodesReturnsToACompactedLog() {
     fillFirstDisk(ScriptedCluster.SMALL_BOUNDS);
     restartOneOfTwoNodes();
     verifyReadsAndRecovery();
+  }
+
+  @Test
+  @ExpectedToFail("an admission cannot commit while only one running replica can store entries")
+  void readsContinueWithASecondNodeDownAfterTheReserveIsUsed() {
+    fillFirstDisk(ScriptedCluster.SMALL_BOUNDS);
+    nodes.get(0).setDiskFull(true);
+    awaitPendingAdmission().kill();
+    sites.runSeconds(4);
+    assertThat(sites.scan(0)).as("the records of a scan").hasSize(KEY_COUNT);
   }
 
   private void fillFirstDisk(Tuning tuning) {
