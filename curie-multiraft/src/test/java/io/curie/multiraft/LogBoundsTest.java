@@ -59,13 +59,25 @@ final class LogBoundsTest {
   void logBehindStalledCheckpointIsBounded() {
     cluster.nodes.forEach(node -> node.checkpointDelayMicros = 10_000_000);
 
-    writeCommands(GROUP, 200, 256 << 10);
+    writeCommands(GROUP, 400, 256 << 10);
 
     // The running checkpoint covers 4 MiB, and 38.4 MiB may follow with this heap.
-    assertThat(follower.getGroup(GROUP).getLastIndex() << 18).isLessThan(44 << 20);
+    assertThat(follower.getGroup(GROUP).getLastIndex() << 18).isLessThan(43 << 20);
     assertThat(leader.getGroup(GROUP).hasLogCapacity(1)).isFalse();
     assertThat(cluster.awaitSuccess(cluster.read(leader, GROUP))).isTrue();
     cluster.nodes.forEach(node -> node.checkpointDelayMicros = 0);
+  }
+
+  @Test
+  void followerWithStalledCheckpointIsBoundedAndDelaysNoWrite() {
+    follower.checkpointDelayMicros = 10_000_000;
+
+    writeCommands(GROUP, 400, 256 << 10);
+
+    assertThat(follower.getLogBytes()).isLessThan(43 << 20);
+    assertThat(cluster.getHistory(GROUP).commands).hasSize(400);
+    assertThat(leader.getGroup(GROUP).hasLogCapacity(1)).isTrue();
+    follower.checkpointDelayMicros = 0;
   }
 
   @Test

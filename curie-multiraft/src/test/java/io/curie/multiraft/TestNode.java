@@ -155,6 +155,11 @@ final class TestNode implements Clock, Network {
     return isFound;
   }
 
+  /** Returns the size of all records that the log has ever synced. */
+  long getLogBytes() {
+    return disk.readEndMark().logPosition();
+  }
+
   void damageLog(MemoryDisk.Damage kind) {
     disk.damage(kind, cluster.random);
   }
