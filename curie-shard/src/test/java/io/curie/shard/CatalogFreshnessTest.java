@@ -61,6 +61,22 @@ final class CatalogFreshnessTest {
   }
 
   @Test
+  void overlappingAttemptsOfACreationBothSucceed() {
+    for (int delayMillis = 1; delayMillis <= 10; delayMillis++) {
+      String name = "clinic-" + delayMillis;
+      Value arguments =
+          Value.from(
+              Map.of("name", name, "role", "read", "token_hash", Credential.hashToken(name)));
+      var request = new Request.Keyed(name, new Request.Admin("credential.create", arguments));
+      List<Response> first = site.submit(3, request);
+      site.runFor(Duration.ofMillis(delayMillis));
+      List<Response> second = site.submit(4, request);
+      site.runFor(Duration.ofSeconds(3));
+      assertThat(first).isEqualTo(second).singleElement().isInstanceOf(Response.Admin.class);
+    }
+  }
+
+  @Test
   void restartedNodeAcceptsTokensWithoutTheSystemPartition() {
     site.stoppedNodes.addAll(List.of(0, 1));
     site.crashNode(3, /* isWiped= */ false);

@@ -33,7 +33,7 @@ public final class CatalogWriter {
   private static final CatalogChange NO_CHANGE =
       new CatalogChange("absent", Value.from(List.of()), Requirement.EXISTS);
 
-  private static final Failure SUPERSEDED =
+  static final Failure SUPERSEDED =
       new Failure(
           ErrorCode.OUTCOME_UNKNOWN,
           "an earlier attempt with this idempotency key has been applied, perhaps in part; check its effect, and use a new key");

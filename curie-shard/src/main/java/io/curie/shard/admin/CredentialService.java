@@ -50,6 +50,21 @@ public final class CredentialService {
 
   public void execute(
       AdminOperation operation, AdminArguments arguments, Consumer<Response> callback) {
+    executePlan(
+        operation,
+        arguments,
+        response -> {
+          if (response.equals(CatalogWriter.SUPERSEDED)) {
+            // An overlapping attempt planned other times. The new plan sees its writes.
+            executePlan(operation, arguments, callback);
+          } else {
+            callback.accept(response);
+          }
+        });
+  }
+
+  private void executePlan(
+      AdminOperation operation, AdminArguments arguments, Consumer<Response> callback) {
     catalogService.withCurrentCatalog(
         callback,
         catalog -> {
