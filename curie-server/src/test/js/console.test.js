@@ -117,6 +117,11 @@ before(async () => {
   // DevCluster.send verifies the same certificate against the cluster's authority.
   page = await browser.newPage({ ignoreHTTPSErrors: true });
   page.on("request", (request) => requestedUrls.push(request.url()));
+  page.on("request", (request) => {
+    if (request.url().endsWith("/bulk") && !request.headers()["idempotency-key"]) {
+      pageErrors.push("a write has no idempotency key");
+    }
+  });
   page.on("pageerror", (error) => pageErrors.push(error.message));
   page.on("console", (message) => {
     if (message.type() === "error" && !message.text().startsWith("Failed to load resource")) {

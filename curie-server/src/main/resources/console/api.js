@@ -82,7 +82,11 @@ function fetchAuthorized(path, body, options = {}) {
   if (!/^[!-~]+$/.test(token)) {
     throw new ApiError({ code: "unauthenticated", message: "the token is malformed" });
   }
-  const headers = { Authorization: `Bearer ${token}` };
+  const headers = new Headers({ Authorization: `Bearer ${token}` });
+  if (path.endsWith("/bulk")) {
+    // A browser may resend a request whose connection ends.
+    headers.set("Idempotency-Key", crypto.getRandomValues(new Uint32Array(4)).join("-"));
+  }
   return fetchText(
     path,
     body ? { method: "POST", headers, body: JSON.stringify(body) } : { ...options, headers },

@@ -1,5 +1,6 @@
 package io.curie.cli;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -23,6 +24,11 @@ abstract class BaseCommand implements Callable<Integer> {
   /** Prints a line, and ends the command if the reader of a pipe has gone. */
   final void printResult(Object line) {
     printText(line + System.lineSeparator());
+  }
+
+  /** Prints a key in one line: as a JSON string if it has a control character. */
+  final void printKey(JsonNode key) {
+    printResult(key.asText().chars().anyMatch(Character::isISOControl) ? key : key.asText());
   }
 
   final void printText(String text) {

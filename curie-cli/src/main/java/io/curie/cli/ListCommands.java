@@ -46,7 +46,7 @@ final class ListCommands {
           .forEachPage(
               ApiRequest.listConflicts(table).withParameter("field", field).withAfter(after),
               limit,
-              page -> page.path("keys").forEach(key -> printResult(key.asText())));
+              page -> page.path("keys").forEach(this::printKey));
     }
   }
 

@@ -103,7 +103,7 @@ final class QueryCommands {
 
     private void printPage(JsonNode page) {
       if (fields == null) {
-        page.path("keys").forEach(key -> printResult(key.asText()));
+        page.path("keys").forEach(this::printKey);
       } else {
         page.path("records").forEach(this::printResult);
       }

@@ -3,6 +3,8 @@ package io.curie.cli;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
 import io.curie.cli.api.ClusterFile;
 import io.curie.cli.api.Json;
 import io.curie.client.CurieRecord;
@@ -17,6 +19,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -276,7 +279,9 @@ final class ImportedRowTest extends TransferFixture {
 
   @Test
   void siteThatLacksTheExportedValuesRefusesTheFile() throws IOException {
-    createTable("lagging").update("k", Update.builder().set("name", "Ann").build());
+    createTable("lagging").update("other", Update.builder().set("name", "Bo").build());
+    String outdatedRow = invalidateVersion(execute("export lagging - --format jsonl").output());
+    client.getTable("lagging").update("k", Update.builder().set("name", "Ann").build());
     execute("verify --scan lagging --wait 60").assertSuccess();
     execute("dev cut 0").assertSuccess();
     try {
@@ -284,11 +289,34 @@ final class ImportedRowTest extends TransferFixture {
       replaceInFile(file, "\"phone\":\"111\",", "");
       String command = "import lagging --site 1 --timeout 4 " + file;
       assertThat(execute(command).exitCode()).isEqualTo(4);
+      Files.writeString(file, outdatedRow + Files.readString(file));
+      assertThat(execute(command).exitCode()).isEqualTo(4);
       Files.writeString(file, "{\"key\":\"new\"}\n" + Files.readString(file));
       assertThat(execute(command).exitCode()).isEqualTo(5);
     } finally {
       execute("dev heal").assertSuccess();
     }
+  }
+
+  /** Returns {@code row} as if the secret had been rotated since its export. */
+  private static String invalidateVersion(String row) {
+    String baseline = Json.parse(row).path("_base").asText();
+    int dotIndex = baseline.indexOf('.');
+    byte[] digests = Base64.getUrlDecoder().decode(baseline.substring(1, dotIndex));
+    byte[] version = Base64.getUrlDecoder().decode(baseline.substring(dotIndex + 1));
+    version[version.length - 1]++;
+    int checksumOffset = digests.length - 6;
+    long checksum =
+        Hashing.sipHash24()
+            .newHasher()
+            .putBytes(digests, 0, checksumOffset)
+            .putBytes(version)
+            .hash()
+            .asLong();
+    System.arraycopy(Longs.toByteArray(checksum), 2, digests, checksumOffset, 6);
+    Base64.Encoder encoder = Base64.getUrlEncoder().withoutPadding();
+    return row.replace(
+        baseline, "b" + encoder.encodeToString(digests) + "." + encoder.encodeToString(version));
   }
 
   @Test
@@ -300,6 +328,16 @@ final class ImportedRowTest extends TransferFixture {
         sites.stream().map(site -> site.nodes().getFirst().http()).collect(Collectors.joining(","));
     assertThat(execute("erasure-status erased k --url " + urls).output())
         .contains(sites.getFirst().name(), sites.getLast().name());
+  }
+
+  @Test
+  void listingPrintsKeyWithLineBreakInOneLine() {
+    Table table = createTable("lines");
+    table.update("a\nb", Update.builder().set("status", "open").build());
+    CurieRecord record = table.get("a\nb").orElseThrow();
+    record.edit().set("status", "closed").save();
+    record.edit().set("status", "deceased").save();
+    assertThat(execute("conflicts lines").getLines()).containsExactly("\"a\\nb\"");
   }
 
   @Test

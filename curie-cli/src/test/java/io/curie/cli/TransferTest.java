@@ -169,6 +169,14 @@ final class TransferTest extends TransferFixture {
     Path otherOutput = directory.resolve("other-site.jsonl");
     Files.copy(Path.of(output + ".checkpoint"), Path.of(otherOutput + ".checkpoint"));
     Files.copy(Path.of(output + ".partial"), Path.of(otherOutput + ".partial"));
+    Path rotatedOutput = directory.resolve("rotated.jsonl");
+    Files.copy(Path.of(output + ".partial"), Path.of(rotatedOutput + ".partial"));
+    replaceInFile(
+        Files.copy(Path.of(output + ".checkpoint"), Path.of(rotatedOutput + ".checkpoint")),
+        "\"cursor\" : \"",
+        "$0AAAA");
+    assertThat(execute("export resumed " + rotatedOutput).assertSuccess().errors())
+        .contains("6998 exported");
     execute("table create resumed --site 1").assertSuccess();
     assertThat(execute("export resumed --site 1 " + otherOutput).assertSuccess().errors())
         .doesNotContain("resuming");

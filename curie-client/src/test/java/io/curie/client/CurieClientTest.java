@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -167,6 +168,28 @@ final class CurieClientTest {
     ClientAssertions.assertFails(
         ErrorCode.INVALID_REQUEST,
         () -> record.edit().unset("name").setAll(Map.of("name", "x")).save());
+  }
+
+  @Test
+  void refusesIterableThatIsNoCollection() {
+    Iterable<Object> scalarNode = Collections::emptyIterator;
+    ClientAssertions.assertFails(
+        ErrorCode.INVALID_REQUEST, () -> Update.builder().set("name", scalarNode));
+  }
+
+  @Test
+  void setInsideMapOfFormNeverBecomesRegister() {
+    site.handler = exchange -> exchange.respond(new Response.Found(createRecord("a")));
+    CurieRecord record = table.get("a").orElseThrow();
+    site.handler = exchange -> exchange.respond(MockSite.createWritten(2));
+    Map<String, ?> inputs = Map.of("lab", Map.of("tests", Set.of("pcr"), "id", 1));
+
+    record.edit().setAll(inputs).save();
+
+    assertThat(((Request.UpdateRecord) site.getRequests().get(1)).update().edits())
+        .isEqualTo(
+            Update.builder().form(Map.of("lab.tests", Set.of("pcr"), "lab.id", 1)).build().edits());
+    ClientAssertions.assertFails(ErrorCode.INVALID_REQUEST, () -> Update.builder().form(inputs));
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.curie.protocol;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +23,7 @@ final class JavaValues {
       return Value.of(flag);
     } else if (object instanceof Number number) {
       return new Value.NumberValue(number.toString());
-    } else if (object instanceof Iterable<?> items) {
+    } else if (object instanceof Collection<?> items) {
       List<Value> elements = new ArrayList<>();
       items.forEach(item -> elements.add(toValue(item, depth + 1)));
       return new Value.ArrayValue(elements);

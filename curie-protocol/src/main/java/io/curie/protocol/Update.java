@@ -248,15 +248,28 @@ public record Update(
 
     /**
      * Adds the inputs of a form, of which only the differences from the {@link #context}'s read are
-     * written. A {@link Set} creates a set if its field is absent.
+     * written. A {@link Set} creates a set if its field is absent, and so needs an input of its
+     * own.
      */
     public Builder form(Map<String, ?> inputsByPath) {
       inputsByPath.forEach(
           (path, input) -> {
+            if (hasNestedSet(input)) {
+              throw CurieException.invalidRequest(
+                  "input "
+                      + path
+                      + " has a Set inside a Map; give the set its own dotted name, or pass an existing one as a List");
+            }
             var type = input instanceof Set<?> ? TypedValue.Type.SET : TypedValue.Type.PLAIN;
             formInput(FieldPath.parse(path), new TypedValue(type, Value.from(input)));
           });
       return this;
+    }
+
+    private static boolean hasNestedSet(@Nullable Object input) {
+      return input instanceof Map<?, ?> map
+          && map.values().stream()
+              .anyMatch(member -> member instanceof Set<?> || hasNestedSet(member));
     }
 
     public Builder formInput(FieldPath path, TypedValue value) {

@@ -102,7 +102,7 @@ public sealed interface Value {
 
   /**
    * Converts a {@code Value}, null, {@code Boolean}, {@code Number}, {@code String}, {@code
-   * Iterable} or {@code Map} with string keys, recursively.
+   * Collection} or {@code Map} with string keys, recursively.
    *
    * @throws CurieException for any other type, and for NaN and infinities
    */

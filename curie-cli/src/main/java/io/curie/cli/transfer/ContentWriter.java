@@ -18,6 +18,8 @@ import io.curie.protocol.Value;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -391,7 +393,15 @@ public final class ContentWriter {
       }
       return response;
     }
-    return switch (client.execute(new Request.After(versions, read))) {
+    Response result = client.execute(new Request.After(versions, read));
+    if (result instanceof Response.Failure(ErrorCode code, _)
+        && code == ErrorCode.INVALID_REQUEST) {
+      // The newest version may follow a rotation of the secret that has invalidated the others.
+      result =
+          client.execute(
+              new Request.After(List.of(Collections.max(versions, Arrays::compareUnsigned)), read));
+    }
+    return switch (result) {
       // The secret was rotated since the export.
       case Response.Failure failure when failure.code() == ErrorCode.INVALID_REQUEST ->
           client.execute(read);
@@ -487,7 +497,14 @@ public final class ContentWriter {
             || (stored != null
                 && context != null
                 && task.loggedEntry.matchesRecord(stored, context));
-    RowMerge.Plan plan = merge == null ? null : merge.createResumedPlan(mayComplete);
+    RowMerge.Plan plan = null;
+    try {
+      plan = merge == null ? null : merge.createResumedPlan(mayComplete);
+    } catch (CurieException e) {
+      if (mayComplete) {
+        throw e;
+      }
+    }
     if (plan == null) {
       throw CurieException.invalidRequest(
           "the interrupted import may have written this row, and its record may have been "

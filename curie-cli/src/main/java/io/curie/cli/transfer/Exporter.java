@@ -7,6 +7,7 @@ import io.curie.client.ParallelScan;
 import io.curie.client.ParallelScan.Position;
 import io.curie.crdt.ContextAuthenticator;
 import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordContent;
 import io.curie.protocol.RecordData;
@@ -153,11 +154,19 @@ public final class Exporter {
     if (saved != null
         && job.equals(saved.job())
         && AppendFile.canResume(partialFile, saved.outputSize())
-        && hasMostRecords(saved.lastRecords())) {
+        && hasMostRecords(saved.lastRecords())
+        && saved.positions().stream().noneMatch(this::isRefused)) {
       progress.printRemark("resuming after " + saved.rowCount() + " records");
       return saved;
     }
     return new Checkpoint(job, chooseColumnTypes(), ParallelScan.START, 0, 0, null);
+  }
+
+  /** A rotation of the secret invalidates cursors. */
+  private boolean isRefused(Position position) {
+    return client.execute(new Request.Scan(table, 1, position.cursor(), fields, position.segment()))
+            instanceof Response.Failure(ErrorCode code, _)
+        && (code == ErrorCode.INVALID_REQUEST || code == ErrorCode.CURSOR_EXPIRED);
   }
 
   /** Is false if the table was emptied or loaded again since {@code sample} was exported. */
