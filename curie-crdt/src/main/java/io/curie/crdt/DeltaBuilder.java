@@ -40,6 +40,7 @@ final class DeltaBuilder {
 
   private @Nullable List<Entry> storedEntries;
   private boolean hasSkippedEntries;
+  private boolean clearsTombstones;
   private final SuppressedEntries suppressed;
   private final @Nullable SuppressedRemovals suppressedRemovals;
 
@@ -139,11 +140,14 @@ final class DeltaBuilder {
    * A delta has one vector for all its {@code prefixes}, which can cover entries that must stay.
    */
   private List<EntryId> listSparedIds(List<byte[]> prefixes) {
+    List<EntryId> ids = new ArrayList<>();
+    if (!clearsTombstones && !prefixes.isEmpty() && prefixes.getFirst().length == 0) {
+      Existence.listTombstones(reader).forEach(tombstone -> ids.add(EntryId.of(tombstone)));
+    }
     if (rules.isLegacy() || (!hasSkippedEntries && suppressed.isEmpty())) {
-      return List.of();
+      return ids;
     }
     Set<Entry> removedEntries = new TreeSet<>(removed);
-    List<EntryId> ids = new ArrayList<>();
     for (byte[] prefix : prefixes) {
       for (Entry entry : Iterables.concat(reader.list(prefix), suppressed.list(prefix))) {
         if (!entry.isFloor()
@@ -303,6 +307,7 @@ final class DeltaBuilder {
 
   /** Removes the tombstones that {@code sequences} cover, also those that this site has pruned. */
   void clearTombstones(VersionVector sequences) {
+    clearsTombstones = true;
     clearedDots = clearedDots.max(sequences);
     clearedPrefixes.add(Existence.TOMBSTONE_PREFIX);
   }

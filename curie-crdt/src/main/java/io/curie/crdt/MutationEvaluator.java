@@ -116,9 +116,7 @@ final class MutationEvaluator {
     delta.checkMayRemove(EntryKey.ROOT_PATH, List.of());
     baseline.checkIsFullyRead(EntryKey.ROOT_PATH);
     delta.replace(EntryKey.ROOT_PATH);
-    if (!isLegacy
-        && record.isPresent()
-        && (Existence.needsTombstones(reader) || !Existence.listTombstones(reader).isEmpty())) {
+    if (!isLegacy && record.isPresent() && Existence.needsTombstones(reader)) {
       delta.addTombstone();
     }
     return delta.build();

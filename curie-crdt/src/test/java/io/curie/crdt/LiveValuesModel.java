@@ -31,6 +31,8 @@ final class LiveValuesModel {
     /** A delete in a site that knows of a creation which no delete has read. */
     FIRST_DELETE,
     LATER_DELETE,
+    /** An edit of an empty marked record, whose fields may have been deleted or unset. */
+    REFILL,
     /** A keep of a marked record. */
     KEEP
   }
@@ -113,6 +115,7 @@ final class LiveValuesModel {
         || !listOperations(sequences, Effect.LATER_DELETE).stream().allMatch(isOverruled)) {
       assertThat(body.deletedConcurrently()).as("mark after a delete").isTrue();
     } else if (listOperations(sequences, Effect.FIRST_DELETE).stream().allMatch(isOverruled)
+        && listOperations(sequences, Effect.REFILL).stream().allMatch(isOverruled)
         && !body.fields().members().isEmpty()) {
       assertThat(body.deletedConcurrently()).as("mark after a keep").isFalse();
     }

@@ -222,7 +222,14 @@ final class LiveValuesPropertyTest {
             ? Effect.FIRST_DELETE
             : Effect.LATER_DELETE;
       }
-      return intent.isKeep && replica.read().deletedConcurrently() ? Effect.KEEP : Effect.NONE;
+      RecordBody body = replica.read();
+      if (!body.deletedConcurrently()) {
+        return Effect.NONE;
+      }
+      if (intent.isKeep) {
+        return Effect.KEEP;
+      }
+      return body.fields().members().isEmpty() ? Effect.REFILL : Effect.NONE;
     }
 
     private static Set<String> listKeptTokens(Replica replica, FieldPath path) {
