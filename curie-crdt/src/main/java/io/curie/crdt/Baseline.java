@@ -281,6 +281,35 @@ final class Baseline {
     return Counters.getValue(entries);
   }
 
+  /** Checks that a difference from the counter's value at the read still has its base. */
+  void checkCounterRemains(byte[] path) {
+    if (context == null || rules.isLegacy()) {
+      return;
+    }
+    List<Entry> entries = reader.list(EntryKey.appendKind(path, EntryKey.COUNTER));
+    List<Entry> remaining = new ArrayList<>();
+    for (Entry entry : entries) {
+      if (entry.isFloor()) {
+        if (!remaining.isEmpty() && Counters.isSameRun(entry, remaining.getLast())) {
+          remaining.add(entry);
+        }
+      } else if (existedAtRead(entry)) {
+        // A total that a discard suppressed at the read is not in the context.
+        Entry total = context.findTotal(entry);
+        if (total != null) {
+          remaining.add(total);
+        }
+      } else if (Counters.findReplacedAmount(entry) != null) {
+        return; // An assignment has taken the place of the base.
+      }
+    }
+    if (!Counters.getValue(remaining).equals(getCounterValue(path))) {
+      throw new CurieException(
+          ErrorCode.PRECONDITION_FAILED,
+          "update assigns a counter that was removed or discarded since its read; read the record again");
+    }
+  }
+
   /** Checks that a field without a fingerprint was absent, and not removed since. */
   void checkFieldsAreKnown() {
     if (isIncomplete == null) {

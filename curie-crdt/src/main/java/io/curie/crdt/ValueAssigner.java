@@ -158,7 +158,15 @@ final class ValueAssigner {
     }
     switch (kind) {
       case EntryKey.ELEMENT -> assignElements(path, typed.value());
-      case EntryKey.COUNTER -> assignCounter(path, typed, kinds.isEmpty());
+      case EntryKey.COUNTER -> {
+        if (!isLegacy && baseline.getValues().containsConflict(path)) {
+          // Another user may discard the counter, or choose the same number.
+          delta.checkMayReplace();
+          delta.assignCounter(path, baseline.getCounterValue(path), toInteger(typed));
+        } else {
+          assignCounter(path, typed, kinds.isEmpty());
+        }
+      }
       case EntryKey.REGISTER -> assignRegister(path, typed.value());
       default -> replaceObject(path, typed.value().asMap(), hasConcurrentObject);
     }
@@ -251,7 +259,7 @@ final class ValueAssigner {
 
   /** A plain number increments the counter, and a copied counter replaces it. */
   private void assignCounter(byte[] path, TypedValue number, boolean wasAbsent) {
-    BigInteger value = ((Value.NumberValue) number.value()).toBigDecimal().toBigInteger();
+    BigInteger value = toInteger(number);
     BigInteger observedValue = baseline.getCounterValue(path);
     if (!wasAbsent) {
       if (value.equals(observedValue)) {
@@ -262,8 +270,13 @@ final class ValueAssigner {
     if (number.type() == TypedValue.Type.COUNTER && !isLegacy) {
       delta.assignCounter(path, observedValue, value);
     } else {
+      baseline.checkCounterRemains(path);
       delta.incrementCounter(path, value.subtract(observedValue));
     }
+  }
+
+  private static BigInteger toInteger(TypedValue number) {
+    return ((Value.NumberValue) number.value()).toBigDecimal().toBigInteger();
   }
 
   /** Returns whether the read displayed exactly {@code value}, with no conflict in it. */
@@ -318,7 +331,7 @@ final class ValueAssigner {
 
   /**
    * Returns the first of the observed {@code kinds} that can hold the value. A field that was
-   * absent joins a set or counter that was created since, and otherwise gets the value's own type.
+   * absent joins a set that was created since, and otherwise gets the value's own type.
    */
   private int chooseKind(byte[] path, TypedValue typed, List<Integer> kinds) {
     Value value = typed.value();
@@ -339,7 +352,9 @@ final class ValueAssigner {
       if (kinds.isEmpty() && !Field.canHide(newer) && newer.pathLength() == path.length) {
         baseline.checkWasAbsent(path);
       }
-      return newer.getKindAt(path.length);
+      if (isLegacy || newer.getKindAt(path.length) != EntryKey.COUNTER) {
+        return newer.getKindAt(path.length);
+      }
     }
     return switch (typed.type()) {
       case SET -> EntryKey.ELEMENT;

@@ -142,7 +142,7 @@ final class LiveValuesModel {
     }
   }
 
-  /** Two concurrent discards never remove all values of a field in which each kept some. */
+  /** Discards at two levels never remove all values of a field in which each kept some. */
   private static void checkDiscardsLeaveAValue(
       List<Operation> known, Replica replica, Set<String> visible, Set<String> live) {
     List<Operation> discards = known.stream().filter(each -> !each.discarded.isEmpty()).toList();
@@ -154,6 +154,7 @@ final class LiveValuesModel {
                   other -> !other.equals(first) && !Collections.disjoint(other.discarded, tokens))
               .toList();
       if (others.size() == 1
+          && !Objects.equals(first.discardPath, others.getFirst().discardPath)
           && !first.kept.isEmpty()
           && live.containsAll(tokens)
           && replica.read().fields().get(Objects.requireNonNull(first.discardPath)) == null

@@ -59,12 +59,30 @@ final class ProtectedWritePropertyTest {
           Value form = editLeaves(List.of(), read.readFields(), content, edits, history.random);
           Replica expected = replica.copy();
           Replica actual = replica.copy();
-          actual.save(Update.builder().form(form.asMap()), read.getContext());
+          try {
+            actual.save(Update.builder().form(form.asMap()), read.getContext());
+          } catch (CurieException e) {
+            assertThat(e).hasMessageContaining("counter that was removed");
+            assertThat(edits.build().edits())
+                .anyMatch(
+                    edit ->
+                        edit instanceof FieldEdit.Increment
+                            && hasLostIncrements(edit.path(), read, replica));
+            return;
+          }
           // An explicit edit fails if its field or an ancestor has another type by now.
           if (tryWrite(() -> expected.save(edits, read.getContext()))) {
             assertThat(actual.record.getDigest()).isEqualTo(expected.record.getDigest());
           }
         });
+  }
+
+  private static boolean hasLostIncrements(FieldPath path, Replica read, Replica current) {
+    byte[] prefix = EntryKey.appendKind(EntryKey.encodePath(path), EntryKey.COUNTER);
+    List<Entry> entries = current.record.openReader().list(prefix);
+    return !Entries.subtractKeys(read.record.openReader().list(prefix), entries).isEmpty()
+        || entries.stream()
+            .anyMatch(entry -> entry.isFloor() && !entry.getDot().isCoveredBy(read.sequences));
   }
 
   /** Returns {@code value} with random leaves changed, and adds these changes to {@code edits}. */

@@ -1,0 +1,149 @@
+package io.curie.crdt;
+
+import static io.curie.protocol.Update.builder;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.curie.protocol.FieldEdit;
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.RecordBody;
+import io.curie.protocol.Requirement;
+import io.curie.protocol.TypedValue;
+import io.curie.protocol.Value;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A number that is assigned to a counter does not become a difference from a removed value. */
+final class CounterAssignmentTest {
+  private static final FieldPath FIELD = FieldPath.of("count");
+
+  private final Replica siteA = new Replica(0);
+  private final Replica siteB = new Replica(1);
+
+  @ParameterizedTest
+  @CsvSource({"7,true", "7,false", "2,true", "2,false"})
+  void setOfAConflictSurvivesADiscardOfItsCounter(int value, boolean isSameSite) {
+    ReadContext context = createConflict();
+    siteA.save(builder().discard(FIELD, List.of("counter")), context);
+    (isSameSite ? siteA : siteB).save(builder().set("count", value), context);
+    assertOnlyValue(value);
+  }
+
+  @Test
+  void equalResolutionsCountOnceAndKeepAConcurrentIncrement() {
+    ReadContext context = createConflict();
+    siteA.save(builder().increment("count", 100), null);
+    siteA.save(builder().set("count", 7), context);
+    siteB.save(builder().set("count", 7), context);
+    assertOnlyValue(107);
+  }
+
+  @Test
+  void editOfARemovedCounterIsRefused() {
+    siteA.update(builder().increment("count", 5));
+    ReadContext context = siteA.getContext();
+    siteA.save(builder().unset("count"), context);
+    assertThat(siteA.save(builder().form(Map.of("count", 5)), context).isEmpty()).isTrue();
+    assertThatThrownBy(() -> siteA.save(builder().form(Map.of("count", 3)), context))
+        .hasMessageContaining("read the record again");
+  }
+
+  @Test
+  void editOfACopiedCounterAddsItsDifference() {
+    siteA.update(builder().increment("count", 5));
+    ReadContext context = siteA.getContext();
+    copyCounter(siteA, 80);
+    siteA.save(builder().form(Map.of("count", 6)), context);
+    assertOnlyValue(81);
+  }
+
+  @Test
+  void numberForAnAbsentFieldConflictsWithANewerCounter() {
+    siteA.update(builder());
+    ReadContext context = siteA.getContext();
+    siteA.update(builder().increment("count", 3));
+    siteA.save(builder().set("count", 5), context);
+    assertThat(siteA.read().conflicts().getOrDefault(FIELD, List.of()))
+        .map(RecordBody.Candidate::value)
+        .containsExactly(Value.of(3), Value.of(5));
+  }
+
+  /** An increment, or else a copy or unset, which removes the writes in {@code observed}. */
+  private record Write(Dot dot, long amount, boolean isCopy, VersionVector observed) {}
+
+  @Test
+  void counterIsItsSurvivingCopyPlusTheSurvivingIncrements() {
+    Seeds.runEach(
+        300,
+        seed -> {
+          var random = new Random(seed * 0x9E3779B97F4A7C15L);
+          List<Replica> sites = List.of(new Replica(0), new Replica(1), new Replica(2));
+          sites.forEach(site -> site.update(builder()));
+          List<Write> writes = new ArrayList<>();
+          for (int step = 0; step < 40; step++) {
+            Replica site = sites.get(random.nextInt(sites.size()));
+            site.join(sites.get(random.nextInt(sites.size())));
+            checkValue(site, writes);
+            writes.add(runWrite(site, random));
+            checkValue(site, writes);
+          }
+        });
+  }
+
+  private static Write runWrite(Replica site, Random random) {
+    VersionVector observed = site.sequences;
+    int amount = 1 + random.nextInt(3);
+    int choice = random.nextInt(4);
+    if (choice == 0) {
+      return new Write(site.update(builder().unset("count")).getDot(), 0, false, observed);
+    }
+    if (choice == 1 && !Value.of(amount).equals(site.read().fields().get(FIELD))) {
+      return new Write(copyCounter(site, amount).getDot(), amount, true, observed);
+    }
+    Dot dot = site.update(builder().increment("count", amount)).getDot();
+    return new Write(dot, amount, false, VersionVector.EMPTY);
+  }
+
+  private static void checkValue(Replica site, List<Write> writes) {
+    List<Write> known =
+        writes.stream().filter(each -> each.dot.isCoveredBy(site.sequences)).toList();
+    List<Write> live =
+        known.stream()
+            .filter(each -> known.stream().noneMatch(other -> each.dot.isCoveredBy(other.observed)))
+            .toList();
+    long[] copies =
+        live.stream().filter(Write::isCopy).mapToLong(Write::amount).distinct().toArray();
+    if (copies.length <= 1) {
+      long sum =
+          live.stream().filter(each -> !each.isCopy).mapToLong(Write::amount).sum()
+              + (copies.length == 0 ? 0 : copies[0]);
+      assertThat(site.read().fields().get(FIELD)).isEqualTo(sum == 0 ? null : Value.of(sum));
+    }
+  }
+
+  private static Delta copyCounter(Replica site, int value) {
+    var put =
+        new FieldEdit.Put(FIELD, new TypedValue(TypedValue.Type.COUNTER, Value.of(value)), false);
+    return site.write(
+        new Mutation.Edit(List.of(put), false, Requirement.NONE, Mutation.Protection.VALUES),
+        site.getContext());
+  }
+
+  private ReadContext createConflict() {
+    siteA.update(builder().increment("count", 2));
+    siteB.update(builder().set("count", 7));
+    Replica.converge(siteA, siteB);
+    return siteA.getContext();
+  }
+
+  private void assertOnlyValue(int expected) {
+    Replica.converge(siteA, siteB);
+    assertThat(siteB.readFields()).isEqualTo(Value.from(Map.of("count", expected)));
+    assertThat(siteB.record.hasConflicts()).isFalse();
+  }
+}
