@@ -286,6 +286,7 @@ final class ImportedRowTest extends TransferFixture {
     execute("dev cut 0").assertSuccess();
     try {
       Path file = exportCase("lagging", "jsonl");
+      replaceInFile(file, ".*\"other\".*\n", "");
       replaceInFile(file, "\"phone\":\"111\",", "");
       String command = "import lagging --site 1 --timeout 4 " + file;
       assertThat(execute(command).exitCode()).isEqualTo(4);

@@ -12,9 +12,12 @@ import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Copies records through {@link RecordContent}. */
 final class RecordCopyTest {
@@ -115,12 +118,76 @@ final class RecordCopyTest {
     assertThat(west.readFields()).isEqualTo(Value.from(Map.of("count", eastValue)));
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "VALUES"})
+  void loggedCopiesOfAnEarlierReleaseStillAddUp(Mutation.Protection protection) {
+    var east = new Replica(0);
+    var west = new Replica(1);
+    copyCounter(east, 3, protection, Mutation.Rules.VERSION_2);
+    copyCounter(west, 3, protection, Mutation.Rules.VERSION_2);
+    east.join(west);
+    assertThat(east.readFields()).isEqualTo(Value.from(Map.of("count", 6)));
+  }
+
+  @Test
+  void equalIncrementsAndFormInputsAddUpWithACopy() {
+    Replica[] sites = IntStream.range(0, 5).mapToObj(Replica::new).toArray(Replica[]::new);
+    var one = new TypedValue(TypedValue.Type.COUNTER, Value.of(1));
+    for (int index = 0; index < 2; index++) {
+      sites[index].save(builder().increment("count", 1), null);
+      sites[2 + index].save(builder().formInput(FieldPath.of("count"), one), null);
+    }
+    copyCounter(sites[4], 1);
+    Replica.converge(sites);
+    assertThat(sites[0].readFields()).isEqualTo(Value.from(Map.of("count", 5)));
+  }
+
+  @Test
+  void randomCopiesOfCountersConvergeAndLeaveLaterWritesExact() {
+    Seeds.runEach(
+        200,
+        seed -> {
+          var random = new Random(seed);
+          Replica[] sites = IntStream.range(0, 3).mapToObj(Replica::new).toArray(Replica[]::new);
+          for (int step = 0; step < 60; step++) {
+            Replica site = sites[random.nextInt(sites.length)];
+            int value = random.nextInt(4);
+            long expected = readCount(site) + value;
+            switch (random.nextInt(4)) {
+              case 0 -> site.update(builder().increment("count", value));
+              case 1 -> {
+                site.update(builder().unset("count"));
+                expected = 0;
+              }
+              default -> {
+                copyCounter(site, value);
+                expected = value;
+              }
+            }
+            assertThat(readCount(site)).isEqualTo(expected);
+            sites[random.nextInt(sites.length)].join(site);
+          }
+          Replica.converge(sites);
+          assertThat(sites).extracting(RecordCopyTest::readCount).containsOnly(readCount(sites[0]));
+        });
+  }
+
+  private static long readCount(Replica site) {
+    Value count = site.record.isPresent() ? site.read().fields().get("count") : null;
+    return count == null ? 0 : count.asLong();
+  }
+
   private static Delta copyCounter(Replica target, int value) {
+    return copyCounter(target, value, Mutation.Protection.VALUES, Mutation.Rules.CURRENT);
+  }
+
+  private static Delta copyCounter(
+      Replica target, int value, Mutation.Protection protection, Mutation.Rules rules) {
     var put =
         new FieldEdit.Put(
             FieldPath.of("count"), new TypedValue(TypedValue.Type.COUNTER, Value.of(value)), false);
     return target.write(
-        new Mutation.Edit(List.of(put), false, Requirement.NONE, Mutation.Protection.VALUES),
+        new Mutation.Edit(List.of(put), false, Requirement.NONE, protection, rules),
         target.getContext());
   }
 

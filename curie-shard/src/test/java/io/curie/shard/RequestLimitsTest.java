@@ -75,11 +75,17 @@ final class RequestLimitsTest {
   void groupOfStoredOversizedCounterFailsOnlyItsCount() {
     site.putIndex("by_a", "a");
     var write = (Request.UpdateRecord) createWrite(createCounter(1000));
+    // Only an earlier release accepted such a counter, and it added up equal puts.
+    var put =
+        new Mutation.Edit(
+            write.update().edits(),
+            false,
+            Requirement.NONE,
+            Mutation.Protection.NONE,
+            Mutation.Rules.VERSION_2);
     CrdtRecord record = CrdtRecord.EMPTY;
     for (int actor : List.of(16, 17)) {
-      record =
-          record.apply(
-              CrdtRecord.EMPTY.evaluate(Mutation.of(write.update()), null, new Dot(actor, 1), 0));
+      record = record.apply(CrdtRecord.EMPTY.evaluate(put, null, new Dot(actor, 1), 0));
     }
     int partition = site.getPartition("k");
     for (int node = 0; node < 3; node++) {
