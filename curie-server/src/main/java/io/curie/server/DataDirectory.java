@@ -14,6 +14,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +39,7 @@ final class DataDirectory implements AutoCloseable {
   private final FileChannel lockFile;
   private final List<String> nodeIdentity;
   private final List<ShardDirectory> shards;
+  private @Nullable DiskReserve reserve;
 
   private DataDirectory(NodeConfig config, FileChannel lockFile) {
     this.lockFile = lockFile;
@@ -58,6 +60,8 @@ final class DataDirectory implements AutoCloseable {
           new DataDirectory(config, FileChannel.open(root.resolve("lock"), CREATE, WRITE));
       try {
         directory.acquireLock();
+        // An upgrade writes files, so it needs the space for a start too.
+        directory.reserve = new DiskReserve(root);
         directory.checkIdentity();
         directory.checkBootstrapToken(config.adminTokenSha256() != null);
       } catch (IOException | RuntimeException e) {
@@ -143,6 +147,9 @@ final class DataDirectory implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    if (reserve != null) {
+      reserve.close();
+    }
     lockFile.close();
   }
 }

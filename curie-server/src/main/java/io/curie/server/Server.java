@@ -96,7 +96,6 @@ public final class Server implements AutoCloseable {
     Endpoint clientEndpoint =
         config.getListenEndpoint("node.client_endpoint", config.node().clientEndpoint());
     DataDirectory directory = register(DataDirectory.open(config));
-    register(new DiskReserve(config.dataDirectory()));
     TlsContexts tls = loadTls();
     for (int index = 0; index < config.cluster().shardCount(); index++) {
       int shard = index;

@@ -75,6 +75,20 @@ final class FullDiskTest extends ChildNodeFixture {
     waitUntil("the reserve exists again", this::hasReserve);
   }
 
+  /** An upgrade replaces the identity file, as does a start without one. */
+  @Test
+  void nodeWritesItsIdentityOnAFullDisk() throws Exception {
+    waitUntil("the record is written", () -> send("PATCH", RECORD_PATH, UPDATE) == 200);
+    waitUntil("the reserve exists", this::hasReserve);
+    killNode();
+    Files.delete(resolve("identity"));
+    fillDisk();
+
+    startNode();
+
+    waitUntil("the record is read", () -> send("GET", RECORD_PATH, "") == 200);
+  }
+
   private boolean hasReserve() {
     return resolve(DiskReserve.FILE_NAME).toFile().length() == DiskReserve.RESERVE_BYTES;
   }
