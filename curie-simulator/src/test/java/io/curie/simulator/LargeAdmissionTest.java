@@ -2,15 +2,22 @@ package io.curie.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.control.coordinator.CoordinatorMessage;
+import io.curie.crdt.RecordKey;
+import io.curie.multiraft.GroupMessage;
 import io.curie.protocol.Request;
 import io.curie.protocol.Update;
+import io.curie.records.RecordStore;
 import io.curie.runtime.Tuning;
+import io.curie.simulator.SimulatedNetwork.LinkFault;
 import io.curie.storage.Store;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class LargeAdmissionTest {
   private static final int KEY_COUNT = 3000;
@@ -38,24 +45,66 @@ final class LargeAdmissionTest {
 
   @Test
   void salvageKeepsALargeAdmissionOutOfTheHeap() {
-    var sites =
-        new ScriptedCluster(1, ClusterSettings.of(2, 3, 1, 1, ScriptedCluster.SMALL_BOUNDS));
+    verifySalvageOnceMerging(3);
+  }
+
+  @Test
+  @ExpectedToFail("a stopped replica merges the admissions that it had not started in memory")
+  void salvageKeepsAnUnappliedAdmissionOutOfTheHeap() {
+    verifySalvageOnceMerging(1);
+  }
+
+  /** Stops site 0 as soon as {@code nodeCount} of its nodes have started to merge a large epoch. */
+  private static void verifySalvageOnceMerging(int nodeCount) {
+    // The backlog is large enough to stream the epoch.
+    var tuning =
+        new Tuning(
+            32 << 10,
+            1 << 20,
+            1 << 20,
+            1 << 20,
+            64 << 10,
+            256,
+            2000,
+            128 << 20,
+            Duration.ofDays(1));
+    var sites = new ScriptedCluster(1, ClusterSettings.of(2, 3, 1, 1, tuning));
     var operator = new SiteOperator(sites, 0);
     List<SimulatedNode> nodes = sites.cluster.getNodes(0);
     nodes.forEach(node -> node.setSyncNanos(20_000_000));
-    Update update = Update.builder().set("note", "x".repeat(10_000)).build();
+    Runnable resumeEpochs =
+        sites
+            .cluster
+            .getNetwork()
+            .addFault(
+                new LinkFault((from, _) -> from.site() == 1, CoordinatorMessage.class, 1, 0, 0, 0));
     for (int index = 0; index < 100; index++) {
-      sites.cluster.submit(
-          1, new Request.UpdateRecord(Schema.TABLE, "case-" + index, update, null), _ -> {});
+      sites.update(1, "case-" + index, Update.builder().set("note", "x".repeat(10_000)));
     }
-    assertThat(IntStream.range(0, 100_000).anyMatch(_ -> sites.get(0, "case-99") != null)).isTrue();
+    // The followers learn of each commit late, whereas the stop reaches them at once.
+    sites
+        .cluster
+        .getNetwork()
+        .addFault(
+            new LinkFault((from, _) -> from.site() == 0, GroupMessage.class, 0, 0, 1, 100_000_000));
+    resumeEpochs.run();
+    List<Store> stores = nodes.stream().flatMap(node -> node.getStores().stream()).toList();
+    Predicate<Store> isMerging =
+        store -> RecordStore.read(store, 0, RecordKey.of(Schema.TABLE, "case-10")).isPresent();
+    assertThat(
+            sites
+                .cluster
+                .getEvents()
+                .runUntil(
+                    () -> stores.stream().filter(isMerging).count() >= nodeCount,
+                    Duration.ofSeconds(30)))
+        .isTrue();
 
     operator.execute("salvage.stop", Map.of());
 
-    assertThat(nodes)
-        .flatMap(SimulatedNode::getStores)
+    assertThat(stores)
         .map(Store::getBufferedBytes)
-        .allMatch(sizeBytes -> sizeBytes < 4 * ScriptedCluster.SMALL_BOUNDS.checkpointBytes());
+        .allMatch(sizeBytes -> sizeBytes < 4 * tuning.checkpointBytes());
   }
 
   @Test

@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Commands that a replica continues after a restart or an upgrade. */
 final class ResumedCommandTest implements PartitionState.Listener {
@@ -133,6 +134,20 @@ final class ResumedCommandTest implements PartitionState.Listener {
     state.continueCommand(() -> false);
     assertThat(state.hasPartlyMergedKey()).isFalse();
     assertThat(state.mayHavePendingChange(getKey(1))).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail("an admission lists all its keys, and appends them to the feed, in one step")
+  void largeEpochListsItsKeysInParts() {
+    Mutation mutation = Mutation.of(Update.builder().set("status", "open").build());
+    for (int sequence = 1; sequence <= 200_000; sequence++) {
+      stageDelta(CrdtRecord.EMPTY.evaluate(mutation, null, new Dot(REMOTE_ACTOR, sequence), 0), 1);
+    }
+    restart();
+
+    advance(1, 1, List.of(), null);
+
+    assertThat(state.getChangePosition()).as("the keys of one step").isLessThan(100_000);
   }
 
   @Test
