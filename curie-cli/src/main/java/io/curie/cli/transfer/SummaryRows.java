@@ -132,6 +132,7 @@ final class SummaryRows {
       startSection();
     } else if (hasSingleCell
         && !form.isEmpty()
+        && (form.contains(" ") || !form.contains("9"))
         && !labelForms.isEmpty()
         && !labelForms.contains(form)) {
       return Kind.POSSIBLE_NOTES;
@@ -153,6 +154,7 @@ final class SummaryRows {
     }
     long maxAddendCount = 0;
     int sumCount = 0;
+    int otherNumberCount = 0;
     int digitCount = 0;
     boolean hasText = false;
     boolean lacksText = false;
@@ -166,18 +168,23 @@ final class SummaryRows {
       } else {
         long addendCount = columns[index].countAddends(texts.get(index));
         maxAddendCount = Math.max(maxAddendCount, addendCount);
+        otherNumberCount +=
+            addendCount == 0 && Math.abs(parseNumber(texts.get(index), '.')) > 0 ? 1 : 0;
         if (addendCount >= MIN_ADDEND_COUNT) {
           sumCount++;
           digitCount += DIGITS.countIn(texts.get(index));
         }
       }
     }
-    if (maxAddendCount > (hasText ? 1 : 0)
+    if (maxAddendCount > (hasText || otherNumberCount > 0 ? 1 : 0)
         && texts.stream().anyMatch(PARTIAL_LABEL.asPredicate())) {
       return Kind.TOTALS;
     }
     if (DIGITS.matchesAnyOf(label) && labelForms.contains(form)) {
       return null; // The label is an id like those above it.
+    }
+    if (otherNumberCount > sumCount) {
+      return null; // Among many columns, a few match by chance.
     }
     if (sumCount > 0 && (lacksText || digitCount >= MIN_CERTAIN_DIGIT_COUNT)) {
       return Kind.TOTALS;

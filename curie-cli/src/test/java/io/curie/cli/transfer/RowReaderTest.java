@@ -359,6 +359,9 @@ final class RowReaderTest {
           key,n/a,1/b,2/North total,3/c,4/South total,4/Total (all),7 => 4 6 7
           key,a/c1,x/Printed on Monday,/key,a/c2,y/Confidential,    => 3 6
           _error,key,n/this looks like a row of totals,All,7/,b,7   => 2
+          key,a,b,c/Nord,1,5,5/Ost,1,5,5/West,1,5,5/Mitte,3,5,5     => ''
+          key,bed,n/Glucose,7,5/Total protein,7,6                   => ''
+          key,a/3f2a-9c,x/b77e-01,                                  => ''
           key,n/a,1/b,2/c,3                                         => ''
           key,n/c1,1/c2,1/c3,1/c4,3                                 => ''
           key,n/Nord,1/Ost,1/West,1/Mitte,3/Insel,2                 => ''
