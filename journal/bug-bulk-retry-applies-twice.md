@@ -11,6 +11,7 @@
   named key also carries its former id: about 28 bytes in the log, one more lookup, and a second hash of the body. The time was not
   measured. Single writes and the Java client's generated keys are unchanged.
 - **Still open:** a part of a bulk that an earlier release applied counts twice if it is resent at other positions after the upgrade. Those ids are hashes,
-  so only trying all 10,000 positions finds one. That is 100 million lookups per full bulk on each replica, new bulks included, and was not built.
+  so only trying all 10,000 positions finds one. A prototype of that search took 2.9 to 11.9 ms per operation on an empty table in memory (four rounds).
+  A new keyed bulk of 1,000 would thus take seconds of each replica's time for 21 minutes after an upgrade, so it was not used.
 - **Tests:** `RetriedWriteTest.operationOfBulkAppliesOnceAtAnyPosition` and `partOfOneRecordsOperationsIsRefused`;
   `IdempotencyTableTest.bulkRetriedAfterUpgradeFindsItsVersion2Outcome`.
