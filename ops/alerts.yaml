@@ -26,6 +26,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} partitions of {{ $labels.site }} have no leader and refuse requests."
+      - alert: CurieNodesDiverged
+        expr: max by (site) (curie_shard_diverged_peers) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A node of {{ $labels.site }} ran on an old or cloned disk, and its peers hold different writes; salvage the site."
       - alert: CurieRequestsFailing
         expr: |
           sum by (site) (rate(curie_request_errors_total{code=~"no_quorum|outcome_unknown|overloaded|disk_full|internal"}[5m]))

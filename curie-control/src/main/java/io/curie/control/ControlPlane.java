@@ -194,6 +194,12 @@ public final class ControlPlane implements EpochService {
   }
 
   public void receive(Address source, ControlMessage message) {
+    if (groups != null
+        && source.site() == environment.address().site()
+        && groups.host().hasDivergedFrom(source.node())
+        && !(message instanceof LayoutRequest)) {
+      return; // Its epochs and layouts reuse the numbers of this shard's.
+    }
     if (!directory.hasLayout()) {
       if (bootstrap != null && message instanceof LayoutMessage layoutMessage) {
         bootstrap.receive(source, layoutMessage);

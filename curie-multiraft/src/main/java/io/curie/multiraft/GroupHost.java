@@ -30,6 +30,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -98,10 +99,12 @@ public final class GroupHost {
    *
    * @param location the peer endpoint, then any lines that identify the machine and the files. If
    *     that has changed, the disk may be a copy, and another process may act as this node.
+   * @param isCopiedAfter whether the files were copied after a wall time in milliseconds
    */
-  public void start(String location) {
+  public void start(String location, LongPredicate isCopiedAfter) {
     var replay = new LogReplay(log, environment.tuning().retainedLogBytes());
     boolean isIntact = log.recover(replay::trimRecord, driver::onDurable);
+    boolean isCopy = isCopiedAfter.test(log.state.lineage.getStartMillis());
     log.startGeneration(false, 0);
     LogSpool.deleteAll(store);
     for (int groupId : log.state.unclearedGroups) {
@@ -119,7 +122,7 @@ public final class GroupHost {
       // Until a checkpoint passes the gap, a restart would lose the records after it.
       requestCheckpoint(() -> {});
     }
-    boolean hasMoved = log.updateLocation(location);
+    boolean hasMoved = log.updateLocation(location, isCopy);
     if (hasMoved || log.hasUncertainTail()) {
       LOGGER.warn(
           "The replicas of {} wait for their peers to confirm them: {}",
@@ -314,6 +317,19 @@ public final class GroupHost {
     return peers.listRecoveringNodes();
   }
 
+  /**
+   * Returns whether the logs of {@code node} may contradict this shard's; see {@link
+   * LineageExchange}.
+   */
+  public boolean hasDivergedFrom(int node) {
+    return peers.lineageExchange.hasDiverged(node);
+  }
+
+  /** Returns the running nodes from which this shard {@link #hasDivergedFrom has diverged}. */
+  public List<Integer> listDivergedNodes() {
+    return peers.lineageExchange.listDivergedNodes();
+  }
+
   /** Returns whether more committed entries wait than a few slices apply. */
   public boolean hasApplyBacklog() {
     return sumApplicableBytes() > BACKLOG_BYTES || countApplicableEntries() > BACKLOG_ENTRY_COUNT;
@@ -376,6 +392,9 @@ public final class GroupHost {
   }
 
   private void receiveBatch(int node, Batch batch) {
+    if (!peers.lineageExchange.acceptBatch(node, batch)) {
+      return;
+    }
     if (!log.state.lineage.covers(batch.observedMark())) {
       LOGGER.error(
           "The disk of {} was wiped or rolled back: node={} observed {}",
@@ -392,6 +411,11 @@ public final class GroupHost {
     for (Envelope envelope : batch.envelopes()) {
       GroupReplica<?> replica = replicasById.get(envelope.groupId());
       if (replica != null && isAdmissible(replica, envelope.message())) {
+        if (!replica.isRecovering()
+            && (envelope.message() instanceof RaftMessage.Append
+                || envelope.message() instanceof RaftMessage.AppendReply)) {
+          peers.lineageExchange.recordReplication();
+        }
         replica.raft.receive(node, envelope.message());
         replica.updateLeadership();
         driver.schedule(replica);

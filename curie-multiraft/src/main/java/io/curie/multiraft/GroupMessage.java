@@ -29,6 +29,7 @@ public sealed interface GroupMessage extends Message {
    * @param observedMark the highest mark that the sender has seen from the receiver
    * @param generationDigest the digest of the sender's {@link KnownGenerations}
    * @param generations all of those, or none if the receiver has reported the same digest
+   * @param lineages see {@link LineageExchange}; null unless an exchange is due
    */
   @Tag(0)
   record Batch(
@@ -37,6 +38,7 @@ public sealed interface GroupMessage extends Message {
       LogMark observedMark,
       @Fixed long generationDigest,
       List<NodeGeneration> generations,
+      @Nullable List<NodeLineage> lineages,
       boolean isDiskFull,
       boolean isRecovering,
       List<Envelope> envelopes)

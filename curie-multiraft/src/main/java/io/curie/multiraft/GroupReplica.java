@@ -192,7 +192,13 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
     long committedSequence = getStateMachine().getSequence();
     applier.applyThrough(getLastIndex());
     long term = raft.getLog().getPrefix(getAppliedIndex()).term();
-    return new StoppedReplica(id, term, getAppliedIndex(), committedSequence);
+    return new StoppedReplica(
+        id,
+        term,
+        getAppliedIndex(),
+        committedSequence,
+        raft.hasLostState(),
+        peers.lineageExchange.listDivergedNodes());
   }
 
   /** Stops the replica for good. Only its state machine's clearing remains. */

@@ -2,6 +2,7 @@ package io.curie.multiraft;
 
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
@@ -28,6 +29,11 @@ final class Lineage {
 
   long getGeneration() {
     return generation;
+  }
+
+  /** Returns a wall time that is not before the start of the generation. */
+  long getStartMillis() {
+    return generation >>> RANDOM_BITS;
   }
 
   boolean hasLostData() {
@@ -61,6 +67,14 @@ final class Lineage {
       endPositions.pollFirstEntry();
       firstCheckedGeneration = endPositions.firstKey();
     }
+  }
+
+  NodeLineage toNodeLineage(int node) {
+    List<LogMark> ancestors =
+        endPositions.entrySet().stream()
+            .map(end -> new LogMark(end.getKey(), end.getValue()))
+            .toList();
+    return new NodeLineage(node, firstCheckedGeneration, ancestors, new LogMark(generation, 1));
   }
 
   void encode(ByteWriter writer) {

@@ -11,6 +11,7 @@ import io.curie.runtime.Environment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -47,6 +48,8 @@ final class Peers {
     }
   }
 
+  final LineageExchange lineageExchange;
+
   private final Environment environment;
   private final ShardLog log;
   private final Lineage lineage;
@@ -60,6 +63,7 @@ final class Peers {
     this.environment = environment;
     this.log = log;
     lineage = log.state.lineage;
+    lineageExchange = new LineageExchange(environment, log);
   }
 
   void enqueue(int node, int groupId, RaftMessage message) {
@@ -104,6 +108,7 @@ final class Peers {
     for (int node : membership.getMembers()) {
       if (node != environment.address().node()) {
         requestBatch(getPeer(node));
+        lineageExchange.requestExchange(node, membership.getMembers());
       }
     }
   }
@@ -156,6 +161,11 @@ final class Peers {
       if (known.node() == environment.address().node()
           && !lineage.covers(new LogMark(known.generation(), 1))) {
         generation = Math.max(generation, known.generation());
+      }
+    }
+    for (NodeLineage known : Objects.requireNonNullElse(batch.lineages(), List.<NodeLineage>of())) {
+      if (known.node() == environment.address().node() && !lineage.covers(known.tip())) {
+        generation = Math.max(generation, known.tip().generation());
       }
     }
     return generation;
@@ -213,6 +223,10 @@ final class Peers {
 
   private void sendBatches(Peer peer, List<Envelope> envelopes) {
     var mark = new LogMark(lineage.getGeneration(), peer.isChecked ? log.getDurablePosition() : 0);
+    List<NodeLineage> lineages =
+        lineageExchange.pollLineages(
+            peer.address.node(),
+            !peer.isChecked || generations.getDigest() != peer.generationDigest);
     long digest = generations.getDigest();
     List<NodeGeneration> known = digest == peer.generationDigest ? List.of() : generations.toList();
     int start = 0;
@@ -228,6 +242,7 @@ final class Peers {
               peer.observedMark,
               digest,
               known,
+              lineages,
               !log.hasSpace(),
               isRecovering,
               envelopes.subList(start, end));

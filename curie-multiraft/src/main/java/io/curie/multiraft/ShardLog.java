@@ -94,9 +94,10 @@ final class ShardLog {
 
   /**
    * Stores {@code location} with the next checkpoint, and returns whether the previous process had
-   * another one. Before format version 3, only its first line was stored.
+   * another one. Before format version 3, only its first line was stored, so {@code isCopy} stands
+   * for the rest.
    */
-  boolean updateLocation(String location) {
+  boolean updateLocation(String location, boolean isCopy) {
     byte[] previous = store.get(StoreTable.METADATA, ENDPOINT_KEY);
     byte[] current = location.getBytes(StandardCharsets.UTF_8);
     if (Arrays.equals(previous, current)) {
@@ -105,7 +106,7 @@ final class ShardLog {
     store.put(StoreTable.METADATA, ENDPOINT_KEY, current);
     requestCheckpoint(() -> {});
     return previous != null
-        && !location.startsWith(new String(previous, StandardCharsets.UTF_8) + "\n");
+        && (isCopy || !location.startsWith(new String(previous, StandardCharsets.UTF_8) + "\n"));
   }
 
   boolean hasUncertainTail() {

@@ -58,4 +58,7 @@ sealed interface ShardRecord {
    */
   @Tag(6)
   record Summary(long startPosition, List<LogEnd> ends) implements ShardRecord {}
+
+  @Tag(9)
+  record LineageUpdate(NodeLineage lineage) implements ShardRecord {}
 }

@@ -42,6 +42,7 @@ final class ShardState {
   final Lineage lineage;
   final SortedMap<Integer, StoredReplica> replicas = new TreeMap<>();
   final SortedMap<Integer, LogMark> peerMarks = new TreeMap<>();
+  final SortedMap<Integer, NodeLineage> nodeLineages = new TreeMap<>();
 
   /** The groups that this shard has left. It can rejoin them, but not found them again. */
   final SortedSet<Integer> destroyedGroups = new TreeSet<>();
@@ -69,11 +70,19 @@ final class ShardState {
         unclearedGroups.add(groupId);
       }
       case GenerationStart start -> lineage.apply(start);
-      case PeerMark(int node, var mark) -> peerMarks.put(node, mark);
       case ShardRecord.Summary _ -> {}
       case ShardRecord.LegacyReplicaUpdate _ ->
           throw new IllegalArgumentException("a legacy update was not converted");
+      case PeerMark(int node, var mark) -> {
+        peerMarks.put(node, mark);
+        recordMark(node, mark);
+      }
+      case ShardRecord.LineageUpdate(var updated) -> nodeLineages.put(updated.node(), updated);
     }
+  }
+
+  void recordMark(int node, LogMark mark) {
+    nodeLineages.computeIfPresent(node, (_, known) -> known.withMark(mark));
   }
 
   /** Writes the state to {@code store}, with each group's log after its {@code baseIndexes}. */
@@ -92,6 +101,7 @@ final class ShardState {
     }
     writer.writeList(destroyedGroups, (groupId, output) -> output.writeVarInt(groupId));
     writer.writeList(unclearedGroups, (groupId, output) -> output.writeVarInt(groupId));
+    writer.writeList(nodeLineages.values(), NodeLineageCodec::encode);
     store.put(StoreTable.METADATA, KEY, writer.toByteArray());
   }
 
@@ -118,6 +128,11 @@ final class ShardState {
     }
     state.destroyedGroups.addAll(reader.readList(ByteReader::readVarInt));
     state.unclearedGroups.addAll(reader.readList(ByteReader::readVarInt));
+    if (reader.hasRemaining()) {
+      reader
+          .readList(NodeLineageCodec::decode)
+          .forEach(known -> state.nodeLineages.put(known.node(), known));
+    }
     return state;
   }
 }

@@ -15,7 +15,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Named scenarios on a group of nodes 0 to 2, led by node 0. All durations are simulated. */
 final class GroupHostTest {
@@ -296,10 +295,10 @@ final class GroupHostTest {
   }
 
   @Test
-  @ExpectedToFail("a copy from before format version 3 has no file identity to compare")
   void copyFromAnOlderReleaseNeedsConfirmation() {
     List.of(first, second, third).forEach(node -> node.crash(/* mayGarble= */ false));
     second.endpoint = "original\ninode=copy";
+    second.copyMillis = second.getWallMillis();
     List.of(second, third).forEach(TestNode::start);
     cluster.runFor(3_000);
     TestNode leader = cluster.findLeader(GROUP);

@@ -31,6 +31,7 @@ final class TestNode implements Clock, Network {
   final Map<Integer, ListStateMachine> stateMachines = new HashMap<>();
   GroupHost host;
   String endpoint = "original";
+  long copyMillis;
   long pausedUntilMicros;
   long wallOffsetMillis;
   int minSyncMicros = 100;
@@ -83,7 +84,7 @@ final class TestNode implements Clock, Network {
             store,
             new WorkScheduler(this, scheduler, () -> false),
             factory);
-    runNow(() -> host.start(endpoint));
+    runNow(() -> host.start(endpoint, millis -> copyMillis > millis));
   }
 
   void crash() {

@@ -2,12 +2,15 @@ package io.curie.server;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
+import io.curie.storage.FileSync;
 import io.curie.storage.wal.FileDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +23,9 @@ final class ShardDirectory {
   private static final String OWNER_FILE = "owner";
   private static final Path MACHINE_ID_FILE = Path.of("/etc/machine-id");
   private static final String CORRUPTION_MARKER = "corrupt";
+
+  /** A write sets a file's change and modification times within this of each other. */
+  private static final long FILE_TIME_TOLERANCE_MILLIS = 1000;
 
   private final Path path;
   private final List<String> ownerLines;
@@ -56,6 +62,40 @@ final class ShardDirectory {
             machineId,
             Files.getAttribute(owner, "unix:ino"),
             Files.getAttribute(owner, "unix:ctime"));
+  }
+
+  /**
+   * Changes the file identity if a tool that skips unchanged files has restored the log. Every sync
+   * writes an end mark, and only such a tool sets its modification time back.
+   */
+  void markIfRestored() throws IOException {
+    for (String name : List.of("end0", "end1")) {
+      Path file = getLogPath().resolve(name);
+      if (readMillis(file, "ctime") - readMillis(file, "lastModifiedTime")
+          > FILE_TIME_TOLERANCE_MILLIS) {
+        Path owner = getLogPath().resolve(OWNER_FILE);
+        FileSync.syncPath(Files.setLastModifiedTime(owner, Files.getLastModifiedTime(owner)));
+      }
+    }
+  }
+
+  /**
+   * Returns a test of whether the store's files were copied after a wall time in milliseconds.
+   * RocksDB writes {@code IDENTITY} once, and {@code CURRENT} at each start, so call it before
+   * that.
+   */
+  LongPredicate readCopyTimes() throws IOException {
+    long creationMillis = readMillis(getStorePath().resolve("IDENTITY"), "ctime");
+    long writeMillis = readMillis(getStorePath().resolve("CURRENT"), "lastModifiedTime");
+    long changeMillis = readMillis(getStorePath().resolve("CURRENT"), "ctime");
+    return millis -> creationMillis > millis || (writeMillis <= millis && changeMillis > millis);
+  }
+
+  /** Returns 0 if {@code file} is missing. */
+  private static long readMillis(Path file, String attribute) throws IOException {
+    return Files.exists(file)
+        ? ((FileTime) Files.getAttribute(file, "unix:" + attribute)).toMillis()
+        : 0;
   }
 
   boolean isEmpty() {

@@ -60,7 +60,8 @@ final class ShardHost implements Backend {
     shard = new Shard(environment, log, storage.store(), caches);
     network.setUnreachableListener(shard::onUnreachable);
     network.start(shard::receive);
-    shard.start(config.node().peerEndpoint() + "\n" + storage.fileIdentity());
+    shard.start(
+        config.node().peerEndpoint() + "\n" + storage.fileIdentity(), storage.isCopiedAfter());
     shardMetrics.addShard(
         network.getAddress().shard(), loop, storage.logDisk(), shard::getStatistics);
     var limits = new ConnectionLimits(loop, memory, CLIENT_TRANSFER_TIMEOUT);

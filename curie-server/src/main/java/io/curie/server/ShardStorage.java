@@ -7,11 +7,13 @@ import io.curie.storage.wal.FileDisk;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Executor;
+import java.util.function.LongPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The open files of one shard. */
-record ShardStorage(Store store, FileDisk logDisk, String fileIdentity) implements AutoCloseable {
+record ShardStorage(Store store, FileDisk logDisk, String fileIdentity, LongPredicate isCopiedAfter)
+    implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ShardStorage.class);
 
   /** Opens the shard's files. If they are corrupt it starts empty, and its peers then refill it. */
@@ -40,13 +42,16 @@ record ShardStorage(Store store, FileDisk logDisk, String fileIdentity) implemen
     if (directory.isEmpty()) {
       directory.writeOwner();
     }
+    directory.markIfRestored();
     String fileIdentity = directory.readFileIdentity();
+    LongPredicate isCopiedAfter = directory.readCopyTimes();
     Store store = rocks.openStore(directory.getStorePath(), executor);
     try {
       return new ShardStorage(
           store,
           new FileDisk(directory.getLogPath(), FileDisk.DEFAULT_RESERVE_BYTES, executor),
-          fileIdentity);
+          fileIdentity,
+          isCopiedAfter);
     } catch (IOException e) {
       store.close();
       throw e;

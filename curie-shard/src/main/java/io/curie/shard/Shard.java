@@ -37,6 +37,7 @@ import io.curie.storage.wal.WriteAheadLog;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,11 +113,11 @@ public final class Shard {
         new Purger(environment, directory, records, work, services.purges(), replicas, groups, log);
   }
 
-  /** Recovers from the log and the store, and starts to serve at {@code peerEndpoint}. */
-  public void start(String peerEndpoint) {
+  /** Recovers from the log and the store, and starts to serve; see {@link GroupHost#start}. */
+  public void start(String location, LongPredicate isCopiedAfter) {
     relays.start(control::reportRelayedPeers);
     replicas.start();
-    groups.start(peerEndpoint);
+    groups.start(location, isCopiedAfter);
     control.start(groups);
     router.start(control::reportIndexedEpoch);
     scrubber.start(control::reportScrub);
@@ -206,6 +207,7 @@ public final class Shard {
         work.getShare(),
         groups.countApplicableEntries(),
         groups.getLostLeadershipCount(),
+        groups.listDivergedNodes().size(),
         groups.getGroups().stream()
             .filter(group -> group.isLeader() && group.getId() != GroupHost.CONTROL_GROUP)
             .mapToLong(group -> records.countConflicts(group.getId()))

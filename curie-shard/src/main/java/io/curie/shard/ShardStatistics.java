@@ -7,6 +7,7 @@ import java.util.Map;
  * A sample of a shard's load. Totals count from the start of the process.
  *
  * @param backgroundShare the fraction of the time that background work may take
+ * @param divergedPeerCount the nodes of the site whose logs may contradict this shard's
  * @param conflictCount the records with conflicts in the partitions that the shard leads
  */
 public record ShardStatistics(
@@ -14,4 +15,5 @@ public record ShardStatistics(
     double backgroundShare,
     long applyBacklogEntryCount,
     long lostLeadershipCount,
+    int divergedPeerCount,
     long conflictCount) {}

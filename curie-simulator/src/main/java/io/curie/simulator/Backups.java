@@ -91,36 +91,45 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
         });
   }
 
-  /** Stops {@code site}, and reads it. */
+  /** Stops {@code site}, whose nodes must not have diverged, and reads it. */
   Salvage createSalvage(int site) {
-    return admin.repeat(
-        "a salvage of site=" + site,
-        () -> {
-          Map<String, Value> stop = admin.call(site, "salvage.stop", Map.of());
-          List<Value> nodeIds = getMember(stop, "source_nodes").asList();
-          boolean isComplete =
-              cluster.getNodes(site).stream()
-                  .filter(SimulatedNode::isRunning)
-                  .noneMatch(
-                      node ->
-                          getMember(stop, "silent_nodes")
-                              .asList()
-                              .contains(Value.of(node.getId())));
-          Image image =
-              isComplete
-                  ? tryRead(
-                      site,
-                      "salvage.read",
-                      stop,
-                      partition -> Map.of("node", nodeIds.get(partition)))
-                  : null;
-          return image == null
-              ? null
-              : new Salvage(
-                  (int) getMember(stop, "actor").asLong(),
-                  getMember(stop, "committed_sequences").asList(),
-                  image);
-        });
+    List<Salvage> salvages = createSalvages(site);
+    if (salvages.size() > 1) {
+      throw new Violation("convergence", "the nodes of site=" + site + " have diverged");
+    }
+    return salvages.getFirst();
+  }
+
+  /** Stops {@code site}, and reads each branch that its nodes hold. */
+  List<Salvage> createSalvages(int site) {
+    return admin.repeat("a salvage of site=" + site, () -> trySalvage(site));
+  }
+
+  private @Nullable List<Salvage> trySalvage(int site) {
+    Map<String, Value> stop = admin.call(site, "salvage.stop", Map.of());
+    if (cluster.getNodes(site).stream()
+        .filter(SimulatedNode::isRunning)
+        .anyMatch(
+            node -> getMember(stop, "silent_nodes").asList().contains(Value.of(node.getId())))) {
+      return null;
+    }
+    List<Salvage> salvages = new ArrayList<>();
+    List<Value> branches = new ArrayList<>(List.of(Value.from(stop)));
+    branches.addAll(getMember(stop, "other_branches").asList());
+    for (Value branch : branches) {
+      List<Value> nodeIds = getMember(branch.asMap(), "source_nodes").asList();
+      Image image =
+          tryRead(site, "salvage.read", stop, partition -> Map.of("node", nodeIds.get(partition)));
+      if (image == null) {
+        return null;
+      }
+      salvages.add(
+          new Salvage(
+              (int) getMember(stop, "actor").asLong(),
+              getMember(branch.asMap(), "committed_sequences").asList(),
+              image));
+    }
+    return salvages;
   }
 
   /** Merges {@code salvage} through the rebuilt {@code site}, and retires its incarnation. */

@@ -74,7 +74,7 @@ final class ShardProcess implements Clock, Network {
         new Environment(address, cluster.getConfig(), tuning, this, scheduler, random, this);
     var log = new WriteAheadLog(disk, SEGMENT_BYTES, random);
     shard = new Shard(environment, log, store, new CacheBudget(cluster.getRecordCacheBytes(), 0));
-    execute(() -> shard.start(node.toString()));
+    execute(() -> shard.start(node.toString(), _ -> false));
   }
 
   boolean isReady() {

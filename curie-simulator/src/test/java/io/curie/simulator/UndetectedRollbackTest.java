@@ -9,7 +9,11 @@ import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rollbacks to block-level images, which keep the identity of the machine and of its files. */
@@ -62,6 +66,43 @@ final class UndetectedRollbackTest {
             failure -> assertThat(failure.code()).isEqualTo(ErrorCode.SITE_BEHIND));
   }
 
+  @ParameterizedTest(name = "restartedNodeIds={0}")
+  @ValueSource(strings = {"0", "0 2", "0 1 2"})
+  void returnOfTheWitnessLeavesBothSidesSalvageable(String restartedNodeIds) {
+    replaceNodeByItsImage();
+    for (int index = 0; index < 300; index++) {
+      sites.update(0, key, Update.builder().set("visit", index));
+    }
+    List<SimulatedNode> nodes = cluster.getNodes(0);
+    if (!restartedNodeIds.equals("0")) {
+      nodes.subList(1, 3).forEach(SimulatedNode::crash);
+    }
+    Stream.of(restartedNodeIds.split(" ")).forEach(id -> nodes.get(Integer.parseInt(id)).start());
+    sites.runSeconds(20);
+
+    var backups = new Backups(cluster, new AdminCalls(cluster));
+    List<Backups.Salvage> salvages = backups.createSalvages(0);
+    cluster.wipeSite(0);
+    assertThat(cluster.startNodes()).isTrue();
+    salvages.forEach(salvage -> backups.rejoin(0, salvage));
+
+    assertThat(sites.get(0, key).fields())
+        .isEqualTo(Value.from(Map.of("status", "new", "visit", 299)));
+  }
+
+  @Test
+  void refillOfTheWitnessEndsTheDivergence() {
+    replaceNodeByItsImage();
+    SimulatedNode witness = cluster.getNodes(0).getFirst();
+    witness.start();
+    sites.runSeconds(10);
+
+    witness.wipe();
+    witness.start();
+
+    assertThat(sites.awaitQuiescence()).containsKey(key);
+  }
+
   /** Nodes 0 and 1 commit a write. Then only node 2 and an earlier copy of node 1 are reachable. */
   private void replaceNodeByItsImage() {
     List<SimulatedNode> nodes = cluster.getNodes(0);
@@ -71,6 +112,8 @@ final class UndetectedRollbackTest {
     sites.runSeconds(3);
     var image = nodes.get(1).copyDisks();
     sites.update(0, key, Update.builder().set("status", "new"));
+    // A crash may lose the marks of the last second.
+    sites.runSeconds(2);
     nodes.subList(0, 2).forEach(SimulatedNode::crash);
     sites.runSeconds(2);
     nodes.get(1).restoreDisks(image);

@@ -2,6 +2,7 @@ package io.curie.cli.backup;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.github.luben.zstd.ZstdOutputStream;
+import com.google.common.collect.Iterables;
 import io.curie.cli.api.ApiClient;
 import io.curie.cli.api.ApiException;
 import io.curie.cli.api.ApiRequest;
@@ -105,13 +106,15 @@ public record BackupWriter(ApiClient site, BackupDirectory directory, Consumer<S
     failures.forEach(failure -> warnings.accept("Skipping a node: " + failure.getMessage()));
     List<Manifest> salvages = new ArrayList<>();
     for (Gateway gateway : gatewaysByActor.values()) {
-      salvages.add(new BackupWriter(gateway.client(), directory, warnings).createSalvage());
+      salvages.addAll(new BackupWriter(gateway.client(), directory, warnings).createSalvage());
     }
     return salvages;
   }
 
-  /** Stops and saves the incarnation that answers {@link #site}. */
-  public Manifest createSalvage() throws IOException {
+  /**
+   * Stops the incarnation that answers {@link #site}, and saves each branch that its nodes hold.
+   */
+  public List<Manifest> createSalvage() throws IOException {
     PrivateFiles.createDirectories(directory.root());
     JsonNode stop = site.send(ApiRequest.administer(AdminOperation.SALVAGE_STOP, Map.of()));
     if (!stop.path("silent_nodes").isEmpty()) {
@@ -119,7 +122,16 @@ public record BackupWriter(ApiClient site, BackupDirectory directory, Consumer<S
           "The nodes %s did not answer. If their disks are intact, start them and repeat this."
               .formatted(stop.path("silent_nodes")));
     }
-    return writeDirectory(stop, id -> writeSalvage(id, stop));
+    List<Manifest> salvages = new ArrayList<>();
+    for (JsonNode branch : Iterables.concat(List.of(stop), stop.path("other_branches"))) {
+      if (!branch.path("damaged_nodes").isEmpty()) {
+        warnings.accept(
+            "The nodes %s have lost data, and no other has more of their partitions. The salvage may lack their last writes."
+                .formatted(branch.path("damaged_nodes")));
+      }
+      salvages.add(writeDirectory(stop, id -> writeSalvage(id, stop, branch)));
+    }
+    return salvages;
   }
 
   @FunctionalInterface
@@ -163,8 +175,8 @@ public record BackupWriter(ApiClient site, BackupDirectory directory, Consumer<S
         id, parent == null ? null : parent.id(), pin, null, partitionCount, files);
   }
 
-  private Manifest writeSalvage(String id, JsonNode stop) throws IOException {
-    JsonNode sourceNodes = stop.path("source_nodes");
+  private Manifest writeSalvage(String id, JsonNode stop, JsonNode branch) throws IOException {
+    JsonNode sourceNodes = branch.path("source_nodes");
     List<PartitionFile> files =
         writePartitions(
             id,
@@ -179,7 +191,7 @@ public record BackupWriter(ApiClient site, BackupDirectory directory, Consumer<S
     var salvage =
         new Manifest.Salvage(
             stop.path("actor").asInt(),
-            stop.path("committed_sequences").valueStream().map(JsonNode::asLong).toList());
+            branch.path("committed_sequences").valueStream().map(JsonNode::asLong).toList());
     Manifest manifest = createManifest(id, null, stop, salvage, sourceNodes.size(), files);
     // The operator wipes the site next.
     directory.verifyBackup(manifest);

@@ -39,6 +39,15 @@ final class BackupWriterTest {
         .containsExactlyInAnyOrder("actor2-layout7", "actor4-layout1");
   }
 
+  @Test
+  void damagedSourceIsReported(@TempDir Path root) throws IOException {
+    List<String> warnings = new ArrayList<>();
+
+    BackupWriter.createSalvages(List.of(startNode(2, 1)), new BackupDirectory(root), warnings::add);
+
+    assertThat(warnings).singleElement().asString().contains("The nodes [1] have lost data");
+  }
+
   /** Starts a mock node of the incarnation {@code actor}, which holds no replica. */
   private ApiClient startNode(int actor, int layoutVersion) throws IOException {
     Map<String, ?> response =
@@ -49,6 +58,8 @@ final class BackupWriterTest {
             layoutVersion,
             "site",
             "actor%d-layout%d".formatted(actor, layoutVersion),
+            "damaged_nodes",
+            List.of(1),
             "source_nodes",
             List.of(-1));
     byte[] body = Json.toTree(response).toString().getBytes(UTF_8);

@@ -50,6 +50,10 @@ public final class ShardMetrics {
         "Log entries that are committed but not applied",
         ShardStatistics::applyBacklogEntryCount);
     addGauge(
+        "curie_shard_diverged_peers",
+        "Nodes of the site that hold other writes, because a node ran on an old or cloned disk",
+        ShardStatistics::divergedPeerCount);
+    addGauge(
         "curie_unresolved_conflicts",
         "Records with conflicts in the partitions that the shard leads",
         ShardStatistics::conflictCount);

@@ -4,7 +4,6 @@ import io.curie.control.api.AdminArguments;
 import io.curie.control.api.SiteDirectory;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
-import io.curie.multiraft.StoppedReplica;
 import io.curie.partition.catchup.BackupPage;
 import io.curie.partition.catchup.BackupPageCodec;
 import io.curie.protocol.CurieException;
@@ -17,8 +16,6 @@ import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest;
 import io.curie.shard.rpc.SiteClient;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +36,7 @@ record SalvageService(SiteClient siteClient, SiteDirectory directory) {
           ErrorCode.OVERLOADED,
           "a node is still merging another site's changes, which needs free disk space; repeat the salvage");
 
-  /** Answers with the node to read each partition from, which is -1 if none has a state. */
+  /** Answers with the {@link SalvageSources}. */
   void stopSite(Consumer<Response> callback) {
     stopSite(siteClient.getDeadlineNanos(CALL_TIMEOUT), callback);
   }
@@ -94,35 +91,33 @@ record SalvageService(SiteClient siteClient, SiteDirectory directory) {
 
   private Map<String, ?> describeReplicas(Map<Address, ReplicaReply> replies) {
     ClusterConfig cluster = siteClient.environment().cluster();
-    List<Integer> sourceNodeIds =
-        new ArrayList<>(Collections.nCopies(cluster.partitionCount(), -1));
-    List<Long> committedSequences =
-        new ArrayList<>(Collections.nCopies(cluster.partitionCount(), 0L));
-    Map<Integer, StoppedReplica> newestReplicas = new HashMap<>();
+    var sources = new SalvageSources(cluster.partitionCount());
     Set<Integer> silentNodeIds = new TreeSet<>();
     VersionVector vector = VersionVector.EMPTY;
     for (Map.Entry<Address, ReplicaReply> reply : replies.entrySet()) {
       if (reply.getValue() instanceof ReplicaReply.Stopped stopped) {
         vector = vector.max(stopped.version());
-        for (StoppedReplica replica : stopped.replicas()) {
-          StoppedReplica newest = newestReplicas.get(replica.groupId());
-          if (newest == null || StoppedReplica.BY_LOG_POSITION.compare(replica, newest) > 0) {
-            newestReplicas.put(replica.groupId(), replica);
-            committedSequences.set(replica.groupId(), replica.committedSequence());
-            sourceNodeIds.set(replica.groupId(), reply.getKey().node());
-          }
-        }
+        stopped.replicas().forEach(replica -> sources.addReplica(reply.getKey().node(), replica));
       } else {
         silentNodeIds.add(reply.getKey().node());
       }
     }
-    return Map.of(
-        "site", cluster.sites().get(siteClient.environment().address().site()).name(),
-        "cluster", cluster.getFingerprint(),
-        "actor", directory.getLayout().actor(),
-        "vector", AdminArguments.encode(vector::encode),
-        "source_nodes", sourceNodeIds,
-        "committed_sequences", committedSequences,
-        "silent_nodes", silentNodeIds);
+    List<Map<String, ?>> branches = sources.describeBranches();
+    Map<String, Object> description = new HashMap<>(branches.getFirst());
+    description.putAll(
+        Map.of(
+            "site",
+            cluster.sites().get(siteClient.environment().address().site()).name(),
+            "cluster",
+            cluster.getFingerprint(),
+            "actor",
+            directory.getLayout().actor(),
+            "vector",
+            AdminArguments.encode(vector::encode),
+            "other_branches",
+            branches.subList(1, branches.size()),
+            "silent_nodes",
+            silentNodeIds));
+    return description;
   }
 }

@@ -1,0 +1,88 @@
+package io.curie.shard.admin;
+
+import io.curie.multiraft.StoppedReplica;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BinaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Chooses the stopped replicas that a salvage reads. */
+final class SalvageSources {
+  private record Source(int node, StoppedReplica replica) {}
+
+  private final List<List<Source>> sourcesByPartition;
+
+  SalvageSources(int partitionCount) {
+    sourcesByPartition =
+        Stream.<List<Source>>generate(ArrayList::new).limit(partitionCount).toList();
+  }
+
+  void addReplica(int node, StoppedReplica replica) {
+    sourcesByPartition.get(replica.groupId()).add(new Source(node, replica));
+  }
+
+  /**
+   * Returns one description for each salvage to create. There are several if nodes have diverged. A
+   * partition's source node is -1 if no replica has a state.
+   */
+  List<Map<String, ?>> describeBranches() {
+    List<List<Source>> chosen =
+        sourcesByPartition.stream().map(SalvageSources::chooseSources).toList();
+    int branchCount = chosen.stream().mapToInt(List::size).reduce(1, Math::max);
+    return IntStream.range(0, branchCount)
+        .<Map<String, ?>>mapToObj(index -> describeBranch(chosen, index))
+        .toList();
+  }
+
+  private static Map<String, ?> describeBranch(List<List<Source>> chosen, int branchIndex) {
+    List<Integer> nodeIds = new ArrayList<>();
+    List<Long> committedSequences = new ArrayList<>();
+    Set<Integer> damagedNodeIds = new TreeSet<>();
+    for (List<Source> sources : chosen) {
+      if (sources.isEmpty()) {
+        nodeIds.add(-1);
+        committedSequences.add(0L);
+        continue;
+      }
+      Source source = sources.get(Math.min(branchIndex, sources.size() - 1));
+      nodeIds.add(source.node());
+      // Another branch is no proof that this one's last entries were never committed.
+      committedSequences.add(
+          sources.size() > 1 ? Long.MAX_VALUE : source.replica().committedSequence());
+      if (source.replica().hasLostState()) {
+        damagedNodeIds.add(source.node());
+      }
+    }
+    return Map.of(
+        "source_nodes",
+        nodeIds,
+        "committed_sequences",
+        committedSequences,
+        "damaged_nodes",
+        damagedNodeIds);
+  }
+
+  /**
+   * Returns the most recent of each set of {@code sources} that have diverged from the same others.
+   */
+  private static List<Source> chooseSources(List<Source> sources) {
+    Map<List<Integer>, Source> newestByDivergedNodes = new LinkedHashMap<>();
+    for (Source source : sources) {
+      newestByDivergedNodes.merge(
+          sources.stream()
+              .map(Source::node)
+              .filter(source.replica().divergedNodes()::contains)
+              .toList(),
+          source,
+          BinaryOperator.maxBy(
+              Comparator.comparing(Source::replica, StoppedReplica.BY_LOG_POSITION)));
+    }
+    return List.copyOf(newestByDivergedNodes.values());
+  }
+}
