@@ -2,12 +2,10 @@ package io.curie.server;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
-import io.curie.storage.FileSync;
 import io.curie.storage.wal.FileDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.LongPredicate;
@@ -23,9 +21,6 @@ final class ShardDirectory {
   private static final String OWNER_FILE = "owner";
   private static final Path MACHINE_ID_FILE = Path.of("/etc/machine-id");
   private static final String CORRUPTION_MARKER = "corrupt";
-
-  /** A write sets a file's change and modification times within this of each other. */
-  private static final long FILE_TIME_TOLERANCE_MILLIS = 1000;
 
   private final Path path;
   private final List<String> ownerLines;
@@ -51,51 +46,45 @@ final class ShardDirectory {
 
   /**
    * Returns text that differs for a file-level copy of the shard, and on another machine. It omits
-   * the device number, which a reboot may change.
+   * the device number, which a reboot may change, and the change time, which {@code chown} does.
    */
   String readFileIdentity() throws IOException {
     Path owner = getLogPath().resolve(OWNER_FILE);
     String machineId =
         Files.isReadable(MACHINE_ID_FILE) ? Files.readString(MACHINE_ID_FILE).strip() : "";
-    return "machine_id=%s inode=%s changed=%s"
+    return "machine_id=%s inode=%s created=%s"
         .formatted(
             machineId,
             Files.getAttribute(owner, "unix:ino"),
-            Files.getAttribute(owner, "unix:ctime"));
+            RestoreMarker.readCreationTime(owner));
   }
 
-  /**
-   * Changes the file identity if a tool that skips unchanged files has restored the log. Every sync
-   * writes an end mark, and only such a tool sets its modification time back.
-   */
+  /** Changes the file identity if a copy has been restored over the shard's files. */
   void markIfRestored() throws IOException {
-    for (String name : List.of("end0", "end1")) {
-      Path file = getLogPath().resolve(name);
-      if (readMillis(file, "ctime") - readMillis(file, "lastModifiedTime")
-          > FILE_TIME_TOLERANCE_MILLIS) {
-        Path owner = getLogPath().resolve(OWNER_FILE);
-        FileSync.syncPath(Files.setLastModifiedTime(owner, Files.getLastModifiedTime(owner)));
-      }
+    if (!getRestoreMarker().isCurrent()) {
+      readOwner(getLogPath()).write();
     }
+  }
+
+  RestoreMarker getRestoreMarker() {
+    return new RestoreMarker(getLogPath());
   }
 
   /**
    * Returns a test of whether the store's files were copied after a wall time in milliseconds.
-   * RocksDB writes {@code IDENTITY} once, and {@code CURRENT} at each start, so call it before
+   * RocksDB creates {@code IDENTITY} once, and {@code CURRENT} at each start, so call it before
    * that.
    */
   LongPredicate readCopyTimes() throws IOException {
-    long creationMillis = readMillis(getStorePath().resolve("IDENTITY"), "ctime");
-    long writeMillis = readMillis(getStorePath().resolve("CURRENT"), "lastModifiedTime");
-    long changeMillis = readMillis(getStorePath().resolve("CURRENT"), "ctime");
-    return millis -> creationMillis > millis || (writeMillis <= millis && changeMillis > millis);
-  }
-
-  /** Returns 0 if {@code file} is missing. */
-  private static long readMillis(Path file, String attribute) throws IOException {
-    return Files.exists(file)
-        ? ((FileTime) Files.getAttribute(file, "unix:" + attribute)).toMillis()
-        : 0;
+    Path identity = getStorePath().resolve("IDENTITY");
+    Path current = getStorePath().resolve("CURRENT");
+    if (Files.notExists(identity) || Files.notExists(current)) {
+      return _ -> false;
+    }
+    long identityMillis = RestoreMarker.readCreationTime(identity).toMillis();
+    long currentMillis = RestoreMarker.readCreationTime(current).toMillis();
+    long writeMillis = Files.getLastModifiedTime(current).toMillis();
+    return millis -> identityMillis > millis || (writeMillis <= millis && currentMillis > millis);
   }
 
   boolean isEmpty() {

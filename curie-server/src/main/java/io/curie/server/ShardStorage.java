@@ -7,13 +7,23 @@ import io.curie.storage.wal.FileDisk;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The open files of one shard. */
-record ShardStorage(Store store, FileDisk logDisk, String fileIdentity, LongPredicate isCopiedAfter)
+record ShardStorage(
+    Store store,
+    FileDisk logDisk,
+    String fileIdentity,
+    LongPredicate isCopiedAfter,
+    RestoreMarker marker,
+    ScheduledExecutorService markerTimer)
     implements AutoCloseable {
+  private static final int MARKER_PERIOD_SECONDS = 10;
   private static final Logger LOG = LoggerFactory.getLogger(ShardStorage.class);
 
   /** Opens the shard's files. If they are corrupt it starts empty, and its peers then refill it. */
@@ -47,11 +57,15 @@ record ShardStorage(Store store, FileDisk logDisk, String fileIdentity, LongPred
     LongPredicate isCopiedAfter = directory.readCopyTimes();
     Store store = rocks.openStore(directory.getStorePath(), executor);
     try {
-      return new ShardStorage(
-          store,
-          new FileDisk(directory.getLogPath(), FileDisk.DEFAULT_RESERVE_BYTES, executor),
-          fileIdentity,
-          isCopiedAfter);
+      var logDisk = new FileDisk(directory.getLogPath(), FileDisk.DEFAULT_RESERVE_BYTES, executor);
+      RestoreMarker marker = directory.getRestoreMarker();
+      marker.replaceFile();
+      ScheduledExecutorService timer =
+          Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
+      var _ =
+          timer.scheduleWithFixedDelay(
+              marker::replaceFile, MARKER_PERIOD_SECONDS, MARKER_PERIOD_SECONDS, TimeUnit.SECONDS);
+      return new ShardStorage(store, logDisk, fileIdentity, isCopiedAfter, marker, timer);
     } catch (IOException e) {
       store.close();
       throw e;
@@ -60,8 +74,10 @@ record ShardStorage(Store store, FileDisk logDisk, String fileIdentity, LongPred
 
   @Override
   public void close() throws IOException {
-    try (store) {
+    try (store;
+        markerTimer) {
       logDisk.close();
     }
+    marker.replaceFile();
   }
 }

@@ -6,6 +6,7 @@ import io.curie.support.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
@@ -30,23 +31,6 @@ final class ShardDirectoryTest {
   }
 
   @Test
-  void fileIdentityChangesWhenOnlyTheChangedFilesAreRestored(@TempDir Path root)
-      throws IOException {
-    var shard = new ShardDirectory(root, List.of(), 0);
-    shard.writeOwner();
-    Path endMark = Files.writeString(shard.getLogPath().resolve("end1"), "mark");
-    String identity = shard.readFileIdentity();
-    Polling.sleep(Duration.ofMillis(50));
-    shard.markIfRestored();
-    assertThat(shard.readFileIdentity()).isEqualTo(identity);
-
-    Files.setLastModifiedTime(endMark, FileTime.fromMillis(System.currentTimeMillis() - 5000));
-    shard.markIfRestored();
-
-    assertThat(shard.readFileIdentity()).isNotEqualTo(identity);
-  }
-
-  @Test
   void restoredStoreIsACopyButAReopenedOneIsNot(@TempDir Path root) throws IOException {
     var shard = new ShardDirectory(root, List.of(), 0);
     shard.writeOwner();
@@ -63,15 +47,57 @@ final class ShardDirectoryTest {
 
   @Test
   void fileIdentityChangesWhenACopyOverwritesTheFiles(@TempDir Path root) throws IOException {
+    ShardDirectory shard = createShard(root);
+    String identity = startShard(shard);
+    Path marker = shard.getLogPath().resolve("marker");
+    byte[] copy = Files.readAllBytes(marker);
+    assertThat(startShard(shard)).isEqualTo(identity);
+
+    Files.write(marker, copy);
+
+    assertThat(startShard(shard)).isNotEqualTo(identity);
+  }
+
+  @Test
+  void fileIdentityChangesWhenOnlyTheChangedFilesAreReplaced(@TempDir Path root)
+      throws IOException {
+    ShardDirectory shard = createShard(root);
+    String identity = startShard(shard);
+
+    Files.move(
+        Files.createFile(root.resolve("copy")),
+        shard.getLogPath().resolve("end1"),
+        StandardCopyOption.ATOMIC_MOVE);
+
+    assertThat(startShard(shard)).isNotEqualTo(identity);
+  }
+
+  @Test
+  void fileIdentitySurvivesAChangeOfOwner(@TempDir Path root) throws IOException {
+    ShardDirectory shard = createShard(root);
+    String identity = startShard(shard);
+
+    for (String name : List.of("owner", "marker", "end0", "end1")) {
+      Files.setOwner(shard.getLogPath().resolve(name), Files.getOwner(root));
+    }
+
+    assertThat(startShard(shard)).isEqualTo(identity);
+  }
+
+  private static ShardDirectory createShard(Path root) throws IOException {
     var shard = new ShardDirectory(root, List.of(), 0);
     shard.writeOwner();
-    String identity = shard.readFileIdentity();
-    Path owner = shard.getLogPath().resolve("owner");
+    Files.createFile(shard.getLogPath().resolve("end0"));
+    Files.createFile(shard.getLogPath().resolve("end1"));
+    return shard;
+  }
+
+  /** Returns the file identity. */
+  private static String startShard(ShardDirectory shard) throws IOException {
+    shard.markIfRestored();
+    shard.getRestoreMarker().replaceFile();
     // File times have the resolution of a kernel tick.
     Polling.sleep(Duration.ofMillis(50));
-
-    Files.write(owner, Files.readAllBytes(owner));
-
-    assertThat(shard.readFileIdentity()).isNotEqualTo(identity);
+    return shard.readFileIdentity();
   }
 }
