@@ -1,15 +1,29 @@
 # An old or cloned disk voted without a witness
 
 - **Found by:** The developers knew of it, and an independent tester reproduced it on real processes.
-- **Symptom:** A node that returned from a copy, or ran beside its copy, formed a majority that lacked acknowledged writes. The site stopped when the
-  other side returned.
-- **Cause:** Only a peer that remembered a later log position, or a changed `peer_endpoint`, revealed the copy.
-- **Fix:** A shard also stores the machine id, and the inode and change time of its log's `owner` file. If one changes, its replicas are
-  unconfirmed. **A block-level image with the same machine id is still missed.** It has the same bytes and inputs as a node that lost power when the
-  image was taken, and that node must form a majority with either peer. Waiting for all three after each restart would end the tolerance of one failed
-  node. The later conflict still stops the site, with no alert of its own.
-- **Cost:** A node that is moved or copied needs both peers to answer before it votes.
-- **Test:** `ShardDirectoryTest`, `GroupHostTest.changedFileIdentityNeedsConfirmationButTheFirstOneDoesNot`; expected to fail:
-  `UndetectedRollbackTest`
+- **Symptom:** A node that returned from a copy, or ran beside its copy, formed a majority that lacked acknowledged writes. When the other side returned,
+  the site stopped or overwrote that side's writes.
+- **Cause:** Only a peer that remembered a later log position, or a changed `peer_endpoint`, revealed the copy. Both sides reuse Raft terms, so log matching does not.
+- **Fix:** Copied files are [recognized](#copies), and wait for both peers. A block-level image is [discovered](#discovery) when the sides meet.
+- **Cost:** A moved or copied node needs both peers to answer before it votes. A shard writes a small file every 10 s, and sends each peer up to 800 bytes per shared node
+  twice a second; not measured. The log and the checkpoint gain a record.
+- **Test:** `ShardDirectoryTest`, `GroupHostTest.copyFromAnOlderReleaseNeedsConfirmation`, `UndetectedRollbackTest.returnOfTheWitnessLeavesBothSidesSalvageable`;
+  expected to fail: `restoredNodeDoesNotServeAnOldValue`, `cloneDoesNotAcknowledgeWritesBesideItsOriginal`
 
-The first fix used the creation time. A second tester restored a copy over the existing files, which keeps it. A tool that skips unchanged files is still missed.
+## Copies
+
+A shard stores the machine id, and the inode and creation time of `log/owner`. A restore over the existing files keeps those, so `log/marker` describes itself, and is replaced
+at each start and stop and every 10 s. A released format has neither, and is a copy if its store's `IDENTITY` or `CURRENT` was created after the start that wrote it.
+
+The change time of `log/owner` was tried first. It missed `rsync`, which skips that file, and a tester's `chown -R` cost a site its majority.
+
+## Discovery
+
+A block-level image with the same machine id has the same bytes and inputs as a node that lost power when the image was taken, and that node must form a majority with
+either peer. So it may serve old values and acknowledge writes. Waiting for all three after each restart would end the tolerance of one failed node.
+
+Shards therefore store and spread the lineage under which each node has replicated. Two shards that know forked lineages of a node exchange no Raft or control message, and
+raise an alert. A salvage saves each side, and a rejoin merges them. A counter that both sides continued is listed instead.
+
+The rule is conservative: it also separates a witness that has no write of its own. It misses an image from the last second before the witness crashed, whose mark was not yet logged.
+Comparing the logs or the partitions' branches instead would miss entries that the witness does not know to be committed.

@@ -1,8 +1,12 @@
-# `Curie-After` passes although its version saw a lost write
+# `Curie-After` passed although its version saw a lost write
 
 - **Found by:** The developers knew of it, and an independent tester reproduced it on real processes.
 - **Symptom:** After a rollback, a client got `not_found` for its own record.
-- **Cause:** A version names the branch of one partition, and epoch numbers are reused.
-- **Fix:** Open; nothing was built. A term id in the version would need the term history on every gateway, and would still miss the fork's own epoch.
-- **Cost:** None.
-- **Test:** Expected to fail: `UndetectedRollbackTest.versionThatSawALostWriteOfAnotherPartitionIsRefused`
+- **Cause:** A version named the branch of one partition, and epoch numbers are reused.
+- **Fix:** It also names the coordinator term of each of its epochs. Announcements bring the terms to every shard, which compares them without a request.
+- **Cost:** About 6 bytes per incarnation in a version. Announcements carry the last terms, and all of them twice a second, which a restarted node may wait for. Not measured.
+- **Test:** `UndetectedRollbackTest.versionThatSawALostWriteOfAnotherPartitionIsRefused`; expected to fail: `versionFromTheEpochOfTheImageIsRefused`
+
+Two cases remain. A read in the image's own epoch, which lasts up to a second, involves only its partition, so its version has the same bytes whether or not another
+partition had a write after the image. The restored site has the same bytes as one that lost power at that moment, which must accept the version. Only a read of all partitions for
+each version could separate them. And a term that the site has dropped, after 64 later ones, counts as a match, or every old version would be refused.

@@ -105,6 +105,7 @@ final class StatusCommand extends SiteCommand {
           getText(node, "state")
               + (node.path("disk_full").asBoolean() ? " (disk full)" : "")
               + (node.path("recovering").asBoolean() ? " (recovering)" : "")
+              + (node.path("diverged").asBoolean() ? " (diverged: salvage the site)" : "")
               + (getText(node, "state").equals("up") && node.path("weight_percent").asInt(100) < 100
                   ? " (reduced load)"
                   : "")

@@ -10,7 +10,9 @@ import io.curie.control.api.ScrubStatus;
 import io.curie.control.api.ShardWeight;
 import io.curie.control.api.SiteDirectory;
 import io.curie.control.api.SiteLayout;
+import io.curie.control.api.TermMark;
 import io.curie.control.coordinator.AdminClient;
+import io.curie.control.coordinator.AnnouncedTerms;
 import io.curie.control.coordinator.ControlReplica;
 import io.curie.control.coordinator.Coordinator;
 import io.curie.control.coordinator.CoordinatorClient;
@@ -32,6 +34,7 @@ import io.curie.control.register.RegisterClient;
 import io.curie.control.register.RegisterMember;
 import io.curie.control.register.RegisterMessage.RegisterRequest;
 import io.curie.control.register.RegisterMessage.RegisterResponse;
+import io.curie.crdt.VersionVector;
 import io.curie.multiraft.Group;
 import io.curie.multiraft.GroupHost;
 import io.curie.multiraft.StateMachine;
@@ -59,6 +62,7 @@ public final class ControlPlane implements EpochService {
   private final Store store;
   private final LocalDirectory directory;
   private final RegisterMember registerMember = new RegisterMember();
+  private final AnnouncedTerms terms = new AnnouncedTerms();
   private final RegisterClient registerClient;
   private final GrantTimer grantTimer;
   private final CoordinatorClient coordinatorClient;
@@ -169,6 +173,16 @@ public final class ControlPlane implements EpochService {
   }
 
   @Override
+  public List<TermMark> listTermMarks(VersionVector epochs) {
+    return terms.listMarks(epochs);
+  }
+
+  @Override
+  public TermMark.Match matchTermMark(TermMark mark) {
+    return terms.matchMark(mark);
+  }
+
+  @Override
   public void addListener(Consumer<Epoch> listener) {
     registerClient.addListener(listener);
   }
@@ -238,6 +252,7 @@ public final class ControlPlane implements EpochService {
     if (announcement.layoutVersion() > layout.version()) {
       coordinatorClient.scheduleReport();
     }
+    terms.recordAnnouncement(announcement);
     registerClient.learnEpoch(epoch);
   }
 
@@ -324,6 +339,7 @@ public final class ControlPlane implements EpochService {
     }
     pollLayout();
     coordinatorClient.reportDelay(services.host().pollDelay());
+    coordinatorClient.reportDivergedNodes(services.host().listDivergedNodes());
     coordinatorClient.reportGroups(
         services.reconciler().advanceMoves(),
         services.reconciler().listLaggingNodes(),

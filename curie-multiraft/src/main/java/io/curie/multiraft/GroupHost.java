@@ -104,7 +104,8 @@ public final class GroupHost {
   public void start(String location, LongPredicate isCopiedAfter) {
     var replay = new LogReplay(log, environment.tuning().retainedLogBytes());
     boolean isIntact = log.recover(replay::trimRecord, driver::onDurable);
-    boolean isCopy = isCopiedAfter.test(log.state.lineage.getStartMillis());
+    boolean isCopy =
+        !log.state.replicas.isEmpty() && isCopiedAfter.test(log.state.lineage.getStartMillis());
     log.startGeneration(false, 0);
     LogSpool.deleteAll(store);
     for (int groupId : log.state.unclearedGroups) {
@@ -148,6 +149,10 @@ public final class GroupHost {
       stoppedReplicas = replicas.stream().map(GroupReplica::stop).filter(Objects::nonNull).toList();
     }
     return stoppedReplicas;
+  }
+
+  public boolean isStopped() {
+    return stoppedReplicas != null;
   }
 
   public void receive(Address source, GroupMessage message) {

@@ -94,8 +94,8 @@ final class ShardLog {
 
   /**
    * Stores {@code location} with the next checkpoint, and returns whether the previous process had
-   * another one. Before format version 3, only its first line was stored, so {@code isCopy} stands
-   * for the rest.
+   * another one. Before format version 3, at most its first line was stored, so {@code isCopy}
+   * stands for the rest.
    */
   boolean updateLocation(String location, boolean isCopy) {
     byte[] previous = store.get(StoreTable.METADATA, ENDPOINT_KEY);
@@ -105,8 +105,9 @@ final class ShardLog {
     }
     store.put(StoreTable.METADATA, ENDPOINT_KEY, current);
     requestCheckpoint(() -> {});
-    return previous != null
-        && (isCopy || !location.startsWith(new String(previous, StandardCharsets.UTF_8) + "\n"));
+    return isCopy
+        || (previous != null
+            && !location.startsWith(new String(previous, StandardCharsets.UTF_8) + "\n"));
   }
 
   boolean hasUncertainTail() {

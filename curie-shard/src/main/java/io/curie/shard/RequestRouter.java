@@ -147,7 +147,8 @@ public final class RequestRouter {
         new RecordRenderer(
             new ReadCache(siteNames),
             new ContextAuthenticator(secrets.current(), secrets.getAlternate()),
-            tokens);
+            tokens,
+            epochs);
     var monitor = new ReplicaMonitor(scheduler, partitions);
     var readBatcher = new ReadBatcher(environment, monitor);
     executor =

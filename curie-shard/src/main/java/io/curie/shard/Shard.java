@@ -162,7 +162,7 @@ public final class Shard {
 
   /** Returns whether the shard has joined its site and can serve requests. */
   public boolean isReady() {
-    return control.isReady() && majorityMonitor.hasMajority();
+    return !groups.isStopped() && control.isReady() && majorityMonitor.hasMajority();
   }
 
   /**

@@ -2,6 +2,7 @@ package io.curie.shard;
 
 import io.curie.control.api.Epoch;
 import io.curie.control.api.EpochService;
+import io.curie.control.api.TermMark;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Response;
@@ -13,6 +14,7 @@ import io.curie.shard.rpc.ReplicaRequest;
 import io.curie.shard.rpc.Scatter;
 import io.curie.shard.rpc.SiteClient;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,6 +27,7 @@ final class VersionWaiter {
   /** Spans an idle origin's epoch, its delivery and its admission. */
   static final Duration TIMEOUT = Duration.ofSeconds(3);
 
+  private static final Duration TERM_POLL_INTERVAL = Duration.ofMillis(20);
   private static final Failure SITE_BEHIND =
       new Failure(ErrorCode.SITE_BEHIND, "this site does not have everything that the version saw");
   private static final Failure EPOCH_UNREADABLE =
@@ -58,7 +61,32 @@ final class VersionWaiter {
   void awaitVersions(List<Version> versions, Runnable onCovered, Consumer<Response> onFailure) {
     VersionVector required =
         versions.stream().map(Version::epochs).reduce(VersionVector.EMPTY, VersionVector::max);
-    awaitEpochs(required, () -> checkTips(versions.iterator(), onCovered, onFailure), onFailure);
+    long deadlineNanos = siteClient.getDeadlineNanos(TIMEOUT);
+    awaitEpochs(
+        required, () -> checkTerms(versions, deadlineNanos, onCovered, onFailure), onFailure);
+  }
+
+  private void checkTerms(
+      List<Version> versions,
+      long deadlineNanos,
+      Runnable onCovered,
+      Consumer<Response> onFailure) {
+    TermMark.Match match =
+        versions.stream()
+            .flatMap(version -> version.termMarks().stream())
+            .map(epochs::matchTermMark)
+            .max(Comparator.naturalOrder())
+            .orElse(TermMark.Match.SAME_BRANCH);
+    if (match == TermMark.Match.SAME_BRANCH) {
+      checkTips(versions.iterator(), onCovered, onFailure);
+    } else if (match == TermMark.Match.OTHER_BRANCH) {
+      onFailure.accept(OTHER_BRANCH);
+    } else if (siteClient.getDeadlineNanos(TERM_POLL_INTERVAL) > deadlineNanos) {
+      onFailure.accept(EPOCH_UNREADABLE);
+    } else {
+      scheduler.schedule(
+          TERM_POLL_INTERVAL, () -> checkTerms(versions, deadlineNanos, onCovered, onFailure));
+    }
   }
 
   /** With the epochs of a version admitted, only a rollback can make its tip absent. */

@@ -3,9 +3,20 @@ package io.curie.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 final class ReadinessTest {
+  @Test
+  void salvagedNodeIsNotReady() {
+    var script = new ScriptedCluster(1, 1, ScriptedCluster.SMALL_BOUNDS);
+
+    new SiteOperator(script, 0).execute("salvage.stop", Map.of());
+    script.runSeconds(5);
+
+    assertThat(script.cluster.getNodes(0)).noneMatch(SimulatedNode::isReady);
+  }
+
   @Test
   void nodeIsReadyOnlyWithMajorityOfItsSite() {
     var script =

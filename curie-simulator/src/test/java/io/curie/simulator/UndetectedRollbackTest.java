@@ -46,13 +46,38 @@ final class UndetectedRollbackTest {
   }
 
   @Test
-  @ExpectedToFail("a version names the branch of only its own partition")
   void versionThatSawALostWriteOfAnotherPartitionIsRefused() {
+    verifyVersionIsRefused(/* delaySeconds= */ 3);
+  }
+
+  @Test
+  @ExpectedToFail("in the epoch of the image, a version names the branch of only its own partition")
+  void versionFromTheEpochOfTheImageIsRefused() {
+    verifyVersionIsRefused(/* delaySeconds= */ 0);
+  }
+
+  @Test
+  void versionSurvivesARestartOfItsSite() {
+    setStatus(key, "kept");
+    byte[] version =
+        ((Response.Found) sites.call(0, new Request.Get(TABLE, key, null))).record().version();
+    for (int round = 0; round < 2; round++) {
+      cluster.getNodes(0).forEach(SimulatedNode::crash);
+      assertThat(cluster.startNodes()).isTrue();
+
+      assertThat(
+              sites.call(0, new Request.After(List.of(version), new Request.Get(TABLE, key, null))))
+          .isInstanceOf(Response.Found.class);
+      sites.runSeconds(3);
+    }
+  }
+
+  private void verifyVersionIsRefused(int delaySeconds) {
     String otherKey = sites.findKey(2);
     setStatus(otherKey, "old");
     var image = cluster.copySite(0);
     setStatus(key, "lost");
-    sites.runSeconds(3);
+    sites.runSeconds(delaySeconds);
     byte[] version =
         ((Response.Found) sites.call(0, new Request.Get(TABLE, otherKey, null))).record().version();
     cluster.restoreSite(0, image);
@@ -96,6 +121,14 @@ final class UndetectedRollbackTest {
     SimulatedNode witness = cluster.getNodes(0).getFirst();
     witness.start();
     sites.runSeconds(10);
+
+    var status =
+        (Response.Admin)
+            cluster.call(
+                cluster.getNodes(0).getLast(), new Request.Admin("status", Value.from(Map.of())));
+    assertThat(status.result().asMap().get("nodes").asList())
+        .map(node -> node.asMap().get("diverged").asBoolean())
+        .containsExactly(true, false, false);
 
     witness.wipe();
     witness.start();

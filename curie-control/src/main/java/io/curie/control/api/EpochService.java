@@ -1,5 +1,6 @@
 package io.curie.control.api;
 
+import io.curie.crdt.VersionVector;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,19 @@ public interface EpochService {
    * The callback never runs during this call.
    */
   void readCurrentEpoch(Consumer<@Nullable Epoch> callback);
+
+  /** Returns, per actor, the mark of the last epoch of {@code epochs} whose term is known here. */
+  default List<TermMark> listTermMarks(VersionVector epochs) {
+    return List.of();
+  }
+
+  /**
+   * Compares a mark of an admitted epoch. The result is undecided for about a second at most, if
+   * there is a coordinator.
+   */
+  default TermMark.Match matchTermMark(TermMark mark) {
+    return TermMark.Match.SAME_BRANCH;
+  }
 
   /** Registers {@code listener} for each newer published epoch. Epochs may be skipped. */
   void addListener(Consumer<Epoch> listener);

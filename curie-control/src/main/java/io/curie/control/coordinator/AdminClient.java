@@ -136,6 +136,7 @@ public final class AdminClient {
               registerClient.getLatestEpoch(),
               host.get().listFullNodes(),
               host.get().listRecoveringNodes(),
+              host.get().listDivergedNodes(),
               null);
       finishRequest(request.id(), new Response.Admin(report.toValue()));
     } else {

@@ -30,6 +30,7 @@ import org.slf4j.LoggerFactory;
  * announces it to every shard, and keeps the other sites informed.
  */
 public final class Coordinator {
+  private static final long ALL_TERMS_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
   private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
 
   /** Shares its wake-ups with Raft's tick, so an idle coordinator adds none. */
@@ -74,6 +75,7 @@ public final class Coordinator {
   private boolean isEpochInFlight;
   private boolean isAnnouncementDue;
   private long nextIdleEpochNanos = Long.MIN_VALUE;
+  private long allTermsDueNanos = Long.MIN_VALUE;
   private long announcementNanos;
   private long weightRound;
   private long tickCount;
@@ -321,9 +323,15 @@ public final class Coordinator {
     isAnnouncementDue = false;
     announcementNanos = getNowNanos();
     SiteLayout layout = state.getLayout();
+    boolean hasAllTerms = announcementNanos >= allTermsDueNanos;
+    if (hasAllTerms) {
+      allTermsDueNanos = announcementNanos + ALL_TERMS_INTERVAL_NANOS;
+    }
     var announcement =
         new Announcement(
             published,
+            hasAllTerms ? state.getTerms() : state.getTerms().dropBefore(published.vector()),
+            hasAllTerms,
             layout.version(),
             nodes.getLeaderHints(layout),
             List.copyOf(nodes.listDownNodes(layout)),
@@ -457,6 +465,7 @@ public final class Coordinator {
         state.getEpoch(),
         nodes.listFullNodes(state.getLayout()),
         nodes.listRecoveringNodes(state.getLayout()),
+        nodes.listDivergedNodes(state.getLayout()),
         view);
   }
 

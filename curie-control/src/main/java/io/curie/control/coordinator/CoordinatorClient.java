@@ -26,6 +26,7 @@ public final class CoordinatorClient {
 
   private List<Integer> movedGroups = List.of();
   private List<Integer> laggingNodeIds = List.of();
+  private List<Integer> divergedNodeIds = List.of();
   private List<Address> relayedPeers = List.of();
   private boolean isDiskFull;
 
@@ -77,6 +78,10 @@ public final class CoordinatorClient {
   /** Sets the scrub's status for the following reports. */
   public void reportScrub(ScrubStatus status) {
     scrub = status;
+  }
+
+  public void reportDivergedNodes(List<Integer> nodeIds) {
+    divergedNodeIds = nodeIds;
   }
 
   /** Sets {@link ShardReport#relayedPeers} for the following reports. */
@@ -156,6 +161,7 @@ public final class CoordinatorClient {
               List.copyOf(unsentProgress.values()),
               movedGroups,
               laggingNodeIds,
+              divergedNodeIds,
               relayedPeers,
               isDiskFull,
               isRecovering,

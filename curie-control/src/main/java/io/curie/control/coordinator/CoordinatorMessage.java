@@ -21,6 +21,7 @@ public sealed interface CoordinatorMessage extends ControlMessage {
   /**
    * Tells every shard a published epoch, and that the sender is the coordinator.
    *
+   * @param terms the terms of {@code epoch}'s vector, and the earlier ones if {@code hasAllTerms}
    * @param leaderHints the leader's node of each partition that the preferred replica does not lead
    * @param reducedWeights the weights that are not full
    * @param connectedSites the sites with which this one can merge, in both directions
@@ -29,6 +30,8 @@ public sealed interface CoordinatorMessage extends ControlMessage {
   @Tag(7)
   record Announcement(
       Epoch epoch,
+      TermHistory terms,
+      boolean hasAllTerms,
       long layoutVersion,
       Map<Integer, Integer> leaderHints,
       List<@Signed Integer> downNodeIds,
@@ -42,6 +45,7 @@ public sealed interface CoordinatorMessage extends ControlMessage {
    *
    * @param movedGroups the groups whose move, as listed in {@code layoutVersion}, is complete
    * @param laggingNodeIds the voters that do not keep up in some group that the shard leads
+   * @param divergedNodeIds the nodes whose logs may contradict its own
    * @param relayedPeers the shards that it reaches only through a relay
    * @param isRecovering whether a replica is being refilled, other than the new one of a move
    * @param indexedEpoch until the site opens, the last epoch whose indexes the shard has all built
@@ -55,6 +59,7 @@ public sealed interface CoordinatorMessage extends ControlMessage {
       List<PartitionProgress> progress,
       List<@Signed Integer> movedGroups,
       List<@Signed Integer> laggingNodeIds,
+      List<Integer> divergedNodeIds,
       List<Address> relayedPeers,
       boolean isDiskFull,
       boolean isRecovering,

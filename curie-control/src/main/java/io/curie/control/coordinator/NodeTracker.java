@@ -84,6 +84,17 @@ final class NodeTracker {
     return listNodes(layout, ShardReport::isDiskFull);
   }
 
+  /** Returns the nodes from which a shard that is up has diverged. */
+  List<Integer> listDivergedNodes(SiteLayout layout) {
+    List<Address> shards = listShards(layout);
+    shards.removeAll(listDownShards(layout));
+    return shards.stream()
+        .map(lastReports::get)
+        .filter(Objects::nonNull)
+        .flatMap(report -> report.divergedNodeIds().stream())
+        .toList();
+  }
+
   Set<Integer> listRecoveringNodes(SiteLayout layout) {
     return listNodes(layout, ShardReport::isRecovering);
   }

@@ -48,6 +48,7 @@ final class StatusReport {
   private final @Nullable Epoch epoch;
   private final Set<Integer> fullNodeIds;
   private final Set<Integer> recoveringNodeIds;
+  private final List<Integer> divergedNodeIds;
   private final @Nullable CoordinatorView view;
 
   StatusReport(
@@ -56,12 +57,14 @@ final class StatusReport {
       @Nullable Epoch epoch,
       Set<Integer> fullNodeIds,
       Set<Integer> recoveringNodeIds,
+      List<Integer> divergedNodeIds,
       @Nullable CoordinatorView view) {
     this.environment = environment;
     this.layout = layout;
     this.epoch = epoch;
     this.fullNodeIds = fullNodeIds;
     this.recoveringNodeIds = recoveringNodeIds;
+    this.divergedNodeIds = divergedNodeIds;
     this.view = view;
   }
 
@@ -98,6 +101,7 @@ final class StatusReport {
     boolean isHealthy =
         layout != null
             && view.stallsBySite().isEmpty()
+            && divergedNodeIds.isEmpty()
             && view.progress().size() == environment.cluster().partitionCount()
             && areEmptied(layout, view.nodes().listUnconfirmedNodes(layout))
             && areEmptied(layout, recoveringNodeIds)
@@ -133,6 +137,7 @@ final class StatusReport {
           "state", !isKnown ? "unknown" : downNodeIds.contains(node.id()) ? "down" : "up");
       description.put("disk_full", fullNodeIds.contains(node.id()));
       description.put("recovering", recoveringNodeIds.contains(node.id()));
+      description.put("diverged", divergedNodeIds.contains(node.id()));
       description.put("drained", layout != null && layout.drainedNodeIds().contains(node.id()));
       description.put(
           "control_member", layout != null && layout.controlMembers().contains(node.id()));

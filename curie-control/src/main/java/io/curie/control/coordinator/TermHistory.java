@@ -18,7 +18,7 @@ import java.util.TreeMap;
 public record TermHistory(SortedMap<@Fixed Integer, List<Term>> termsByActor) {
   static final TermHistory EMPTY = new TermHistory(new TreeMap<>());
 
-  private static final int UNKNOWN = 0;
+  static final int UNKNOWN = 0;
 
   /** Lets a site that was restored from a recent backup be compared too. */
   private static final int MIN_RETAINED_TERM_COUNT = 64;
@@ -120,7 +120,7 @@ public record TermHistory(SortedMap<@Fixed Integer, List<Term>> termsByActor) {
     return new TermHistory(updated);
   }
 
-  private int getTermId(int actor, long epoch) {
+  int getTermId(int actor, long epoch) {
     for (Term term : getTerms(actor).reversed()) {
       if (term.firstEpoch() <= epoch) {
         return term.id();

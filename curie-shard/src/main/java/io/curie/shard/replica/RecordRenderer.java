@@ -1,5 +1,6 @@
 package io.curie.shard.replica;
 
+import io.curie.control.api.EpochService;
 import io.curie.crdt.ContextAuthenticator;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.CreationIds;
@@ -8,12 +9,17 @@ import io.curie.crdt.ReadCache;
 import io.curie.crdt.RecordKey;
 import io.curie.partition.Partition;
 import io.curie.partition.state.WriteVersion;
+import io.curie.partition.stream.BranchTip;
 import io.curie.protocol.RecordData;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Turns stored records into what clients receive. */
 public record RecordRenderer(
-    ReadCache readCache, ContextAuthenticator contextAuthenticator, Tokens tokens) {
+    ReadCache readCache,
+    ContextAuthenticator contextAuthenticator,
+    Tokens tokens,
+    EpochService epochs) {
 
   /**
    * Returns {@code record}, or its {@code projection} unless that is null; null if it is absent.
@@ -43,7 +49,17 @@ public record RecordRenderer(
 
   /** Returns the version of the present state of {@code partition}. */
   byte[] signVersion(Partition partition) {
+    BranchTip tip = partition.findLocalTip();
+    if (tip == null && partition.getSequences().size() > 0) {
+      // Earlier releases read a tip after the vector, and every site with these epochs has this
+      // one.
+      tip = new BranchTip(partition.getSequences().getActor(0), 1, BranchTip.UNKNOWN_BRANCH);
+    }
     return tokens.signVersion(
-        new Version(partition.getVersion(), partition.getId(), partition.findLocalTip()));
+        new Version(
+            partition.getVersion(),
+            partition.getId(),
+            tip,
+            tip == null ? List.of() : epochs.listTermMarks(partition.getVersion())));
   }
 }

@@ -1,13 +1,17 @@
 package io.curie.shard.replica;
 
+import io.curie.control.api.TermMark;
 import io.curie.crdt.VersionVector;
+import io.curie.partition.stream.BranchTip;
 import io.curie.partition.stream.BranchTipCodec;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * token   = FORMAT payload mac     mac: 12 bytes of HMAC-SHA-256(scope, FORMAT, payload)
- * version = token with the payload int64(sum of the epochs) VersionVector [varint(partition) BranchTip]
+ * version = token with the payload int64(sum of the epochs) VersionVector [varint(partition) BranchTip mark*]
+ * mark    = varint(index in the vector) varint(distance from its epoch) int32(term id)
  * </pre>
  *
  * <p>The sum makes one site's versions order by their bytes, which clients rely on.
@@ -89,6 +94,16 @@ public final class Tokens {
       if (version.tip() != null) {
         BranchTipCodec.encode(version.tip(), payload.writeVarInt(version.partition()));
       }
+      int index = 0;
+      for (TermMark mark : version.termMarks()) {
+        while (version.epochs().getActor(index) != mark.actor()) {
+          index++;
+        }
+        payload
+            .writeVarInt(index)
+            .writeVarLong(version.epochs().getCounter(index) - mark.epoch())
+            .writeInt(mark.termId());
+      }
       cached = new CachedVersion(version, sign(VERSION_SCOPE, payload));
       versionCache[slot] = cached;
     }
@@ -100,9 +115,21 @@ public final class Tokens {
         verify(VERSION_SCOPE, version, "version is malformed or belongs to another cluster");
     payload.skip(Long.BYTES);
     VersionVector epochs = VersionVector.decode(payload);
-    return payload.hasRemaining()
-        ? new Version(epochs, payload.readVarInt(), BranchTipCodec.decode(payload))
-        : new Version(epochs, 0, null);
+    if (!payload.hasRemaining()) {
+      return new Version(epochs, 0, null);
+    }
+    int partition = payload.readVarInt();
+    BranchTip tip = BranchTipCodec.decode(payload);
+    List<TermMark> marks = new ArrayList<>();
+    while (payload.hasRemaining()) {
+      int index = payload.readVarInt();
+      marks.add(
+          new TermMark(
+              epochs.getActor(index),
+              epochs.getCounter(index) - payload.readVarLong(),
+              payload.readInt()));
+    }
+    return new Version(epochs, partition, tip, marks);
   }
 
   /** Returns the MAC of the first {@code length} of {@code bytes}. */

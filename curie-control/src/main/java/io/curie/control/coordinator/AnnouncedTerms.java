@@ -1,0 +1,69 @@
+package io.curie.control.coordinator;
+
+import io.curie.control.api.TermMark;
+import io.curie.control.api.TermMark.Match;
+import io.curie.control.coordinator.CoordinatorMessage.Announcement;
+import io.curie.crdt.VersionVector;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the coordinator has told one shard of the site's {@link TermHistory}. */
+public final class AnnouncedTerms {
+  private record View(VersionVector vector, TermHistory terms) {
+    int getTermId(int actor, long epoch) {
+      return epoch <= vector.get(actor) ? terms.getTermId(actor, epoch) : TermHistory.UNKNOWN;
+    }
+  }
+
+  private View latest = new View(VersionVector.EMPTY, TermHistory.EMPTY);
+  private View complete = latest;
+
+  // The last call of listMarks, whose argument all reads in an epoch share.
+  private @Nullable VersionVector cachedEpochs;
+  private List<TermMark> cachedMarks = List.of();
+
+  public void recordAnnouncement(Announcement announcement) {
+    VersionVector vector = announcement.epoch().vector();
+    if (vector.covers(latest.vector())) {
+      latest = new View(vector, announcement.terms());
+      complete = announcement.hasAllTerms() ? latest : complete;
+      cachedEpochs = null;
+    }
+  }
+
+  /** Implements {@link io.curie.control.api.EpochService#listTermMarks}. */
+  public List<TermMark> listMarks(VersionVector epochs) {
+    if (!epochs.equals(cachedEpochs)) {
+      VersionVector announced = epochs.min(latest.vector());
+      List<TermMark> marks = new ArrayList<>();
+      for (int index = 0; index < announced.size(); index++) {
+        int actor = announced.getActor(index);
+        int termId = getTermId(actor, announced.get(actor));
+        if (termId != TermHistory.UNKNOWN) {
+          marks.add(new TermMark(actor, announced.get(actor), termId));
+        }
+      }
+      cachedEpochs = epochs;
+      cachedMarks = List.copyOf(marks);
+    }
+    return cachedMarks;
+  }
+
+  /** A term that the site has dropped, or did not get with a backup, counts as the same. */
+  public Match matchMark(TermMark mark) {
+    int termId = getTermId(mark.actor(), mark.epoch());
+    if (termId != TermHistory.UNKNOWN) {
+      return termId == mark.termId() ? Match.SAME_BRANCH : Match.OTHER_BRANCH;
+    }
+    return mark.epoch() <= complete.vector().get(mark.actor())
+            || latest.terms().getTermId(mark.actor(), mark.epoch()) == mark.termId()
+        ? Match.SAME_BRANCH
+        : Match.UNDECIDED;
+  }
+
+  private int getTermId(int actor, long epoch) {
+    int termId = latest.getTermId(actor, epoch);
+    return termId == TermHistory.UNKNOWN ? complete.getTermId(actor, epoch) : termId;
+  }
+}
