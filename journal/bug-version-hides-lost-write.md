@@ -2,8 +2,9 @@
 
 - **Found by:** The developers knew of it, and an independent tester reproduced it on real processes.
 - **Symptom:** After a rollback, a client got `not_found` for its own record.
-- **Cause:** A version named the branch of one partition, and epoch numbers are reused.
+- **Cause:** A version named the branch of one partition, and epoch numbers are reused. An idle partition also returned a version older than the one that the read had waited for.
 - **Fix:** It also names the coordinator term of each of its epochs. Announcements bring the terms to every shard, which compares them without a request.
+  A read with `Curie-After` returns versions of the current epoch.
 - **Cost:** About 6 bytes per incarnation in a version. Announcements carry the last terms, and all of them twice a second, which a restarted node may wait for. Not measured.
 - **Test:** `UndetectedRollbackTest.versionThatSawALostWriteOfAnotherPartitionIsRefused`; expected to fail: `versionFromTheEpochOfTheImageIsRefused`
 

@@ -345,7 +345,14 @@ public final class RequestRouter {
     }
     versionWaiter.awaitVersions(
         required,
-        () -> dispatcher.dispatch(operation, /* allowsStaleness= */ false, deadlineNanos, callback),
+        () -> {
+          var raiser = new VersionRaiser(tokens, epochs);
+          dispatcher.dispatch(
+              operation,
+              /* allowsStaleness= */ false,
+              deadlineNanos,
+              response -> callback.accept(raiser.raiseVersions(response)));
+        },
         callback);
   }
 

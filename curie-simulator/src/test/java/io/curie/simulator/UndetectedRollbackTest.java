@@ -76,10 +76,14 @@ final class UndetectedRollbackTest {
     String otherKey = sites.findKey(2);
     setStatus(otherKey, "old");
     var image = cluster.copySite(0);
-    setStatus(key, "lost");
+    byte[] written = ((Response.Written) setStatus(key, "lost")).version();
     sites.runSeconds(delaySeconds);
     byte[] version =
-        ((Response.Found) sites.call(0, new Request.Get(TABLE, otherKey, null))).record().version();
+        ((Response.Found)
+                sites.call(
+                    0, new Request.After(List.of(written), new Request.Get(TABLE, otherKey, null))))
+            .record()
+            .version();
     cluster.restoreSite(0, image);
     cluster.startNodes();
     sites.runSeconds(20);
