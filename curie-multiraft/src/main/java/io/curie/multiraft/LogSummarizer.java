@@ -47,7 +47,8 @@ final class LogSummarizer {
       state.lastIndex = update.getLastIndex();
       state.lastTerm = update.getLastTerm(previousTerm);
       state.position = position;
-    } else if (!(record instanceof ShardRecord.PeerMark)) {
+    } else if (!(record instanceof ShardRecord.PeerMark
+        || record instanceof ShardRecord.LineageUpdate)) {
       minStartPosition = position;
       states.clear();
     }

@@ -54,7 +54,7 @@ sealed interface ShardRecord {
 
   /**
    * States where the records from {@code startPosition} up to this one have left the replicas that
-   * they changed. Those records are only updates, peer marks and summaries.
+   * they changed. Those records are only updates, peer marks, node lineages and summaries.
    */
   @Tag(6)
   record Summary(long startPosition, List<LogEnd> ends) implements ShardRecord {}
