@@ -241,7 +241,10 @@ final class GroupHostTest {
 
   @Test
   void corruptReplicaDoesNotHelpStaleReplicaToLead() {
-    verifyDamagedReplicaAbstains(() -> assertThat(second.corruptLog()).isTrue());
+    verifyDamagedReplicaAbstains(
+        () ->
+            assertThat(second.corruptCommand(cluster.getHistory(GROUP).commands.reversed().get(1)))
+                .isTrue());
   }
 
   @ParameterizedTest

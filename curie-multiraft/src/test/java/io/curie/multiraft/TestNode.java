@@ -126,14 +126,11 @@ final class TestNode implements Clock, Network {
     long checkpointPosition =
         ShardState.load(storage.copy().openStore(Runnable::run)).checkpointPosition;
     for (String name : disk.listFiles()) {
-      int firstBlock = cluster.random.nextInt(4);
-      for (int block = firstBlock; block < firstBlock + 4; block++) {
-        MemoryDisk corrupted = disk.copy();
-        corrupted.corrupt(name, (block % 4) * MemoryDisk.BLOCK_BYTES);
-        if (!createLog(corrupted.copy()).recover(checkpointPosition, ShardRecordCodec::decode)) {
-          disk = corrupted;
-          return true;
-        }
+      MemoryDisk corrupted = disk.copy();
+      corrupted.corrupt(name, cluster.random.nextInt(4) * MemoryDisk.BLOCK_BYTES);
+      if (!createLog(corrupted.copy()).recover(checkpointPosition, ShardRecordCodec::decode)) {
+        disk = corrupted;
+        return true;
       }
     }
     return false;
