@@ -6,6 +6,7 @@ import io.curie.control.coordinator.CoordinatorMessage.Announcement;
 import io.curie.crdt.VersionVector;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What the coordinator has told one shard of the site's {@link TermHistory}. */
@@ -34,7 +35,7 @@ public final class AnnouncedTerms {
 
   /** Implements {@link io.curie.control.api.EpochService#listTermMarks}. */
   public List<TermMark> listMarks(VersionVector epochs) {
-    if (!epochs.equals(cachedEpochs)) {
+    if (!Objects.equals(epochs, cachedEpochs)) {
       VersionVector announced = epochs.min(latest.vector());
       List<TermMark> marks = new ArrayList<>();
       for (int index = 0; index < announced.size(); index++) {
