@@ -205,17 +205,17 @@ final class ServerTest {
     for (Map.Entry<String, Integer> entry : expectedStatuses.entrySet()) {
       String body = entry.getKey().replace('\'', '"');
       waitForStatus(200, 0, "count-both", "POST", path, body);
+      // A range or list of wards, or one ward with a count below 5.
+      boolean listsWards = body.contains("\"ward\": {") || body.contains("\"north\", ");
+      waitForStatus(listsWards ? 403 : 200, 0, "count-patients", "POST", path, body);
       HttpResponse<String> response = send(0, "count", "POST", path, body);
       assertThat(response.statusCode()).as(body).isEqualTo(entry.getValue());
       assertThat(response.body()).doesNotContain("patient-");
     }
-    waitForStatus(
-        200,
-        0,
-        "count-patients",
-        "POST",
-        path,
-        "{\"where\": {\"ward\": \"north\"}, \"group_by\": \"patient\"}");
+    String guess =
+        "{\"where\": {\"ward\": \"north\", \"patient\": \"%s\"}, \"group_by\": \"patient\"}";
+    assertThat(send(0, "count", "POST", path, guess.formatted("patient-3")).body())
+        .isEqualTo(send(0, "count", "POST", path, guess.formatted("absent")).body());
     // Small groups of two fields need a token with both.
     for (String fields : List.of("\"ward\", \"patient\"", "\"patient\", \"ward\"")) {
       String body = "{\"group_by\": [" + fields + "]}";

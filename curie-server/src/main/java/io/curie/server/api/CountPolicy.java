@@ -39,17 +39,17 @@ final class CountPolicy {
 
   static Response restrictResponse(
       Credential credential, Request.Count count, Response.Counts counts) {
+    // This precedes the groups and includes zero, or else the refusal would confirm the value.
+    for (FieldPath field : count.where().conditions().keySet()) {
+      if (!credential.mayListValues(field) && counts.count() < MIN_GROUP_RECORD_COUNT) {
+        return createRefusal("a count below " + MIN_GROUP_RECORD_COUNT, field);
+      }
+    }
     for (Grouping grouping : count.groupings()) {
       if (!credential.mayListValues(grouping.field())
           && counts.groups().stream().anyMatch(group -> group.count() < MIN_GROUP_RECORD_COUNT)) {
         return createRefusal(
             "a group of fewer than " + MIN_GROUP_RECORD_COUNT + " records", grouping.field());
-      }
-    }
-    // Zero is refused too, or else the refusal would confirm the value.
-    for (FieldPath field : count.where().conditions().keySet()) {
-      if (!credential.mayListValues(field) && counts.count() < MIN_GROUP_RECORD_COUNT) {
-        return createRefusal("a count below " + MIN_GROUP_RECORD_COUNT, field);
       }
     }
     return counts;
