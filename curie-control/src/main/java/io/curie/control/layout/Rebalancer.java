@@ -91,7 +91,7 @@ public final class Rebalancer {
 
   private void planControlMembers() {
     List<Integer> current = editor.getReplicas(GroupHost.CONTROL_GROUP);
-    int size = Placement.getControlGroupSize(activeNodes);
+    int size = Placement.getControlGroupSize(zoneLimit == 1 ? eligibleNodes : activeNodes);
     List<Node> kept =
         eligibleNodes.stream()
             .filter(

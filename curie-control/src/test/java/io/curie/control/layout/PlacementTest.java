@@ -135,6 +135,16 @@ final class PlacementTest {
   }
 
   @Test
+  void replacingADeadControlMemberGivesNoZoneTheMajority() {
+    SiteLayout layout =
+        rebalance(
+            createLayout(5, 3, 12),
+            editor -> editor.putNode(TestNetwork.createNode(6, 3)),
+            Set.of());
+    assertThat(rebalance(layout, _ -> {}, Set.of(4)).controlMembers()).hasSize(3).contains(1, 2);
+  }
+
+  @Test
   void movesAvoidAndLeaveANodeWhoseDiskIsFull() {
     SiteLayout before = createLayout(6, 1, 24);
     var editor = new LayoutEditor(before);
