@@ -6,5 +6,6 @@
   kept all others of its partition `purging`.
 - **Fix.** Raft reports the commands that it truncates, also in a replay. They and skipped deltas queue a purge if they name an erased key. The queue remembers
   which keys are concerned. Purging after every truncation would rewrite all indexes at each failover.
-- **Cost.** One read per truncated write or skipped delta. Not measured.
+- **Second fix.** A tester of that fix saw `purged` in the 0.1 s before the truncation. Each replica now passes a read barrier before it confirms a purge.
+- **Cost.** A barrier per replica and status request. One read per truncated write or skipped delta. Not measured.
 - **Test.** `PurgeScenarioTest`.

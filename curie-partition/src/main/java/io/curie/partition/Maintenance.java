@@ -34,6 +34,8 @@ public interface Maintenance {
   /** Reads from a stopped replica; returns null if this shard has none with a state. */
   @Nullable BackupPage readSalvagePage(int partition, @Nullable RecordKey after);
 
+  boolean hasReplica(int partition);
+
   /** Returns whether this shard's files are certain to hold no field of the record {@code key}. */
   boolean isPurged(int partition, RecordKey key);
 }

@@ -48,7 +48,6 @@ final class PurgeScenarioTest {
         .containsExactly(leader);
 
     script.heal();
-    script.runSeconds(5);
     operator.waitUntil(_ -> isPurged("erased"));
     assertThat(hasMarkerInLog(leader)).isFalse();
   }

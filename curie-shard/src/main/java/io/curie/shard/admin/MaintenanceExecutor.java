@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Executes this shard's part of the operations of {@link MaintenanceService}. */
 public record MaintenanceExecutor(
@@ -73,7 +74,14 @@ public record MaintenanceExecutor(
 
   public void checkPurge(ReplicaRequest.CheckPurge request, Consumer<ReplicaReply> callback) {
     PartitionKey key = request.key();
-    callback.accept(confirmIf(replicas.isPurged(key.partition(), key.key()), key.partition()));
+    Supplier<ReplicaReply> check =
+        () -> confirmIf(replicas.isPurged(key.partition(), key.key()), key.partition());
+    if (replicas.hasReplica(key.partition())) {
+      // The barrier ends after the truncation of a deposed leader's entries, which queues a purge.
+      readBatcher.read(RecordExecutor.getPartitions(List.of(key)), callback, _ -> check.get());
+    } else {
+      callback.accept(check.get());
+    }
   }
 
   public ReplicaReply stopReplicas() {
