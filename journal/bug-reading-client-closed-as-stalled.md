@@ -4,5 +4,7 @@
 - **Symptom.** While a shard's response budget was full, a response that took over a second to send was cut off.
 - **Cause.** Only a completed write counted as progress, and the second also passed while the shard itself was stalled.
 - **Fix.** Each byte that the kernel takes is progress. A connection is closed after 8 checks without any, 250 ms apart; a stall of the shard counts as one.
-- **Cost.** Unread responses hold the budget for about 2 s, instead of 1 to 2 s. A slow reader holds its share until it is done, or until the idle timeout.
+- **Second fix.** A tester of that fix found readers of 250 KB/s still closed, since the kernel took megabytes at a time, and two slow readers refusing everyone's
+  responses of over 16 KiB. The kernel now holds at most 128 KiB of unsent data, and responses of up to 1 MiB may use a reserve. No test in the suite covers the socket option.
+- **Cost.** Up to twice the budget in direct memory. Unread responses hold the budget for about 2 s, instead of 1 to 2 s. A slow reader holds its share until it is done, or until the idle timeout.
 - **Test.** `ConnectionLimitsTest`.

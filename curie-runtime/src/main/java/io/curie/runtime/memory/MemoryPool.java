@@ -19,6 +19,11 @@ public final class MemoryPool {
     return totalBytes >= limit.capacityBytes();
   }
 
+  /** Returns whether the accounts are charged less than twice the capacity. */
+  public boolean hasReserve() {
+    return totalBytes / 2 < limit.capacityBytes();
+  }
+
   /** The bytes of one holder. */
   public final class Account {
     private long heldBytes;

@@ -6,6 +6,7 @@ import io.curie.server.net.ShardLoop;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.channel.epoll.EpollChannelOption;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -22,6 +23,12 @@ public final class ConnectionLimits {
 
   /** Checks are counted instead of time, so that a stall of the shard is not blamed on clients. */
   private static final int MAX_STALLED_CHECK_COUNT = 8;
+
+  /** What a connection may hold beyond the budget, which two large responses can fill. */
+  private static final int MAX_RESERVED_BYTES = 1 << 20;
+
+  /** Otherwise the kernel takes megabytes at a time, which hides a slow reader's progress. */
+  private static final long MAX_UNSENT_SOCKET_BYTES = 128 << 10;
 
   private static final int IDLE_TIMEOUT_FACTOR = 5;
 
@@ -66,6 +73,7 @@ public final class ConnectionLimits {
   }
 
   public Output createOutput(Channel channel) {
+    channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_SOCKET_BYTES);
     var output = new Output(channel);
     outputs.add(output);
     channel.closeFuture().addListener(closed -> outputs.remove(output));
@@ -115,7 +123,8 @@ public final class ConnectionLimits {
      * responses, so stopping the input alone bounds nothing.
      */
     public boolean hasCapacity(int byteCount) {
-      return unsent.hasCapacity(byteCount);
+      return unsent.hasCapacity(byteCount)
+          || (unsent.getHeldBytes() + byteCount <= MAX_RESERVED_BYTES && outputMemory.hasReserve());
     }
 
     /** Writes {@code message} without a flush, whether or not there is capacity. */

@@ -56,8 +56,21 @@ final class ConnectionLimitsTest {
     assertThat(openStates.join()).containsOnly(true);
   }
 
+  @Test
+  void largeResponsesLeaveRoomForOrdinaryOnes() throws Exception {
+    List<Boolean> capacities =
+        loop.submit(
+                () -> {
+                  ConnectionLimits.Output output =
+                      fillResponseBudget().createOutput(new EmbeddedChannel());
+                  return List.of(output.hasCapacity(100_000), output.hasCapacity(2 << 20));
+                })
+            .get();
+    assertThat(capacities).containsExactly(true, false);
+  }
+
   /** Starts a large response on three channels, each of which sends one byte per flush. */
-  private void fillResponseBudget() {
+  private ConnectionLimits fillResponseBudget() {
     var limits = new ConnectionLimits(loop, new MemoryBudget(256 << 20), Duration.ofHours(1));
     for (int index = 0; index < 3; index++) {
       var channel =
@@ -71,6 +84,7 @@ final class ConnectionLimitsTest {
       limits.createOutput(channel).write(Unpooled.wrappedBuffer(new byte[1 << 20]), 64 << 20);
       channel.flush();
     }
+    return limits;
   }
 
   private void recordOpenStatesAfter(Duration delay) {
