@@ -6,10 +6,16 @@ import java.util.function.BooleanSupplier;
 /**
  * Decides when one silent peer counts as failed. The elections for a stalled peer's groups add load
  * to the others, which may then stall too. So the timeout backs off for a peer that has repeatedly
- * just missed it.
+ * come near it.
  */
 final class FailureDetector {
   private static final int MAX_BACKOFF = 4;
+
+  /**
+   * Over two heartbeat periods. Near misses count, so that the backoff can precede the first
+   * election.
+   */
+  private static final int MIN_STALL_TICKS = 5;
 
   /** No backoff would have covered a longer silence, so it counts as an outage. */
   private static final int MAX_STALL_TICKS = MAX_BACKOFF * Raft.MIN_ELECTION_TICKS;
@@ -34,7 +40,7 @@ final class FailureDetector {
    */
   boolean tick(BooleanSupplier isLeader) {
     ticksSinceStall++;
-    if (++silentTickCount == Raft.MIN_ELECTION_TICKS) {
+    if (++silentTickCount == MIN_STALL_TICKS) {
       hasMissedHeartbeats = isLeader.getAsBoolean();
     }
     return silentTickCount == (long) getBackoff() * Raft.MIN_ELECTION_TICKS;

@@ -60,6 +60,16 @@ final class ElectionStormTest {
   }
 
   @Test
+  void stallAfterSeveralShorterOnesCausesNoElection() {
+    for (double seconds : new double[] {0.25, 0.25, 0.25, 0.8}) {
+      stallNode(1, seconds);
+      sites.runSeconds(2);
+    }
+
+    assertThat(elections).isEmpty();
+  }
+
+  @Test
   void failoverIsQuickAgainAfterTheStalls() {
     stallEachNode(6);
     sites.runSeconds(20);
