@@ -3,7 +3,9 @@ package io.curie.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.control.coordinator.CoordinatorMessage;
+import io.curie.multiraft.GroupMessage;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
+import io.curie.partition.stream.StreamMessage;
 import io.curie.protocol.Update;
 import io.curie.runtime.Message;
 import java.time.Duration;
@@ -119,7 +121,7 @@ final class CatchUpSourceTest {
     assertThat(sites.get(0, "case-0")).isNotNull();
   }
 
-  /** The new leader's disk is so slow that it receives deltas before it has applied the abort. */
+  /** The new leader receives deltas before it has applied the abort. */
   @Test
   void streamsRestartIfTheLeaderChangesWhenACatchUpIsAborted() {
     sites = new ScriptedCluster(1, ClusterSettings.of(3, 3, 2, 1, ScriptedCluster.SMALL_BOUNDS));
@@ -160,13 +162,31 @@ final class CatchUpSourceTest {
     assertThat(sites.cluster.getEvents().runUntil(isAborted::get, Duration.ofMinutes(1))).isTrue();
 
     nodes.get(1).kill();
-    long syncNanos = nodes.getFirst().getSyncNanos();
-    nodes.forEach(node -> node.setSyncNanos(Duration.ofSeconds(3).toNanos()));
-    for (int index = 0; index < 300; index++) {
-      sites.update(2, key, update);
-      sites.runSeconds(0.05);
-    }
-    nodes.forEach(node -> node.setSyncNanos(syncNanos));
+    sites.update(2, key, update);
+    var hasNewLeader = new AtomicBoolean();
+    sites
+        .cluster
+        .getNetwork()
+        .addObserver(
+            (from, _, message) -> {
+              if (message instanceof StreamMessage.Status status
+                  && status.sender().equals(from)
+                  && from.site() == 0
+                  && status.partition() == 1) {
+                hasNewLeader.set(true);
+              }
+            });
+    assertThat(sites.cluster.getEvents().runUntil(hasNewLeader::get, Duration.ofSeconds(5)))
+        .isTrue();
+    Runnable resumeCommits =
+        sites
+            .cluster
+            .getNetwork()
+            .addFault(
+                new SimulatedNetwork.LinkFault(
+                    (_, to) -> to.site() == 0, GroupMessage.class, 1, 0, 0, 0));
+    sites.runSeconds(0.28);
+    resumeCommits.run();
     sites.runSeconds(15);
 
     assertThat(sites.get(0, key)).isEqualTo(sites.get(2, key));

@@ -25,7 +25,7 @@ import java.util.Set;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Scenarios under load, on slow machines that a few thousand requests a second saturate. */
@@ -50,8 +50,9 @@ final class OverloadTest {
   private boolean isDataCached = true;
 
   @ParameterizedTest
-  @ValueSource(ints = {KEY_COUNT / 2, KEY_COUNT})
-  void healAt60PercentLoadFailsNoRequestAndLosesNoLeadership(int keyCount) {
+  @CsvSource({KEY_COUNT / 2 + ", true", KEY_COUNT + ", true", KEY_COUNT / 4 + ", false"})
+  void healAt60PercentLoadFailsNoRequestAndLosesNoLeadership(int keyCount, boolean isCached) {
+    isDataCached = isCached;
     changedKeyCount = keyCount;
     runHealAt60PercentLoad();
 
@@ -59,7 +60,7 @@ final class OverloadTest {
   }
 
   @Test
-  @ExpectedToFail("the replay of a backlog takes capacity that requests need")
+  @ExpectedToFail("the least share of a catch-up takes capacity that requests need")
   void replayNearSaturationFailsNoRequest() {
     isDataCached = false;
     startCluster(2);
