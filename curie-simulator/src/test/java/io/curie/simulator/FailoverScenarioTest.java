@@ -43,10 +43,12 @@ final class FailoverScenarioTest {
   @ValueSource(ints = {0, 3, 5})
   void allGroupsOfASilentNodeElectAtTheLeastTimeout(int nodeId) {
     SimulatedCluster cluster = startCluster(nodeId);
+    // Its scan needs every partition, but spends no time on reading records.
+    cluster.call(0, new Request.PutTable("empty", false));
     cluster.getNodes(0).get(nodeId).crash();
     List<Response> responses = new ArrayList<>();
-    cluster.submit(0, new Request.Scan(Schema.TABLE, 1000, null, null), responses::add);
-    cluster.getEvents().runFor(Duration.ofMillis(470));
+    cluster.submit(0, new Request.Scan("empty", 1000, null, null), responses::add);
+    cluster.getEvents().runFor(Duration.ofMillis(440));
 
     assertThat(responses).singleElement().isInstanceOf(Response.RecordPage.class);
   }
