@@ -3,7 +3,8 @@
 - **Found by:** The developers knew of it, and an independent tester reproduced it on real processes.
 - **Symptom:** The counter was absent, with exit code 0.
 - **Cause:** The salvage has only the run's total, and the removed amount was not archived.
-- **Fix:** None is possible: a total of 105 may be 100 removed and 5 new, or 5 and 100, with the same bytes in every site. `rejoin` now lists these
+- **Fix:** None is possible: a total of 105 may be 100 removed and 5 new, or 5 and 100, with the same bytes in every site. The salvaged site's backlog does not help, because deltas
+  hold totals too. `rejoin` now lists these
   records and exits with 1.
 - **Cost:** None.
-- **Test:** `SalvageMergeTest.incrementAfterAFloorThatWasNotArchivedIsReported`; expected to fail: `incrementAfterAFloorThatWasNotArchivedIsMerged`
+- **Test:** `SalvageMergeTest.incrementAfterAFloorThatWasNotArchivedIsReported`, and `unarchivedFloorLeavesNoTraceOfItsAmount`, which builds both histories; expected to fail: `incrementAfterAFloorThatWasNotArchivedIsMerged`

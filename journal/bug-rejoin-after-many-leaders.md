@@ -8,7 +8,8 @@
   copies, or a counter run that both continue, proves the deltas up to it common. The rejoin assumes the earliest fork that is left, which loses no write,
   and lists the records that a later one would change.
 - **Cost:** A salvage reads its files once more, and the rejoin of a trimmed partition at least once more; not measured.
-- **Test:** `LongHistoryTest.siteRejoinsAfterALongSplit`, `SalvageMergeTest.trimmedHistoryLosesNoWriteAndListsEachInexactRecord`
+- **Test:** `LongHistoryTest.siteRejoinsAfterALongSplit`, `SalvageMergeTest.trimmedHistoryLosesNoWriteAndListsEachInexactRecord`; expected to fail:
+  `lastReplicatedCounterIsExactWithATrimmedHistory`, and `backupWithATrimmedHistoryContainsItsEarlierTip`: a restore compares only ids, and refuses such a backup
 
 The list is empty if the last replicated write of each partition is still in both copies. Otherwise no merge is always exact: if the cluster has a total of 100 in
 a run that starts at its last dot, and the salvage 105 in a run of the same name, the site added 5, or was rolled back and added 105.

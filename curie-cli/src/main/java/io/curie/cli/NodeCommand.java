@@ -1,6 +1,7 @@
 package io.curie.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.curie.cli.api.ApiException;
 import io.curie.cli.api.ClusterFile;
 import io.curie.cli.api.Membership;
 import io.curie.cli.dev.DevCluster;
@@ -123,12 +124,26 @@ final class NodeCommand {
       if (directory != null && DevCluster.exists(directory)) {
         throw new IllegalArgumentException("for a local cluster, use `curie dev remove-node`");
       }
-      new Membership(connect()).removeNode(id);
+      try {
+        new Membership(connect()).removeNode(id);
+      } catch (ApiException e) {
+        // An interrupted run may have removed the node from the site only.
+        if (!e.getCode().equals("not_found")
+            || directory == null
+            || !isListed(ClusterFile.read(directory))) {
+          throw e;
+        }
+      }
       if (directory != null) {
         ClusterFile cluster = ClusterFile.read(directory);
         cluster.withoutNode(findTargetSite(cluster), id).write(directory);
       }
       printRemark("Removed node " + id + ". Its process can be stopped.");
+    }
+
+    private boolean isListed(ClusterFile cluster) throws IOException {
+      return cluster.sites().get(findTargetSite(cluster)).nodes().stream()
+          .anyMatch(node -> node.id() == id);
     }
   }
 

@@ -108,7 +108,11 @@ final class NodeCommandsTest {
     waitUntilSettled(0, 1, 2, 3);
 
     execute("node drain 0").assertSuccess();
+    ClusterFile beforeRemoval = ClusterFile.read(directory);
     execute("node remove 0").assertSuccess();
+    beforeRemoval.write(directory);
+    execute("node remove 0").assertSuccess();
+    execute("node remove 0").assertFailure(3, "no node 0");
     stopNode(0);
     waitUntilSettled(1, 2, 3);
 

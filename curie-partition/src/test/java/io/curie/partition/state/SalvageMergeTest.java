@@ -13,9 +13,11 @@ import io.curie.crdt.RecordDiff;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.RemovedEntries;
 import io.curie.crdt.VersionVector;
+import io.curie.partition.stream.BranchTip;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -216,15 +218,31 @@ final class SalvageMergeTest {
     assertThat(rejoinAfterUnarchivedFloor(new PartitionCopy())).containsExactly(SHARED_KEY);
   }
 
+  @Test
+  void unarchivedFloorLeavesNoTraceOfItsAmount() {
+    var cluster = new PartitionCopy();
+    var otherCluster = new PartitionCopy();
+
+    assertThat(createSalvageWithUnarchivedFloor(cluster, 100, 5).encodeRecords())
+        .isEqualTo(createSalvageWithUnarchivedFloor(otherCluster, 5, 100).encodeRecords());
+    assertThat(cluster.encodeRecords()).isEqualTo(otherCluster.encodeRecords());
+  }
+
   private static List<RecordKey> rejoinAfterUnarchivedFloor(PartitionCopy cluster) {
+    return cluster.rejoin(createSalvageWithUnarchivedFloor(cluster, 100, 5), Long.MAX_VALUE);
+  }
+
+  private static PartitionCopy createSalvageWithUnarchivedFloor(
+      PartitionCopy cluster, int removedAmount, int laterAmount) {
     var salvage = new PartitionCopy();
     salvage.startBranch(SALVAGED_ACTOR, 1);
-    salvage.update(SALVAGED_ACTOR, SHARED_KEY, builder().set("name", "A").increment("count", 100));
+    salvage.update(
+        SALVAGED_ACTOR, SHARED_KEY, builder().set("name", "A").increment("count", removedAmount));
     cluster.join(salvage);
-    salvage.update(SALVAGED_ACTOR, SHARED_KEY, builder().increment("count", 5));
+    salvage.update(SALVAGED_ACTOR, SHARED_KEY, builder().increment("count", laterAmount));
     cluster.update(SECOND_DEAD_ACTOR, SHARED_KEY, builder().unset("count"));
     cluster.records.replaceAll((_, record) -> record.pruneFloors((_, _) -> true));
-    return cluster.rejoin(salvage, Long.MAX_VALUE);
+    return salvage;
   }
 
   @Test
@@ -280,6 +298,34 @@ final class SalvageMergeTest {
       }
     }
     assertThat(exactCount > 50).isEqualTo(!isRolledBack);
+  }
+
+  @Test
+  @ExpectedToFail(
+      "a trimmed history does not tell a continued counter from one that a rollback restarted")
+  void lastReplicatedCounterIsExactWithATrimmedHistory() {
+    var salvage = new PartitionCopy();
+    var cluster = new PartitionCopy();
+    salvage.startBranch(SALVAGED_ACTOR, 1);
+    salvage.update(SALVAGED_ACTOR, SHARED_KEY, builder().set("name", "A"));
+    salvage.update(SALVAGED_ACTOR, SHARED_KEY, builder().increment("count", 100));
+    cluster.join(salvage);
+    salvage.update(SALVAGED_ACTOR, SHARED_KEY, builder().increment("count", 5));
+    salvage.trimHistory(SALVAGED_ACTOR);
+
+    cluster.rejoin(salvage, Long.MAX_VALUE);
+
+    assertThat(cluster.read(SHARED_KEY).fields().get("count")).isEqualTo(Value.of(105));
+  }
+
+  @Test
+  @ExpectedToFail("a backup whose history release 0.1.0 trimmed counts as another branch")
+  void backupWithATrimmedHistoryContainsItsEarlierTip() {
+    var backup = new PartitionCopy();
+    backup.startBranch(SALVAGED_ACTOR, 1);
+    backup.trimHistory(SALVAGED_ACTOR);
+
+    assertThat(backup.toCopy().containsTip(new BranchTip(SALVAGED_ACTOR, 1, 1))).isTrue();
   }
 
   @Test
@@ -357,6 +403,10 @@ final class SalvageMergeTest {
               .retiredActors());
       sequences = sequences.max(merge.salvagedSequences());
       return incompleteKeys;
+    }
+
+    List<ByteBuffer> encodeRecords() {
+      return records.values().stream().map(record -> ByteBuffer.wrap(record.toBytes())).toList();
     }
 
     RecordBody read(RecordKey key) {
