@@ -8,6 +8,8 @@
   its entries to candidates that lack them.
 - **Rejected:** a bound from the later frames alone says nothing about an idle group or a lost vote. A bound without the later entries still blocks a group
   whose intact replica lagged, which it does whenever nodes stop one after the other.
+- **Regression:** an independent tester of the fix killed a refilled node before its checkpoint, and it halted at every start. The replay of a long log met later entries before
+  the refill of the lost one, and applied that one without its data. It now restores entries only in index order.
 - **Cost:** about 6 bytes per frame, 7 more per group in the previous frame, and one per update. Two record types, and an optional part of a checkpoint's replica.
   A damaged log is read up to twice more at the start. Speed was not measured.
 - **Limit:** nothing covers the last frame, or one with a start or a replica's creation or destruction. Such damage still makes the whole shard recovering. On two nodes

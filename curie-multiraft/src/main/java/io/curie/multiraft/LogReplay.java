@@ -2,7 +2,9 @@ package io.curie.multiraft;
 
 import io.curie.raft.Entry;
 import io.curie.raft.LogUpdate;
+import io.curie.raft.RaftLog;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -18,6 +20,7 @@ final class LogReplay {
   private final ShardLog log;
   private final long windowBytes;
   private final Queue<LoadedUpdate> window = new ArrayDeque<>();
+  private final Map<GroupReplica<?>, Long> restoredIndexes = new HashMap<>();
   private Entry placeholder = new Entry(0, Entry.Type.COMMAND, new byte[0]);
   private long loadedBytes;
 
@@ -68,6 +71,10 @@ final class LogReplay {
   }
 
   private void restoreUpdate(GroupReplica<?> replica, LogUpdate update) {
+    // After a gap, an entry can precede the refill of earlier ones. That refill repeats it.
+    if (update.firstIndex() > findRestoredIndex(replica) + 1) {
+      return;
+    }
     long lastIndex = replica.raft.getLog().replaceEntries(update.firstIndex(), update.entries());
     // The control group's commands are small, and need a started shard.
     if (lastIndex > 0 && replica.getId() != GroupHost.CONTROL_GROUP) {
@@ -80,6 +87,21 @@ final class LogReplay {
       loadedBytes -= oldest.sizeBytes();
       applyThrough(oldest.replica(), oldest.lastIndex());
     }
+  }
+
+  /** Returns the index up to which the log of {@code replica} has no placeholder. */
+  private long findRestoredIndex(GroupReplica<?> replica) {
+    RaftLog raftLog = replica.raft.getLog();
+    long index = Math.max(raftLog.getBaseIndex(), restoredIndexes.getOrDefault(replica, 0L));
+    while (index < raftLog.getLastIndex() && !isPlaceholder(raftLog.getEntry(index + 1))) {
+      index++;
+    }
+    restoredIndexes.put(replica, index);
+    return index;
+  }
+
+  private static boolean isPlaceholder(Entry entry) {
+    return entry.type() == Entry.Type.COMMAND && entry.data().length == 0;
   }
 
   /**

@@ -92,6 +92,31 @@ final class DamagedFramesTest {
     verifyConvergence();
   }
 
+  /** The log then holds later entries before the lost one, and exceeds the replay's window. */
+  @Test
+  void refilledReplicaRestartsBeforeItsCheckpoint() {
+    createCluster(1);
+    third.crash();
+    first.crash();
+    first.retainedLogBytes = 1 << 20;
+    first.start();
+    cluster.runFor(2_000);
+    writeCommands(GROUP, 400);
+    second.crash();
+    corruptCommand(second, 200);
+    second.checkpointDelayMicros = 10_000_000;
+    second.start();
+    cluster.runUntil(5_000, () -> !second.getGroup(GROUP).isRecovering());
+    cluster.runFor(100);
+    assertThat(second.stateMachines.get(GROUP).installCount).isZero();
+
+    second.crash();
+    second.checkpointDelayMicros = 0;
+    startNodes(second, third);
+
+    verifyConvergence();
+  }
+
   /** The history fails the test if a leader lacks a command, or a replica applies another one. */
   @ParameterizedTest(name = "seed={0}")
   @MethodSource("listSeeds")

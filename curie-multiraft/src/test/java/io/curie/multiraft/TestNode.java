@@ -37,6 +37,7 @@ final class TestNode implements Clock, Network {
   int minSyncMicros = 100;
   int maxSyncMicros = 3_000;
   long checkpointBytes = 16 << 10;
+  long retainedLogBytes = 8 << 10;
   long checkpointDelayMicros;
 
   private final TestCluster cluster;
@@ -66,7 +67,8 @@ final class TestNode implements Clock, Network {
     wakeUpMicros = -1;
     var config = new ClusterConfig(List.of(), 1, 1, new byte[0]);
     var tuning =
-        new Tuning(checkpointBytes, 8 << 10, 0, 0, 0, 256, 0, 128 << 20, Duration.ofDays(1));
+        new Tuning(
+            checkpointBytes, retainedLogBytes, 0, 0, 0, 256, 0, 128 << 20, Duration.ofDays(1));
     var environment =
         new Environment(
             new Address(0, id, 0), config, tuning, this, scheduler, cluster.random, this);
