@@ -8,8 +8,10 @@
 - **Fix:** if no majority has space, the leader sends its log to a full follower that has over 128 MiB free. It refuses clients' writes as before, and now
   also stages no deltas, so that log stays short.
   A full follower that needs a snapshot gets one on the same condition. It first compacts the partition's cleared records, so it needs room mainly for their growth.
+- **Regression:** an independent tester of the fix found that a snapshot which did not fit never ended. The leader spooled every later write for it, and started no other
+  snapshot of that partition. A transfer to a full node now ends once the majority no longer needs it, or after 10 s without progress.
 - **Cost:** a full node can use half of its reserve. Reads of a partition wait for that snapshot.
 - **Still open:** a follower with less space cannot help. Reads then stop if the second node fails with an admission pending, or with the third.
   An admission cannot be applied outside the log. The follower could acknowledge entries without storing them, but the loss of the leader's disk would then
   stop the partition for good, where now it loses nothing. Syncing the commit index before each acknowledgment would help only sites without remote writes.
-- **Tests:** `DiskReserveTest`.
+- **Tests:** `DiskReserveTest`, `GroupHostTest.snapshotThatStallsOnAFullDiskEnds`.

@@ -67,7 +67,15 @@ final class SnapshotSender {
     return isRejected
         || silentTicks > TIMEOUT_TICKS
         || (isInstalled() && leader.isCaughtUp(node))
-        || (!mayUseReserve && leader.needsDiskReserve(node));
+        || isStoppedByFullDisk();
+  }
+
+  /** A transfer that waits for space would spool every entry, and keep others from starting. */
+  private boolean isStoppedByFullDisk() {
+    boolean isReclaimingSpace = mayUseReserve && acknowledgedCount == 0;
+    return leader.isDiskFull(node)
+        && (mayUseReserve != leader.needsDiskReserve(node)
+            || (stalledTicks > TIMEOUT_TICKS && !isReclaimingSpace));
   }
 
   boolean belongsTo(Leader currentLeader) {

@@ -451,6 +451,28 @@ final class GroupHostTest {
     assertThat(leader.getGroup(GROUP).hasDiskSpace()).isTrue();
   }
 
+  @ParameterizedTest(name = "startsInReserve={0}")
+  @ValueSource(booleans = {false, true})
+  void snapshotThatStallsOnAFullDiskEnds(boolean startsInReserve) {
+    third.setDiskNearlyFull(true);
+    cluster.runFor(1_000);
+    writeCommands(1_000);
+    cluster.setIsolated(second.id, startsInReserve);
+    third.setDiskNearlyFull(startsInReserve);
+    cluster.runUntil(3_000, () -> !third.getGroup(GROUP).hasState());
+    third.setDiskFull(true);
+    cluster.setIsolated(second.id, false);
+    cluster.runFor(startsInReserve ? 1_000 : 11_000);
+
+    writeCommands(1);
+    long index = first.getGroup(GROUP).getLastIndex();
+    writeCommands(500);
+
+    assertThat(first.host.holdsEntry(GROUP, index)).as("the leader spools entries").isFalse();
+    third.setDiskFull(false);
+    third.setDiskNearlyFull(false);
+  }
+
   /** Commits on the first two nodes only, then damages the second while the first is down. */
   private void verifyDamagedReplicaAbstains(Runnable damage) {
     cluster.runFor(2_000);

@@ -167,6 +167,10 @@ final class TestNode implements Clock, Network {
     disk.damage(kind, cluster.random);
   }
 
+  void setDiskNearlyFull(boolean isNearlyFull) {
+    disk.setNearlyFull(isNearlyFull);
+  }
+
   void setDiskFull(boolean isFull) {
     disk.setFull(isFull);
     storage.setFull(isFull);

@@ -92,11 +92,12 @@ public final class Leader implements Role {
 
   /** Returns whether nothing can commit unless {@code node} puts a snapshot on its full disk. */
   public boolean needsDiskReserve(int node) {
+    return isDiskFull(node) && local.getMembership().isVoter(node) && isBlockedByFullDisk();
+  }
+
+  public boolean isDiskFull(int node) {
     Replicator replicator = findReplicator(node);
-    return replicator != null
-        && !replicator.hasDiskSpace()
-        && otherVoters.contains(replicator)
-        && isBlockedByFullDisk();
+    return replicator != null && !replicator.hasDiskSpace();
   }
 
   /** Resumes replication to {@code node} after the durable snapshot at {@code index}. */
