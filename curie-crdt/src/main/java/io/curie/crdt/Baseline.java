@@ -342,7 +342,7 @@ final class Baseline {
     return context == null ? null : context.getValues();
   }
 
-  private List<Entry> listCounterEntries(byte[] path) {
+  List<Entry> listCounterEntries(byte[] path) {
     byte[] prefix = EntryKey.appendKind(path, EntryKey.COUNTER);
     return context == null ? reader.list(prefix) : context.listCounterEntries(prefix);
   }

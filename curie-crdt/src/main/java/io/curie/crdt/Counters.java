@@ -1,5 +1,8 @@
 package io.curie.crdt;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.hash.Hashing;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.MalformedDataException;
@@ -7,6 +10,7 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,11 +18,14 @@ import org.jspecify.annotations.Nullable;
  * total holds the run's sum. A floor holds the sum that a remove observed, which is subtracted, so
  * that a concurrent increment brings back only itself.
  *
- * <p>A copied value is an assignment: a run that no increment continues, and whose key has the
- * value that it replaced. Concurrent assignments of one value count once.
+ * <p>A copied value adds its difference in a run that no increment continues. Its id names the
+ * value and the state that it observed, and runs with one id count once.
+ *
+ * <p>The choice of a number in a conflict is an assignment: a run that no increment continues, and
+ * whose key has the value that it replaced. Concurrent assignments of one value count once.
  *
  * <pre>
- * run         = dot [ASSIGNMENT bytes(replaced amount)]
+ * run         = dot [ASSIGNMENT bytes(replaced amount) | DIFFERENCE long(id)]
  * total value = amount
  * floor value = varint(sequence of the observed total) amount
  * amount      = two's complement, big-endian, of any length
@@ -27,7 +34,39 @@ import org.jspecify.annotations.Nullable;
 final class Counters {
   private static final int ASSIGNMENT = 2;
 
+  private static final int DIFFERENCE = 3;
+
   private Counters() {}
+
+  static byte[] createDifferenceKey(byte[] path, Dot run, long id) {
+    var writer = new ByteWriter().writeRaw(path).writeByte(EntryKey.COUNTER);
+    DotCodec.encode(run, writer);
+    return writer.writeByte(DIFFERENCE).writeLong(id).writeByte(EntryKey.TOTAL).toByteArray();
+  }
+
+  /** Returns null unless {@code entry} is the total or the floor of a difference. */
+  static @Nullable Long findDifferenceId(Entry entry) {
+    ByteReader suffix = entry.readKeySuffix();
+    DotCodec.decode(suffix);
+    return suffix.readByte() == DIFFERENCE ? suffix.readLong() : null;
+  }
+
+  /** Returns an id that two sites share if they add {@code amount} to the same increments. */
+  static long computeDifferenceId(List<Entry> observed, BigInteger amount) {
+    var message = new ByteWriter().writeBytes(amount.toByteArray());
+    Set<Long> ids = new TreeSet<>();
+    for (Entry entry : observed) {
+      Long id = findDifferenceId(entry);
+      if (id == null || entry.isFloor()) {
+        DotCodec.encode(getRun(entry), message.writeBoolean(entry.isFloor()));
+        message.writeVarLong(getLastSequence(entry)).writeBytes(getAmount(entry).toByteArray());
+      } else {
+        ids.add(id);
+      }
+    }
+    ids.forEach(message::writeLong);
+    return Hashing.sha256().hashBytes(message.toByteArray()).asLong();
+  }
 
   static byte[] createTotalKey(byte[] path, Dot run) {
     var writer = new ByteWriter().writeRaw(path).writeByte(EntryKey.COUNTER);
@@ -62,8 +101,13 @@ final class Counters {
   static Entry moveToRun(Entry entry, Dot run, BigInteger base, Stamp stamp) {
     byte[] path = entry.copyPrefix(entry.pathLength());
     BigInteger replaced = findReplacedAmount(entry);
+    Long id = findDifferenceId(entry);
     byte[] key =
-        replaced == null ? createTotalKey(path, run) : createAssignmentKey(path, run, replaced);
+        id != null
+            ? createDifferenceKey(path, run, id)
+            : replaced == null
+                ? createTotalKey(path, run)
+                : createAssignmentKey(path, run, replaced);
     key[key.length - 1] = (byte) (entry.isFloor() ? EntryKey.FLOOR : EntryKey.TOTAL);
     var writer = new ByteWriter().writeRaw(key);
     if (entry.isFloor()) {
@@ -112,8 +156,16 @@ final class Counters {
     BigInteger sum = BigInteger.ZERO;
     List<BigInteger> assigned = new ArrayList<>();
     BigInteger base = null;
+    Multiset<Long> differenceIds = null;
     for (Entry entry : entries) {
       BigInteger replaced = findReplacedAmount(entry);
+      Long id = findDifferenceId(entry);
+      if (id != null) {
+        differenceIds = differenceIds == null ? HashMultiset.create() : differenceIds;
+        if (entry.isFloor() ? differenceIds.remove(id, 1) > 1 : differenceIds.add(id, 1) > 0) {
+          continue;
+        }
+      }
       if (replaced == null) {
         sum = entry.isFloor() ? sum.subtract(getAmount(entry)) : sum.add(getAmount(entry));
       } else if (entry.isFloor()) {

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 /** Collects the entries that one mutation adds to a record and removes from it. */
 final class DeltaBuilder {
   static final byte[] NO_VALUE = {};
+
+  /** Each difference stays in its record and in every context until the counter is removed. */
+  private static final int MAX_DIFFERENCE_COUNT = 16;
 
   private final CrdtRecord record;
   private final EntryReader reader;
@@ -355,7 +359,8 @@ final class DeltaBuilder {
       if (entry.isTotal()
           && entry.getDot().actor() == stamp.dot().actor()
           && entry.getDot().sequence() > restartSequence
-          && Counters.findReplacedAmount(entry) == null) {
+          && Counters.findReplacedAmount(entry) == null
+          && Counters.findDifferenceId(entry) == null) {
         removedSize += entry.getDataSize();
         add(
             entry.copyPrefix(entry.keyLength()),
@@ -372,6 +377,23 @@ final class DeltaBuilder {
     checkCounterRange(Counters.getValue(reader.list(prefix)), value.subtract(observedValue));
     clear(prefix);
     add(Counters.createAssignmentKey(path, stamp.dot(), observedValue), value.toByteArray());
+  }
+
+  /**
+   * Like an increment, but one {@code amount} counts once for the same {@code observed} entries.
+   */
+  void addCounterDifference(byte[] path, List<Entry> observed, BigInteger amount) {
+    List<Entry> entries = reader.list(EntryKey.appendKind(path, EntryKey.COUNTER));
+    if (entries.stream().map(Counters::findDifferenceId).filter(Objects::nonNull).distinct().count()
+        >= MAX_DIFFERENCE_COUNT) {
+      incrementCounter(path, amount);
+      return;
+    }
+    checkCounterRange(Counters.getValue(entries), amount);
+    add(
+        Counters.createDifferenceKey(
+            path, stamp.dot(), Counters.computeDifferenceId(observed, amount)),
+        amount.toByteArray());
   }
 
   private static void checkCounterRange(BigInteger value, BigInteger amount) {
@@ -392,7 +414,11 @@ final class DeltaBuilder {
         add(
             rules.isLegacy()
                 ? Counters.createTotalKey(path, stamp.dot())
-                : Counters.createAssignmentKey(path, stamp.dot(), BigInteger.ZERO),
+                : Counters.createDifferenceKey(
+                    path,
+                    stamp.dot(),
+                    Counters.computeDifferenceId(
+                        reader.list(EntryKey.appendKind(path, EntryKey.COUNTER)), amount)),
             amount.toByteArray());
       }
     }

@@ -257,7 +257,7 @@ final class ValueAssigner {
     }
   }
 
-  /** A plain number increments the counter, and a copied counter replaces it. */
+  /** Adds the difference from the observed value. That of a copied counter is idempotent. */
   private void assignCounter(byte[] path, TypedValue number, boolean wasAbsent) {
     BigInteger value = toInteger(number);
     BigInteger observedValue = baseline.getCounterValue(path);
@@ -267,10 +267,11 @@ final class ValueAssigner {
       }
       delta.checkMayReplace();
     }
+    baseline.checkCounterRemains(path);
     if (number.type() == TypedValue.Type.COUNTER && !isLegacy) {
-      delta.assignCounter(path, observedValue, value);
+      delta.addCounterDifference(
+          path, baseline.listCounterEntries(path), value.subtract(observedValue));
     } else {
-      baseline.checkCounterRemains(path);
       delta.incrementCounter(path, value.subtract(observedValue));
     }
   }

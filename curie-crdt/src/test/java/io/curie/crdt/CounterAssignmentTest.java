@@ -1,6 +1,7 @@
 package io.curie.crdt;
 
 import static io.curie.protocol.Update.builder;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +15,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -73,11 +76,11 @@ final class CounterAssignmentTest {
         .containsExactly(Value.of(3), Value.of(5));
   }
 
-  /** An increment, or else a copy or unset, which removes the writes in {@code observed}. */
-  private record Write(Dot dot, long amount, boolean isCopy, VersionVector observed) {}
+  /** Writes with one {@code id} count once. An unset removes the writes in {@code observed}. */
+  private record Write(Dot dot, long amount, UUID id, VersionVector observed) {}
 
   @Test
-  void counterIsItsSurvivingCopyPlusTheSurvivingIncrements() {
+  void counterIsTheSumOfItsDistinctSurvivingWrites() {
     Seeds.runEach(
         300,
         seed -> {
@@ -89,41 +92,52 @@ final class CounterAssignmentTest {
             Replica site = sites.get(random.nextInt(sites.size()));
             site.join(sites.get(random.nextInt(sites.size())));
             checkValue(site, writes);
-            writes.add(runWrite(site, random));
+            writes.add(runWrite(site, random, writes));
             checkValue(site, writes);
           }
         });
   }
 
-  private static Write runWrite(Replica site, Random random) {
+  private static Write runWrite(Replica site, Random random, List<Write> writes) {
     VersionVector observed = site.sequences;
+    Map<UUID, Long> live = mapLiveAmounts(site, writes);
     int amount = 1 + random.nextInt(3);
     int choice = random.nextInt(4);
+    var id = new UUID(0, writes.size());
     if (choice == 0) {
-      return new Write(site.update(builder().unset("count")).getDot(), 0, false, observed);
+      return new Write(site.update(builder().unset("count")).getDot(), 0, id, observed);
     }
     if (choice == 1 && !Value.of(amount).equals(site.read().fields().get(FIELD))) {
-      return new Write(copyCounter(site, amount).getDot(), amount, true, observed);
+      UUID copyId = UUID.nameUUIDFromBytes((live + " " + amount).getBytes(UTF_8));
+      return new Write(
+          copyCounter(site, amount).getDot(),
+          amount - sumAmounts(live),
+          copyId,
+          VersionVector.EMPTY);
     }
     Dot dot = site.update(builder().increment("count", amount)).getDot();
-    return new Write(dot, amount, false, VersionVector.EMPTY);
+    return new Write(dot, amount, id, VersionVector.EMPTY);
+  }
+
+  private static Map<UUID, Long> mapLiveAmounts(Replica site, List<Write> writes) {
+    List<Write> known =
+        writes.stream().filter(each -> each.dot.isCoveredBy(site.sequences)).toList();
+    Map<UUID, Long> amounts = new TreeMap<>();
+    known.stream()
+        .filter(each -> known.stream().noneMatch(other -> each.dot.isCoveredBy(other.observed)))
+        .filter(each -> each.amount != 0)
+        .forEach(each -> amounts.put(each.id, each.amount));
+    return amounts;
+  }
+
+  private static long sumAmounts(Map<UUID, Long> amounts) {
+    return amounts.values().stream().mapToLong(Long::longValue).sum();
   }
 
   private static void checkValue(Replica site, List<Write> writes) {
-    List<Write> known =
-        writes.stream().filter(each -> each.dot.isCoveredBy(site.sequences)).toList();
-    List<Write> live =
-        known.stream()
-            .filter(each -> known.stream().noneMatch(other -> each.dot.isCoveredBy(other.observed)))
-            .toList();
-    long[] copies =
-        live.stream().filter(Write::isCopy).mapToLong(Write::amount).distinct().toArray();
-    if (copies.length <= 1) {
-      long sum =
-          live.stream().filter(each -> !each.isCopy).mapToLong(Write::amount).sum()
-              + (copies.length == 0 ? 0 : copies[0]);
-      assertThat(site.read().fields().get(FIELD)).isEqualTo(sum == 0 ? null : Value.of(sum));
-    }
+    Map<UUID, Long> live = mapLiveAmounts(site, writes);
+    assertThat(site.read().fields().get(FIELD))
+        .isEqualTo(live.isEmpty() ? null : Value.of(sumAmounts(live)));
   }
 
   private static Delta copyCounter(Replica site, int value) {

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Copies records through {@link RecordContent}. */
 final class RecordCopyTest {
@@ -170,6 +171,54 @@ final class RecordCopyTest {
           Replica.converge(sites);
           assertThat(sites).extracting(RecordCopyTest::readCount).containsOnly(readCount(sites[0]));
         });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100,-30,0,72", "5,3,3,13", "5,0,10,17"})
+  void copiesOfDifferentStatesKeepEveryIncrement(
+      int initial, int eastAmount, int westAmount, int expected) {
+    var east = new Replica(0);
+    var west = new Replica(1);
+    east.update(builder().increment("count", initial));
+    west.join(east);
+    east.update(builder().increment("count", eastAmount));
+    west.update(builder().increment("count", westAmount));
+    copyCounter(east, initial + eastAmount + 1);
+    copyCounter(west, initial + westAmount + 1);
+    east.join(west);
+    assertThat(readCount(east)).isEqualTo(expected);
+  }
+
+  @Test
+  void copyRestoresNoRemovedIncrement() {
+    var east = new Replica(0);
+    var west = new Replica(1);
+    copyCounter(east, 100);
+    west.join(east);
+    east.update(builder().unset("count"));
+    copyCounter(west, 101);
+    east.join(west);
+    assertThat(readCount(east)).isOne();
+  }
+
+  @Test
+  void equalSeriesOfCopiesCountOnce() {
+    assertSeriesCountsOnce(16);
+  }
+
+  @Test
+  @ExpectedToFail("after 16 copies, a counter takes further ones as ordinary increments")
+  void longEqualSeriesOfCopiesCountOnce() {
+    assertSeriesCountsOnce(17);
+  }
+
+  private static void assertSeriesCountsOnce(int copyCount) {
+    Replica[] sites = {new Replica(0), new Replica(1)};
+    for (Replica site : sites) {
+      IntStream.rangeClosed(1, copyCount).forEach(value -> copyCounter(site, value));
+    }
+    Replica.converge(sites);
+    assertThat(readCount(sites[0])).isEqualTo(copyCount);
   }
 
   private static long readCount(Replica site) {
