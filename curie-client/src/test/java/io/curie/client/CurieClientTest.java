@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -171,8 +172,16 @@ final class CurieClientTest {
   }
 
   @Test
-  void refusesIterableThatIsNoCollection() {
-    Iterable<Object> scalarNode = Collections::emptyIterator;
+  void refusesTreeNodeButNoOtherIterable() {
+    class TreeNode implements Iterable<TreeNode> {
+      @Override
+      public Iterator<TreeNode> iterator() {
+        return Collections.emptyIterator();
+      }
+    }
+    var scalarNode = new TreeNode();
+    Iterable<String> names = List.of("Ann")::iterator;
+    assertThat(Value.from(names)).isEqualTo(Value.from(List.of("Ann")));
     ClientAssertions.assertFails(
         ErrorCode.INVALID_REQUEST, () -> Update.builder().set("name", scalarNode));
   }

@@ -1,5 +1,6 @@
 package io.curie.protocol;
 
+import java.lang.reflect.ParameterizedType;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -23,7 +24,8 @@ final class JavaValues {
       return Value.of(flag);
     } else if (object instanceof Number number) {
       return new Value.NumberValue(number.toString());
-    } else if (object instanceof Collection<?> items) {
+    } else if (object instanceof Iterable<?> items
+        && (items instanceof Collection<?> || !isTreeNode(items))) {
       List<Value> elements = new ArrayList<>();
       items.forEach(item -> elements.add(toValue(item, depth + 1)));
       return new Value.ArrayValue(elements);
@@ -35,5 +37,18 @@ final class JavaValues {
       return new Value.ObjectValue(members);
     }
     throw CurieException.invalidRequest(object.getClass().getName() + " has no JSON equivalent");
+  }
+
+  /** A JSON node or a path iterates over its own type, which omits a scalar's value. */
+  private static boolean isTreeNode(Iterable<?> items) {
+    try {
+      return items.getClass().getMethod("iterator").getGenericReturnType()
+              instanceof ParameterizedType iterator
+          && iterator.getActualTypeArguments()[0] instanceof Class<?> element
+          && Iterable.class.isAssignableFrom(element)
+          && element.isInstance(items);
+    } catch (NoSuchMethodException e) {
+      throw new LinkageError("an Iterable has no iterator", e);
+    }
   }
 }

@@ -102,9 +102,10 @@ public sealed interface Value {
 
   /**
    * Converts a {@code Value}, null, {@code Boolean}, {@code Number}, {@code String}, {@code
-   * Collection} or {@code Map} with string keys, recursively.
+   * Iterable} or {@code Map} with string keys, recursively.
    *
-   * @throws CurieException for any other type, and for NaN and infinities
+   * @throws CurieException for any other type, for an iterable of its own type such as a JSON node,
+   *     and for NaN and infinities
    */
   static Value from(@Nullable Object object) {
     return JavaValues.toValue(object, 0);
