@@ -5,12 +5,14 @@
 
 | History | Before | Now |
 | --- | --- | --- |
-| Of the counter 2 and the register 7, one user discards the counter and another sets 7 | 5 | 7, also across sites: a `set` that resolves a conflict writes an assignment, as an import does |
-| Both set 7 | 12 | 7 |
+| Of the counter 2 and the register 7, one user discards the counter and another sets 7 | 5 | 412 in one site. Across sites 7, because the `set` writes a resolution that keeps the counter. |
+| Both set 7 | 12 | 7: equal differences from one state count once |
 | 5 is read, unset in the same site, and saved as 3 | -2 | 412 |
 | An absent field is read, incremented by 3, and set to 5 | 8 | A conflict, as across sites |
 
 - **Unchanged:** If another site unsets the 5 concurrently, -2 remains, and two forms that each enter 3 in a new counter give 6. Both follow the rule that an edit
   is an increment. Saving the whole number instead would bring removed increments back, or lose one of two edits from 5 to 6.
+- **Failed attempt:** In commit 797c7fff, the `set` replaced the observed runs by their sum, and the merge guessed a common base. An independent tester showed
+  that this lost or doubled increments if the reads differed. The property test had skipped exactly those merges.
 - **Cost:** A form that changes a removed counter must be read again.
 - **Tests:** `CounterAssignmentTest`.

@@ -299,8 +299,6 @@ final class Baseline {
         if (total != null) {
           remaining.add(total);
         }
-      } else if (Counters.findReplacedAmount(entry) != null) {
-        return; // An assignment has taken the place of the base.
       }
     }
     if (!Counters.getValue(remaining).equals(getCounterValue(path))) {

@@ -7,7 +7,6 @@ import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.MalformedDataException;
 import java.math.BigInteger;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -18,22 +17,18 @@ import org.jspecify.annotations.Nullable;
  * total holds the run's sum. A floor holds the sum that a remove observed, which is subtracted, so
  * that a concurrent increment brings back only itself.
  *
- * <p>A copied value adds its difference in a run that no increment continues. Its id names the
- * value and the state that it observed, and runs with one id count once.
- *
- * <p>The choice of a number in a conflict is an assignment: a run that no increment continues, and
- * whose key has the value that it replaced. Concurrent assignments of one value count once.
+ * <p>A copied value, or one that resolves a conflict, adds its difference in a run that no
+ * increment continues. Its id names the value and the state that it observed, and runs with one id
+ * count once.
  *
  * <pre>
- * run         = dot [ASSIGNMENT bytes(replaced amount) | DIFFERENCE long(id)]
+ * run         = dot [DIFFERENCE long(id)]
  * total value = amount
  * floor value = varint(sequence of the observed total) amount
  * amount      = two's complement, big-endian, of any length
  * </pre>
  */
 final class Counters {
-  private static final int ASSIGNMENT = 2;
-
   private static final int DIFFERENCE = 3;
 
   private Counters() {}
@@ -74,20 +69,6 @@ final class Counters {
     return writer.writeByte(EntryKey.TOTAL).toByteArray();
   }
 
-  static byte[] createAssignmentKey(byte[] path, Dot run, BigInteger replacedAmount) {
-    var writer = new ByteWriter().writeRaw(path).writeByte(EntryKey.COUNTER);
-    DotCodec.encode(run, writer);
-    writer.writeByte(ASSIGNMENT).writeBytes(replacedAmount.toByteArray());
-    return writer.writeByte(EntryKey.TOTAL).toByteArray();
-  }
-
-  /** Returns null unless {@code entry} is the total or the floor of an assignment. */
-  static @Nullable BigInteger findReplacedAmount(Entry entry) {
-    ByteReader suffix = entry.readKeySuffix();
-    DotCodec.decode(suffix);
-    return suffix.readByte() == ASSIGNMENT ? readAmount(new ByteReader(suffix.readBytes())) : null;
-  }
-
   /** Returns the floor that removes all increments of {@code total}, with its stamp. */
   static Entry createFloor(Entry total) {
     var value = new ByteWriter().writeVarLong(total.getDot().sequence());
@@ -100,14 +81,8 @@ final class Counters {
   /** Returns a total or a floor as one of {@code run}, with its amount lowered by {@code base}. */
   static Entry moveToRun(Entry entry, Dot run, BigInteger base, Stamp stamp) {
     byte[] path = entry.copyPrefix(entry.pathLength());
-    BigInteger replaced = findReplacedAmount(entry);
     Long id = findDifferenceId(entry);
-    byte[] key =
-        id != null
-            ? createDifferenceKey(path, run, id)
-            : replaced == null
-                ? createTotalKey(path, run)
-                : createAssignmentKey(path, run, replaced);
+    byte[] key = id != null ? createDifferenceKey(path, run, id) : createTotalKey(path, run);
     key[key.length - 1] = (byte) (entry.isFloor() ? EntryKey.FLOOR : EntryKey.TOTAL);
     var writer = new ByteWriter().writeRaw(key);
     if (entry.isFloor()) {
@@ -154,11 +129,8 @@ final class Counters {
   /** Returns the value of a counter whose {@code entries} have no orphan floor. */
   static BigInteger getValue(List<Entry> entries) {
     BigInteger sum = BigInteger.ZERO;
-    List<BigInteger> assigned = new ArrayList<>();
-    BigInteger base = null;
     Multiset<Long> differenceIds = null;
     for (Entry entry : entries) {
-      BigInteger replaced = findReplacedAmount(entry);
       Long id = findDifferenceId(entry);
       if (id != null) {
         differenceIds = differenceIds == null ? HashMultiset.create() : differenceIds;
@@ -166,21 +138,7 @@ final class Counters {
           continue;
         }
       }
-      if (replaced == null) {
-        sum = entry.isFloor() ? sum.subtract(getAmount(entry)) : sum.add(getAmount(entry));
-      } else if (entry.isFloor()) {
-        assigned.remove(getAmount(entry));
-      } else {
-        assigned.add(getAmount(entry));
-        base = base == null ? replaced : base.min(replaced);
-      }
-    }
-    if (base != null && !assigned.isEmpty()) {
-      // Each distinct value adds its difference from the value that they all replaced.
-      sum = sum.add(base);
-      for (BigInteger amount : Set.copyOf(assigned)) {
-        sum = sum.add(amount.subtract(base));
-      }
+      sum = entry.isFloor() ? sum.subtract(getAmount(entry)) : sum.add(getAmount(entry));
     }
     return sum;
   }

@@ -359,7 +359,6 @@ final class DeltaBuilder {
       if (entry.isTotal()
           && entry.getDot().actor() == stamp.dot().actor()
           && entry.getDot().sequence() > restartSequence
-          && Counters.findReplacedAmount(entry) == null
           && Counters.findDifferenceId(entry) == null) {
         removedSize += entry.getDataSize();
         add(
@@ -369,14 +368,6 @@ final class DeltaBuilder {
       }
     }
     add(Counters.createTotalKey(path, stamp.dot()), amount.toByteArray());
-  }
-
-  /** Replaces the observed counter, whose value was {@code observedValue}, by an assignment. */
-  void assignCounter(byte[] path, BigInteger observedValue, BigInteger value) {
-    byte[] prefix = EntryKey.appendKind(path, EntryKey.COUNTER);
-    checkCounterRange(Counters.getValue(reader.list(prefix)), value.subtract(observedValue));
-    clear(prefix);
-    add(Counters.createAssignmentKey(path, stamp.dot(), observedValue), value.toByteArray());
   }
 
   /**

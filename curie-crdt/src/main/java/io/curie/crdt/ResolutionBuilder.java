@@ -61,13 +61,18 @@ final class ResolutionBuilder {
         List<Field> values =
             new Field(kept, member.pathLength())
                 .groupValues().stream().flatMap(List::stream).toList();
-        delta.add(
-            EntryKey.appendKind(
-                kept.getFirst().copyPrefix(member.pathLength()), EntryKey.RESOLUTION),
-            new ResolutionBuilder(delta, baseline, member).createResolution(values).toBytes());
+        new ResolutionBuilder(delta, baseline, member).addKeepingResolution(values);
       }
       addMemberResolutions(member, shared);
     }
+  }
+
+  /**
+   * Adds a resolution that discards nothing new, but opposes a concurrent discard of {@code kept}.
+   */
+  void addKeepingResolution(List<Field> kept) {
+    byte[] path = field.entries().getFirst().copyPrefix(field.pathLength());
+    delta.add(EntryKey.appendKind(path, EntryKey.RESOLUTION), createResolution(kept).toBytes());
   }
 
   private Resolution createResolution(List<Field> kept) {

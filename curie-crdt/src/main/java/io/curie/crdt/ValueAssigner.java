@@ -160,9 +160,7 @@ final class ValueAssigner {
       case EntryKey.ELEMENT -> assignElements(path, typed.value());
       case EntryKey.COUNTER -> {
         if (!isLegacy && baseline.getValues().containsConflict(path)) {
-          // Another user may discard the counter, or choose the same number.
-          delta.checkMayReplace();
-          delta.assignCounter(path, baseline.getCounterValue(path), toInteger(typed));
+          resolveToCounter(path, toInteger(typed));
         } else {
           assignCounter(path, typed, kinds.isEmpty());
         }
@@ -273,6 +271,21 @@ final class ValueAssigner {
           path, baseline.listCounterEntries(path), value.subtract(observedValue));
     } else {
       delta.incrementCounter(path, value.subtract(observedValue));
+    }
+  }
+
+  /** Another user may concurrently choose the same number, or discard the counter. */
+  private void resolveToCounter(byte[] path, BigInteger value) {
+    delta.checkMayReplace();
+    baseline.checkCounterRemains(path);
+    BigInteger amount = value.subtract(baseline.getCounterValue(path));
+    List<Entry> counter = reader.list(EntryKey.appendKind(path, EntryKey.COUNTER));
+    if (amount.signum() != 0 || counter.isEmpty()) {
+      delta.addCounterDifference(path, baseline.listCounterEntries(path), amount);
+    }
+    if (!counter.isEmpty()) {
+      new ResolutionBuilder(delta, baseline, new Field(reader.list(path), path.length))
+          .addKeepingResolution(List.of(new Field(counter, path.length)));
     }
   }
 

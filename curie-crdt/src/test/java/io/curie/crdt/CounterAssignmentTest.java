@@ -29,12 +29,25 @@ final class CounterAssignmentTest {
   private final Replica siteB = new Replica(1);
 
   @ParameterizedTest
-  @CsvSource({"7,true", "7,false", "2,true", "2,false"})
-  void setOfAConflictSurvivesADiscardOfItsCounter(int value, boolean isSameSite) {
+  @CsvSource({"7", "2"})
+  void setOfAConflictSurvivesADiscardOfItsCounter(int value) {
     ReadContext context = createConflict();
     siteA.save(builder().discard(FIELD, List.of("counter")), context);
-    (isSameSite ? siteA : siteB).save(builder().set("count", value), context);
+    assertThatThrownBy(() -> siteA.save(builder().set("count", value), context))
+        .hasMessageContaining("read the record again");
+    siteB.save(builder().set("count", value), context);
     assertOnlyValue(value);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3,4", "-5,0", "3,3"})
+  void resolutionsOfDifferentReadsKeepEveryIncrement(int amountA, int amountB) {
+    createConflict();
+    siteA.save(builder().increment("count", amountA), null);
+    siteB.save(builder().increment("count", amountB), null);
+    siteA.save(builder().set("count", 2 + amountA), siteA.getContext());
+    siteB.save(builder().set("count", 2 + amountB), siteB.getContext());
+    assertOnlyValue(2 + amountA + amountB);
   }
 
   @Test
@@ -54,6 +67,41 @@ final class CounterAssignmentTest {
     assertThat(siteA.save(builder().form(Map.of("count", 5)), context).isEmpty()).isTrue();
     assertThatThrownBy(() -> siteA.save(builder().form(Map.of("count", 3)), context))
         .hasMessageContaining("read the record again");
+  }
+
+  @Test
+  void editIsRefusedAfterACopyHasRecreatedTheCounter() {
+    siteA.update(builder().increment("count", 5));
+    ReadContext context = siteA.getContext();
+    siteA.save(builder().unset("count"), context);
+    copyCounter(siteA, 1);
+    assertThatThrownBy(() -> siteA.save(builder().form(Map.of("count", 3)), context))
+        .hasMessageContaining("read the record again");
+  }
+
+  @Test
+  void setsOfTheReadNumberChangeNoSum() {
+    Seeds.runEach(
+        300,
+        seed -> {
+          var random = new Random(seed * 0x9E3779B97F4A7C15L);
+          Replica[] sites = {new Replica(0), new Replica(1), new Replica(2)};
+          var registerSite = new Replica(3);
+          long sum = 0;
+          for (int step = 0; step < 20; step++) {
+            Replica site = sites[random.nextInt(sites.length)];
+            int amount = random.nextInt(-5, 10);
+            sum += amount;
+            site.save(builder().increment("count", amount), null);
+            registerSite.update(builder().set("count", "unknown"));
+            site.join(registerSite);
+            Replica read = site.copy();
+            site.join(sites[random.nextInt(sites.length)]);
+            site.save(builder().set("count", read.read().fields().get(FIELD)), read.getContext());
+          }
+          Replica.converge(sites);
+          assertThat(sites[0].read().fields().get(FIELD)).isEqualTo(Value.of(sum));
+        });
   }
 
   @Test
