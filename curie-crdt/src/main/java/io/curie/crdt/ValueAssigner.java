@@ -277,9 +277,16 @@ final class ValueAssigner {
   /** Another user may concurrently choose the same number, or discard the counter. */
   private void resolveToCounter(byte[] path, BigInteger value) {
     delta.checkMayReplace();
+    List<Entry> counter = reader.list(EntryKey.appendKind(path, EntryKey.COUNTER));
+    Entry register = delta.createRegister(path, Value.from(value));
+    if (counter.isEmpty()
+        && baseline.listEntries(EntryKey.appendKind(path, EntryKey.REGISTER)).stream()
+            .anyMatch(register::hasSameValue)) {
+      delta.add(register);
+      return;
+    }
     baseline.checkCounterRemains(path);
     BigInteger amount = value.subtract(baseline.getCounterValue(path));
-    List<Entry> counter = reader.list(EntryKey.appendKind(path, EntryKey.COUNTER));
     if (amount.signum() != 0 || counter.isEmpty()) {
       delta.addCounterDifference(path, baseline.listCounterEntries(path), amount);
     }

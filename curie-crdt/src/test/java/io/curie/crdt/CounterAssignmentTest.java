@@ -33,7 +33,7 @@ final class CounterAssignmentTest {
   void setOfAConflictSurvivesADiscardOfItsCounter(int value) {
     ReadContext context = createConflict();
     siteA.save(builder().discard(FIELD, List.of("counter")), context);
-    assertThatThrownBy(() -> siteA.save(builder().set("count", value), context))
+    assertThatThrownBy(() -> siteA.save(builder().set("count", 2), context))
         .hasMessageContaining("read the record again");
     siteB.save(builder().set("count", value), context);
     assertOnlyValue(value);
@@ -48,6 +48,14 @@ final class CounterAssignmentTest {
     siteA.save(builder().set("count", 2 + amountA), siteA.getContext());
     siteB.save(builder().set("count", 2 + amountB), siteB.getContext());
     assertOnlyValue(2 + amountA + amountB);
+  }
+
+  @Test
+  void setOfTheRegisterThatADiscardKeptSucceeds() {
+    ReadContext context = createConflict();
+    siteA.save(builder().discard(FIELD, List.of("counter")), context);
+    siteA.save(builder().set("count", 7), context);
+    assertOnlyValue(7);
   }
 
   @Test
