@@ -5,6 +5,6 @@
 - **Cause:** the gateway saw a standing queue and lowered its limit below the number of waiting writes.
 - **Fix:** 64 reads may be in flight whatever that limit is. Their low latency also lifts it again.
 - **Cost:** under overload, up to 64 more requests per shard. Speed was not measured.
-- **Still open:** without reads, that load gets 165 of its 2,000 writes refused once they wait about 2 s. Admitting them would end the shedding of any load
-  that only writes, and turn its refusals into unknown outcomes.
-- **Tests:** `SlowStoreTest.backlogThatShedsWritesRefusesNoRead`; `longerWriteBacklogFailsNoRequest` for what is open.
+- **Writes:** the limit fell whenever 32 writes that had waited 100 ms ended in one interval, so even 1,400 writes had refusals in some schedules. Writes now lower it
+  only once they wait 2 s. An overload of writes alone therefore queues for that long before it is shed; not measured on real processes.
+- **Tests:** `SlowStoreTest.backlogThatShedsWritesRefusesNoRead` and `longerWriteBacklogFailsNoRequest`.

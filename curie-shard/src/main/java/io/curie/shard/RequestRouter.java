@@ -300,7 +300,12 @@ public final class RequestRouter {
         response -> {
           admission.release(sizeBytes, isWrite);
           if (isSampled && !(response instanceof Failure)) {
-            admission.recordLatency(startNanos, environment.clock().getMonotonicNanos());
+            long endNanos = environment.clock().getMonotonicNanos();
+            if (isWrite) {
+              admission.recordWriteLatency(startNanos, endNanos);
+            } else {
+              admission.recordLatency(startNanos, endNanos);
+            }
           }
           callback.accept(response);
         });
