@@ -176,8 +176,8 @@ final class SummaryRows {
         }
       }
     }
-    if (maxAddendCount > (hasText || otherNumberCount > 0 ? 1 : 0)
-        && texts.stream().anyMatch(PARTIAL_LABEL.asPredicate())) {
+    int minAddendCount = hasText ? MIN_ADDEND_COUNT : otherNumberCount > 0 ? 2 : 1;
+    if (maxAddendCount >= minAddendCount && PARTIAL_LABEL.matcher(label).find()) {
       return Kind.TOTALS;
     }
     if (DIGITS.matchesAnyOf(label) && labelForms.contains(form)) {

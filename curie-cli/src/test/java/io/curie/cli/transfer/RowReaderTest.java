@@ -362,6 +362,8 @@ final class RowReaderTest {
           key,a,b,c/Nord,1,5,5/Ost,1,5,5/West,1,5,5/Mitte,3,5,5     => ''
           key,bed,n/Glucose,7,5/Total protein,7,6                   => ''
           key,a/3f2a-9c,x/b77e-01,                                  => ''
+          key,n,test/c1,1,Total IgE/c2,1,Total IgE/c3,2,Total IgE   => ''
+          key,name,n/Urea,Ann,1/Iron,Bo,1/Total IgE,Cy,2            => ''
           key,n/a,1/b,2/c,3                                         => ''
           key,n/c1,1/c2,1/c3,1/c4,3                                 => ''
           key,n/Nord,1/Ost,1/West,1/Mitte,3/Insel,2                 => ''
