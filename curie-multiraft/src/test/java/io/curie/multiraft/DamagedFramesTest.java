@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Corrupt frames in the logs of several replicas. Commands are numbered from 1. */
 final class DamagedFramesTest {
@@ -55,6 +56,20 @@ final class DamagedFramesTest {
     verifyNoLeader();
     // The checkpoints have dropped the frames after the gaps.
     crashAllNodes();
+    startNodes(first, second, third);
+    verifyConvergence();
+  }
+
+  @Test
+  @ExpectedToFail("a replica keeps only the last retainedLogBytes of its entries after a gap")
+  void intactReplicaThatLagsFarReceivesTheEntriesAfterTheGaps() {
+    createCluster(1);
+    writeCommands(GROUP, 20);
+    cluster.setIsolated(third.id, true);
+    writeCommands(GROUP, 400);
+    crashAllNodes();
+    corruptCommand(first, 5);
+    corruptCommand(second, 10);
     startNodes(first, second, third);
     verifyConvergence();
   }

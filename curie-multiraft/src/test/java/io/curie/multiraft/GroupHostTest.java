@@ -244,13 +244,15 @@ final class GroupHostTest {
     verifyDamagedReplicaAbstains(
         () ->
             assertThat(second.corruptCommand(cluster.getHistory(GROUP).commands.reversed().get(1)))
-                .isTrue());
+                .isTrue(),
+        /* isSummarized= */ true);
   }
 
   @ParameterizedTest
   @EnumSource
   void replicaWithShortenedLogDoesNotHelpStaleReplicaToLead(MemoryDisk.Damage kind) {
-    verifyDamagedReplicaAbstains(() -> second.damageLog(kind));
+    verifyDamagedReplicaAbstains(
+        () -> second.damageLog(kind), kind == MemoryDisk.Damage.CORRUPT_PREVIOUS_WRITE);
   }
 
   @ParameterizedTest
@@ -475,6 +477,10 @@ final class GroupHostTest {
 
   /** Commits on the first two nodes only, then damages the second while the first is down. */
   private void verifyDamagedReplicaAbstains(Runnable damage) {
+    verifyDamagedReplicaAbstains(damage, /* isSummarized= */ false);
+  }
+
+  private void verifyDamagedReplicaAbstains(Runnable damage, boolean isSummarized) {
     cluster.runFor(2_000);
     cluster.setIsolated(third.id, true);
     writeCommands(5);
@@ -492,7 +498,7 @@ final class GroupHostTest {
     cluster.setIsolated(third.id, true);
     first.start();
     cluster.runFor(5_000);
-    assertThat(cluster.findLeader(GROUP) == null).isEqualTo(second.host.hasLostData());
+    assertThat(cluster.findLeader(GROUP) != null).isEqualTo(isSummarized);
     cluster.setIsolated(third.id, false);
   }
 

@@ -4,12 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.runtime.memory.MemoryLimit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
+@ParameterizedClass(name = "isWrite={0}")
+@ValueSource(booleans = {false, true})
 final class AdmissionControlTest {
   private static final long MILLISECOND = 1_000_000;
   private static final long MAX_BYTES = 128 << 20;
 
   private final AdmissionControl admission = new AdmissionControl(MemoryLimit.of(MAX_BYTES, 10));
+  @Parameter private boolean isWrite;
   private long nowNanos;
 
   /** Keeps the gateway full for ten seconds, and returns the number of requests that it admits. */
@@ -19,17 +25,17 @@ final class AdmissionControlTest {
       nowNanos += MILLISECOND;
       if (count > 0) {
         for (int released = 0; released < 100; released++, count--) {
-          admission.release(1, false);
+          admission.release(1, isWrite);
         }
         long latencyNanos = latenciesMillis[step % latenciesMillis.length] * MILLISECOND;
         admission.recordLatency(nowNanos - latencyNanos, nowNanos);
       }
-      while (admission.tryAcquire(1, false)) {
+      while (admission.tryAcquire(1, isWrite)) {
         count++;
       }
     }
     for (int released = 0; released < count; released++) {
-      admission.release(1, false);
+      admission.release(1, isWrite);
     }
     return count;
   }
@@ -43,11 +49,11 @@ final class AdmissionControlTest {
 
   @Test
   void oversizedRequestExcludesAllButSmallOnes() {
-    assertThat(admission.tryAcquire(10, false)).isTrue();
-    assertThat(admission.tryAcquire(2 * MAX_BYTES, false)).isTrue();
-    assertThat(admission.tryAcquire(11, false)).isFalse();
-    assertThat(admission.tryAcquire(10, false)).isTrue();
-    admission.release(2 * MAX_BYTES, false);
-    assertThat(admission.tryAcquire(11, false)).isTrue();
+    assertThat(admission.tryAcquire(10, isWrite)).isTrue();
+    assertThat(admission.tryAcquire(2 * MAX_BYTES, isWrite)).isTrue();
+    assertThat(admission.tryAcquire(11, isWrite)).isFalse();
+    assertThat(admission.tryAcquire(10, isWrite)).isTrue();
+    admission.release(2 * MAX_BYTES, isWrite);
+    assertThat(admission.tryAcquire(11, isWrite)).isTrue();
   }
 }
