@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replication from site 0 to site 1 that is slow or stalled. */
 final class SlowLinkTest {
@@ -81,6 +82,21 @@ final class SlowLinkTest {
 
     assertThat(sites.awaitConvergence()).hasSize(100);
     assertThat(sentBytes).isBetween(800_000L, 880_000L);
+  }
+
+  @Test
+  @ExpectedToFail("a link timeout renews the subscription, which repeats the deltas in flight")
+  void briefLossOfStatusesRepeatsNoDelta() {
+    startSites(1, Tuning.DEFAULT);
+    sites.cluster.getNetwork().limitBandwidth(1);
+    writeKeys(1, 200_000);
+    sites.runSeconds(0.2);
+    loseMessages(StreamMessage.Status.class, 1);
+    sites.runSeconds(1);
+    sites.heal();
+
+    assertThat(sites.awaitConvergence()).hasSize(1);
+    assertThat(sentBytes).isLessThan(220_000);
   }
 
   @Test
