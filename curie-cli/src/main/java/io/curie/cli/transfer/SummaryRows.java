@@ -155,6 +155,7 @@ final class SummaryRows {
     long maxAddendCount = 0;
     int sumCount = 0;
     int otherNumberCount = 0;
+    int otherIntegerCount = 0;
     int digitCount = 0;
     boolean hasText = false;
     boolean lacksText = false;
@@ -168,8 +169,10 @@ final class SummaryRows {
       } else {
         long addendCount = columns[index].countAddends(texts.get(index));
         maxAddendCount = Math.max(maxAddendCount, addendCount);
-        otherNumberCount +=
-            addendCount == 0 && Math.abs(parseNumber(texts.get(index), '.')) > 0 ? 1 : 0;
+        if (addendCount == 0 && Math.abs(parseNumber(texts.get(index), '.')) > 0) {
+          otherNumberCount++;
+          otherIntegerCount += DIGITS.matchesAllOf(texts.get(index)) ? 1 : 0;
+        }
         if (addendCount >= MIN_ADDEND_COUNT) {
           sumCount++;
           digitCount += DIGITS.countIn(texts.get(index));
@@ -183,8 +186,8 @@ final class SummaryRows {
     if (DIGITS.matchesAnyOf(label) && labelForms.contains(form)) {
       return null; // The label is an id like those above it.
     }
-    if (otherNumberCount > sumCount) {
-      return null; // Among many columns, a few match by chance.
+    if (otherIntegerCount > sumCount) {
+      return null; // Among many columns, a few match by chance. Fractions may be rates.
     }
     if (sumCount > 0 && (lacksText || digitCount >= MIN_CERTAIN_DIGIT_COUNT)) {
       return Kind.TOTALS;

@@ -364,6 +364,7 @@ final class RowReaderTest {
           key,a/3f2a-9c,x/b77e-01,                                  => ''
           key,n,test/c1,1,Total IgE/c2,1,Total IgE/c3,2,Total IgE   => ''
           key,name,n/Urea,Ann,1/Iron,Bo,1/Total IgE,Cy,2            => ''
+          key,n,a,b/Nord,40,2.1,3/Ost,50,2,3/West,55,2.5,2/National,145,2.2,2.9 => 5
           key,n/a,1/b,2/c,3                                         => ''
           key,n/c1,1/c2,1/c3,1/c4,3                                 => ''
           key,n/Nord,1/Ost,1/West,1/Mitte,3/Insel,2                 => ''
