@@ -10,3 +10,5 @@
 - **Cost:** `lag_ms` is higher by the link's one-way delay, and falls only at the end of a replay. Peer updates, the control group's row and its commands each have a new part.
 - **Limit:** `as_of` can still claim too much if both sites' clocks were fast.
 - **Test:** `AsOfTest`.
+- **Too cautious**, by a tester's reading of the code: a site that is rebuilt while another is down has no `as_of` or `lag_ms` for its only reachable peer, and a relay with a
+  fast clock holds back the times that it passes on.
