@@ -27,3 +27,6 @@ raise an alert. A salvage saves each side, and a rejoin merges them. A counter t
 
 The rule is conservative: it also separates a witness that has no write of its own. It misses an image from the last second before the witness crashed, whose mark was not yet logged.
 Comparing the logs or the partitions' branches instead would miss entries that the witness does not know to be committed.
+
+A tester lost the witness's writes by starting it after a first salvage had stopped its peers. A salvage now compares the lineages itself:
+`UndetectedRollbackTest.repeatedSalvageSavesAWitnessThatStartedAfterTheFirst`.

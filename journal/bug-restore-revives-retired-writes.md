@@ -16,3 +16,6 @@ afterwards. They hold one write under two dots, and the restored site's later ed
 
 A second tester lost all sites, and with them the closed actors. A salvage actor in a vector now also proves that its incarnation has ended:
 `RejoinTest.backupFromBeforeARejoinDoesNotMergeWithOneFromAfterIt`.
+
+A third tester found that the check missed a retirement that waits for a stopped site, went on after a site refused the token, and let a `rolled_back` site veto a
+valid backup: `RejoinTest.checkReportsARetirementThatWaitsForAnotherSite`. The command's part of the last two has no test.

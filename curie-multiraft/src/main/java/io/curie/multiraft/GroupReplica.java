@@ -14,6 +14,7 @@ import io.curie.raft.RaftMessage;
 import io.curie.runtime.Environment;
 import io.curie.runtime.memory.MemoryLimit;
 import io.curie.runtime.work.WorkScheduler;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -198,7 +199,11 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
         getAppliedIndex(),
         committedSequence,
         raft.hasLostState(),
-        peers.lineageExchange.listDivergedNodes());
+        peers.lineageExchange.listDivergedNodes(),
+        getLatestMembership().getMembers().stream()
+            .map(log.state.nodeLineages::get)
+            .filter(Objects::nonNull)
+            .toList());
   }
 
   /** Stops the replica for good. Only its state machine's clearing remains. */

@@ -9,6 +9,8 @@ import java.util.List;
  *
  * @param committedSequence {@link StateMachine#getSequence} at the last entry known to be committed
  * @param divergedNodes see {@link GroupHost#listDivergedNodes}
+ * @param memberLineages those of the group's members, which show a divergence also between shards
+ *     that never met
  */
 @Encoded
 public record StoppedReplica(
@@ -17,8 +19,19 @@ public record StoppedReplica(
     long index,
     long committedSequence,
     boolean hasLostState,
-    List<Integer> divergedNodes) {
+    List<Integer> divergedNodes,
+    List<NodeLineage> memberLineages) {
   /** Orders the replicas of one group as a Raft election does. */
   public static final Comparator<StoppedReplica> BY_LOG_POSITION =
       Comparator.comparingLong(StoppedReplica::term).thenComparingLong(StoppedReplica::index);
+
+  public boolean hasDivergedFrom(int otherNode, StoppedReplica other) {
+    return divergedNodes.contains(otherNode)
+        || memberLineages.stream()
+            .anyMatch(
+                own ->
+                    other.memberLineages.stream()
+                        .anyMatch(
+                            lineage -> lineage.node() == own.node() && lineage.hasForkedFrom(own)));
+  }
 }

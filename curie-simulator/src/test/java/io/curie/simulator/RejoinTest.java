@@ -184,6 +184,23 @@ final class RejoinTest {
   }
 
   @Test
+  void checkReportsARetirementThatWaitsForAnotherSite() {
+    sites.isolate(2);
+    increment(2, "counted", 5);
+    Map<String, ?> arguments = Map.of("vector", backups.createBackup(2).vector());
+    cluster.getNodes(1).forEach(SimulatedNode::crash);
+    sites.runSeconds(5);
+    retireSite(2, List.of(0));
+    sites.heal();
+    sites.runSeconds(5);
+
+    assertThat(new SiteOperator(sites, 0).execute("backup.check", arguments))
+        .containsEntry("has_retired_writes", Value.from(true));
+    assertThat(new SiteOperator(sites, 2).execute("backup.check", arguments))
+        .containsEntry("is_rolled_back", Value.from(true));
+  }
+
+  @Test
   void rejoinsInTwoSitesExcludeEachOther() {
     int actor = fenceLostSite();
     Map<String, ?> first = createRejoinArguments(0, actor);

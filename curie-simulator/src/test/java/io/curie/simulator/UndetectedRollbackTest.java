@@ -120,6 +120,18 @@ final class UndetectedRollbackTest {
   }
 
   @Test
+  void repeatedSalvageSavesAWitnessThatStartedAfterTheFirst() {
+    replaceNodeByItsImage();
+    var backups = new Backups(cluster, new AdminCalls(cluster));
+    assertThat(backups.createSalvages(0)).hasSize(1);
+
+    cluster.getNodes(0).getFirst().start();
+    sites.runSeconds(5);
+
+    assertThat(backups.createSalvages(0)).hasSize(2);
+  }
+
+  @Test
   void refillOfTheWitnessEndsTheDivergence() {
     replaceNodeByItsImage();
     SimulatedNode witness = cluster.getNodes(0).getFirst();

@@ -46,32 +46,61 @@ public record SiteRestore(ApiClient site, BackupDirectory directory) {
    * writes in {@code manifest}, or has another branch. A restored site that is cut off from them
    * could not tell.
    */
-  private static void checkOtherSites(
+  private void checkOtherSites(
       Manifest manifest,
       BackupComparison comparison,
       Map<String, ApiClient> otherSites,
       Consumer<String> warnings)
       throws IOException {
     List<Map.Entry<String, ApiClient>> sites = List.copyOf(otherSites.entrySet());
-    ApiRequest request =
-        ApiRequest.administer(AdminOperation.BACKUP_CHECK, Map.of("vector", manifest.vector()));
     Parallel.runForEachIndex(
         sites,
         index -> {
           String name = sites.get(index).getKey();
           try {
-            if (sites.get(index).getValue().send(request).path("has_retired_writes").asBoolean()) {
-              throw new IOException(
-                  "the backup has unreplicated writes of an incarnation that %s has retired; restore a later backup, or copy them with `curie backup restore-table`"
-                      .formatted(name));
-            }
-            new BackupComparison(sites.get(index).getValue(), comparison.partitions())
-                .checkMergeable();
+            checkOtherSite(
+                name,
+                new BackupComparison(sites.get(index).getValue(), comparison.partitions()),
+                manifest);
           } catch (ApiException e) {
+            if (List.of(401, 403).contains(e.getStatus()) && !isLinkUp(name)) {
+              throw new IOException(
+                  "%s refuses the token, so the backup cannot be checked against its retirements; to restore it regardless, name this site's nodes with --url"
+                      .formatted(name),
+                  e);
+            }
             warnings.accept(
                 "Cannot compare the backup with %s: %s".formatted(name, e.getMessage()));
           }
         });
+  }
+
+  private static void checkOtherSite(String name, BackupComparison comparison, Manifest manifest)
+      throws IOException {
+    JsonNode check =
+        comparison
+            .site()
+            .send(
+                ApiRequest.administer(
+                    AdminOperation.BACKUP_CHECK, Map.of("vector", manifest.vector())));
+    if (check.path("is_rolled_back").asBoolean()) {
+      return; // It merges with no site.
+    }
+    if (check.path("has_retired_writes").asBoolean()) {
+      throw new IOException(
+          "the backup has unreplicated writes of an incarnation that %s has retired; restore a later backup, or copy them with `curie backup restore-table`"
+              .formatted(name));
+    }
+    comparison.checkMergeable();
+  }
+
+  private boolean isLinkUp(String name) throws IOException {
+    return site.send(ApiRequest.getStatus())
+        .path("peers")
+        .valueStream()
+        .anyMatch(
+            peer ->
+                peer.path("site").asText().equals(name) && peer.path("link").asText().equals("up"));
   }
 
   /** Returns once the backup is applied: true, or false if the site had seen all of it. */

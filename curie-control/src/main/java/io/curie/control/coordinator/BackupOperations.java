@@ -142,9 +142,10 @@ final class BackupOperations {
     VersionVector vector = arguments.decode("vector", VersionVector::decode);
     VersionVector admitted = state.getEpoch().vector();
     return Map.of(
+        "is_rolled_back",
+        state.isRolledBack(),
         "has_retired_writes",
-        state.getEpoch().closedActors().stream()
-                .anyMatch(actor -> vector.get(actor) > admitted.get(actor))
+        state.getLayout().endedActors().isFencedAhead(vector, admitted)
             || Actor.isAheadOfRejoin(vector, admitted));
   }
 

@@ -76,8 +76,8 @@ final class SalvageSources {
     for (Source source : sources) {
       newestByDivergedNodes.merge(
           sources.stream()
+              .filter(other -> source.replica().hasDivergedFrom(other.node(), other.replica()))
               .map(Source::node)
-              .filter(source.replica().divergedNodes()::contains)
               .toList(),
           source,
           BinaryOperator.maxBy(
