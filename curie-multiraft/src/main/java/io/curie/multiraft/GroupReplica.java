@@ -201,7 +201,7 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
         raft.hasLostState(),
         peers.lineageExchange.listDivergedNodes(),
         getLatestMembership().getMembers().stream()
-            .map(log.state.nodeLineages::get)
+            .map(node -> log.state.nodeLineages.get(node))
             .filter(Objects::nonNull)
             .toList());
   }
