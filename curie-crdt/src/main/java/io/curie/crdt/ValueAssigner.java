@@ -99,7 +99,13 @@ final class ValueAssigner {
     }
     switch (chooseKind(path, input, kinds)) {
       case EntryKey.ELEMENT -> assignElements(path, value);
-      case EntryKey.COUNTER -> assignCounter(path, TypedValue.plain(value), kinds.isEmpty());
+      case EntryKey.COUNTER -> {
+        if (isConflictChoice(path, toInteger(input))) {
+          resolveToCounter(path, toInteger(input));
+        } else {
+          assignCounter(path, TypedValue.plain(value), kinds.isEmpty());
+        }
+      }
       case EntryKey.REGISTER -> assignRegister(path, value);
       default -> {
         if (kinds.contains(EntryKey.REGISTER)) {
@@ -272,6 +278,21 @@ final class ValueAssigner {
     } else {
       delta.incrementCounter(path, value.subtract(observedValue));
     }
+  }
+
+  /** Returns whether a form's changed {@code value} is a conflicting one, or was chosen since. */
+  private boolean isConflictChoice(byte[] path, BigInteger value) {
+    if (isLegacy || !baseline.getValues().containsConflict(path)) {
+      return false;
+    }
+    BigInteger amount = value.subtract(baseline.getCounterValue(path));
+    Entry register = delta.createRegister(path, Value.from(value));
+    Long id = Counters.computeDifferenceId(baseline.listCounterEntries(path), amount);
+    return amount.signum() != 0
+        && (baseline.listEntries(EntryKey.appendKind(path, EntryKey.REGISTER)).stream()
+                .anyMatch(register::hasSameValue)
+            || reader.list(EntryKey.appendKind(path, EntryKey.COUNTER)).stream()
+                .anyMatch(entry -> id.equals(Counters.findDifferenceId(entry))));
   }
 
   /** Another user may concurrently choose the same number, or discard the counter. */

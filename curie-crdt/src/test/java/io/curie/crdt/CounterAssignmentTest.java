@@ -58,6 +58,21 @@ final class CounterAssignmentTest {
     assertOnlyValue(7);
   }
 
+  @ParameterizedTest
+  @CsvSource({"set,form,7,7", "form,set,7,7", "form,form,7,7", "form,form,3,4"})
+  void formThatChoosesTheConflictingNumberCountsOnce(
+      String first, String second, int value, int expected) {
+    ReadContext context = createConflict();
+    for (String part : List.of(first, second)) {
+      siteA.save(
+          part.equals("set")
+              ? builder().set("count", value)
+              : builder().form(Map.of("count", value)),
+          context);
+    }
+    assertThat(siteA.read().fields().get(FIELD)).isEqualTo(Value.of(expected));
+  }
+
   @Test
   void equalResolutionsCountOnceAndKeepAConcurrentIncrement() {
     ReadContext context = createConflict();

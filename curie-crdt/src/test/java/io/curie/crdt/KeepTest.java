@@ -119,6 +119,19 @@ final class KeepTest {
     assertThat(site.read().deletedConcurrently()).isTrue();
   }
 
+  @Test
+  @ExpectedToFail("a kept record without fields counts as deleted")
+  void concurrentUnsetsOfAKeptRecordDoNotMarkIt() {
+    createRecord(/* isMarked= */ true);
+    site.save(builder().keep(true).set("phone", "0100"), site.getContext());
+    var other = new Replica(1);
+    other.join(site);
+    site.save(builder().unset("name"), site.getContext());
+    other.save(builder().unset("phone"), other.getContext());
+    site.join(other);
+    assertThat(site.read().deletedConcurrently()).isFalse();
+  }
+
   private void createRecord(boolean isMarked) {
     site.update(builder());
     ReadContext context = site.getContext();

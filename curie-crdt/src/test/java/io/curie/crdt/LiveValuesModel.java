@@ -12,7 +12,6 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -92,7 +91,7 @@ final class LiveValuesModel {
             .isEmpty();
       }
     }
-    checkDiscardsLeaveAValue(known, replica, visible, live);
+    checkDiscardsLeaveAValue(known, visible, live);
     if (replica.record.isPresent()) {
       RecordBody body = replica.read();
       assertThat(replica.record.hasConflicts())
@@ -142,9 +141,9 @@ final class LiveValuesModel {
     }
   }
 
-  /** Discards at two levels never remove all values of a field in which each kept some. */
+  /** Two concurrent discards never remove all values of a field in which each kept some. */
   private static void checkDiscardsLeaveAValue(
-      List<Operation> known, Replica replica, Set<String> visible, Set<String> live) {
+      List<Operation> known, Set<String> visible, Set<String> live) {
     List<Operation> discards = known.stream().filter(each -> !each.discarded.isEmpty()).toList();
     for (Operation first : discards) {
       Set<String> tokens = Sets.union(first.kept, first.discarded);
@@ -154,10 +153,8 @@ final class LiveValuesModel {
                   other -> !other.equals(first) && !Collections.disjoint(other.discarded, tokens))
               .toList();
       if (others.size() == 1
-          && !Objects.equals(first.discardPath, others.getFirst().discardPath)
           && !first.kept.isEmpty()
           && live.containsAll(tokens)
-          && replica.read().fields().get(Objects.requireNonNull(first.discardPath)) == null
           && !Collections.disjoint(others.getFirst().kept, tokens)) {
         assertThat(Sets.intersection(visible, tokens)).as("visible of %s", tokens).isNotEmpty();
       }

@@ -233,7 +233,12 @@ final class LiveValuesPropertyTest {
     }
 
     private static Set<String> listKeptTokens(Replica replica, FieldPath path) {
-      return listTokens(replica.readProjection(List.of(path)), path.segments());
+      RecordBody body = replica.readProjection(List.of(path));
+      // A null or an empty object, which the model cannot follow, may be what all discards keep.
+      boolean keepsUntrackedValue =
+          body.conflicts().getOrDefault(path, List.of()).stream()
+              .anyMatch(candidate -> listTokens(candidate.value()).isEmpty());
+      return keepsUntrackedValue ? Set.of() : listTokens(body, path.segments());
     }
 
     private Intent drawIntent(RecordBody read) {
