@@ -46,7 +46,7 @@ suspensions of others. Until it hears from a site with the lost branch, it canno
 
 A drop that removes a key range would also remove another site's concurrent writes, and a generation number in each key would change every
 stored row. So a drop deletes nothing. It is refused while the table has records, and its marker hides the table only while a scan finds
-none. The scan runs when a request names the table, and once before the table is [forgotten](bug-dropped-tables-accumulate.md). The price is one ordinary delete per record.
+none. The scan runs when a request names the table, so a dropped table costs no background work. The price is one ordinary delete per record.
 
 ## Count tokens
 

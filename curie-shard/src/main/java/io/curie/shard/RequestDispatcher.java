@@ -14,7 +14,6 @@ import io.curie.records.IndexDefinition;
 import io.curie.shard.admin.CatalogService;
 import io.curie.shard.admin.CatalogWriter;
 import io.curie.shard.admin.CredentialService;
-import io.curie.shard.admin.DroppedTableCleaner;
 import io.curie.shard.admin.MaintenanceService;
 import io.curie.shard.admin.SiteBarrier;
 import io.curie.shard.admin.SiteVerification;
@@ -180,10 +179,6 @@ final class RequestDispatcher {
       case TABLE_DROPS -> drops.dropTable(catalogService, arguments, callback);
       case COORDINATOR -> throw new IllegalArgumentException("the router serves " + operation);
     }
-  }
-
-  DroppedTableCleaner createCleaner() {
-    return new DroppedTableCleaner(siteClient, drops);
   }
 
   void confirmSuspendedTokens() {

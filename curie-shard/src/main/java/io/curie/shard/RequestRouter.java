@@ -6,7 +6,6 @@ import io.curie.control.api.SiteDirectory;
 import io.curie.crdt.ContextAuthenticator;
 import io.curie.crdt.ReadCache;
 import io.curie.partition.Maintenance;
-import io.curie.partition.Partition;
 import io.curie.partition.Partitions;
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.CurieException;
@@ -25,7 +24,6 @@ import io.curie.runtime.Scheduler;
 import io.curie.runtime.memory.MemoryBudget;
 import io.curie.runtime.work.WorkScheduler;
 import io.curie.shard.admin.ChunkUploads;
-import io.curie.shard.admin.DroppedTableCleaner;
 import io.curie.shard.admin.MaintenanceExecutor;
 import io.curie.shard.admin.ShardVerifier;
 import io.curie.shard.admin.SiteBarrier;
@@ -74,7 +72,6 @@ import java.util.function.LongConsumer;
 public final class RequestRouter {
   private static final int MAX_LONG_POLL_COUNT = 1024;
   private static final Duration CONFIRMATION_PERIOD = Duration.ofSeconds(1);
-  private static final Duration CLEANER_POLL_PERIOD = Duration.ofSeconds(10);
 
   private static final Failure OVERLOADED =
       new Failure(ErrorCode.OVERLOADED, "the node has too many requests in flight");
@@ -84,7 +81,6 @@ public final class RequestRouter {
   private final Environment environment;
   private final SiteDirectory directory;
   private final EpochService epochs;
-  private final Partitions partitions;
   private final BiConsumer<Request.Admin, Consumer<Response>> controlHandler;
   private final AdmissionControl admission;
   private final Tokens tokens;
@@ -119,7 +115,6 @@ public final class RequestRouter {
     this.environment = environment;
     this.directory = directory;
     this.epochs = epochs;
-    this.partitions = partitions;
     this.controlHandler = controlHandler;
     ClusterConfig cluster = environment.cluster();
     Scheduler scheduler = environment.scheduler();
@@ -189,15 +184,6 @@ public final class RequestRouter {
         .schedulePoll();
     if (environment.address().shard() == 0) {
       environment.scheduler().repeat(CONFIRMATION_PERIOD, dispatcher::confirmSuspendedTokens);
-      DroppedTableCleaner cleaner = dispatcher.createCleaner();
-      environment.scheduler().repeat(CLEANER_POLL_PERIOD, () -> pollCleaner(cleaner));
-    }
-  }
-
-  private void pollCleaner(DroppedTableCleaner cleaner) {
-    Partition replica = partitions.get(CatalogCache.SYSTEM_PARTITION);
-    if (replica != null && replica.getLeaderNode() == environment.address().node()) {
-      cleaner.startRoundIfDue(catalogs.get());
     }
   }
 

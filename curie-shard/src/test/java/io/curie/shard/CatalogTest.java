@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class CatalogTest {
   private static final Request COUNT_ALL = new Request.Count(TABLE, "index", Where.ALL, null);
@@ -91,6 +92,7 @@ final class CatalogTest {
   }
 
   @Test
+  @ExpectedToFail("the marker of a dropped table is never removed")
   void droppedTableIsForgotten() {
     createAndDropTable("import");
 

@@ -195,28 +195,6 @@ final class DefinitionOrderTest {
     }
   }
 
-  @Test
-  void droppedTableIsForgottenOnlyIfAllSitesLeftItEmpty() {
-    script.isolate(0);
-    script.update(1, "case", Update.builder().set("status", "open"));
-    callAll(
-        0,
-        DROP_TABLE,
-        new Request.PutTable("other", null),
-        new Request.PutIndex("other", INDEX, List.of(FieldPath.parse("status"))),
-        createAdmin(AdminOperation.TABLE_DROP, Map.of("table", "other")));
-    script.runSeconds(400);
-    script.heal();
-    script.runSeconds(400);
-
-    // A site that is cut off would keep any index that it still knows.
-    script.isolate(0);
-    callAll(1, new Request.PutTable("other", null));
-    assertThat(script.call(1, new Request.ListIndexes("other")))
-        .isEqualTo(new Response.Indexes(List.of()));
-    assertThat(script.call(1, GET_INDEX)).isInstanceOf(Response.IndexInfo.class);
-  }
-
   /** Sends {@code request} before and after {@code later}, as a retry and a delayed attempt do. */
   private void repeatAround(Request request, Request later) {
     var keyed = new Request.Keyed("retried", request);

@@ -14,10 +14,7 @@ import io.curie.partition.state.RejoinPlan;
 import io.curie.partition.state.SalvageMerge;
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.CurieException;
-import io.curie.protocol.Value;
 import io.curie.records.KeyedRecord;
-import io.curie.shard.catalog.Catalog;
-import io.curie.shard.catalog.cache.CatalogCache;
 import io.curie.support.FileTrees;
 import io.curie.support.Parallel;
 import io.curie.support.Polling;
@@ -53,7 +50,6 @@ public final class SiteRejoin {
   private final SiteRestore restore;
   private final AtomicLong changedCount = new AtomicLong();
   private final Set<RecordKey> incompleteKeys = new ConcurrentSkipListSet<>();
-  private final Set<String> changedTables = new ConcurrentSkipListSet<>();
   private List<Integer> finalActors = List.of();
   private String lastPendingStep = "";
   private final Stopwatch divergenceTime = Stopwatch.createUnstarted();
@@ -82,7 +78,6 @@ public final class SiteRejoin {
     salvages = fenceIncarnations(salvages, progress);
     for (Manifest salvage : salvages) {
       RejoinPlan plan = mergeSalvage(salvage, progress);
-      BackupCatalog.declareForgottenTables(readCatalog(salvage), site);
       waitForAgreement(salvage, progress);
       site.send(
           ApiRequest.administer(
@@ -140,20 +135,6 @@ public final class SiteRejoin {
                     newest.id(), newest.partitionCount() - savedCount, newest.partitionCount()));
       }
     }
-  }
-
-  /** Without the system partition, the changed tables get default definitions. */
-  private Catalog readCatalog(Manifest salvage) throws IOException {
-    if (salvage.files().stream()
-        .anyMatch(file -> file.partition() == CatalogCache.SYSTEM_PARTITION)) {
-      return BackupCatalog.readCatalog(directory, salvage);
-    }
-    Map<String, Value> definitions = new HashMap<>();
-    changedTables.forEach(
-        name ->
-            definitions.put(
-                Catalog.getTableKey(name), Catalog.toDefinition(new Catalog.Table(name, true))));
-    return new Catalog(Value.from(definitions));
   }
 
   private boolean isRunning(Manifest salvage) throws IOException {
@@ -302,10 +283,7 @@ public final class SiteRejoin {
           merge.writeRows(
               records,
               row -> {
-                if (!row.key().getTable().startsWith("_")) {
-                  changedCount.incrementAndGet();
-                  changedTables.add(row.key().getTable());
-                }
+                changedCount.addAndGet(row.key().getTable().startsWith("_") ? 0 : 1);
                 restore.sendChunk(chunks.add(row));
               }));
     }
