@@ -8,6 +8,7 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -85,6 +86,10 @@ final class UndetectedRollbackTest {
             .record()
             .version();
     cluster.restoreSite(0, image);
+    verifyRestartedSiteRefuses(version);
+  }
+
+  private void verifyRestartedSiteRefuses(byte[] version) {
     cluster.startNodes();
     sites.runSeconds(20);
 
@@ -132,6 +137,33 @@ final class UndetectedRollbackTest {
   }
 
   @Test
+  @ExpectedToFail("a witness that crashes forgets the marks of its last second")
+  void imageFromJustBeforeACrashIsDiscovered() {
+    replaceNodeByItsImage(/* secondsBeforeCrash= */ 0);
+    cluster.getNodes(0).getFirst().start();
+    sites.runSeconds(5);
+
+    assertThat(new Backups(cluster, new AdminCalls(cluster)).createSalvages(0)).hasSize(2);
+  }
+
+  @Test
+  void plainReadsVersionThatIsNewerThanALostWriteIsRefused() {
+    String otherKey = sites.findKey(2);
+    setStatus(otherKey, "old");
+    var image = cluster.copySite(0);
+    byte[] written = ((Response.Written) setStatus(key, "lost")).version();
+    sites.runSeconds(3);
+    // An empty update advances the partition's epoch, but not its tip.
+    sites.update(0, otherKey, Update.builder());
+    byte[] version =
+        ((Response.Found) sites.call(0, new Request.Get(TABLE, otherKey, null))).record().version();
+    assertThat(Arrays.compareUnsigned(version, written)).isPositive();
+
+    cluster.restoreSite(0, image);
+    verifyRestartedSiteRefuses(version);
+  }
+
+  @Test
   void refillOfTheWitnessEndsTheDivergence() {
     replaceNodeByItsImage();
     SimulatedNode witness = cluster.getNodes(0).getFirst();
@@ -154,6 +186,10 @@ final class UndetectedRollbackTest {
 
   /** Nodes 0 and 1 commit a write. Then only node 2 and an earlier copy of node 1 are reachable. */
   private void replaceNodeByItsImage() {
+    replaceNodeByItsImage(/* secondsBeforeCrash= */ 2);
+  }
+
+  private void replaceNodeByItsImage(int secondsBeforeCrash) {
     List<SimulatedNode> nodes = cluster.getNodes(0);
     sites.update(0, key, Update.builder().set("status", "old"));
     sites.awaitQuiescence();
@@ -161,8 +197,7 @@ final class UndetectedRollbackTest {
     sites.runSeconds(3);
     var image = nodes.get(1).copyDisks();
     sites.update(0, key, Update.builder().set("status", "new"));
-    // A crash may lose the marks of the last second.
-    sites.runSeconds(2);
+    sites.runSeconds(secondsBeforeCrash);
     nodes.subList(0, 2).forEach(SimulatedNode::crash);
     sites.runSeconds(2);
     nodes.get(1).restoreDisks(image);
