@@ -144,6 +144,7 @@ final class MutationEvaluator {
         case FieldEdit.Unset _ -> {
           byte[] path = EntryKey.encodePath(edit.path());
           baseline.checkIsFullyRead(path);
+          baseline.checkNoOtherNumberWasChosen(path, null);
           delta.replace(path);
         }
         case FieldEdit.SetValue set -> setValue(assigner, edit, TypedValue.plain(set.value()));

@@ -308,6 +308,8 @@ final class ValueAssigner {
     }
     baseline.checkCounterRemains(path);
     BigInteger amount = value.subtract(baseline.getCounterValue(path));
+    baseline.checkNoOtherNumberWasChosen(
+        path, Counters.computeDifferenceId(baseline.listCounterEntries(path), amount));
     if (amount.signum() != 0 || counter.isEmpty()) {
       delta.addCounterDifference(path, baseline.listCounterEntries(path), amount);
     }

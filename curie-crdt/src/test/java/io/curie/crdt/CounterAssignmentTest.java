@@ -20,6 +20,7 @@ import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A number that is assigned to a counter does not become a difference from a removed value. */
 final class CounterAssignmentTest {
@@ -71,6 +72,28 @@ final class CounterAssignmentTest {
           context);
     }
     assertThat(siteA.read().fields().get(FIELD)).isEqualTo(Value.of(expected));
+  }
+
+  @Test
+  void otherResolutionIsRefusedAfterASetInTheSameSite() {
+    ReadContext context = createConflict();
+    siteA.save(builder().set("count", 7), context);
+    for (var update :
+        List.of(builder().set("count", 9), builder().set("count", 2), builder().unset("count"))) {
+      assertThatThrownBy(() -> siteA.save(update, context))
+          .hasMessageContaining("read the record again");
+    }
+    assertOnlyValue(7);
+  }
+
+  @Test
+  @ExpectedToFail("each set adds its difference from the counter that it read")
+  void differentResolutionsInTwoSitesLeaveAChosenNumber() {
+    ReadContext context = createConflict();
+    siteA.save(builder().set("count", 7), context);
+    siteB.save(builder().set("count", 9), context);
+    siteA.join(siteB);
+    assertThat(siteA.read().fields().get(FIELD)).isIn(Value.of(7), Value.of(9));
   }
 
   @Test
