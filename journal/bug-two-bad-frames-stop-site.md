@@ -12,9 +12,9 @@
   the refill of the lost one, and applied that one without its data. It now restores entries only in index order.
 - **Cost:** about 6 bytes per frame, 7 more per group in the previous frame, and one per update. Two record types, and an optional part of a checkpoint's replica.
   A damaged log is read up to twice more at the start. Speed was not measured.
-- **Still open:** the detached log is held in memory and in each checkpoint, so it keeps only the entries after the last gap, up to a twentieth of the heap. That tester showed that
-  the group stays without a leader if the intact replica lags further. The checkpoint at the start then releases the only copies of the entries between, and a salvage lacks
-  them and the detached ones. A fix would have to keep those segments across restarts and read offers from them; it was not built.
+- **First attempt:** the detached entries stayed in memory, up to a twentieth of the heap. That tester made the intact replica lag further, and the start then dropped the
+  only copies. They are now rows of the store, and offers carry a commit index, so that the candidate can apply them.
 - **Limit:** nothing covers the last frame, or one with a start or a replica's creation or destruction. Such damage still makes the whole shard recovering. On two nodes
   at once that needs a salvage: an entry in both last frames may have been acknowledged, and the disks look the same if it was not.
+  If no surviving replica has a lost entry, a salvage ends before it: replicas evaluate writes, so later ones would get other results and dots.
 - **Tests:** `DamagedFramesTest`, `DamagedReplicasTest.intactReplicaRefillsTwoWithOneBadFrameEach`.

@@ -6,29 +6,26 @@ import io.curie.multiraft.ShardRecord.ReplicaUpdate;
 import io.curie.multiraft.ShardRecord.Summary;
 import io.curie.raft.LogUpdate;
 import io.curie.raft.ReplicaState;
+import io.curie.storage.Store;
 import io.curie.storage.wal.WriteAheadLog;
-import java.util.ArrayDeque;
 import java.util.NavigableSet;
-import java.util.Queue;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 
 /**
  * Replays the records after the gaps in a log, if a {@link Summary} covers each gap. A replica that
  * lost no entry is then intact. Any other knows its term, its vote and the end of its log, and
- * keeps the latest entries after the gap as its detached log.
+ * keeps the entries after the gap as {@link DetachedUpdates}.
  */
 final class GapReplay {
-  private record DetachedUpdate(ReplicaState replica, long lastIndex, long sizeBytes) {}
-
   private final ShardState state;
+  private final Store store;
   private final UnaryOperator<ShardRecord> trimmer;
   private final long windowBytes;
-  private final Queue<DetachedUpdate> window = new ArrayDeque<>();
-  private long detachedBytes;
 
-  GapReplay(ShardState state, UnaryOperator<ShardRecord> trimmer, long windowBytes) {
+  GapReplay(ShardState state, Store store, UnaryOperator<ShardRecord> trimmer, long windowBytes) {
     this.state = state;
+    this.store = store;
     this.trimmer = trimmer;
     this.windowBytes = windowBytes;
   }
@@ -53,6 +50,10 @@ final class GapReplay {
     switch (record) {
       case Summary summary -> summary.ends().forEach(end -> replayUpdate(end.toUpdate()));
       case ReplicaUpdate update -> replayUpdate(update);
+      case ShardRecord.ReplicaDestruction(int groupId) -> {
+        new DetachedUpdates(store, groupId).deleteUpdates();
+        state.apply(record);
+      }
       default -> state.apply(record);
     }
   }
@@ -66,14 +67,11 @@ final class GapReplay {
     }
     replica.replayDetached(update, record.previousTerm());
     if (!update.entries().isEmpty()) {
-      long sizeBytes = LogReplay.getSizeBytes(update);
-      window.add(new DetachedUpdate(replica, update.getLastIndex(), sizeBytes));
-      detachedBytes += sizeBytes;
+      new DetachedUpdates(store, record.groupId()).addUpdate(update, record.previousTerm());
     }
-    while (detachedBytes > windowBytes) {
-      DetachedUpdate oldest = window.remove();
-      detachedBytes -= oldest.sizeBytes();
-      oldest.replica().compactDetachedLog(oldest.lastIndex());
+    // No entry has been applied yet, so the store still matches its checkpoint's position.
+    if (store.getBufferedBytes() > windowBytes) {
+      store.checkpointAndWait();
     }
   }
 }

@@ -290,7 +290,7 @@ public final class GroupHost {
   public boolean holdsEntry(int groupId, long index) {
     GroupReplica<?> replica = requireNonNull(replicasById.get(groupId));
     return replica.raft.getLog().getBaseIndex() < index
-        || replica.raft.hasDetachedLog()
+        || replica.hasDetachedUpdates()
         || snapshotSenders.maySpoolEntry(replica, index);
   }
 
@@ -450,8 +450,8 @@ public final class GroupHost {
   private boolean isAdmissible(GroupReplica<?> replica, RaftMessage message) {
     return switch (message) {
       // The leader resends the entries when a later heartbeat reveals the gap.
-      case RaftMessage.Append append ->
-          append.entries().isEmpty()
+      case RaftMessage.Append _, RaftMessage.LogOffer _ ->
+          message.entries().isEmpty()
               || !(isApplyLagging || log.isSyncLagging() || log.isLogCongested());
       case RaftMessage.VoteRequest _ ->
           replica.raft.hasLostState() || peers.isMajorityChecked(replica.getLatestMembership());

@@ -14,6 +14,7 @@ import io.curie.raft.RaftMessage;
 import io.curie.runtime.Environment;
 import io.curie.runtime.memory.MemoryLimit;
 import io.curie.runtime.work.WorkScheduler;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -52,6 +53,7 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
 
   private long lostLeadershipCount;
   private boolean isDestroyed;
+  private boolean hasDetachedUpdates;
 
   /** Creates a replica. {@code changeListener} is told when a caller has given it work. */
   GroupReplica(
@@ -71,6 +73,7 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
     this.shardUnappliedBytes = shardUnappliedBytes;
     unappliedLimit = environment.tuning().getMemory().getUnappliedLimit();
     this.changeListener = changeListener;
+    hasDetachedUpdates = log.getDetachedUpdates(id).hasUpdates();
     raft = new Raft(environment.address().node(), stored.raftState, this, environment.random());
     applier =
         new EntryApplier<>(
@@ -102,11 +105,25 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
 
   void tick(long tickCount, int windowEntryCount) {
     raft.tick(tickCount);
+    if (!raft.hasDetachedLog()) {
+      deleteDetachedUpdates();
+    }
     barriers.tick();
     electionWaiters.tick();
     updateLeadership();
     credit.tick(windowEntryCount);
     appendBackgroundCommands();
+  }
+
+  boolean hasDetachedUpdates() {
+    return hasDetachedUpdates;
+  }
+
+  private void deleteDetachedUpdates() {
+    if (hasDetachedUpdates) {
+      hasDetachedUpdates = false;
+      log.getDetachedUpdates(id).deleteUpdates();
+    }
   }
 
   /** Returns whether this leader has background entries that wait for credit. */
@@ -209,6 +226,7 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   /** Stops the replica for good. Only its state machine's clearing remains. */
   void destroy() {
     isDestroyed = true;
+    deleteDetachedUpdates();
     snapshotReceiver = null;
     barriers.expireAll();
     electionWaiters.expire();
@@ -377,6 +395,11 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
       applier.loadEntries(update.entries());
     }
     return log.appendUpdate(id, update, raft.getLog().getTerm(update.firstIndex() - 1));
+  }
+
+  @Override
+  public List<RaftMessage.LogOffer> readDetachedUpdates(long lastIndex, long lastTerm) {
+    return log.getDetachedUpdates(id).readUpdates(lastIndex, lastTerm);
   }
 
   @Override

@@ -118,7 +118,7 @@ final class LogReplay {
     replica.raft.getLog().compact(replica.getAppliedIndex());
   }
 
-  static long getSizeBytes(LogUpdate update) {
+  private static long getSizeBytes(LogUpdate update) {
     return update.entries().stream().mapToLong(Entry::getSizeBytes).sum();
   }
 }

@@ -76,7 +76,7 @@ final class ShardLog {
         state.checkpointPosition, reader -> state.apply(trimmer.apply(ShardRecord.read(reader))))) {
       return true;
     }
-    if (!new GapReplay(state, trimmer, environment.tuning().retainedLogBytes())
+    if (!new GapReplay(state, store, trimmer, environment.tuning().retainedLogBytes())
         .replayRecords(log)) {
       return false;
     }
@@ -108,6 +108,10 @@ final class ShardLog {
     return isCopy
         || (previous != null
             && !location.startsWith(new String(previous, StandardCharsets.UTF_8) + "\n"));
+  }
+
+  DetachedUpdates getDetachedUpdates(int groupId) {
+    return new DetachedUpdates(store, groupId);
   }
 
   boolean hasUncertainTail() {

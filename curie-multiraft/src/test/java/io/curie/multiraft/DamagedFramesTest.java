@@ -8,7 +8,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Corrupt frames in the logs of several replicas. Commands are numbered from 1. */
 final class DamagedFramesTest {
@@ -61,7 +60,6 @@ final class DamagedFramesTest {
   }
 
   @Test
-  @ExpectedToFail("a replica keeps only the last retainedLogBytes of its entries after a gap")
   void intactReplicaThatLagsFarReceivesTheEntriesAfterTheGaps() {
     createCluster(1);
     writeCommands(GROUP, 20);
@@ -69,6 +67,8 @@ final class DamagedFramesTest {
     writeCommands(GROUP, 400);
     crashAllNodes();
     corruptCommand(first, 5);
+    corruptCommand(first, 200);
+    corruptCommand(second, 300);
     corruptCommand(second, 10);
     startNodes(first, second, third);
     verifyConvergence();
@@ -204,6 +204,10 @@ final class DamagedFramesTest {
   private void verifyConvergence() {
     cluster.runUntil(5_000, cluster::isConverged);
     cluster.verifyStoredRows();
+    cluster.runFor(100);
+    assertThat(cluster.nodes)
+        .allMatch(
+            node -> ((GroupReplica<?>) node.getGroup(GROUP)).readDetachedUpdates(0, 0).isEmpty());
   }
 
   private void writeCommands(int groupId, int commandCount) {

@@ -21,31 +21,30 @@ final class LogRepair {
 
   /** Sends {@code candidate} what continues its log, if this replica has a detached log. */
   void offerEntries(int candidate, VoteRequest preVote) {
-    RaftLog detachedLog = local.state.detachedLog;
-    if (detachedLog == null) {
+    if (local.state.detachedLog == null) {
       return;
     }
     long term = Math.max(local.getTerm(), preVote.term() - 1);
-    for (RaftLog source : List.of(local.log, detachedLog)) {
-      LogOffer offer = createOffer(term, source, preVote.lastIndex(), preVote.lastTerm());
-      if (offer != null) {
-        local.send(candidate, offer);
-      }
+    LogOffer offer = createOffer(term, preVote.lastIndex(), preVote.lastTerm());
+    if (offer != null) {
+      local.send(candidate, offer);
+    }
+    for (LogOffer update :
+        local.host.readDetachedUpdates(preVote.lastIndex(), preVote.lastTerm())) {
+      local.send(candidate, update.withTerm(term));
     }
   }
 
-  /** Continues the log with the detached log, if the entries between them have arrived. */
+  /** Continues the log with some detached entries, if those before them have arrived. */
   void attachDetachedLog() {
-    RaftLog detachedLog = local.state.detachedLog;
-    if (detachedLog == null) {
-      return;
+    if (local.state.detachedLog != null) {
+      RaftLog log = local.log;
+      local
+          .host
+          .readDetachedUpdates(log.getLastIndex(), log.getLastTerm())
+          .forEach(this::acceptOffer);
+      local.state.releaseDetachedLog();
     }
-    RaftLog log = local.log;
-    LogOffer offer;
-    do {
-      offer = createOffer(local.getTerm(), detachedLog, log.getLastIndex(), log.getLastTerm());
-    } while (offer != null && acceptOffer(offer));
-    local.state.releaseDetachedLog();
   }
 
   /** Adopts the entries of {@code offer} if they make the log more up to date, and says whether. */
@@ -73,12 +72,14 @@ final class LogRepair {
       }
       index++;
     }
+    // Applied entries can leave the memory, however many are to come.
+    local.advanceCommitIndex(Math.min(offer.commitIndex(), index));
     return true;
   }
 
-  /** Returns the entries of {@code source} after the last that a log with that end may share. */
-  private static @Nullable LogOffer createOffer(
-      long term, RaftLog source, long lastIndex, long lastTerm) {
+  /** Returns the log's entries after the last that a log with that end may share. */
+  private @Nullable LogOffer createOffer(long term, long lastIndex, long lastTerm) {
+    RaftLog source = local.log;
     long index = Math.min(lastIndex, source.getLastIndex());
     while (index >= source.getBaseIndex() && source.getTerm(index) > lastTerm) {
       index--;
@@ -91,6 +92,11 @@ final class LogRepair {
         && source.getSizeBytes(index, endIndex) < MAX_OFFER_BYTES) {
       endIndex++;
     }
-    return new LogOffer(term, index, source.getTerm(index), source.getEntries(index, endIndex));
+    return new LogOffer(
+        term,
+        index,
+        source.getTerm(index),
+        source.getEntries(index, endIndex),
+        local.state.commitIndex);
   }
 }

@@ -1,5 +1,7 @@
 package io.curie.raft;
 
+import java.util.List;
+
 /** The network and disk of one replica. No method may call back into {@link Raft}. */
 public interface RaftHost {
   void send(int node, RaftMessage message);
@@ -13,6 +15,14 @@ public interface RaftHost {
   /** Returns the factor for the election timeout of a follower of {@code leaderNode}. */
   default int getElectionBackoff(int leaderNode) {
     return 1;
+  }
+
+  /**
+   * Returns the first few updates after a gap in the log whose ends are more up to date than the
+   * entry at {@code lastIndex} of {@code lastTerm}, in that order.
+   */
+  default List<RaftMessage.LogOffer> readDetachedUpdates(long lastIndex, long lastTerm) {
+    return List.of();
   }
 
   /** Returns whether the disk can take more commands. */

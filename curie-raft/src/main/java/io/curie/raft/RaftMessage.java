@@ -107,6 +107,11 @@ public sealed interface RaftMessage {
 
   /** Gives a candidate entries that it needs for the vote of a sender that cannot lead itself. */
   @Tag(9)
-  record LogOffer(long term, long previousIndex, long previousTerm, List<Entry> entries)
-      implements RaftMessage {}
+  record LogOffer(
+      long term, long previousIndex, long previousTerm, List<Entry> entries, long commitIndex)
+      implements RaftMessage {
+    LogOffer withTerm(long newTerm) {
+      return new LogOffer(newTerm, previousIndex, previousTerm, entries, commitIndex);
+    }
+  }
 }

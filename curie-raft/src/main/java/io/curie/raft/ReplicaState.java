@@ -21,7 +21,7 @@ public final class ReplicaState {
   boolean hasState;
 
   /**
-   * The true end of the log, if damage has destroyed entries between {@link #log} and its base. The
+   * An empty log at the true end, if damage has detached later entries from {@link #log}. The
    * replica may have acknowledged all of them, so it votes by this end until its log reaches it.
    */
   @Nullable RaftLog detachedLog;
@@ -54,7 +54,8 @@ public final class ReplicaState {
     if (!update.entries().isEmpty()) {
       // The refill after a transient read error repeats entries, and must not drop the later ones.
       if (!log.contains(update.getLastIndex(), update.entries().getLast().term())) {
-        replaceSuffix(log, update);
+        log.truncate(update.firstIndex() - 1);
+        update.entries().forEach(log::append);
       }
       commitIndex = Math.max(commitIndex, update.commitIndex());
       releaseDetachedLog();
@@ -68,25 +69,14 @@ public final class ReplicaState {
     return log.contains(update.firstIndex() - 1, previousTerm);
   }
 
-  /** Replays an update that follows lost entries, the last of which had {@code previousTerm}. */
+  /** Notes the end of an update that follows lost entries. The host keeps its entries. */
   public void replayDetached(LogUpdate update, long previousTerm) {
     if (update.hardState() != null) {
       hardState = update.hardState();
     }
-    long previousIndex = update.firstIndex() - 1;
-    if (getVotingLog().endsAfter(update.getLastIndex(), update.getLastTerm(previousTerm))) {
-      return;
-    }
-    if (detachedLog == null || !detachedLog.contains(previousIndex, previousTerm)) {
-      detachedLog = new RaftLog(new LogPrefix(previousIndex, previousTerm, Membership.EMPTY));
-    }
-    replaceSuffix(detachedLog, update);
-  }
-
-  /** Frees the detached entries up to {@code index}. The replica still votes by their end. */
-  public void compactDetachedLog(long index) {
-    if (detachedLog != null) {
-      detachedLog.compact(Math.min(index, detachedLog.getLastIndex()));
+    long lastTerm = update.getLastTerm(previousTerm);
+    if (!getVotingLog().endsAfter(update.getLastIndex(), lastTerm)) {
+      detachedLog = new RaftLog(new LogPrefix(update.getLastIndex(), lastTerm, Membership.EMPTY));
     }
   }
 
@@ -103,11 +93,6 @@ public final class ReplicaState {
     }
   }
 
-  private static void replaceSuffix(RaftLog target, LogUpdate update) {
-    target.truncate(update.firstIndex() - 1);
-    update.entries().forEach(target::append);
-  }
-
   /** Writes the state as if the log were compacted up to {@code baseIndex}. */
   public void encode(ByteWriter writer, long baseIndex) {
     HardStateCodec.encode(hardState, writer);
@@ -116,10 +101,7 @@ public final class ReplicaState {
     writer.writeVarLong(commitIndex);
     writer.writeList(log.getEntries(baseIndex, log.getLastIndex()), EntryCodec::encode);
     if (detachedLog != null) {
-      long index = detachedLog.getBaseIndex();
-      LogPrefixCodec.encode(detachedLog.getPrefix(index), writer);
-      writer.writeList(
-          detachedLog.getEntries(index, detachedLog.getLastIndex()), EntryCodec::encode);
+      LogPrefixCodec.encode(detachedLog.getPrefix(detachedLog.getLastIndex()), writer);
     }
   }
 
@@ -132,7 +114,6 @@ public final class ReplicaState {
     reader.readList(EntryCodec::decode).forEach(state.log::append);
     if ((flags & DETACHED_LOG_FLAG) != 0) {
       state.detachedLog = new RaftLog(LogPrefixCodec.decode(reader));
-      reader.readList(EntryCodec::decode).forEach(state.detachedLog::append);
     }
     return state;
   }
