@@ -88,7 +88,7 @@ public record SiteRestore(ApiClient site, BackupDirectory directory) {
     }
     if (check.path("has_retired_writes").asBoolean()) {
       throw new IOException(
-          "the backup has unreplicated writes of an incarnation that %s has retired; restore a later backup, or copy them with `curie backup restore-table`"
+          "the backup has unreplicated writes of an incarnation that %s has retired, or of another branch of a rolled-back site; restore a later backup, or copy them with `curie backup restore-table`"
               .formatted(name));
     }
     comparison.checkMergeable();
