@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 
 /**
  * Plans one throttled round of replica moves. In order of priority: off drained and dead nodes, out
@@ -91,7 +92,6 @@ public final class Rebalancer {
 
   private void planControlMembers() {
     List<Integer> current = editor.getReplicas(GroupHost.CONTROL_GROUP);
-    int size = Placement.getControlGroupSize(zoneLimit == 1 ? eligibleNodes : activeNodes);
     List<Node> kept =
         eligibleNodes.stream()
             .filter(
@@ -100,6 +100,9 @@ public final class Rebalancer {
                         && !isMoveBlocked(GroupHost.CONTROL_GROUP, node.id()))
             .sorted(Comparator.comparing(node -> downNodeIds.contains(node.id())))
             .toList();
+    List<Node> usable =
+        Stream.concat(kept.stream(), listTargetNodes().stream()).distinct().toList();
+    int size = Placement.getControlGroupSize(zoneLimit == 1 ? usable : activeNodes);
     List<Integer> members =
         new ArrayList<>(Placement.addControlMembers(kept, listTargetNodes(), size));
     // A member without a replacement stays, dead ones before drained ones.

@@ -145,6 +145,19 @@ final class PlacementTest {
   }
 
   @Test
+  void fullSpareNodeGivesNoZoneTheMajority() {
+    SiteLayout layout =
+        rebalance(
+            createLayout(5, 3, 12),
+            editor -> List.of(6, 7).forEach(id -> editor.putNode(TestNetwork.createNode(id, 3))),
+            Set.of());
+    fullNodeIds = Set.of(7);
+    assertThat(rebalance(layout, editor -> editor.drainNode(4), Set.of()).controlMembers())
+        .hasSize(3)
+        .contains(1, 2);
+  }
+
+  @Test
   void movesAvoidAndLeaveANodeWhoseDiskIsFull() {
     SiteLayout before = createLayout(6, 1, 24);
     var editor = new LayoutEditor(before);
