@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class ConnectionLimitsTest {
   private static final Duration TRANSFER_TIME = Duration.ofSeconds(3);
@@ -63,10 +64,23 @@ final class ConnectionLimitsTest {
                 () -> {
                   ConnectionLimits.Output output =
                       fillResponseBudget().createOutput(new EmbeddedChannel());
-                  return List.of(output.hasCapacity(100_000), output.hasCapacity(2 << 20));
+                  return List.of(output.hasCapacity(100_000), output.hasCapacity(64 << 20));
                 })
             .get();
     assertThat(capacities).containsExactly(true, false);
+  }
+
+  @Test
+  @ExpectedToFail("two unfinished large responses use up the budget of all responses over 1 MiB")
+  void largeResponsesLeaveRoomForAPageOfRecords() throws Exception {
+    assertThat(
+            loop.submit(
+                    () ->
+                        fillResponseBudget()
+                            .createOutput(new EmbeddedChannel())
+                            .hasCapacity(2 << 20))
+                .get())
+        .isTrue();
   }
 
   /** Starts a large response on three channels, each of which sends one byte per flush. */
