@@ -61,6 +61,23 @@ final class CatalogFreshnessTest {
   }
 
   @Test
+  void retryCompletesAnInterruptedRotation() {
+    for (int delayMillis = 1; delayMillis <= 40; delayMillis++) {
+      String token = "token-" + delayMillis;
+      Value arguments =
+          Value.from(
+              Map.of("name", "lab", "grace_s", 3600, "token_hash", Credential.hashToken(token)));
+      var request = new Request.Keyed(token, new Request.Admin("credential.rotate", arguments));
+      site.submit(3, request);
+      site.runFor(Duration.ofMillis(delayMillis).dividedBy(2));
+      site.stoppedNodes.add(3);
+      assertThat(site.execute(4, request)).isInstanceOf(Response.Admin.class);
+      site.stoppedNodes.clear();
+      site.runFor(Duration.ofSeconds(3));
+    }
+  }
+
+  @Test
   void overlappingAttemptsOfACreationBothSucceed() {
     for (int delayMillis = 1; delayMillis <= 10; delayMillis++) {
       String name = "clinic-" + delayMillis;

@@ -43,6 +43,9 @@ public final class CatalogWriter {
   private final BooleanSupplier isExpired;
   private boolean hasWritten;
 
+  /** The group belongs to the earlier attempt's changes, so those that complete it have none. */
+  private boolean isCompleting;
+
   /** Creates a writer that any number of background tasks may share. */
   public CatalogWriter(WriteService writes) {
     this.writes = writes;
@@ -92,6 +95,7 @@ public final class CatalogWriter {
         () -> callback.accept(refusal),
         failure -> {
           if (failure.equals(SUPERSEDED)) {
+            isCompleting = true;
             action.run();
           } else {
             callback.accept(isTransient(failure) ? failure : refusal);
@@ -137,7 +141,7 @@ public final class CatalogWriter {
           index == 0
               ? CallServer.EXPIRED
               : new Failure(ErrorCode.OUTCOME_UNKNOWN, CallServer.EXPIRED.message()));
-    } else if (group == null) {
+    } else if (group == null || isCompleting) {
       writes.write(SYSTEM_TABLE, change.toRequest(), onResult);
     } else {
       writes.write(SYSTEM_TABLE, change.toRequest(), WriteId.of(group, index, digest), onResult);
