@@ -19,6 +19,7 @@ import io.curie.control.coordinator.CoordinatorClient;
 import io.curie.control.coordinator.CoordinatorMessage.AdminReply;
 import io.curie.control.coordinator.CoordinatorMessage.AdminRetry;
 import io.curie.control.coordinator.CoordinatorMessage.Announcement;
+import io.curie.control.coordinator.CoordinatorMessage.ForwardedTerms;
 import io.curie.control.coordinator.GrantTimer;
 import io.curie.control.coordinator.PeerUpdate;
 import io.curie.control.layout.Bootstrap;
@@ -230,6 +231,7 @@ public final class ControlPlane implements EpochService {
       case RegisterResponse response -> registerClient.receive(source, response);
       case Announcement announcement -> receiveAnnouncement(source, announcement);
       case LayoutMessage layoutMessage -> receiveLayoutMessage(source, layoutMessage);
+      case ForwardedTerms forwarded -> terms.recordTerms(forwarded);
       case AdminReply reply -> adminClient.receive(reply);
       case AdminRetry retry -> adminClient.receive(retry);
       default -> receiveForCoordinator(source, message);
@@ -279,6 +281,9 @@ public final class ControlPlane implements EpochService {
     if (message instanceof LayoutRequest request) {
       if (mayShareLayout(source.node())) {
         environment.network().send(source, new LayoutReply(request.nonce(), directory.getLayout()));
+        if (directory.getLayout().findNode(source.node()) == null) {
+          terms.listForwardedTerms().forEach(part -> environment.network().send(source, part));
+        }
       }
     } else if (message instanceof LayoutReply reply) {
       updateLayout(reply.layout());

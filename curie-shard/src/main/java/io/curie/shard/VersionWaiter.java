@@ -27,6 +27,9 @@ final class VersionWaiter {
   /** Spans an idle origin's epoch, its delivery and its admission. */
   static final Duration TIMEOUT = Duration.ofSeconds(3);
 
+  /** Leaves time to ask for the terms of epochs that arrive just before {@link #TIMEOUT}. */
+  private static final Duration MIN_TERM_TIMEOUT = Duration.ofMillis(1500);
+
   private static final Duration TERM_POLL_INTERVAL = Duration.ofMillis(20);
   private static final Failure SITE_BEHIND =
       new Failure(ErrorCode.SITE_BEHIND, "this site does not have everything that the version saw");
@@ -63,7 +66,14 @@ final class VersionWaiter {
         versions.stream().map(Version::epochs).reduce(VersionVector.EMPTY, VersionVector::max);
     long deadlineNanos = siteClient.getDeadlineNanos(TIMEOUT);
     awaitEpochs(
-        required, () -> checkTerms(versions, deadlineNanos, onCovered, onFailure), onFailure);
+        required,
+        () ->
+            checkTerms(
+                versions,
+                Math.max(deadlineNanos, siteClient.getDeadlineNanos(MIN_TERM_TIMEOUT)),
+                onCovered,
+                onFailure),
+        onFailure);
   }
 
   private void checkTerms(

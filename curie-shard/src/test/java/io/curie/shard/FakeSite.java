@@ -10,6 +10,7 @@ import io.curie.control.api.ShardWeight;
 import io.curie.control.api.SiteDirectory;
 import io.curie.control.api.SiteEpochs;
 import io.curie.control.api.SiteLayout;
+import io.curie.control.api.TermMark;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.Partition;
 import io.curie.protocol.AdminOperation;
@@ -66,6 +67,7 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
   /** Pairs of source and destination node whose messages are lost. */
   final Set<List<Integer>> cutLinks = new HashSet<>();
 
+  TermMark.Match termMatch = TermMark.Match.SAME_BRANCH;
   double lossProbability;
   double duplicateProbability;
   double leadershipLossProbability;
@@ -289,6 +291,11 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
   @Override
   public void readCurrentEpoch(Consumer<Epoch> callback) {
     runAfterLatency(() -> callback.accept(getLatestEpoch()));
+  }
+
+  @Override
+  public TermMark.Match matchTermMark(TermMark mark) {
+    return termMatch;
   }
 
   @Override

@@ -3,7 +3,9 @@ package io.curie.shard;
 import static io.curie.shard.FakeSite.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.control.api.TermMark;
 import io.curie.crdt.VersionVector;
+import io.curie.partition.stream.BranchTip;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.IdempotencyKey;
 import io.curie.protocol.Request;
@@ -236,6 +238,23 @@ final class WriteTest {
               site.execute(new Request.GetTable(table), Response.TableInfo.class).requireContext())
           .isTrue();
     }
+  }
+
+  @Test
+  void afterWaitsForTheTermsOfAnEpochThatArrivesJustInTime() {
+    VersionVector remote = VersionVector.EMPTY.with(1 << 27, 7);
+    var version =
+        new Version(remote, 0, new BranchTip(1 << 27, 0, 0), List.of(new TermMark(1 << 27, 7, 1)));
+    byte[] token = new Tokens(site.cluster.secrets().current()).signVersion(version);
+    site.termMatch = TermMark.Match.UNDECIDED;
+    site.scheduler.schedule(Duration.ofMillis(2950), () -> site.remoteEpochs = remote);
+    site.scheduler.schedule(
+        Duration.ofMillis(3500), () -> site.termMatch = TermMark.Match.SAME_BRANCH);
+
+    assertThat(
+            site.executeFailing(
+                new Request.After(List.of(token), new Request.Get(TABLE, "key", null))))
+        .isEqualTo(ErrorCode.NOT_FOUND);
   }
 
   @Test

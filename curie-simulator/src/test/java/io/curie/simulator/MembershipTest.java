@@ -8,6 +8,7 @@ import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Order;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
+import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.protocol.Where;
 import java.time.Duration;
@@ -94,6 +95,26 @@ final class MembershipTest {
 
     sites.heal();
     operator.waitUntil(site -> site.getStatus("state").equals(Value.from("healthy")));
+  }
+
+  @Test
+  void nodeThatIsNotAddedYetServesARequestWithAVersion() {
+    startOneSite(3);
+    var write =
+        new Request.UpdateRecord(
+            ScriptedCluster.TABLE, "key", Update.builder().set("a", 1).build(), null);
+    var written = (Response.Written) sites.call(0, write);
+    SimulatedNode node = sites.cluster.createNode(0);
+    node.start();
+    sites.runSeconds(5);
+
+    assertThat(
+            sites.cluster.call(
+                node,
+                new Request.After(
+                    List.of(written.version()),
+                    new Request.Get(ScriptedCluster.TABLE, "key", null))))
+        .isInstanceOf(Response.Found.class);
   }
 
   @Test

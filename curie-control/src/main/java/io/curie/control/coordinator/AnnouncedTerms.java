@@ -3,6 +3,7 @@ package io.curie.control.coordinator;
 import io.curie.control.api.TermMark;
 import io.curie.control.api.TermMark.Match;
 import io.curie.control.coordinator.CoordinatorMessage.Announcement;
+import io.curie.control.coordinator.CoordinatorMessage.ForwardedTerms;
 import io.curie.crdt.VersionVector;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +26,20 @@ public final class AnnouncedTerms {
   private List<TermMark> cachedMarks = List.of();
 
   public void recordAnnouncement(Announcement announcement) {
-    VersionVector vector = announcement.epoch().vector();
+    recordTerms(
+        new ForwardedTerms(
+            announcement.epoch().vector(), announcement.terms(), announcement.hasAllTerms()));
+  }
+
+  /** Returns the messages that give another shard this one's knowledge. */
+  public List<ForwardedTerms> listForwardedTerms() {
+    return List.of(
+        new ForwardedTerms(complete.vector(), complete.terms(), /* hasAllTerms= */ true),
+        new ForwardedTerms(latest.vector(), latest.terms(), /* hasAllTerms= */ false));
+  }
+
+  public void recordTerms(ForwardedTerms announcement) {
+    VersionVector vector = announcement.vector();
     if (vector.covers(latest.vector())) {
       latest = new View(vector, announcement.terms());
       complete = announcement.hasAllTerms() ? latest : complete;

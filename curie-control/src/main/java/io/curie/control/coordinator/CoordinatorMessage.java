@@ -5,6 +5,7 @@ import io.curie.control.api.Epoch;
 import io.curie.control.api.PartitionProgress;
 import io.curie.control.api.ScrubStatus;
 import io.curie.control.api.ShardWeight;
+import io.curie.crdt.VersionVector;
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.Encoded.Fixed;
@@ -75,6 +76,14 @@ public sealed interface CoordinatorMessage extends ControlMessage {
    */
   @Tag(9)
   record AdminRequest(@Fixed long id, @Fixed long nonce, AdminOperation operation, Value arguments)
+      implements CoordinatorMessage {}
+
+  /**
+   * The terms of an {@link Announcement}, for a node that gets none because it is not in the
+   * layout.
+   */
+  @Tag(13)
+  record ForwardedTerms(VersionVector vector, TermHistory terms, boolean hasAllTerms)
       implements CoordinatorMessage {}
 
   /** Asks the sender of the {@link AdminRequest} {@code id} to repeat it with {@code nonce}. */
