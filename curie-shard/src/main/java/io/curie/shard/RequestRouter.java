@@ -286,12 +286,7 @@ public final class RequestRouter {
         response -> {
           admission.release(sizeBytes, isWrite);
           if (isSampled && !(response instanceof Failure)) {
-            long endNanos = environment.clock().getMonotonicNanos();
-            if (isWrite) {
-              admission.recordWriteLatency(startNanos, endNanos);
-            } else {
-              admission.recordLatency(startNanos, endNanos);
-            }
+            admission.recordLatency(startNanos, environment.clock().getMonotonicNanos());
           }
           callback.accept(response);
         });

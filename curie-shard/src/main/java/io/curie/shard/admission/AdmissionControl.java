@@ -16,10 +16,6 @@ public final class AdmissionControl {
   public static final int MAX_COUNT_LIMIT = 16_384;
 
   private static final long TARGET_LATENCY_NANOS = Duration.ofMillis(100).toNanos();
-
-  /** Writes may queue for a slow disk for half of their deadline before any is refused. */
-  private static final long TARGET_WRITE_LATENCY_NANOS = Duration.ofSeconds(2).toNanos();
-
   private static final long INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
 
   /** Requests that wait for an unavailable partition must not shrink the limit by themselves. */
@@ -57,23 +53,8 @@ public final class AdmissionControl {
     bytes -= requestBytes;
   }
 
-  /** Like {@link #recordLatency}, but a latency between the two targets proves nothing. */
-  public void recordWriteLatency(long startNanos, long endNanos) {
-    updateLimit(endNanos);
-    long latencyNanos = endNanos - startNanos;
-    if (latencyNanos <= TARGET_LATENCY_NANOS || latencyNanos > TARGET_WRITE_LATENCY_NANOS) {
-      recordLatency(startNanos, endNanos);
-    }
-  }
-
   /** Records the latency of a successful request whose work does not depend on its arguments. */
   public void recordLatency(long startNanos, long endNanos) {
-    updateLimit(endNanos);
-    leastLatencyNanos = Math.min(leastLatencyNanos, endNanos - startNanos);
-    sampleCount++;
-  }
-
-  private void updateLimit(long endNanos) {
     if (endNanos >= intervalEndNanos) {
       boolean hasStandingQueue =
           sampleCount >= MIN_SAMPLE_COUNT && leastLatencyNanos > TARGET_LATENCY_NANOS;
@@ -83,5 +64,7 @@ public final class AdmissionControl {
       leastLatencyNanos = Long.MAX_VALUE;
       sampleCount = 0;
     }
+    leastLatencyNanos = Math.min(leastLatencyNanos, endNanos - startNanos);
+    sampleCount++;
   }
 }
