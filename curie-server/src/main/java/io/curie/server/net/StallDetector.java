@@ -19,8 +19,8 @@ public final class StallDetector {
       AttributeKey.valueOf(StallDetector.class, "isStale");
   private static final long HEARTBEAT_MILLIS = 1000;
 
-  /** Netty accepts up to 16 connections per iteration, so this many empty a full backlog. */
-  private static final int DRAIN_ITERATION_COUNT = NetUtil.SOMAXCONN / 16 + 2;
+  /** With epoll, Netty accepts one connection per iteration, so this many empty a full backlog. */
+  private static final int DRAIN_ITERATION_COUNT = NetUtil.SOMAXCONN + 2;
 
   private final long maxStallNanos;
   private final LongSupplier nanoClock;
