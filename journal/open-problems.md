@@ -5,30 +5,37 @@ The README lists the [reproduced bugs](../README.md#known-issues).
 ## Simulator
 
 No run of 100,000 seeds has passed yet. The two seeds that [failed](simulation-checker.md#large-runs) at `69b58546` have been traced, but only about
-1,900 seeds have run on parts of the fixes of 0.2.0, and the mutations were not all run again. Seed 1034 exceeds its time limit, also at 7a717b44, and was not traced.
+2,600 seeds have run on parts of the fixes of 0.2.0, and the mutations were not all run again.
 
 ## Weak tests
 
-- `LogBoundsTest` lacks a case with only one stalled follower, and allows 44 of the 50 MiB that it writes.
-- The heal benchmark waits a second before it checks its cohort, so it does not check that a site's queries show its own last writes.
+- `curie check` excuses a catch-up's first second in queries, and the heal benchmark waits a second before it checks its cohort. `HealQueryTest` uses cached data.
+- `SlowStoreTest.writeBacklogDelaysNeitherReadsNorEpochs` is expected to fail, so it no longer guards the delay of reads and epochs.
+- `LiveValuesModel` does not check the mark after an unread edit of an empty marked record, and lets any ancestor's discard restore a value.
+  `ProtectedWritePropertyTest` fails with seed 1113, where a form spares a hidden object's member that `set` replaces.
+- The simulator limits the time of an event and the number of events, but not a seed's total time.
+- No test covers the sync of the log's end mark on a real file, or `TCP_NOTSENT_LOWAT` on client connections.
 
 ## Suspected from the code
 
-None of these has been reproduced on real processes, and none has a test.
+None of these has been reproduced with a control, and none has a test.
 
-- Concurrent discards can leave a field without a value if they are at different levels, or if the kept value was replaced meanwhile. A stale discard of the id `map` can do nothing.
-  With no visible value, `surviving_edit` names a discard.
-- A part of a bulk that an earlier release applied counts twice if it is resent at other positions after the upgrade. A form with a typed blank input gets 422 if it is retried across the upgrade.
-- The retry of an applied index drop gets 404. Operations on nodes and sites have no idempotency key, although the command line retries them.
-- A salvage applies the rest of each log without a checkpoint, so one during a very large merge can exhaust the heap. An admission lists its keys in one step.
-- A pruning that is already in the log makes later entries wait for a large admission.
-- A disk on which 480df3e4 overwrote a staged row of format version 1 is not repaired, and needs a refill.
-- A second process of a node, which most peers refuse, can reach them through a relay. A cut between two zones of a large site may take over 20 s to route.
-- The upgrade's index migration may stop a node whose disk is full. A half-full node may not refill beside its quarantined shard.
-- Long request heads stay charged, and a context's counters have no size limit.
-- Snapshots within a site resend their window after 0.5 s without an acknowledgment. A partition that loses its majority during a catch-up holds its shard's window.
-- A relayed link is only logged, and the status stays `healthy`.
-- A branch that a peer brings between a restore's last check and its admission is still joined. Two simultaneous rejoins of one incarnation can choose the same actor.
+- A context's counters have no size limit. Each restart of a whole site adds a run to each counter that is incremented afterwards.
+- A `keep` with a context of format version 2 once got 412 after the upgrade, with no later delete.
+- A recreated table keeps its indexes if one link is cut, although a third site relays.
+- A retried `credential.create` gets 412 once its name was revoked and created again, and a retried revocation returns only the name.
+- Some nodes may miss another site's revocation while partition 0 is down, if it fails within a second of the arrival.
+- A `count` token may subtract two counts that differ only in conditions on its own fields, and so learn that one person has a common value of another field.
+- A disk on which 480df3e4 overwrote a staged row of format version 1 cannot be repaired locally.
+- A salvage ignores the entries after a gap in a log. A full disk during a large admission may make a node refuse a salvage. A full node has fallen to 86 MiB
+  during a snapshot, below its reserve of 128 MiB.
+- Diverged nodes are forgotten after a restart or a minute of silence. A counter that both of their sides continued is listed by the rejoin, not merged.
+- An in-place restore of files from under 10 s before a crash is not recognized as a copy.
+- After the loss of all sites, backups from before and after a rejoin may both be restored in a split. A failed TLS handshake with another site aborts a restore.
+- A salvage may claim a catch-up round that it lacks, and a renamed backup may sort as the latest. `curie verify` does not compare tokens' hashes and fields.
+- A new or rebuilt site has no `as_of` while any site is down, and a relaying site's fast clock may stop that of third sites.
+- The command line cannot end a drain. `node add` can reuse a removed node's id, and `renew-certificate` drops earlier hosts. Each new coordinator restarts the timeout of an abandoned backup.
+- A site that is configured by hand with one node halts with a division by zero instead of a clear error.
 
 ## Unexplained failures
 
@@ -36,10 +43,9 @@ Each counts as a bug until its cause is known.
 
 - On intermediate builds, 18 cases of `HealQueryTest` missed their precondition, and a case of `CatchUpRoundsTest` found an index that differed from the scan.
   The checker then scanned only one page, which may explain the latter.
-- `CurieClientTest.pipelinesSmallAndLargeFrames` once exceeded the node timeout of 500 ms on a saturated machine.
-- Without enough CPU, `LargeRequestsTest` gets 503 instead of 429, as it does at 480df3e4. Twice it also lost a connection; the closing of clients that read a large
-  response for over a second may explain that.
-- The tag sweep [slowed the discarding](heal-throughput.md#discarding-on-slow-disks) in `AbandonedRestoreTest`. Larger steps compensate for that, but the cause remains.
+- Without enough CPU, `LargeRequestsTest` gets 503 or 504 instead of 429. Its lost connections were [explained only by inference](bug-reading-client-closed-as-stalled.md).
+- On saturated cores, once each: two sites served almost nothing for 200 s after one's restart, `curie check` reported 4 violations of availability, and a diverged node gave no status for 60 s.
+- 700 writers of 40 KB got hundreds of `outcome_unknown` in two of four runs, on a build that shed writes later.
 - A load of 5 x 3 nodes on 6 cores had 60 `outcome_unknown` writes, a site of 40 nodes had 2,919 client timeouts, and one scheduler trial stalled for 5 s.
 
 ## Disks and misconfigured nodes
@@ -108,10 +114,6 @@ The [measurements](background-disturbances.md#real-processes) miss these targets
 
 - In a [failover](failover.md#waiting-for-the-election) at 70% load, other partitions' p99 is 1.3x to 4.1x. A pause leaves little of the second: 2 of 11 had a query just above it.
 - A whole site [serves 69%](load-balance.md#measurements) of its warm throughput 20 s after its start, against 80%.
-
-## Import, backups and tokens
-
-- `restore-table` rejects one conflicting object of over 16 MiB.
 
 ## Cost of applying
 
