@@ -7,7 +7,7 @@
 | --- | --- | --- |
 | Of the counter 2 and the register 7, one user discards the counter and another sets 7 | 5 | 7. Across sites, the `set` writes a resolution that keeps the counter. |
 | Both enter 7, with `set` or in a form | 12 | 7: equal differences from one state count once |
-| In one site, one sets 7, and the other then sets 9 or unsets the field | 14 or 5 | 412. Across sites this is still open. |
+| In one site, one sets 7, and the other then enters 9, removes the field or deletes the record | 14 or 5 | 412. Across sites this is still open. |
 | 5 is read, unset in the same site, and saved as 3 | -2 | 412 |
 | An absent field is read, incremented by 3, and set to 5 | 8 | A conflict, as across sites |
 

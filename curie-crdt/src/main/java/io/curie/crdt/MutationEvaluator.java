@@ -115,6 +115,7 @@ final class MutationEvaluator {
   private Delta evaluateDelete() {
     delta.checkMayRemove(EntryKey.ROOT_PATH, List.of());
     baseline.checkIsFullyRead(EntryKey.ROOT_PATH);
+    baseline.checkNoOtherNumberWasChosen(EntryKey.ROOT_PATH, null);
     delta.replace(EntryKey.ROOT_PATH);
     if (!isLegacy && record.isPresent() && Existence.needsTombstones(reader)) {
       delta.addTombstone();

@@ -208,6 +208,7 @@ final class ValueAssigner {
     } else if (values.containsType(path, EntryKey.ELEMENT)) {
       delta.replace(EntryKey.appendKind(path, EntryKey.ELEMENT));
     } else if (values.containsType(path, EntryKey.COUNTER)) {
+      baseline.checkNoOtherNumberWasChosen(path, null);
       delta.replace(EntryKey.appendKind(path, EntryKey.COUNTER));
     } else {
       byte[] key = EntryKey.appendKind(path, EntryKey.REGISTER);
@@ -272,6 +273,7 @@ final class ValueAssigner {
       delta.checkMayReplace();
     }
     baseline.checkCounterRemains(path);
+    baseline.checkNoOtherNumberWasChosen(path, null);
     if (number.type() == TypedValue.Type.COUNTER && !isLegacy) {
       delta.addCounterDifference(
           path, baseline.listCounterEntries(path), value.subtract(observedValue));

@@ -79,10 +79,17 @@ final class CounterAssignmentTest {
     ReadContext context = createConflict();
     siteA.save(builder().set("count", 7), context);
     for (var update :
-        List.of(builder().set("count", 9), builder().set("count", 2), builder().unset("count"))) {
+        List.of(
+            builder().set("count", 9),
+            builder().set("count", 2),
+            builder().unset("count"),
+            builder().form(Map.of("count", Value.NULL)),
+            builder().form(Map.of("count", 9)))) {
       assertThatThrownBy(() -> siteA.save(update, context))
           .hasMessageContaining("read the record again");
     }
+    assertThatThrownBy(() -> siteA.write(Mutation.DELETE, context))
+        .hasMessageContaining("read the record again");
     assertOnlyValue(7);
   }
 
