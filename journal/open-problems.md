@@ -11,7 +11,7 @@ No run of 100,000 seeds has passed yet. The two seeds that [failed](simulation-c
 
 - `curie check` excuses a catch-up's first second in queries, and the heal benchmark waits a second before it checks its cohort. `HealQueryTest` uses cached data.
 - `SlowStoreTest.writeBacklogDelaysNeitherReadsNorEpochs` is expected to fail, so it no longer guards the delay of reads and epochs.
-- `LiveValuesModel` does not check the mark after an unread edit of an empty marked record, and lets any ancestor's discard restore a value.
+- `LiveValuesModel` does not check the mark after an unread edit of an empty marked record, lets any ancestor's discard restore a value, and exempts discards that keep `null` or an empty object.
   `ProtectedWritePropertyTest` fails with seed 1113, where a form spares a hidden object's member that `set` replaces.
 - The simulator limits the time of an event and the number of events, but not a seed's total time.
 - No test covers the sync of the log's end mark on a real file, or `TCP_NOTSENT_LOWAT` on client connections.
@@ -29,6 +29,7 @@ None of these has been reproduced with a control, and none has a test.
 - A disk on which 480df3e4 overwrote a staged row of format version 1 cannot be repaired locally.
 - A salvage ignores the entries after a gap in a log. A full disk during a large admission may make a node refuse a salvage. A full node has fallen to 86 MiB
   during a snapshot, below its reserve of 128 MiB.
+- A gap inside an uncommitted suffix of a log may hide a later term's entries from the refill, and second damage during a refill may overwrite some.
 - Diverged nodes are forgotten after a restart or a minute of silence. A counter that both of their sides continued is listed by the rejoin, not merged.
 - An in-place restore of files from under 10 s before a crash is not recognized as a copy.
 - After the loss of all sites, backups from before and after a rejoin may both be restored in a split. A failed TLS handshake with another site aborts a restore.
@@ -44,6 +45,7 @@ Each counts as a bug until its cause is known.
 - On intermediate builds, 18 cases of `HealQueryTest` missed their precondition, and a case of `CatchUpRoundsTest` found an index that differed from the scan.
   The checker then scanned only one page, which may explain the latter.
 - Without enough CPU, `LargeRequestsTest` gets 503 or 504 instead of 429. Its lost connections were [explained only by inference](bug-reading-client-closed-as-stalled.md).
+- `ExtremeSizesTest.manyValuesInOneUpdate` once exceeded its 5 s beside other load. Alone, its slowest probe takes 1.4 to 3.7 s, because that update is applied in one step.
 - On saturated cores, once each: two sites served almost nothing for 200 s after one's restart, `curie check` reported 4 violations of availability, and a diverged node gave no status for 60 s.
 - 700 writers of 40 KB got hundreds of `outcome_unknown` in two of four runs, on a build that shed writes later.
 - A load of 5 x 3 nodes on 6 cores had 60 `outcome_unknown` writes, a site of 40 nodes had 2,919 client timeouts, and one scheduler trial stalled for 5 s.

@@ -2,12 +2,14 @@ package io.curie.multiraft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Corrupt frames in the logs of several replicas. Commands are numbered from 1. */
 final class DamagedFramesTest {
@@ -57,6 +59,22 @@ final class DamagedFramesTest {
     crashAllNodes();
     startNodes(first, second, third);
     verifyConvergence();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the replay after a gap waits for a checkpoint",
+      withExceptions = AssertionError.class)
+  void nodeWithAGapStartsOnAFullDisk() {
+    createCluster(1);
+    writeCommands(GROUP, 400);
+    crashAllNodes();
+    corruptCommand(first, 5);
+    first.setDiskFull(true);
+    List<Long> checkpointSizes = new ArrayList<>();
+    first.storage.setCheckpointObserver(checkpointSizes::add);
+    first.start();
+    assertThat(checkpointSizes).isEmpty();
   }
 
   @Test

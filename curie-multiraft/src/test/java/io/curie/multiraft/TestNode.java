@@ -42,7 +42,7 @@ final class TestNode implements Clock, Network {
 
   private final TestCluster cluster;
   private MemoryDisk disk;
-  private MemoryStorage storage;
+  MemoryStorage storage;
   private Scheduler scheduler;
   private long wakeUpMicros;
   private int crashCount;
