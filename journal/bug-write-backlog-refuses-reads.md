@@ -9,4 +9,4 @@
   that only writes, and turn its refusals into unknown outcomes.
 - **Undone attempt:** shedding writes only after 2 s instead of 100 ms passed the tests, but only moved the threshold. With 60,000 writes/s for 5 s on three cores, in three
   alternating runs, it raised the p99 of accepted writes from 1.5-2.5 s to 3.4-4.0 s, which is their deadline. Depending on the schedule, even 1,400 writes have refusals.
-- **Tests:** `SlowStoreTest.backlogThatShedsWritesRefusesNoRead`; `writeBacklogDelaysNeitherReadsNorEpochs` and `longerWriteBacklogFailsNoRequest` for what is open.
+- **Tests:** `SlowStoreTest.backlogThatShedsWritesRefusesNoRead`; `writeBacklogFailsNoRequest` and `longerWriteBacklogFailsNoRequest` for what is open.

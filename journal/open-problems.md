@@ -10,7 +10,7 @@ No run of 100,000 seeds has passed yet. The two seeds that [failed](simulation-c
 ## Weak tests
 
 - `curie check` excuses a catch-up's first second in queries, and the heal benchmark waits a second before it checks its cohort. `HealQueryTest` uses cached data.
-- `SlowStoreTest.writeBacklogDelaysNeitherReadsNorEpochs` is expected to fail, so it no longer guards the delay of reads and epochs.
+- `curie check` does not check a retry's results for a bulk's operations that had already succeeded.
 - `LiveValuesModel` does not check the mark after an unread edit of an empty marked record, lets any ancestor's discard restore a value, and exempts discards that keep `null` or an empty object.
   `ProtectedWritePropertyTest` fails with seed 1113, where a form spares a hidden object's member that `set` replaces.
 - The simulator limits the time of an event and the number of events, but not a seed's total time.

@@ -15,8 +15,15 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 final class SlowStoreTest {
   @Test
   @ExpectedToFail("in this schedule, the gateway refuses some of the writes as overloaded")
-  void writeBacklogDelaysNeitherReadsNorEpochs() {
+  void writeBacklogFailsNoRequest() {
     verifyBacklog(1400, 2.8);
+  }
+
+  @Test
+  void writeBacklogDelaysNeitherReadsNorEpochs() {
+    ScriptedCluster sites = createSlowSite();
+    scheduleWrites(sites, 1400);
+    verifyReadsAndEpochs(sites, 2.8);
   }
 
   @Test
@@ -68,11 +75,9 @@ final class SlowStoreTest {
     return responses;
   }
 
-  private static void verifyBacklog(int writeCount, double secondsBeforeRead) {
-    ScriptedCluster sites = createSlowSite();
+  private static void verifyReadsAndEpochs(ScriptedCluster sites, double secondsBeforeRead) {
     var operator = new SiteOperator(sites, 0);
     EventQueue events = sites.cluster.getEvents();
-    List<Response> responses = scheduleWrites(sites, writeCount);
     sites.runSeconds(secondsBeforeRead);
     long epoch = operator.getStatus("epoch").asLong();
     long startNanos = events.getNowNanos();
@@ -82,6 +87,12 @@ final class SlowStoreTest {
         .isLessThan(Duration.ofMillis(500));
     sites.runSeconds(1.5);
     assertThat(operator.getStatus("epoch").asLong()).isGreaterThan(epoch + 1);
+  }
+
+  private static void verifyBacklog(int writeCount, double secondsBeforeRead) {
+    ScriptedCluster sites = createSlowSite();
+    List<Response> responses = scheduleWrites(sites, writeCount);
+    verifyReadsAndEpochs(sites, secondsBeforeRead);
     assertThat(responses).hasSizeLessThan(writeCount);
     sites.cluster.awaitResponses();
     assertThat(responses).hasSize(writeCount).hasOnlyElementsOfType(Response.Written.class);
