@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Nodes 0, 1 and 2 hold the system table, and all five are control members. */
 final class CatalogFreshnessTest {
@@ -91,6 +93,63 @@ final class CatalogFreshnessTest {
       site.runFor(Duration.ofSeconds(3));
       assertThat(first).isEqualTo(second).singleElement().isInstanceOf(Response.Admin.class);
     }
+  }
+
+  private static Request createRotation(String token, int graceSeconds) {
+    return new Request.Admin(
+        "credential.rotate",
+        Value.from(
+            Map.of(
+                "name",
+                "lab",
+                "grace_s",
+                graceSeconds,
+                "token_hash",
+                Credential.hashToken(token))));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 86400", "86400, 0"})
+  void overlappingRotationsKeepTheShorterGracePeriod(int firstSeconds, int secondSeconds) {
+    List<Response> first = site.submit(3, createRotation("first", firstSeconds));
+    List<Response> second = site.submit(4, createRotation("second", secondSeconds));
+    site.runFor(Duration.ofSeconds(3));
+    assertThat(List.of(first.getFirst(), second.getFirst()))
+        .hasOnlyElementsOfType(Response.Admin.class);
+    Value listing =
+        site.execute(
+                new Request.Admin("credential.list", Value.from(Map.of())), Response.Admin.class)
+            .result();
+    assertThat(listing.asMap().get("credentials").asList())
+        .map(credential -> credential.asMap().get("state").asString())
+        .containsExactlyInAnyOrder("expired", "valid", "valid");
+  }
+
+  @Test
+  void retriedRevocationGetsItsFirstResult() {
+    var request = new Request.Keyed("revocation", REVOCATION);
+    Response first = site.execute(request, Response.Admin.class);
+    assertThat(site.execute(3, request)).isEqualTo(first);
+  }
+
+  @Test
+  void retriesChangeNothingAfterTheNameIsReused() {
+    site.execute(REVOCATION, Response.Admin.class);
+    List<Request> requests =
+        List.of(createCreation("first", "read"), new Request.Keyed("revocation", REVOCATION));
+    requests.forEach(request -> site.execute(request, Response.Admin.class));
+    site.execute(createCreation("second", "write"), Response.Admin.class);
+    requests.forEach(request -> site.execute(3, request));
+    site.runFor(Duration.ofSeconds(2));
+    assertThat(site.getRouter(0).getCatalog().getCredentials().getAll())
+        .map(Credential::tokenHash)
+        .containsExactly(Credential.hashToken("second"));
+  }
+
+  private static Request createCreation(String token, String role) {
+    Value arguments =
+        Value.from(Map.of("name", "lab", "role", role, "token_hash", Credential.hashToken(token)));
+    return new Request.Keyed(token, new Request.Admin("credential.create", arguments));
   }
 
   @Test

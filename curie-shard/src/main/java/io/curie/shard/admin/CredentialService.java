@@ -257,7 +257,8 @@ public final class CredentialService {
         .map(
             hash ->
                 CatalogChange.put(
-                    Credentials.getExpiryKey(hash), Value.from(List.of(graceEndMillis))))
+                    Credentials.getExpiryKey(hash, graceEndMillis),
+                    Value.from(List.of(graceEndMillis))))
         .toList();
   }
 
@@ -283,7 +284,7 @@ public final class CredentialService {
       changes.add(CatalogChange.put(Credentials.getRevocationKey(lineage), Value.from(List.of())));
     }
     changes.addAll(deletion.changes());
-    return new Plan(changes, deletion.result());
+    return new Plan(changes, Map.of("name", getName(arguments)));
   }
 
   private static Plan planDeletion(

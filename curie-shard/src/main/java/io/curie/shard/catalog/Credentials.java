@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * credential/NAME[/HASH]  [role, [table, ...], tokenHash, [field, ...], expiryMillis,
  *                          [lineage, ...], [requiredHash, ...]]
  * revocation/LINEAGE      []
- * expiry/HASH             [expiryMillis]
+ * expiry/HASH[/MILLIS]    [expiryMillis]
  * suspension/HASH/BACKUP  [actor, ...]
  * accepted/ACTOR          [hashPrefix, ...]
  * approval/HASH/ACTOR     [actor]
@@ -62,6 +62,7 @@ public final class Credentials {
   private final SetMultimap<String, String> keysByHash = LinkedHashMultimap.create();
   private final SetMultimap<String, String> suspensionKeysByHash = LinkedHashMultimap.create();
   private final SetMultimap<String, String> acceptedPrefixesByKey = LinkedHashMultimap.create();
+  private final Set<String> replacedHashes = new HashSet<>();
   private final Set<String> version1Hashes = new HashSet<>();
   private final SetMultimap<String, String> lineagesByHash = LinkedHashMultimap.create();
   private final SetMultimap<String, Credential> successorsByLineage = LinkedHashMultimap.create();
@@ -75,6 +76,7 @@ public final class Credentials {
       case CREDENTIAL -> addCredential(key, parts[1], items);
       case EXPIRY -> {
         keysByHash.put(parts[1], key);
+        replacedHashes.add(parts[1]);
         expiryMillisByHash.merge(parts[1], items.getFirst().asLong(), Math::min);
       }
       case REVOCATION -> {
@@ -205,7 +207,7 @@ public final class Credentials {
             .flatMap(lineage -> successorsByLineage.get(lineage).stream())
             .map(Credential::tokenHash)
             .toList();
-    return keysByHash.containsEntry(tokenHash, getExpiryKey(tokenHash))
+    return replacedHashes.contains(tokenHash)
         || (!successorHashes.isEmpty() && !successorHashes.contains(tokenHash));
   }
 
@@ -231,8 +233,9 @@ public final class Credentials {
     return getCreationKey(credential.name()) + "/" + credential.tokenHash();
   }
 
-  public static String getExpiryKey(String tokenHash) {
-    return EXPIRY + "/" + tokenHash;
+  /** Each expiry has its own record, so that a later one cannot overwrite an earlier one. */
+  public static String getExpiryKey(String tokenHash, long expiryMillis) {
+    return EXPIRY + "/" + tokenHash + "/" + expiryMillis;
   }
 
   public static String getRevocationKey(String lineage) {
