@@ -19,7 +19,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class AcceptBatchTest {
   private final CompletableFuture<Integer> result = new CompletableFuture<>();
@@ -40,9 +39,6 @@ final class AcceptBatchTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an iteration accepts one connection, and can be long on a busy shard",
-      withExceptions = AssertionError.class)
   void oneIterationAcceptsAllWaitingConnections() throws Exception {
     Sockets.listen(
         endpoint,

@@ -12,6 +12,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -20,6 +21,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.SocketAddress;
 import java.util.List;
@@ -53,6 +55,13 @@ public final class Sockets {
     Channel listener =
         Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
     listener.config().setOption(ChannelOption.SO_REUSEADDR, true);
+    // With epoll, Netty would take each accept for a short read, and end the iteration's accepts.
+    listener
+        .config()
+        .setRecvByteBufAllocator(
+            new ServerChannelRecvByteBufAllocator()
+                .respectMaybeMoreData(false)
+                .maxMessagesPerRead(NetUtil.SOMAXCONN));
     listener.pipeline().addLast(new Acceptor(loops, initializer));
     loops.getFirst().register(listener).syncUninterruptibly();
     ChannelFuture binding = listener.bind(endpoint.resolve()).awaitUninterruptibly();

@@ -19,7 +19,7 @@ public final class StallDetector {
       AttributeKey.valueOf(StallDetector.class, "isStale");
   private static final long HEARTBEAT_MILLIS = 1000;
 
-  /** With epoll, Netty accepts one connection per iteration, so this many empty a full backlog. */
+  /** Each iteration accepts at least one connection, so this many empty a full backlog. */
   private static final int DRAIN_ITERATION_COUNT = NetUtil.SOMAXCONN + 2;
 
   private final long maxStallNanos;
