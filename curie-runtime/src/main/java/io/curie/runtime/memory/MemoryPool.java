@@ -19,9 +19,9 @@ public final class MemoryPool {
     return totalBytes >= limit.capacityBytes();
   }
 
-  /** Returns whether the accounts are charged less than twice the capacity. */
-  public boolean hasReserve() {
-    return totalBytes / 2 < limit.capacityBytes();
+  /** Returns what is left of twice the capacity. It can be negative. */
+  public long getReserveBytes() {
+    return 2 * limit.capacityBytes() - totalBytes;
   }
 
   /** The bytes of one holder. */

@@ -24,8 +24,11 @@ public final class ConnectionLimits {
   /** Checks are counted instead of time, so that a stall of the shard is not blamed on clients. */
   private static final int MAX_STALLED_CHECK_COUNT = 8;
 
-  /** What a connection may hold beyond the budget, which two large responses can fill. */
-  private static final int MAX_RESERVED_BYTES = 1 << 20;
+  /**
+   * Two large responses can fill the budget. A connection may then hold a third of what is left of
+   * a reserve, which leaves room for smaller responses, or at least this much.
+   */
+  private static final int MIN_RESERVED_BYTES = 1 << 20;
 
   /** Otherwise the kernel takes megabytes at a time, which hides a slow reader's progress. */
   private static final long MAX_UNSENT_SOCKET_BYTES = 128 << 10;
@@ -123,8 +126,11 @@ public final class ConnectionLimits {
      * responses, so stopping the input alone bounds nothing.
      */
     public boolean hasCapacity(int byteCount) {
+      long reserveBytes = outputMemory.getReserveBytes();
       return unsent.hasCapacity(byteCount)
-          || (unsent.getHeldBytes() + byteCount <= MAX_RESERVED_BYTES && outputMemory.hasReserve());
+          || (reserveBytes > 0
+              && unsent.getHeldBytes() + byteCount
+                  <= Math.max(MIN_RESERVED_BYTES, reserveBytes / 3));
     }
 
     /** Writes {@code message} without a flush, whether or not there is capacity. */

@@ -2,21 +2,26 @@ package io.curie.server.api;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.curie.runtime.memory.MemoryBudget;
 import io.curie.server.TestSupport;
+import io.curie.server.net.Endpoint;
 import io.curie.server.net.ShardLoop;
+import io.curie.server.net.Sockets;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.channel.epoll.Epoll;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class ConnectionLimitsTest {
   private static final Duration TRANSFER_TIME = Duration.ofSeconds(3);
@@ -71,7 +76,6 @@ final class ConnectionLimitsTest {
   }
 
   @Test
-  @ExpectedToFail("two unfinished large responses use up the budget of all responses over 1 MiB")
   void largeResponsesLeaveRoomForAPageOfRecords() throws Exception {
     assertThat(
             loop.submit(
@@ -81,6 +85,34 @@ final class ConnectionLimitsTest {
                             .hasCapacity(2 << 20))
                 .get())
         .isTrue();
+  }
+
+  /** The kernel would otherwise take megabytes, and a slow reader would seem stalled. */
+  @Test
+  void kernelHoldsLittleOfAnUnreadResponse() throws Exception {
+    assumeTrue(Epoll.isAvailable());
+    var endpoint =
+        Endpoint.parse(
+            TestSupport.createSites(1, 1).getFirst().nodes().getFirst().clientEndpoint());
+    var takenBytes = new CompletableFuture<Long>();
+    Sockets.listen(
+        endpoint,
+        List.of(loop),
+        (channel, _) -> {
+          new ConnectionLimits(loop, new MemoryBudget(256 << 20), Duration.ofHours(1))
+              .createOutput(channel)
+              .write(Unpooled.wrappedBuffer(new byte[16 << 20]), 16 << 20);
+          channel.flush();
+          loop.getScheduler()
+              .schedule(
+                  Duration.ofMillis(300),
+                  () -> takenBytes.complete(channel.unsafe().outboundBuffer().currentProgress()));
+        });
+    try (var socket = new Socket()) {
+      socket.setReceiveBufferSize(32 << 10);
+      socket.connect(new InetSocketAddress(endpoint.host(), endpoint.port()));
+      assertThat(takenBytes.get()).isBetween(1L, 512L << 10);
+    }
   }
 
   /** Starts a large response on three channels, each of which sends one byte per flush. */
