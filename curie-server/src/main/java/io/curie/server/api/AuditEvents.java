@@ -3,7 +3,6 @@ package io.curie.server.api;
 import com.google.common.collect.Multimaps;
 import io.curie.control.api.AdminArguments;
 import io.curie.crdt.RecordKey;
-import io.curie.partition.catchup.BackupPage;
 import io.curie.partition.catchup.BackupPageCodec;
 import io.curie.partition.catchup.Row;
 import io.curie.protocol.AdminOperation;
@@ -14,21 +13,19 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Value;
 import io.curie.server.audit.AuditEvent;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Extracts from a request and its response what the audit log may hold. */
 final class AuditEvents {
-  private record Access(@Nullable String table, List<String> keys, int omittedKeyCount) {}
+  private record Access(@Nullable String table, List<String> keys, boolean isTransfer) {}
 
   private AuditEvents() {}
 
   /**
-   * Returns one event, or one for each table in a page of a backup or salvage. {@code response} is
-   * null while the request runs.
+   * Returns one event, or one for each table in a page of a backup, salvage or restore. {@code
+   * response} is null while the request runs.
    */
   static List<AuditEvent> create(
       long timeMillis,
@@ -49,41 +46,37 @@ final class AuditEvents {
                     getTarget(request),
                     getResult(response),
                     access.keys(),
-                    access.omittedKeyCount()))
+                    0,
+                    access.isTransfer()))
         .toList();
   }
 
   private static List<Access> listAccesses(Request request, @Nullable Response response) {
-    if (request instanceof Request.Admin admin
-        && (admin.findOperation() == AdminOperation.BACKUP_READ
-            || admin.findOperation() == AdminOperation.SALVAGE_READ)
-        && response instanceof Response.Admin(Value result)) {
-      BackupPage page = new AdminArguments(result).decode("page", BackupPageCodec::decode);
-      return listPageAccesses(page, !new AdminArguments(admin.arguments()).contains("after"));
+    List<RecordKey> keys =
+        request instanceof Request.Admin admin && response instanceof Response.Admin(Value result)
+            ? listTransferredKeys(admin, result)
+            : List.of();
+    if (keys.isEmpty()) {
+      return List.of(new Access(getTable(request), getKeys(request, response), false));
     }
-    return List.of(new Access(getTable(request), getKeys(request, response), 0));
+    return Multimaps.index(keys, RecordKey::getTable).asMap().entrySet().stream()
+        .map(
+            table ->
+                new Access(
+                    table.getKey(),
+                    table.getValue().stream().map(RecordKey::getKey).toList(),
+                    true))
+        .toList();
   }
 
-  /**
-   * Lists only a partition's first and last key, because all keys of a site would displace the rest
-   * of the log.
-   */
-  private static List<Access> listPageAccesses(BackupPage page, boolean isFirstPage) {
-    List<RecordKey> keys = Row.decodeKeys(page.rows());
-    Predicate<RecordKey> isListed =
-        key ->
-            (isFirstPage && key.equals(keys.getFirst()))
-                || (page.lastKey() == null && key.equals(keys.getLast()));
-    List<Access> accesses = new ArrayList<>();
-    Multimaps.index(keys, RecordKey::getTable)
-        .asMap()
-        .forEach(
-            (table, tableKeys) -> {
-              List<String> listed =
-                  tableKeys.stream().filter(isListed).map(RecordKey::getKey).toList();
-              accesses.add(new Access(table, listed, tableKeys.size() - listed.size()));
-            });
-    return accesses.isEmpty() ? List.of(new Access(null, List.of(), 0)) : accesses;
+  private static List<RecordKey> listTransferredKeys(Request.Admin admin, Value result) {
+    return switch (admin.findOperation()) {
+      case BACKUP_READ, SALVAGE_READ ->
+          Row.decodeKeys(new AdminArguments(result).decode("page", BackupPageCodec::decode).rows());
+      case BACKUP_WRITE ->
+          new AdminArguments(result).decode("keys", reader -> reader.readList(RecordKey::decode));
+      case null, default -> List.of();
+    };
   }
 
   /** Returns the table that {@code request} names, if the name is valid. */

@@ -168,7 +168,8 @@ public final class Gateway {
               null,
               error.getWireName(),
               List.of(),
-              0));
+              0,
+              false));
     }
   }
 

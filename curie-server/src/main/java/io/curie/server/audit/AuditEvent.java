@@ -14,7 +14,9 @@ import org.jspecify.annotations.Nullable;
  * @param result {@code ok}, {@code partial} for a bulk with failures, {@code started}, or an error
  *     code
  * @param keys the keys that the request named or the response disclosed
- * @param omittedKeyCount the number of further keys of a backup, or beyond the {@link KeyQuota}
+ * @param omittedKeyCount the number of further keys beyond the {@link KeyQuota}
+ * @param isTransfer whether the keys are those of a backup, salvage or restore, which have files of
+ *     their own
  */
 public record AuditEvent(
     long timeMillis,
@@ -25,7 +27,8 @@ public record AuditEvent(
     @Nullable String target,
     String result,
     List<String> keys,
-    int omittedKeyCount) {
+    int omittedKeyCount,
+    boolean isTransfer) {
   /** Returns this event with only {@code keptKeys} of its keys. */
   AuditEvent retainKeys(List<String> keptKeys) {
     return new AuditEvent(
@@ -37,7 +40,8 @@ public record AuditEvent(
         target,
         result,
         keptKeys,
-        omittedKeyCount + keys.size() - keptKeys.size());
+        omittedKeyCount + keys.size() - keptKeys.size(),
+        isTransfer);
   }
 
   /** Writes one line. The caller formats the time, which consecutive events mostly share. */

@@ -1,31 +1,23 @@
 package io.curie.server.audit;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.github.luben.zstd.RecyclingBufferPool;
 import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
+import com.google.common.collect.Lists;
 import io.curie.runtime.Scheduler;
 import io.curie.server.json.JsonValues;
-import io.curie.storage.FileSync;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,27 +27,31 @@ import org.slf4j.LoggerFactory;
  */
 public final class AuditLog implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(AuditLog.class);
-  private static final String FILE_PATTERN = "audit-[0-9]{10}\\.jsonl\\.zst";
   private static final Duration FLUSH_PERIOD = Duration.ofMillis(250);
   private static final int ZSTD_LEVEL = 1;
   private static final int FILES_PER_BUDGET = 16;
+
+  /** The keys of backups and restores displace at most one of this many parts of the budget. */
+  private static final int TRANSFER_BUDGET_DIVISOR = 4;
+
   private static final long MAX_QUEUED_ITEM_COUNT = 500_000;
 
-  private final Path directory;
+  private final AuditFiles eventFiles;
+  private final AuditFiles transferFiles;
   private final long retainedBytes;
   private final Counter lostEvents;
   private final ExecutorService writer =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("audit").daemon().factory());
   private final AtomicLong queuedItemCount = new AtomicLong();
   private final List<AuditBuffer> buffers = new CopyOnWriteArrayList<>();
-  private @Nullable FileChannel file;
   private boolean isFailing;
 
   /**
    * Uses the existing {@code directory}, and deletes its oldest files above {@code retainedBytes}.
    */
   public AuditLog(Path directory, long retainedBytes, PrometheusRegistry registry) {
-    this.directory = directory;
+    eventFiles = new AuditFiles(directory, "audit", retainedBytes / FILES_PER_BUDGET);
+    transferFiles = new AuditFiles(directory, "admin-keys", retainedBytes / FILES_PER_BUDGET);
     this.retainedBytes = retainedBytes;
     lostEvents =
         Counter.builder()
@@ -89,15 +85,11 @@ public final class AuditLog implements AutoCloseable {
 
   private void writeBatch(List<AuditEvent> events) {
     try {
-      ByteBuffer frame = encodeBatch(events);
-      if (file == null || file.size() >= retainedBytes / FILES_PER_BUDGET) {
-        closeFile();
-        file = createNextFile();
-        FileSync.syncPath(directory);
-      }
-      while (frame.hasRemaining()) {
-        file.write(frame);
-      }
+      writeEvents(
+          eventFiles,
+          Lists.transform(
+              events, event -> event.isTransfer() ? event.retainKeys(List.of()) : event));
+      writeEvents(transferFiles, events.stream().filter(AuditEvent::isTransfer).toList());
       isFailing = false;
     } catch (IOException e) {
       lostEvents.inc(events.size());
@@ -106,8 +98,18 @@ public final class AuditLog implements AutoCloseable {
       }
       isFailing = true;
       // A torn frame would hide every later frame of the same file.
-      closeFile();
+      closeFiles();
     }
+  }
+
+  private void writeEvents(AuditFiles files, List<AuditEvent> events) throws IOException {
+    if (events.isEmpty()) {
+      return;
+    }
+    if (files.needsNewFile()) {
+      freeSpaceForNewFile();
+    }
+    files.writeFrame(encodeBatch(events));
   }
 
   private static ByteBuffer encodeBatch(List<AuditEvent> events) throws IOException {
@@ -129,48 +131,30 @@ public final class AuditLog implements AutoCloseable {
     return ByteBuffer.wrap(frame.toByteArray());
   }
 
-  private FileChannel createNextFile() throws IOException {
-    List<Path> newestFirst;
-    try (Stream<Path> paths = Files.list(directory)) {
-      newestFirst =
-          paths
-              .filter(path -> path.getFileName().toString().matches(FILE_PATTERN))
-              .sorted(Comparator.reverseOrder())
-              .toList();
-    }
-    long usedBytes = retainedBytes / FILES_PER_BUDGET;
-    for (Path path : newestFirst) {
-      long fileBytes = Files.size(path);
-      usedBytes += fileBytes;
-      if (usedBytes > retainedBytes || fileBytes == 0) {
-        Files.delete(path);
-      }
-    }
-    long number =
-        newestFirst.isEmpty()
-            ? 0
-            : Long.parseLong(
-                newestFirst.getFirst().getFileName().toString().replaceAll("[^0-9]", ""));
-    return FileChannel.open(
-        directory.resolve("audit-%010d.jsonl.zst".formatted(number + 1)), CREATE_NEW, WRITE);
+  private void freeSpaceForNewFile() throws IOException {
+    long maxBytes =
+        retainedBytes
+            - retainedBytes / FILES_PER_BUDGET
+            - eventFiles.getRemainingFileBytes()
+            - transferFiles.getRemainingFileBytes();
+    transferFiles.deleteOldFiles(
+        maxBytes
+            - Math.min(
+                eventFiles.getTotalBytes(),
+                retainedBytes - retainedBytes / TRANSFER_BUDGET_DIVISOR));
+    eventFiles.deleteOldFiles(maxBytes - transferFiles.getTotalBytes());
   }
 
-  private void closeFile() {
-    try (FileChannel closing = file) {
-      file = null;
-      if (closing != null) {
-        closing.force(false);
-      }
-    } catch (IOException e) {
-      LOG.error("closing an audit file failed: {}", e.toString());
-    }
+  private void closeFiles() {
+    eventFiles.closeFile();
+    transferFiles.closeFile();
   }
 
   /** Writes and syncs all events. The threads of all buffers must have stopped. */
   @Override
   public void close() {
     buffers.forEach(AuditBuffer::flush);
-    writer.execute(this::closeFile);
+    writer.execute(this::closeFiles);
     writer.close();
   }
 }

@@ -42,7 +42,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class GatewayTest implements Backend {
   private static final Response PAGE = new Response.KeyPage(List.of("case-17"), null);
@@ -170,6 +169,7 @@ final class GatewayTest implements Backend {
         .map(line -> line.substring(line.indexOf("operation")).replace("\"", ""))
         .containsExactly(
             "operation:admin,table:cases,target:backup.read,result:ok,keys:[case-17]}",
+            "operation:admin,table:cases,target:backup.read,result:ok,keys:[],omitted_key_count:1}",
             "operation:admin,table:cases,target:erasure.status,result:ok,keys:[case-18]}",
             "operation:admin,table:contacts,target:table.drop,result:ok,keys:[]}",
             "operation:describe,table:cases,result:forbidden,keys:[]}",
@@ -220,17 +220,20 @@ final class GatewayTest implements Backend {
   }
 
   @Test
-  void countsTheKeysOfBackupInsteadOfListingThem() throws IOException {
+  void auditNamesEachKeyOfBackup() throws IOException {
     assertThat(auditBackupPage())
-        .singleElement()
-        .asString()
-        .endsWith("\"keys\":[],\"omitted_key_count\":3}");
+        .satisfiesExactly(
+            keys -> assertThat(keys).endsWith("\"keys\":[\"a\",\"b\",\"c\"]}"),
+            event -> assertThat(event).endsWith("\"keys\":[],\"omitted_key_count\":3}"));
   }
 
   @Test
-  @ExpectedToFail("a search of the audit log for a key misses the backups that read it")
-  void auditNamesEachKeyOfBackup() throws IOException {
-    assertThat(auditBackupPage()).singleElement().asString().contains("\"b\"");
+  void auditNamesEachKeyOfRestore() throws IOException {
+    String keys =
+        AdminArguments.encode(
+            writer -> writer.writeList(List.of(RecordKey.of("cases", "a")), RecordKey::encode));
+    runAdmin("backup.write", Map.of(), Map.of("keys", keys));
+    assertThat(readAuditLog().getFirst()).contains("\"cases\"").endsWith("\"keys\":[\"a\"]}");
   }
 
   private List<String> auditBackupPage() throws IOException {

@@ -7,13 +7,17 @@ import com.github.luben.zstd.ZstdInputStream;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 public final class AuditLogTest {
   @TempDir private Path directory;
@@ -32,8 +36,13 @@ public final class AuditLogTest {
   }
 
   private static List<AuditEvent> createBatch(String key) {
+    return createBatch(key, false);
+  }
+
+  private static List<AuditEvent> createBatch(String key, boolean isTransfer) {
     return List.of(
-        new AuditEvent(0, "clinic", "127.0.0.1", "get", "cases", null, "ok", List.of(key), 0));
+        new AuditEvent(
+            0, "clinic", "127.0.0.1", "get", "cases", null, "ok", List.of(key), 0, isTransfer));
   }
 
   @Test
@@ -62,6 +71,35 @@ public final class AuditLogTest {
     assertThat(lines).hasSizeBetween(80, 160);
     assertThat(lines.getFirst()).contains("key-" + (500 - lines.size()));
     assertThat(lines.getLast()).contains("key-499");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1, 60", "500, 70, 8"})
+  void keysOfBackupsUseFreeSpaceAndAtMostAQuarterOfAFullLog(
+      int eventCount, int minEventCount, int minTransferCount) throws IOException {
+    var random = new Random(1);
+    try (var log = new AuditLog(directory, 160_000, new PrometheusRegistry())) {
+      for (int index = 0; index < eventCount + 150; index++) {
+        log.append(createBatch(new BigInteger(8_000, random).toString(36), index >= eventCount), 2);
+      }
+    }
+
+    try (Stream<Path> files = Files.list(directory)) {
+      assertThat(files.mapToLong(file -> file.toFile().length()).sum()).isLessThan(165_000);
+    }
+    long totalCount = countLinesWithKeys();
+    try (var transferFiles = Files.newDirectoryStream(directory, "admin-keys-*")) {
+      for (Path file : transferFiles) {
+        Files.delete(file);
+      }
+    }
+    assertThat(countLinesWithKeys()).isBetween((long) minEventCount, totalCount - minTransferCount);
+  }
+
+  private long countLinesWithKeys() throws IOException {
+    return readLines(directory).stream()
+        .filter(line -> !line.contains("omitted_key_count"))
+        .count();
   }
 
   @Test

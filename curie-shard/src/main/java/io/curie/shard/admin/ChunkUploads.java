@@ -19,6 +19,7 @@ import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest.UploadChunkPart;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -66,7 +67,7 @@ public final class ChunkUploads {
         .scheduler()
         .schedule(IDLE_TIMEOUT, () -> dropUpload(partition, uploadId, nextOffset));
     if (nextOffset < part.totalBytes()) {
-      callback.accept(new ReplicaReply.PartReceived(nextOffset));
+      callback.accept(new ReplicaReply.PartReceived(nextOffset, List.of()));
     } else {
       stageChunk(part, buffer, callback);
     }
@@ -91,7 +92,8 @@ public final class ChunkUploads {
         isStaged -> {
           if (isStaged) {
             dropUpload(lastPart.partition(), lastPart.uploadId(), lastPart.totalBytes());
-            callback.accept(new ReplicaReply.PartReceived(lastPart.totalBytes()));
+            callback.accept(
+                new ReplicaReply.PartReceived(lastPart.totalBytes(), Row.decodeKeys(chunk.rows())));
           } else {
             callback.accept(MaintenanceExecutor.createRefusal(lastPart.partition()));
           }

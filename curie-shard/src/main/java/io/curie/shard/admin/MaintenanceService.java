@@ -7,6 +7,7 @@ import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.BackupPageCodec;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.catchup.RestoreChunks;
+import io.curie.partition.catchup.Row;
 import io.curie.partition.stream.BranchTipCodec;
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.Limits;
@@ -91,8 +92,16 @@ public record MaintenanceService(SiteClient siteClient, SiteDirectory directory)
         chunk.partition(),
         ReplicaReply.Confirmed.class,
         new ReplicaRequest.StageRestoredChunk(chunk),
-        _ -> respond(Map.of(), callback),
+        _ -> respond(Map.of("keys", encodeKeys(Row.decodeKeys(chunk.rows()))), callback),
         callback);
+  }
+
+  /**
+   * The audit log takes a restore's keys from the responses, since a request may hold a part of a
+   * row.
+   */
+  private static String encodeKeys(List<RecordKey> keys) {
+    return AdminArguments.encode(writer -> writer.writeList(keys, RecordKey::encode));
   }
 
   private void uploadChunkPart(AdminArguments arguments, Consumer<Response> callback) {
@@ -110,7 +119,10 @@ public record MaintenanceService(SiteClient siteClient, SiteDirectory directory)
         request.partition(),
         ReplicaReply.PartReceived.class,
         request,
-        reply -> respond(Map.of("next_offset", reply.nextOffset()), callback),
+        reply ->
+            respond(
+                Map.of("next_offset", reply.nextOffset(), "keys", encodeKeys(reply.stagedKeys())),
+                callback),
         callback);
   }
 

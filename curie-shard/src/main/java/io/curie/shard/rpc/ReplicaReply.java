@@ -255,7 +255,7 @@ public interface ReplicaReply {
 
   /** The upload continues at {@code nextOffset}, which is its length once the chunk is staged. */
   @Tag(27)
-  record PartReceived(int nextOffset) implements ReplicaReply {}
+  record PartReceived(int nextOffset, List<RecordKey> stagedKeys) implements ReplicaReply {}
 
   /** The requested keys whose records are erased. */
   @Tag(22)
