@@ -11,6 +11,7 @@ import io.curie.storage.StoreKeys;
 import io.curie.storage.StoreTable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A replica's intact entries after a gap in its log. They may be the only copies, so the store
@@ -24,15 +25,18 @@ record DetachedUpdates(Store store, int groupId) {
   private static final int MAX_READ_COUNT = 256;
 
   void addUpdate(LogUpdate update, long previousTerm) {
+    createRows(update, previousTerm)
+        .forEach(row -> store.put(StoreTable.METADATA, row.getKey(), row.getValue()));
+  }
+
+  List<Map.Entry<byte[], byte[]>> createRows(LogUpdate update, long previousTerm) {
     var writer = new ByteWriter();
     RaftMessageCodec.encode(
         new LogOffer(
             0, update.firstIndex() - 1, previousTerm, update.entries(), update.commitIndex()),
         writer);
-    store.put(
-        StoreTable.METADATA,
-        getKey(update.getLastIndex(), update.getLastTerm(previousTerm)),
-        writer.toByteArray());
+    byte[] key = getKey(update.getLastIndex(), update.getLastTerm(previousTerm));
+    return List.of(Map.entry(key, writer.toByteArray()));
   }
 
   /** See {@link io.curie.raft.RaftHost#readDetachedUpdates}. */

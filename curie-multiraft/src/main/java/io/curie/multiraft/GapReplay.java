@@ -4,10 +4,16 @@ import static java.util.Objects.requireNonNull;
 
 import io.curie.multiraft.ShardRecord.ReplicaUpdate;
 import io.curie.multiraft.ShardRecord.Summary;
+import io.curie.raft.Entry;
 import io.curie.raft.LogUpdate;
 import io.curie.raft.ReplicaState;
 import io.curie.storage.Store;
+import io.curie.storage.StoreTable;
 import io.curie.storage.wal.WriteAheadLog;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
@@ -16,22 +22,43 @@ import java.util.function.UnaryOperator;
  * Replays the records after the gaps in a log, if a {@link Summary} covers each gap. A replica that
  * lost no entry is then intact. Any other knows its term, its vote and the end of its log, and
  * keeps the entries after the gap as {@link DetachedUpdates}.
+ *
+ * <p>A full disk cannot take copies of those entries. They then stay in the log, which no
+ * checkpoint may truncate while {@link #hasDeferredUpdates}.
  */
 final class GapReplay {
+  /** A small part of the disk's reserve, so that no write starts without the space for it. */
+  private static final long MAX_BATCH_BYTES = 8 << 20;
+
+  private final WriteAheadLog log;
   private final ShardState state;
   private final Store store;
   private final UnaryOperator<ShardRecord> trimmer;
-  private final long windowBytes;
+  private final long batchBytes;
 
-  GapReplay(ShardState state, Store store, UnaryOperator<ShardRecord> trimmer, long windowBytes) {
+  /** The first index of the entries that are only in the log, by group. */
+  private final Map<Integer, Long> deferredIndexes = new HashMap<>();
+
+  private final List<Map.Entry<byte[], byte[]>> pendingRows = new ArrayList<>();
+  private long pendingBytes;
+  private long visitedRecordCount;
+  private long copiedRecordCount;
+
+  GapReplay(
+      WriteAheadLog log,
+      ShardState state,
+      Store store,
+      UnaryOperator<ShardRecord> trimmer,
+      long windowBytes) {
     this.state = state;
     this.store = store;
     this.trimmer = trimmer;
-    this.windowBytes = windowBytes;
+    this.log = log;
+    batchBytes = Math.min(windowBytes, MAX_BATCH_BYTES);
   }
 
   /** Returns false, and changes nothing, if the effect of some lost records is unknown. */
-  boolean replayRecords(WriteAheadLog log) {
+  boolean replayRecords() {
     NavigableSet<Long> uncoveredGaps = new TreeSet<>();
     boolean hasEnd =
         log.readRecordsAfterGaps(
@@ -44,6 +71,50 @@ final class GapReplay {
     return hasEnd
         && uncoveredGaps.isEmpty()
         && log.readRecordsAfterGaps(_ -> {}, reader -> replayRecord(ShardRecord.read(reader)));
+  }
+
+  /** Returns whether a replica that is not refilled yet has entries that only the log holds. */
+  boolean hasDeferredUpdates() {
+    deferredIndexes.keySet().removeIf(groupId -> !hasDetachedLog(groupId));
+    return !deferredIndexes.isEmpty();
+  }
+
+  /** Copies the deferred entries to the store, as far as the disk's space allows. It blocks. */
+  void copyDeferredUpdates() {
+    visitedRecordCount = 0;
+    log.readRecoveredRecords(reader -> copyRecord(ShardRecord.read(reader)));
+    if (log.hasReserve()) {
+      writePendingRows();
+      deferredIndexes.clear();
+    }
+  }
+
+  private boolean hasDetachedLog(int groupId) {
+    ShardState.StoredReplica replica = state.replicas.get(groupId);
+    return replica != null && replica.raftState.hasDetachedLog();
+  }
+
+  private void copyRecord(ShardRecord record) {
+    if (++visitedRecordCount > copiedRecordCount
+        && log.hasReserve()
+        && record instanceof ReplicaUpdate(int groupId, LogUpdate update, long previousTerm)
+        && !update.entries().isEmpty()
+        && update.firstIndex() >= deferredIndexes.getOrDefault(groupId, Long.MAX_VALUE)) {
+      pendingRows.addAll(new DetachedUpdates(store, groupId).createRows(update, previousTerm));
+      pendingBytes += update.entries().stream().mapToLong(Entry::getSizeBytes).sum();
+      if (pendingBytes > batchBytes) {
+        writePendingRows();
+      }
+    }
+  }
+
+  /** Replicas have applied entries by now, so the store's buffer is ahead of its checkpoint. */
+  private void writePendingRows() {
+    store.putAndWait(StoreTable.METADATA, pendingRows);
+    pendingRows.clear();
+    pendingBytes = 0;
+    copiedRecordCount = visitedRecordCount;
+    log.refreshSpace();
   }
 
   private void replayRecord(ShardRecord record) {
@@ -66,12 +137,18 @@ final class GapReplay {
       return;
     }
     replica.replayDetached(update, record.previousTerm());
-    if (!update.entries().isEmpty()) {
-      new DetachedUpdates(store, record.groupId()).addUpdate(update, record.previousTerm());
+    if (update.entries().isEmpty()) {
+      return;
     }
+    if (!log.hasReserve()) {
+      deferredIndexes.merge(record.groupId(), update.firstIndex(), Math::min);
+      return;
+    }
+    new DetachedUpdates(store, record.groupId()).addUpdate(update, record.previousTerm());
     // No entry has been applied yet, so the store still matches its checkpoint's position.
-    if (store.getBufferedBytes() > windowBytes) {
+    if (store.getBufferedBytes() > batchBytes) {
       store.checkpointAndWait();
+      log.refreshSpace();
     }
   }
 }

@@ -73,7 +73,8 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
     this.shardUnappliedBytes = shardUnappliedBytes;
     unappliedLimit = environment.tuning().getMemory().getUnappliedLimit();
     this.changeListener = changeListener;
-    hasDetachedUpdates = log.getDetachedUpdates(id).hasUpdates();
+    hasDetachedUpdates =
+        stored.raftState.hasDetachedLog() || log.getDetachedUpdates(id).hasUpdates();
     raft = new Raft(environment.address().node(), stored.raftState, this, environment.random());
     applier =
         new EntryApplier<>(

@@ -15,6 +15,7 @@ import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,6 +46,7 @@ final class ShardLog {
   private final long maxLogBytes;
   private final List<Runnable> checkpointCallbacks = new ArrayList<>();
   private final Queue<Waiter> durabilityWaiters = new ArrayDeque<>();
+  private @Nullable GapReplay gapReplay;
   private long structurePosition;
   private long durableCheckpointPosition;
   private long checkpointNanos;
@@ -76,8 +78,8 @@ final class ShardLog {
         state.checkpointPosition, reader -> state.apply(trimmer.apply(ShardRecord.read(reader))))) {
       return true;
     }
-    if (!new GapReplay(state, store, trimmer, environment.tuning().retainedLogBytes())
-        .replayRecords(log)) {
+    gapReplay = new GapReplay(log, state, store, trimmer, environment.tuning().retainedLogBytes());
+    if (!gapReplay.replayRecords()) {
       return false;
     }
     LOGGER.error(
@@ -198,6 +200,9 @@ final class ShardLog {
 
   void checkSpace() {
     log.tick();
+    if (gapReplay != null && gapReplay.hasDeferredUpdates() && hasSpace()) {
+      gapReplay.copyDeferredUpdates();
+    }
     if (hadSpace != hasSpace()) {
       hadSpace = !hadSpace;
       LOGGER.warn(
@@ -265,6 +270,9 @@ final class ShardLog {
   }
 
   boolean isCheckpointDue() {
+    if (gapReplay != null && gapReplay.hasDeferredUpdates()) {
+      return false;
+    }
     // Recovery takes a checkpoint without any log for damage, so the log's first record goes first.
     if (isCheckpointRunning || !isStructureDurable()) {
       return false;

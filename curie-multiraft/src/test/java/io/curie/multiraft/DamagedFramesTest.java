@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Corrupt frames in the logs of several replicas. Commands are numbered from 1. */
 final class DamagedFramesTest {
@@ -62,9 +61,6 @@ final class DamagedFramesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the replay after a gap waits for a checkpoint",
-      withExceptions = AssertionError.class)
   void nodeWithAGapStartsOnAFullDisk() {
     createCluster(1);
     writeCommands(GROUP, 400);
@@ -75,6 +71,39 @@ final class DamagedFramesTest {
     first.storage.setCheckpointObserver(checkpointSizes::add);
     first.start();
     assertThat(checkpointSizes).isEmpty();
+  }
+
+  @ParameterizedTest(name = "restartsWithSpace={0}")
+  @ValueSource(booleans = {false, true})
+  void entriesAfterAGapOnAFullDiskRefillTheOtherReplicas(boolean restartsWithSpace) {
+    createCluster(1);
+    writeCommands(GROUP, 20);
+    cluster.setIsolated(third.id, true);
+    writeCommands(GROUP, 400);
+    crashAllNodes();
+    for (TestNode node : List.of(first, second)) {
+      corruptCommand(node, 5);
+      // The store still has space for a small checkpoint, which would truncate the log.
+      node.disk.setFull(true);
+    }
+    startNodes(first, second);
+    verifyNoLeader();
+    crashAllNodes();
+    startNodes(first, second);
+    verifyNoLeader();
+
+    List<Long> checkpointSizes = new ArrayList<>();
+    first.storage.setCheckpointObserver(checkpointSizes::add);
+    List.of(first, second).forEach(node -> node.setDiskFull(false));
+    verifyNoLeader();
+    assertThat(checkpointSizes).hasSizeGreaterThan(1);
+    if (restartsWithSpace) {
+      crashAllNodes();
+      startNodes(first, second);
+    }
+    startNodes(third);
+
+    verifyConvergence();
   }
 
   @Test

@@ -41,7 +41,7 @@ final class TestNode implements Clock, Network {
   long checkpointDelayMicros;
 
   private final TestCluster cluster;
-  private MemoryDisk disk;
+  MemoryDisk disk;
   MemoryStorage storage;
   private Scheduler scheduler;
   private long wakeUpMicros;

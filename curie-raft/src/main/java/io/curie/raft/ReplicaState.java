@@ -80,6 +80,11 @@ public final class ReplicaState {
     }
   }
 
+  /** Returns whether the log still ends before the entries that followed a gap. */
+  public boolean hasDetachedLog() {
+    return detachedLog != null;
+  }
+
   /** Returns the log whose end a candidate must have reached. */
   RaftLog getVotingLog() {
     releaseDetachedLog();

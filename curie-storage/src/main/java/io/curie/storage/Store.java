@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -263,15 +264,31 @@ public final class Store implements StoreReader, AutoCloseable {
 
   /** Like {@link #checkpoint}, but blocks. It is for migrations, before the shard starts. */
   public void checkpointAndWait() {
-    if (isWriting) {
-      throw new IllegalStateException("another checkpoint is in progress");
-    }
+    checkNotWriting();
     checkpointListener.run();
     freezeActiveBuffer();
     requestedBufferCount = buffers.size() - 1;
     List<WriteBuffer> written = List.copyOf(buffers.subList(0, requestedBufferCount));
     engine.writeAndWait(written);
     finishWrite(written, List.of());
+  }
+
+  /**
+   * Blocks until {@code rows} are durable, without any buffered write. A buffered write of the same
+   * key still overrides its row. No checkpoint may be in progress.
+   */
+  public void putAndWait(StoreTable table, List<Map.Entry<byte[], byte[]>> rows) {
+    checkNotWriting();
+    var buffer = new WriteBuffer();
+    rows.forEach(row -> buffer.getTable(table).put(row.getKey(), row.getValue(), false));
+    engine.writeAndWait(List.of(buffer));
+    loadedValues.invalidate();
+  }
+
+  private void checkNotWriting() {
+    if (isWriting) {
+      throw new IllegalStateException("another checkpoint is in progress");
+    }
   }
 
   /** States whether a caller waits for checkpoints. Otherwise they may be written more slowly. */

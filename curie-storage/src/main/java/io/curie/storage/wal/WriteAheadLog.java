@@ -329,9 +329,14 @@ public final class WriteAheadLog {
 
   /** Refreshes {@link #hasSpace} and retries a failed allocation. Call it periodically. */
   public void tick() {
+    refreshSpace();
+    allocateSpareSegment();
+  }
+
+  /** Refreshes {@link #hasSpace} and {@link #hasReserve}. */
+  public void refreshSpace() {
     hasFreeSpace = disk.hasFreeSpace();
     hasReserve = hasFreeSpace || disk.hasReserve();
-    allocateSpareSegment();
   }
 
   private boolean isMarked(Segment segment) {
