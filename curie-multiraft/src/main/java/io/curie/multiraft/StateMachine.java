@@ -33,6 +33,9 @@ public interface StateMachine<R> {
    */
   default void onCommandTruncated(byte[] command) {}
 
+  /** Reports a command after a gap in the log, once a stop has applied all those before the gap. */
+  default void onCommandDetached(byte[] command) {}
+
   /**
    * Returns whether the last command has left work for {@link #continueCommand}. Saved states and
    * snapshots include that work. Meanwhile only commands that {@link #mayOvertake} are applied.

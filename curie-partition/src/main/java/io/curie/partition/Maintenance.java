@@ -31,8 +31,13 @@ public interface Maintenance {
   /** Returns epochs that cover the states of all of this shard's replicas. */
   VersionVector getVersion();
 
-  /** Reads from a stopped replica; returns null if this shard has none with a state. */
-  @Nullable BackupPage readSalvagePage(int partition, @Nullable RecordKey after);
+  /**
+   * Reads from a stopped replica; returns null if this shard has none with a state.
+   *
+   * @param isDetached whether to read the estimates of its writes after a gap instead of its state
+   */
+  @Nullable BackupPage readSalvagePage(
+      int partition, boolean isDetached, @Nullable RecordKey after);
 
   boolean hasReplica(int partition);
 

@@ -19,6 +19,7 @@ import io.curie.partition.leader.WriteHolds;
 import io.curie.partition.scrub.ReplicaScrub;
 import io.curie.partition.state.ApplyResult;
 import io.curie.partition.state.Command;
+import io.curie.partition.state.DetachedWrites;
 import io.curie.partition.state.PartitionSnapshot;
 import io.curie.partition.state.PartitionState;
 import io.curie.partition.state.PartitionView;
@@ -56,6 +57,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
   private final CatchUpSource catchUpSource;
   private PartitionState state;
   private final SalvagedRemovals salvagedRemovals = new SalvagedRemovals();
+  private final DetachedWrites detachedWrites = new DetachedWrites();
   private ReadGate readGate;
   private @Nullable PartitionLeader leader;
   private boolean isCleared;
@@ -90,6 +92,10 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
   void finishStop() {
     salvagedRemovals.saveRecords(
         state, services.records(), partition, services.environment().cluster().partitionCount());
+  }
+
+  DetachedWrites getDetachedWrites() {
+    return detachedWrites;
   }
 
   ReplicaScrub getScrub() {
@@ -199,6 +205,13 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
       leader.recordApplied(command);
     }
     return Optional.ofNullable(result);
+  }
+
+  @Override
+  public void onCommandDetached(byte[] bytes) {
+    if (Command.fromBytes(bytes) instanceof Command.Write write) {
+      detachedWrites.addWrite(state, write);
+    }
   }
 
   @Override

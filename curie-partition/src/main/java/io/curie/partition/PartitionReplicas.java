@@ -170,11 +170,15 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
   }
 
   @Override
-  public @Nullable BackupPage readSalvagePage(int partition, @Nullable RecordKey after) {
+  public @Nullable BackupPage readSalvagePage(
+      int partition, boolean isDetached, @Nullable RecordKey after) {
     PartitionReplica replica = replicas.get(partition);
-    return replica == null
-            || stoppedReplicas.stream().noneMatch(stopped -> stopped.groupId() == partition)
-        ? null
+    if (replica == null
+        || stoppedReplicas.stream().noneMatch(stopped -> stopped.groupId() == partition)) {
+      return null;
+    }
+    return isDetached
+        ? replica.getDetachedWrites().readPage(after)
         : BackupPage.readVisible(
             replica.getState().getRows(),
             replica.getState().getDeltas().getAppliedSequences(),

@@ -1,5 +1,6 @@
 package io.curie.partition.catchup;
 
+import com.google.common.collect.Iterators;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -53,11 +55,33 @@ public record BackupPage(
         });
   }
 
+  /** Reads the first of {@code records}, with a row even for an empty one. */
+  public static BackupPage readAll(
+      SortedMap<RecordKey, CrdtRecord> records, VersionVector sequences) {
+    Iterator<KeyedRecord> remaining =
+        Iterators.transform(
+            records.entrySet().iterator(),
+            entry -> new KeyedRecord(entry.getKey(), entry.getValue()));
+    return read(
+        sequences,
+        VersionVector.EMPTY,
+        () -> remaining.hasNext() ? remaining.next() : null,
+        /* includesEmpty= */ true);
+  }
+
   /** Fills a page from {@code records}, which returns null after the partition's last one. */
   static BackupPage read(
       VersionVector sequences,
       VersionVector knownSequences,
       Supplier<@Nullable KeyedRecord> records) {
+    return read(sequences, knownSequences, records, /* includesEmpty= */ false);
+  }
+
+  private static BackupPage read(
+      VersionVector sequences,
+      VersionVector knownSequences,
+      Supplier<@Nullable KeyedRecord> records,
+      boolean includesEmpty) {
     List<Row> rows = new ArrayList<>();
     long byteCount = 0;
     long digest = 0;
@@ -67,7 +91,7 @@ public record BackupPage(
       if (next == null) {
         break;
       }
-      if (!next.record().isEmpty()) {
+      if (includesEmpty || !next.record().isEmpty()) {
         rows.add(new Row(next.key(), next.record().diff(knownSequences)));
         digest += computeDigest(next.key(), next.record());
         byteCount += next.record().getSizeBytes();

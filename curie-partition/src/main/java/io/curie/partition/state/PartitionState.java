@@ -324,6 +324,15 @@ public final class PartitionState implements PartitionView {
         && !branches.isOtherBranch(dot, tip.branchId());
   }
 
+  /** Returns this incarnation's actor, or 0 before the first epoch. */
+  int getLocalActor() {
+    return epoch == null ? 0 : epoch.actor();
+  }
+
+  boolean hasOutcome(WriteId id) {
+    return idempotency.findOutcome(id) != null;
+  }
+
   public boolean hasIdempotencyRecords() {
     return !idempotency.isEmpty();
   }
@@ -397,18 +406,6 @@ public final class PartitionState implements PartitionView {
         || !next.closedActors().equals(getClosedActors())
         || !next.pins().equals(getPins())
         || !Objects.equals(next.catchUp(), epoch == null ? null : epoch.catchUp());
-  }
-
-  /** Returns false if {@code next} relies on steps of a catch-up that this log lacks. */
-  public boolean canAdvanceTo(Epoch next) {
-    CatchUp admitted = findAdmittedCatchUp(next);
-    if (admitted != null) {
-      return rows.getPhase() == StagedRows.Phase.STAGED && rows.getCatchUpId() == admitted.id();
-    }
-    CatchUp listed = next.catchUp();
-    return next.number() <= getEpochNumber()
-        || rows.getPhase() != StagedRows.Phase.APPLYING
-        || (listed != null && listed.isAdmitted());
   }
 
   /** See {@link CommandLoader#load}. */

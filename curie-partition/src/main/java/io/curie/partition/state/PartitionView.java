@@ -1,9 +1,11 @@
 package io.curie.partition.state;
 
+import io.curie.control.api.CatchUp;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.FullSyncStatus;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
+import io.curie.partition.catchup.StagedRows;
 import io.curie.partition.catchup.StagedRowsView;
 import io.curie.partition.stream.DeltaLogView;
 import java.util.List;
@@ -67,4 +69,18 @@ public interface PartitionView {
 
   /** Returns whether {@code next} must enter the log even if no write follows it. */
   boolean needsAdvance(Epoch next);
+
+  /** Returns false if {@code next} relies on steps of a catch-up that this log lacks. */
+  default boolean canAdvanceTo(Epoch next) {
+    StagedRowsView rows = getRows();
+    CatchUp listed = next.catchUp();
+    if (listed != null && listed.admittedEpoch() > getEpochNumber()) {
+      return rows.getPhase() == StagedRows.Phase.STAGED
+          && rows.getCatchUpId() == listed.id()
+          && rows.getTransfer().getPinId() == listed.pinId();
+    }
+    return next.number() <= getEpochNumber()
+        || rows.getPhase() != StagedRows.Phase.APPLYING
+        || (listed != null && listed.isAdmitted());
+  }
 }

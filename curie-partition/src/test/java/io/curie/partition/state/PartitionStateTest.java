@@ -65,6 +65,17 @@ final class PartitionStateTest implements PartitionState.Listener {
     assertThat(state.isChangedBy(createEpoch(6, createCatchUp(CATCH_UP_ID + 1, 0)))).isTrue();
   }
 
+  /** A deposed leader may log the admission of a round that only its successor has staged. */
+  @Test
+  void salvageAdmitsOnlyTheStagedRound() {
+    var laterRound = new CatchUp.Round(2, CATCH_UP_ID + 1, VersionVector.EMPTY);
+    var admitted =
+        new CatchUp(CATCH_UP_ID, 1, 3, VersionVector.EMPTY, VersionVector.EMPTY, laterRound);
+
+    assertThat(state.canAdvanceTo(createEpoch(3, createCatchUp(CATCH_UP_ID, 3)))).isTrue();
+    assertThat(state.canAdvanceTo(createEpoch(3, admitted))).isFalse();
+  }
+
   @Test
   void oneAdvanceTakesPinsOnBothSidesOfTheAdmission() {
     List<Pin> pins =

@@ -93,7 +93,8 @@ public record MaintenanceExecutor(
   }
 
   public ReplicaReply readSalvagePage(ReplicaRequest.ReadSalvagePage request) {
-    BackupPage page = replicas.readSalvagePage(request.partition(), request.after());
+    BackupPage page =
+        replicas.readSalvagePage(request.partition(), request.isDetached(), request.after());
     return page == null ? createRefusal(request.partition()) : new ReplicaReply.BackedUp(page);
   }
 

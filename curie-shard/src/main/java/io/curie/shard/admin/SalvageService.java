@@ -72,6 +72,7 @@ record SalvageService(SiteClient siteClient, SiteDirectory directory) {
                 cluster.getShardIndex(partition)),
             new ReplicaRequest.ReadSalvagePage(
                 partition,
+                arguments.contains("detached"),
                 arguments.contains("after") ? arguments.decode("after", RecordKey::decode) : null),
             siteClient.getDeadlineNanos(CALL_TIMEOUT),
             reply ->

@@ -161,7 +161,8 @@ public sealed interface ReplicaRequest {
 
   /** Reads from a stopped replica; {@link ReplicaReply.BackedUp}. */
   @Tag(25)
-  record ReadSalvagePage(int partition, @Nullable RecordKey after) implements ReplicaRequest {}
+  record ReadSalvagePage(int partition, boolean isDetached, @Nullable RecordKey after)
+      implements ReplicaRequest {}
 
   /**
    * Reads the branch of each actor's last applied delta within {@code sequences}; {@link
