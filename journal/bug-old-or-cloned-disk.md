@@ -17,6 +17,9 @@ at each start and stop and every 10 s. A released format has neither, and is a c
 
 The change time of `log/owner` was tried first. It missed `rsync`, which skips that file, and a tester's `chown -R` cost a site its majority.
 
+A copy from under 10 s before a crash has the last marker. The marker therefore also describes `log/marker.link`, a symbolic link that `cp -a` and `tar` must recreate. `rsync --inplace` leaves
+an end mark whose change time follows its modification time, while `log/owner` is untouched. A tool that overwrites every file in place and follows links still looks like `chown -R`.
+
 ## Discovery
 
 A block-level image with the same machine id has the same bytes and inputs as a node that lost power when the image was taken, and that node must form a majority with

@@ -1,5 +1,6 @@
 package io.curie.server;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import io.curie.storage.FileSync;
@@ -8,23 +9,36 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * A file in {@code logDirectory} that holds its own inode and creation time, and the inodes of the
  * end marks. A running node keeps replacing it, so a restored copy of it describes other files.
+ *
+ * <p>A copy from just before a crash has the last marker. {@code cp} and {@code tar} then still
+ * replace the symbolic link that it describes, and {@code rsync --inplace} changes only some files.
  */
 record RestoreMarker(Path logDirectory) {
   private static final Logger LOG = LoggerFactory.getLogger(RestoreMarker.class);
   private static final String NAME = "marker";
+  private static final String LINK_NAME = "marker.link";
+
+  /** Tolerates a file system that sets a written file's two times one after the other. */
+  private static final Duration MAX_TIME_DIFFERENCE = Duration.ofMillis(100);
 
   /** Returns true also if there is no marker, as before format version 3. */
   boolean isCurrent() {
     Path file = logDirectory.resolve(NAME);
     try {
       return Files.notExists(file)
-          || Files.readString(file, StandardCharsets.ISO_8859_1).equals(describeFiles(file));
+          || (List.of(describeFiles(file), describeFiles(file) + describeLink())
+                  .contains(Files.readString(file, StandardCharsets.ISO_8859_1))
+              && !isRewritten("end0")
+              && !isRewritten("end1"));
     } catch (IOException e) {
       LOG.warn("Cannot check {}: {}", file, e.toString());
       return false;
@@ -33,11 +47,12 @@ record RestoreMarker(Path logDirectory) {
 
   /** Leaves the previous marker if it fails, because a node must start on a full disk. */
   void replaceFile() {
+    createLink();
     Path temporary = logDirectory.resolve(NAME + ".tmp");
     try {
       Files.deleteIfExists(temporary);
       FileTime creationTime = readCreationTime(Files.createFile(temporary));
-      Files.writeString(temporary, describeFiles(temporary));
+      Files.writeString(temporary, describeFiles(temporary) + describeLink());
       // A file system without creation times reports the modification time instead.
       FileSync.syncPath(Files.setLastModifiedTime(temporary, creationTime));
       Files.move(temporary, logDirectory.resolve(NAME), ATOMIC_MOVE);
@@ -47,8 +62,42 @@ record RestoreMarker(Path logDirectory) {
     }
   }
 
+  private void createLink() {
+    Path link = logDirectory.resolve(LINK_NAME);
+    try {
+      if (Files.notExists(link, NOFOLLOW_LINKS)) {
+        Files.createSymbolicLink(link, Path.of(ShardDirectory.OWNER_FILE));
+        FileSync.syncPath(logDirectory);
+      }
+    } catch (IOException e) {
+      LOG.debug("Cannot create {}: {}", link, e.toString());
+    }
+  }
+
+  /**
+   * Returns whether a tool has set back the modification time of the file {@code name} since the
+   * last marker. A recursive {@code chown} or {@code chmod} differs, because it changes the owner
+   * file too.
+   */
+  private boolean isRewritten(String name) throws IOException {
+    Instant modified = Files.getLastModifiedTime(logDirectory.resolve(name)).toInstant();
+    Instant changed = readChangeTime(name);
+    return changed.isAfter(modified.plus(MAX_TIME_DIFFERENCE))
+        && changed.isAfter(readChangeTime(NAME))
+        && readChangeTime(ShardDirectory.OWNER_FILE).isBefore(modified);
+  }
+
+  private Instant readChangeTime(String name) throws IOException {
+    return ((FileTime) Files.getAttribute(logDirectory.resolve(name), "unix:ctime")).toInstant();
+  }
+
   static FileTime readCreationTime(Path file) throws IOException {
-    return (FileTime) Files.getAttribute(file, "creationTime");
+    return (FileTime) Files.getAttribute(file, "creationTime", NOFOLLOW_LINKS);
+  }
+
+  private String describeLink() throws IOException {
+    Path link = logDirectory.resolve(LINK_NAME);
+    return Files.isSymbolicLink(link) ? "link=%s\n".formatted(readCreationTime(link)) : "";
   }
 
   private String describeFiles(Path marker) throws IOException {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * own disks were rolled back.
  */
 final class ShardDirectory {
-  private static final String OWNER_FILE = "owner";
+  static final String OWNER_FILE = "owner";
   private static final Path MACHINE_ID_FILE = Path.of("/etc/machine-id");
   private static final String CORRUPTION_MARKER = "corrupt";
 

@@ -73,6 +73,39 @@ final class ShardDirectoryTest {
   }
 
   @Test
+  void copyFromJustBeforeACrashIsRecognized(@TempDir Path root) throws Exception {
+    ShardDirectory shard = createShard(root);
+    String identity = startShard(shard);
+
+    runCommand(root, "cp", "-a", "shard0", "copy");
+    runCommand(root, "cp", "-a", "copy/.", "shard0");
+
+    assertThat(startShard(shard)).isNotEqualTo(identity);
+  }
+
+  @Test
+  void endMarkThatWasRewrittenInPlaceIsRecognizedButARecursiveChmodIsNot(@TempDir Path root)
+      throws Exception {
+    ShardDirectory shard = createShard(root);
+    String identity = startShard(shard);
+    Path endMark = Files.writeString(shard.getLogPath().resolve("end0"), "first");
+    Polling.sleep(Duration.ofMillis(150));
+    runCommand(root, "chmod", "-R", "go-rwx", "shard0");
+    assertThat(startShard(shard)).isEqualTo(identity);
+
+    FileTime copyTime = Files.getLastModifiedTime(Files.writeString(endMark, "copied"));
+    Polling.sleep(Duration.ofMillis(150));
+    Files.setLastModifiedTime(Files.writeString(endMark, "copied"), copyTime);
+
+    assertThat(startShard(shard)).isNotEqualTo(identity);
+  }
+
+  private static void runCommand(Path directory, String... command) throws Exception {
+    assertThat(new ProcessBuilder(command).directory(directory.toFile()).start().waitFor())
+        .isZero();
+  }
+
+  @Test
   void fileIdentitySurvivesAChangeOfOwner(@TempDir Path root) throws IOException {
     ShardDirectory shard = createShard(root);
     String identity = startShard(shard);
