@@ -19,3 +19,4 @@ A second tester lost all sites, and with them the closed actors. A salvage actor
 
 A third tester found that the check missed a retirement that waits for a stopped site, went on after a site refused the token, and let a `rolled_back` site veto a
 valid backup: `RejoinTest.checkReportsARetirementThatWaitsForAnotherSite`. The command's part of the last two has no test.
+That tester also saw that the check passed if the backup from before the rejoin was restored first: `SiteRestoreTest.siteWithWritesFromBeforeTheBackupsRejoinStopsTheRestore`.

@@ -59,6 +59,9 @@ final class BackupCommand {
   }
 
   private static String getKind(Manifest manifest) {
+    if (manifest.holdsEstimates()) {
+      return "estimate";
+    }
     return manifest.salvage() != null
         ? "salvage"
         : manifest.parent() == null ? "full" : "incremental";

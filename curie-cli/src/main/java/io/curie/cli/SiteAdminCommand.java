@@ -159,6 +159,12 @@ final class SiteAdminCommand {
           BackupWriter.createSalvages(
               target.connectToNodes(site), new BackupDirectory(root), this::printRemark)) {
         printResult(manifest.id());
+        if (manifest.holdsEstimates()) {
+          printRemark(
+              "%d partitions have lost log entries, and %s estimates the %d records that were written after them. If another disk survives, restart all nodes together, and salvage into a new directory."
+                  .formatted(manifest.files().size(), manifest.id(), manifest.countRows()));
+          continue;
+        }
         printRemark(
             "Created the %s, from %d of %d partitions."
                 .formatted(

@@ -134,6 +134,12 @@ final class RejoinTest {
     IntStream.range(0, 3).forEach(site -> cluster.getNodes(site).forEach(SimulatedNode::start));
     backups.restore(0, after);
     backups.restore(2, before);
+    assertThat(
+            new SiteOperator(sites, 0).execute("backup.check", Map.of("vector", before.vector())))
+        .containsEntry("has_retired_writes", Value.TRUE)
+        .containsEntry("lacks_rejoin", Value.FALSE);
+    assertThat(new SiteOperator(sites, 2).execute("backup.check", Map.of("vector", after.vector())))
+        .containsEntry("lacks_rejoin", Value.TRUE);
 
     sites.heal();
     sites.runSeconds(20);

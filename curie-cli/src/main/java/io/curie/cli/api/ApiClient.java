@@ -93,10 +93,11 @@ public final class ApiClient {
     Duration attemptTimeout = FIRST_ATTEMPT_TIMEOUT;
     boolean mayHaveApplied = false;
     int refusedCount = 0;
+    IOException handshakeFailure = null;
     while (true) {
       int urlIndex = preferredIndex.get();
       String url = urls.get(urlIndex);
-      ApiException failure;
+      IOException failure;
       boolean isSent = false;
       if (!mayHaveApplied && request.hasSideEffects()) {
         resendDeadline = clock.instant().plus(MAX_RESEND_AGE);
@@ -118,13 +119,14 @@ public final class ApiClient {
         failure = e;
         refusedCount = 0;
       } catch (SSLHandshakeException e) {
-        IOException refusal =
-            new IOException(
+        failure =
+            new SSLHandshakeException(
                 url
                     + ": the TLS handshake failed; check --ca-file and the host name: "
                     + e.getMessage(),
                 e);
-        throw mayHaveApplied ? describeUnknownOutcome(request, refusal) : refusal;
+        handshakeFailure = failure;
+        refusedCount++;
       } catch (IOException e) {
         if (Thread.currentThread().isInterrupted()) {
           throw new IOException(url + ": " + e.getMessage(), e);
@@ -141,6 +143,9 @@ public final class ApiClient {
       }
       preferredIndex.compareAndSet(urlIndex, (urlIndex + 1) % urls.size());
       if (refusedCount == urls.size() || System.nanoTime() - deadlineNanos >= 0) {
+        if (refusedCount == urls.size() && handshakeFailure != null) {
+          failure = handshakeFailure;
+        }
         throw mayHaveApplied ? describeUnknownOutcome(request, failure) : failure;
       }
       Polling.sleep(RETRY_DELAY);

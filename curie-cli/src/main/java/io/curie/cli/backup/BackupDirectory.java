@@ -2,6 +2,8 @@ package io.curie.cli.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import io.curie.cli.api.Json;
@@ -12,6 +14,10 @@ import io.curie.support.Parallel;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.text.ParsePosition;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +28,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A directory of backups. Ids sort by time, and a backup without a manifest is incomplete.
+ * A directory of backups. A backup's id is the name of its directory. Backups sort by the ids that
+ * they were created with, and one without a manifest is incomplete.
  *
  * <pre>
  * ID/partition-N.zst   zstd((int(length) rows)* int(0)), with rows from Row.encodeAll
@@ -35,12 +42,45 @@ public record BackupDirectory(Path root) {
   static final int THREAD_COUNT = 16;
 
   private static final Pattern ID = Pattern.compile("[0-9]{8}T[0-9.]{10}Z-.+");
+  private static final DateTimeFormatter ID_FORMAT =
+      DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss.SSS'Z'").withZone(ZoneOffset.UTC);
   private static final String MANIFEST = "manifest.json";
   private static final String MANIFEST_CHECKSUM = "manifest.sha256";
 
   /** Returns the ids of the complete backups, oldest first. */
   public List<String> listIds() throws IOException {
-    return listChildren(this::hasManifest);
+    Map<String, String> originalIds =
+        Maps.toMap(listChildren(this::hasManifest), this::readOriginalId);
+    return originalIds.entrySet().stream()
+        .sorted(
+            Map.Entry.<String, String>comparingByValue()
+                .thenComparing(entry -> entry.getKey().equals(entry.getValue())))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** Returns an id that sorts after all others, also if they came from a clock that was ahead. */
+  String createId(Instant now, String site) throws IOException {
+    Instant time =
+        listIds().stream()
+            .map(this::readOriginalId)
+            .filter(ID.asMatchPredicate())
+            .map(id -> Instant.from(ID_FORMAT.parse(id, new ParsePosition(0))).plusMillis(1))
+            .reduce(now, Comparators::max);
+    return ID_FORMAT.format(time) + "-" + site;
+  }
+
+  boolean isRenamed(String id) {
+    return !readOriginalId(id).equals(id);
+  }
+
+  /** Returns {@code id} for a damaged backup, which is reported when it is used. */
+  private String readOriginalId(String id) {
+    try {
+      return readStoredManifest(id).id();
+    } catch (IOException _) {
+      return id;
+    }
   }
 
   /**
@@ -77,6 +117,10 @@ public record BackupDirectory(Path root) {
       }
       return readManifest(ids.getLast());
     }
+    return readStoredManifest(id).withId(id);
+  }
+
+  private Manifest readStoredManifest(String id) throws IOException {
     Path file = root.resolve(id).resolve(MANIFEST);
     checkFile(file, Files.readString(file.resolveSibling(MANIFEST_CHECKSUM)).strip());
     Manifest manifest = Json.readFile(file, Manifest.class);
@@ -90,7 +134,13 @@ public record BackupDirectory(Path root) {
   public List<Manifest> readChain(Manifest manifest) throws IOException {
     List<Manifest> chain = new ArrayList<>(List.of(manifest));
     while (chain.getFirst().parent() != null) {
-      chain.addFirst(readManifest(chain.getFirst().parent()));
+      String parentId = chain.getFirst().parent();
+      chain.addFirst(readStoredManifest(parentId));
+      if (!chain.getFirst().id().equals(parentId)) {
+        throw new IOException(
+            "%s needs the backup %s, but that directory holds %s"
+                .formatted(manifest.id(), parentId, chain.getFirst().id()));
+      }
     }
     return chain;
   }

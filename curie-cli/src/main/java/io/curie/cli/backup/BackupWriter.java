@@ -24,8 +24,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -43,9 +41,6 @@ import org.jspecify.annotations.Nullable;
 public record BackupWriter(ApiClient site, BackupDirectory directory, Consumer<String> warnings) {
   /** Bounds the files that a restore reads at once, and the backups that one damaged file ruins. */
   private static final int MAX_CHAIN_LENGTH = 32;
-
-  private static final DateTimeFormatter ID_FORMAT =
-      DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss.SSS'Z'").withZone(ZoneOffset.UTC);
 
   /** What a backup holds. */
   public enum Mode {
@@ -123,13 +118,25 @@ public record BackupWriter(ApiClient site, BackupDirectory directory, Consumer<S
               .formatted(stop.path("silent_nodes")));
     }
     List<Manifest> salvages = new ArrayList<>();
+    JsonNode detachedNodes = stop.path("detached_nodes");
+    if (detachedNodes.valueStream().anyMatch(node -> node.asInt() >= 0)) {
+      // It precedes the salvages, so that no command selects it as the latest.
+      var estimate = new Manifest.Salvage(stop.path("actor").asInt(), null, /* isEstimate= */ true);
+      salvages.add(writeDirectory(stop, id -> writeSalvage(id, stop, detachedNodes, estimate)));
+    }
     for (JsonNode branch : Iterables.concat(List.of(stop), stop.path("other_branches"))) {
       if (!branch.path("damaged_nodes").isEmpty()) {
         warnings.accept(
             "The nodes %s have lost data, and no other has more of their partitions. The salvage may lack their last writes."
                 .formatted(branch.path("damaged_nodes")));
       }
-      salvages.add(writeDirectory(stop, id -> writeSalvage(id, stop, branch)));
+      var salvage =
+          new Manifest.Salvage(
+              stop.path("actor").asInt(),
+              branch.path("committed_sequences").valueStream().map(JsonNode::asLong).toList(),
+              /* isEstimate= */ false);
+      salvages.add(
+          writeDirectory(stop, id -> writeSalvage(id, stop, branch.path("source_nodes"), salvage)));
     }
     return salvages;
   }
@@ -141,7 +148,7 @@ public record BackupWriter(ApiClient site, BackupDirectory directory, Consumer<S
 
   private Manifest writeDirectory(JsonNode source, ContentWriter writer) throws IOException {
     UnfinishedBackup.deleteAbandoned(directory);
-    String id = ID_FORMAT.format(Instant.now()) + "-" + source.path("site").asText();
+    String id = directory.createId(Instant.now(), source.path("site").asText());
     try (var backup = new UnfinishedBackup(directory, id)) {
       Manifest manifest = writer.write(id);
       backup.complete(manifest);
@@ -175,8 +182,8 @@ public record BackupWriter(ApiClient site, BackupDirectory directory, Consumer<S
         id, parent == null ? null : parent.id(), pin, null, partitionCount, files);
   }
 
-  private Manifest writeSalvage(String id, JsonNode stop, JsonNode branch) throws IOException {
-    JsonNode sourceNodes = branch.path("source_nodes");
+  private Manifest writeSalvage(
+      String id, JsonNode stop, JsonNode sourceNodes, Manifest.Salvage salvage) throws IOException {
     List<PartitionFile> files =
         writePartitions(
             id,
@@ -186,12 +193,9 @@ public record BackupWriter(ApiClient site, BackupDirectory directory, Consumer<S
               return node < 0
                   ? null
                   : ApiRequest.administer(
-                      AdminOperation.SALVAGE_READ, Map.of("node", node, "partition", partition));
+                          AdminOperation.SALVAGE_READ, Map.of("node", node, "partition", partition))
+                      .withParameter("detached", salvage.isEstimate() ? true : null);
             });
-    var salvage =
-        new Manifest.Salvage(
-            stop.path("actor").asInt(),
-            branch.path("committed_sequences").valueStream().map(JsonNode::asLong).toList());
     Manifest manifest = createManifest(id, null, stop, salvage, sourceNodes.size(), files);
     // The operator wipes the site next.
     directory.verifyBackup(manifest);
@@ -245,7 +249,10 @@ public record BackupWriter(ApiClient site, BackupDirectory directory, Consumer<S
     try {
       Manifest latest = directory.readManifest(null);
       List<Manifest> chain = directory.readChain(latest);
-      if (!canBeParent(latest, pin) || chain.size() >= MAX_CHAIN_LENGTH) {
+      // Another backup may get the name of a renamed one.
+      if (!canBeParent(latest, pin)
+          || directory.isRenamed(latest.id())
+          || chain.size() >= MAX_CHAIN_LENGTH) {
         return null;
       }
       return BackupComparison.read(site, directory, latest).compareBranches()

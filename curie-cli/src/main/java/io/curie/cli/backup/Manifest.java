@@ -34,8 +34,10 @@ public record Manifest(
    *
    * @param committedSequences per partition, the last delta of {@code actor} that the salvaged
    *     replica knew to be committed; null in a salvage of version 0.1.0
+   * @param isEstimate whether the records only estimate the writes after a gap in a log, and so can
+   *     be copied but not merged
    */
-  public record Salvage(int actor, @Nullable List<Long> committedSequences) {
+  public record Salvage(int actor, @Nullable List<Long> committedSequences, boolean isEstimate) {
     long getCommittedSequence(int partition) {
       return committedSequences == null ? Long.MAX_VALUE : committedSequences.get(partition);
     }
@@ -62,6 +64,15 @@ public record Manifest(
 
   public long countBytes() {
     return files.stream().mapToLong(PartitionFile::sizeBytes).sum();
+  }
+
+  public boolean holdsEstimates() {
+    return salvage != null && salvage.isEstimate();
+  }
+
+  Manifest withId(String newId) {
+    return new Manifest(
+        formatVersion, newId, parent, site, cluster, vector, salvage, partitionCount, files);
   }
 
   VersionVector decodeVector() {

@@ -69,7 +69,14 @@ public final class SiteRejoin {
    * @return the number of keys that changed
    */
   public long run(Consumer<String> progress) throws IOException {
-    List<Manifest> salvages = directory.listSalvages();
+    List<Manifest> salvages = new ArrayList<>();
+    for (Manifest manifest : directory.listSalvages()) {
+      if (manifest.holdsEstimates()) {
+        addEstimatedKeys(manifest, progress);
+      } else {
+        salvages.add(manifest);
+      }
+    }
     if (salvages.isEmpty()) {
       throw new IllegalArgumentException(
           directory.root() + " holds no salvage; see `curie site salvage`");
@@ -92,6 +99,19 @@ public final class SiteRejoin {
   /** Returns the keys that {@link #run} could not merge exactly. */
   public Set<RecordKey> getIncompleteKeys() {
     return incompleteKeys;
+  }
+
+  private void addEstimatedKeys(Manifest estimate, Consumer<String> progress) throws IOException {
+    progress.accept(
+        "A log of %s has lost entries. %s estimates the %d records that were written after them, which cannot be merged."
+            .formatted(estimate.site(), estimate.id(), estimate.countRows()));
+    directory.forEachPartition(
+        estimate,
+        reader -> {
+          for (KeyedRecord next = reader.readRecord(); next != null; next = reader.readRecord()) {
+            incompleteKeys.add(next.key());
+          }
+        });
   }
 
   /**

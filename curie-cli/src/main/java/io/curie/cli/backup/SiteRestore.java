@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +47,7 @@ public record SiteRestore(ApiClient site, BackupDirectory directory) {
    * writes in {@code manifest}, or has another branch. A restored site that is cut off from them
    * could not tell.
    */
-  private void checkOtherSites(
+  void checkOtherSites(
       Manifest manifest,
       BackupComparison comparison,
       Map<String, ApiClient> otherSites,
@@ -62,11 +63,14 @@ public record SiteRestore(ApiClient site, BackupDirectory directory) {
                 name,
                 new BackupComparison(sites.get(index).getValue(), comparison.partitions()),
                 manifest);
-          } catch (ApiException e) {
-            if (List.of(401, 403).contains(e.getStatus()) && !isLinkUp(name)) {
+          } catch (ApiException | SSLHandshakeException e) {
+            boolean isRefused =
+                !(e instanceof ApiException failure)
+                    || List.of(401, 403).contains(failure.getStatus());
+            if (isRefused && !isLinkUp(name)) {
               throw new IOException(
-                  "%s refuses the token, so the backup cannot be checked against its retirements; to restore it regardless, name this site's nodes with --url"
-                      .formatted(name),
+                  "%s refuses the token or the TLS handshake (%s), so the backup cannot be checked against its retirements; to restore it regardless, name this site's nodes with --url"
+                      .formatted(name, e.getMessage()),
                   e);
             }
             warnings.accept(
@@ -89,6 +93,11 @@ public record SiteRestore(ApiClient site, BackupDirectory directory) {
     if (check.path("has_retired_writes").asBoolean()) {
       throw new IOException(
           "the backup has unreplicated writes of an incarnation that %s has retired, or of another branch of a rolled-back site; restore a later backup, or copy them with `curie backup restore-table`"
+              .formatted(name));
+    }
+    if (check.path("lacks_rejoin").asBoolean()) {
+      throw new IOException(
+          "the backup and %s have the same writes from after and before a rejoin; salvage and rebuild that site first"
               .formatted(name));
     }
     comparison.checkMergeable();

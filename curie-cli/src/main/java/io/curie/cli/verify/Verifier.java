@@ -142,9 +142,13 @@ public final class Verifier {
   }
 
   private void compareTokens(Set<Difference> differences) throws IOException {
-    Multiset<JsonNode> expected = readTokens(sites.getFirst());
+    ApiRequest request = ApiRequest.administer(AdminOperation.CREDENTIAL_LIST, Map.of());
+    JsonNode expected = sites.getFirst().client().send(request);
     for (Site site : sites.subList(1, sites.size())) {
-      if (!readTokens(site).equals(expected)) {
+      JsonNode actual = site.client().send(request);
+      boolean hasDigests = expected.has("digest") && actual.has("digest");
+      if (!listTokens(actual).equals(listTokens(expected))
+          || (hasDigests && !actual.path("digest").equals(expected.path("digest")))) {
         differences.add(
             new Difference(
                 null, null, site.name() + " has other tokens than " + sites.getFirst().name()));
@@ -156,12 +160,9 @@ public final class Verifier {
    * Omits the state, which depends on a site's clock and restores, and the members that older
    * releases lack.
    */
-  private static Multiset<JsonNode> readTokens(Site site) throws IOException {
+  private static Multiset<JsonNode> listTokens(JsonNode response) {
     Multiset<JsonNode> tokens = HashMultiset.create();
-    for (JsonNode token :
-        site.client()
-            .send(ApiRequest.administer(AdminOperation.CREDENTIAL_LIST, Map.of()))
-            .path("credentials")) {
+    for (JsonNode token : response.path("credentials")) {
       tokens.add(((ObjectNode) token).retain("name", "role", "tables"));
     }
     return tokens;

@@ -121,6 +121,19 @@ final class VerifierTest {
     assertThat(report.differences()).singleElement().asString().contains("other tokens");
   }
 
+  @Test
+  void reportsAnotherTokenOfTheSameName() throws IOException {
+    replicaReport =
+        "{\"partition_digests\": [], \"credentials\": [{\"name\": \"clinic\"}], \"digest\": \"1\"}";
+    Verifier.Site first = startSite("a=x", "a=x", 0);
+    replicaReport = replicaReport.replace('1', '2');
+    List<Verifier.Site> sites = List.of(first, startSite("a=x", "a=x", 0));
+
+    Report report = new Verifier(sites, List.of(), Verifier.Method.NODE_DIGESTS).verifyOnce();
+
+    assertThat(report.differences()).singleElement().asString().contains("other tokens");
+  }
+
   private Verifier.Site startSite(String records, String postings, int countError)
       throws IOException {
     String report = replicaReport;

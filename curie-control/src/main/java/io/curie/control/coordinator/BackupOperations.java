@@ -5,6 +5,7 @@ import io.curie.control.api.CatchUp;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.PartitionProgress;
 import io.curie.control.api.Pin;
+import io.curie.control.coordinator.ControlCommand.SetIdleTimes;
 import io.curie.crdt.Actor;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.AdminOperation;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The coordinator's part in backups. A backup is a catch-up whose receiver is a client, and a
  * restore is one whose source is a client. The client repeats its operation to learn the state and
- * to keep it alive, so a new coordinator needs nothing but the last epoch.
+ * to keep it alive, so a new coordinator needs nothing but the last epoch and {@link SetIdleTimes}.
  */
 final class BackupOperations {
   private static final long CLIENT_TIMEOUT_NANOS = Duration.ofSeconds(60).toNanos();
@@ -55,6 +56,26 @@ final class BackupOperations {
     Epoch epoch = state.findEpoch();
     Pin pin = epoch == null ? null : PinPlanner.findPin(epoch, Pin.BACKUP_SITE);
     pinRequestId = pin == null ? 0 : pin.catchUpId() - pin.epoch();
+    SetIdleTimes logged = state.getIdleTimes();
+    SetIdleTimes listed = measureIdleTimes();
+    if (logged.pinId() == listed.pinId()) {
+      pinUseNanos -= Duration.ofSeconds(logged.pinSeconds()).toNanos();
+    }
+    if (logged.restoreId() == listed.restoreId()) {
+      restoreUseNanos -= Duration.ofSeconds(logged.restoreSeconds()).toNanos();
+    }
+  }
+
+  SetIdleTimes measureIdleTimes() {
+    Epoch epoch = state.findEpoch();
+    Pin pin = epoch == null ? null : PinPlanner.findPin(epoch, Pin.BACKUP_SITE);
+    CatchUp listed = epoch == null ? null : epoch.catchUp();
+    long restoreId = listed != null && listed.isRestore() ? listed.id() : 0;
+    return new SetIdleTimes(
+        pin == null ? 0 : pin.catchUpId(),
+        pin == null ? 0 : Duration.ofNanos(getNowNanos() - pinUseNanos).toSeconds(),
+        restoreId,
+        restoreId == 0 ? 0 : Duration.ofNanos(getNowNanos() - restoreUseNanos).toSeconds());
   }
 
   Value execute(AdminOperation operation, AdminArguments arguments, Retirements retirements) {
@@ -146,7 +167,9 @@ final class BackupOperations {
         state.isRolledBack(),
         "has_retired_writes",
         state.getLayout().endedActors().isFencedAhead(vector, admitted)
-            || Actor.isAheadOfRejoin(vector, admitted));
+            || Actor.isAheadOfRejoin(vector, admitted),
+        "lacks_rejoin",
+        Actor.isAheadOfRejoin(admitted, vector));
   }
 
   private Map<String, ?> requestRestore(AdminArguments arguments, Retirements retirements) {

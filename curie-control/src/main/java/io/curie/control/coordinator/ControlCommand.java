@@ -40,6 +40,19 @@ sealed interface ControlCommand {
   @Tag(4)
   record ApplyRequest(SiteLayout layout, @Fixed long requestId) implements ControlCommand {}
 
+  /**
+   * States for how long the clients of the listed backup pin and restore have been silent, so that
+   * the next coordinator continues their timeouts.
+   */
+  @Tag(8)
+  record SetIdleTimes(
+      @Fixed long pinId, long pinSeconds, @Fixed long restoreId, long restoreSeconds)
+      implements ControlCommand {
+    static SetIdleTimes createEmpty() {
+      return new SetIdleTimes(0, 0, 0, 0);
+    }
+  }
+
   default byte[] toBytes() {
     return ControlCommandCodec.encode(this, ControlCodecs.createVersionedWriter()).toByteArray();
   }

@@ -8,6 +8,7 @@ import io.curie.control.api.Epoch;
 import io.curie.control.api.EpochCodec;
 import io.curie.control.api.SiteLayout;
 import io.curie.control.coordinator.ControlCommand.MarkRolledBack;
+import io.curie.control.coordinator.ControlCommand.SetIdleTimes;
 import io.curie.control.coordinator.ControlCommand.SetLayout;
 import io.curie.control.coordinator.ControlCommand.StartEpoch;
 import io.curie.crdt.VersionVector;
@@ -49,6 +50,7 @@ final class ControlState {
   private @Nullable Epoch epoch;
   private boolean isRolledBack;
   private TermHistory terms = TermHistory.EMPTY;
+  private SetIdleTimes idleTimes = SetIdleTimes.createEmpty();
 
   /** Creates an empty state; {@link #load} reads the stored one. */
   ControlState(Store store) {
@@ -71,6 +73,9 @@ final class ControlState {
       if (reader.hasRemaining()) {
         requestIds.addAll(reader.readList(ByteReader::readLong));
       }
+      if (reader.hasRemaining()) {
+        idleTimes = (SetIdleTimes) ControlCommandCodec.decode(reader);
+      }
     }
   }
 
@@ -80,6 +85,7 @@ final class ControlState {
     TermHistoryCodec.encode(terms, writer.writeBoolean(isRolledBack));
     ControlCodecs.writeIds(List.copyOf(completeActors), writer);
     writer.writeList(List.copyOf(requestIds), (id, output) -> output.writeLong(id));
+    ControlCommandCodec.encode(idleTimes, writer);
     store.put(StoreTable.STREAMS, KEY_PREFIX, writer.toByteArray());
     histories.values().forEach(SequenceLog::save);
   }
@@ -93,6 +99,7 @@ final class ControlState {
         requestIds.add(request.requestId());
       }
       case MarkRolledBack _ -> isRolledBack = true;
+      case SetIdleTimes times -> idleTimes = times;
       case ControlCommand.MarkComplete(int actor) -> completeActors.add(actor);
     }
   }
@@ -124,6 +131,10 @@ final class ControlState {
   /** Returns whether a {@link ControlCommand.MarkComplete} has named {@code actor}. */
   boolean isComplete(int actor) {
     return completeActors.contains(actor);
+  }
+
+  SetIdleTimes getIdleTimes() {
+    return idleTimes;
   }
 
   TermHistory getTerms() {

@@ -263,6 +263,10 @@ public final class Coordinator {
     for (int actor : asOfPlanner.listNewlyCompleteActors()) {
       group.propose(new ControlCommand.MarkComplete(actor).toBytes(), null);
     }
+    ControlCommand idleTimes = backups.measureIdleTimes();
+    if (!idleTimes.equals(state.getIdleTimes())) {
+      group.propose(idleTimes.toBytes(), null);
+    }
     StartEpoch command = planner.planEpoch();
     isEpochInFlight = true;
     nextIdleEpochNanos = getNowNanos() + MAX_EPOCH_NANOS;

@@ -1,0 +1,99 @@
+package io.curie.cli.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import io.curie.cli.api.ApiClient;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import javax.net.ssl.SSLContext;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** What a restore concludes from the answers of a mock site named west. */
+final class SiteRestoreTest {
+  private static final InetSocketAddress ADDRESS =
+      new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+
+  private final List<HttpServer> servers = new ArrayList<>();
+  private final List<String> warnings = new ArrayList<>();
+
+  @AfterEach
+  void stopServers() {
+    servers.forEach(server -> server.stop(0));
+  }
+
+  @Test
+  void failedHandshakeStopsOnlyTheRestoreOfASiteThatIsCutOff() throws Exception {
+    String url = startNodeWithoutCertificate();
+
+    checkOtherSite("up", url);
+
+    assertThat(warnings).singleElement().asString().contains("TLS handshake failed");
+    assertThatIOException()
+        .isThrownBy(() -> checkOtherSite("down", url))
+        .withMessageContaining("--url");
+  }
+
+  @Test
+  void nextNodeIsAskedAfterAFailedHandshake() throws Exception {
+    checkOtherSite("down", startNodeWithoutCertificate(), startNode("{'is_rolled_back': true}"));
+
+    assertThat(warnings).isEmpty();
+  }
+
+  @Test
+  void siteWithWritesFromBeforeTheBackupsRejoinStopsTheRestore() {
+    assertThatIOException()
+        .isThrownBy(() -> checkOtherSite("down", startNode("{'lacks_rejoin': true}")))
+        .withMessageContaining("from after and before a rejoin");
+  }
+
+  private void checkOtherSite(String link, String... urls) throws IOException {
+    ApiClient site = connect(startNode("{'peers': [{'site': 'west', 'link': '" + link + "'}]}"));
+    new SiteRestore(site, new BackupDirectory(Path.of("unused")))
+        .checkOtherSites(
+            new Manifest(Manifest.FORMAT_VERSION, "id", null, "east", "", "", null, 0, List.of()),
+            new BackupComparison(site, Map.of()),
+            Map.of("west", connect(urls)),
+            warnings::add);
+  }
+
+  private static ApiClient connect(String... urls) throws IOException {
+    return new ApiClient(List.of(urls), "token", null, ApiClient.DEFAULT_TIMEOUT);
+  }
+
+  private String startNodeWithoutCertificate() throws Exception {
+    var server = HttpsServer.create(ADDRESS, 0);
+    server.setHttpsConfigurator(new HttpsConfigurator(SSLContext.getDefault()));
+    return startServer("https", server);
+  }
+
+  private String startNode(String response) throws IOException {
+    byte[] body = response.replace('\'', '"').getBytes(UTF_8);
+    var server = HttpServer.create(ADDRESS, 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          exchange.sendResponseHeaders(200, body.length);
+          exchange.getResponseBody().write(body);
+          exchange.close();
+        });
+    return startServer("http", server);
+  }
+
+  private String startServer(String scheme, HttpServer server) {
+    server.start();
+    servers.add(server);
+    return scheme + "://127.0.0.1:" + server.getAddress().getPort();
+  }
+}
