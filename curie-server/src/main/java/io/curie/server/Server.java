@@ -2,6 +2,7 @@ package io.curie.server;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.curie.control.layout.Placement;
 import io.curie.runtime.memory.CacheBudget;
 import io.curie.runtime.memory.MemoryBudget;
 import io.curie.server.api.Gateway;
@@ -63,6 +64,12 @@ public final class Server implements AutoCloseable {
    *     is locked or belongs to another node
    */
   public static Server start(NodeConfig config) throws IOException {
+    int founderCount = config.cluster().sites().get(config.site()).nodes().size();
+    if (founderCount < Placement.REPLICA_COUNT) {
+      throw new ConfigurationException(
+          "cluster.sites[%d].nodes: lists %d, but a site needs at least %d nodes"
+              .formatted(config.site(), founderCount, Placement.REPLICA_COUNT));
+    }
     var server = new Server(config);
     try {
       server.open();
