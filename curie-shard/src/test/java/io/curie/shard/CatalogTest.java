@@ -102,6 +102,22 @@ final class CatalogTest {
   }
 
   @Test
+  void shardsMaintainNoIndexOfADroppedTableUntilAWriteBringsItBack() {
+    site.putIndex("index", "a");
+    site.stoppedNodes.add(4);
+    site.submit(0, createAdmin("table.drop", Map.of("table", TABLE)));
+    site.runUntil(() -> site.getRouter(0).getCatalog().findTable(TABLE) == null);
+    assertThat(site.getRecords(0, 0).getIndexes().getDefinitions()).isEmpty();
+
+    site.stoppedNodes.clear();
+    Update update = Update.builder().set("a", 1).build();
+    assertThat(site.execute(4, new Request.UpdateRecord(TABLE, findKey(0), update, null)))
+        .isInstanceOf(Response.Written.class);
+
+    assertThat(((Response.Counts) site.execute(0, COUNT_ALL)).count()).isOne();
+  }
+
+  @Test
   void nodeThatMissedADefinitionFetchesItOnDemand() {
     site.stoppedNodes.add(4);
     site.execute(new Request.PutTable("other", false), Response.Done.class);

@@ -91,7 +91,7 @@ public final class CatalogCache {
             : decode(new ByteReader(bytes));
     catalog = new Catalog(stored.definitions());
     checkedVersion = stored.version();
-    indexBuilder.setDefinitions(catalog.getIndexes());
+    indexBuilder.setDefinitions(catalog);
   }
 
   private static CatalogCopy decode(ByteReader reader) {
@@ -236,7 +236,7 @@ public final class CatalogCache {
     var encoded = new ByteWriter().writeByte(FORMAT).writeVarLong(copy.version());
     copy.definitions().encode(encoded);
     store.put(StoreTable.METADATA, STORE_KEY, encoded.toByteArray());
-    indexBuilder.setDefinitions(catalog.getIndexes());
+    indexBuilder.setDefinitions(catalog);
     if (quorum.isLocalShardMember()) {
       awaitDurable(() -> {}); // No shard publishes the changes of other sites.
     }

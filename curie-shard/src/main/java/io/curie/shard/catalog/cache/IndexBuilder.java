@@ -2,10 +2,13 @@ package io.curie.shard.catalog.cache;
 
 import io.curie.records.IndexDefinition;
 import io.curie.records.IndexStore;
+import io.curie.records.StoredTables;
 import io.curie.runtime.Scheduler;
 import io.curie.runtime.work.WorkClass;
 import io.curie.runtime.work.WorkScheduler;
+import io.curie.shard.catalog.Catalog;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -30,9 +33,23 @@ public final class IndexBuilder {
     scheduler.schedule(FLUSH_INTERVAL, this::startFlush);
   }
 
-  void setDefinitions(List<IndexDefinition> newDefinitions) {
-    definitions = newDefinitions;
-    indexes.setDefinitions(newDefinitions);
+  /**
+   * Each index takes a share of the posting buffer and of each write, so those of a dropped table
+   * are built again if it returns. They stay only while this shard has rows of it.
+   */
+  void setDefinitions(Catalog catalog) {
+    Set<String> dropped = Set.copyOf(catalog.getDroppedTables());
+    Set<IndexDefinition> retained = new HashSet<>(indexes.getDefinitions());
+    retained.removeIf(index -> !dropped.contains(index.table()));
+    if (!retained.isEmpty()) {
+      Set<String> stored = StoredTables.listTables(indexes.getStore(), new byte[0]);
+      retained.removeIf(index -> !stored.contains(index.table()));
+    }
+    definitions =
+        catalog.getIndexes().stream()
+            .filter(index -> !dropped.contains(index.table()) || retained.contains(index))
+            .toList();
+    indexes.setDefinitions(definitions);
     startBuilding();
   }
 
