@@ -24,7 +24,7 @@ final class ImportColumns {
       names = "--generate-keys",
       paramLabel = "PREFIX",
       description =
-          "Give the rows the keys PREFIX1, PREFIX2, and so on. Each file needs its own prefix, which must not end with a digit.")
+          "Give the rows the keys PREFIX1, PREFIX2, and so on. Each file needs its own prefix.")
   private @Nullable String keyPrefix;
 
   @Option(
@@ -61,11 +61,6 @@ final class ImportColumns {
   private @Nullable Integer firstYear;
 
   ColumnOptions toOptions() {
-    if (keyPrefix != null && keyPrefix.matches("(?s).*[0-9]")) {
-      throw new IllegalArgumentException(
-          "--generate-keys %s ends with a digit, so another prefix can give the same keys; write %1$s-"
-              .formatted(keyPrefix));
-    }
     return new ColumnOptions(
         keyNames,
         keyPrefix,

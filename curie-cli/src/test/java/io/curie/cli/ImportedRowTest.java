@@ -251,10 +251,28 @@ final class ImportedRowTest extends TransferFixture {
             + Files.writeString(directory.resolve("ambiguous.csv"), "key,age,room\nk,999,999");
 
     execute(command + " --missing age=99,999").assertFailure(2, "one column or for all");
-    execute(command + " --generate-keys week1").assertFailure(2, "write week1-");
     execute(command + " --missing NA,age=99,age=999").assertSuccess();
 
     assertThat(readRecord("ambiguous", "k").fields()).containsOnlyKeys(FieldPath.of("room"));
+  }
+
+  @Test
+  void keyPrefixIsRefusedOnlyIfItsKeysBelongToAnother() throws IOException {
+    createTable("weeks");
+    Path shortFile = Files.writeString(directory.resolve("short.jsonl"), "{\"n\": 1}\n".repeat(3));
+    Path longFile = Files.writeString(directory.resolve("long.jsonl"), "{\"n\": 2}\n".repeat(12));
+    String command = "import weeks %s --overwrite --generate-keys week%d";
+
+    execute(command.formatted(longFile, 1)).assertSuccess();
+    execute(command.formatted(longFile, 1)).assertSuccess();
+    execute(command.formatted(shortFile, 12)).assertSuccess();
+    execute(command.formatted(shortFile, 11)).assertFailure(2, "week111");
+    execute(command.formatted(shortFile, 21)).assertSuccess();
+    execute(command.formatted(longFile, 2)).assertFailure(2, "week211");
+    execute(command.formatted(shortFile, 2)).assertSuccess();
+
+    assertThat(readRecord("weeks", "week111")).isEqualTo(readRecord("weeks", "week11"));
+    assertThat(readRecord("weeks", "week211")).isEqualTo(readRecord("weeks", "week121"));
   }
 
   @Test

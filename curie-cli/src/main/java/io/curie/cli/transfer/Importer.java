@@ -82,6 +82,10 @@ public final class Importer {
       try (var rejects =
           new AppendFile(
               paths.rejects(), checkpoints.getStart().rejectsSize(), paths.isRejectsReserved())) {
+        String keyPrefix = options.columns().keyPrefix();
+        if (keyPrefix != null && !checkpoints.isResumed()) {
+          checkKeyPrefix(keyPrefix);
+        }
         var run = new Run(input, reader, rejects, checkpoints);
         if (options.isDryRun() && file != null && Files.isRegularFile(file)) {
           run.writer.setRepeatedKeys(findRepeatedKeys(file));
@@ -119,16 +123,47 @@ public final class Importer {
             Funnels.unencodedCharsFunnel(),
             Math.min(Files.size(file) / MIN_ROW_BYTES, MAX_FILTER_KEY_COUNT));
     Set<String> repeatedKeys = new HashSet<>();
+    forEachKey(
+        file,
+        key -> {
+          if (!seenKeys.put(key)) {
+            repeatedKeys.add(key);
+          }
+        });
+    return repeatedKeys;
+  }
+
+  /** Refuses to write to the records of another prefix. A pipe may have any number of rows. */
+  private void checkKeyPrefix(String prefix) throws IOException {
+    Path file = paths.input() != null && Files.isRegularFile(paths.input()) ? paths.input() : null;
+    Set<String> foreignKeys =
+        new GeneratedKeys(client, options.table(), prefix)
+            .findForeignKeys(file == null ? Long.MAX_VALUE : Files.size(file) / 2);
+    Consumer<String> checkKey =
+        key -> {
+          if (foreignKeys.contains(key)) {
+            throw new IllegalArgumentException(
+                "--generate-keys %s gives the key %s, which the table has from another prefix; write %1$s-"
+                    .formatted(prefix, key));
+          }
+        };
+    if (file == null) {
+      foreignKeys.forEach(checkKey);
+    } else if (!foreignKeys.isEmpty()) {
+      forEachKey(file, checkKey);
+    }
+  }
+
+  private void forEachKey(Path file, Consumer<String> action) throws IOException {
     try (InputStream bytes = Files.newInputStream(file)) {
       RowReader reader = createReader(new TextInput(bytes, options.encoding()), _ -> {});
       for (Row.Unparsed row = reader.readRow(0); row != null; row = reader.readRow(0)) {
         KeyedContent record = row.parse().record();
-        if (record != null && !seenKeys.put(record.key())) {
-          repeatedKeys.add(record.key());
+        if (record != null) {
+          action.accept(record.key());
         }
       }
     }
-    return repeatedKeys;
   }
 
   /** One pass over the rows after a checkpoint. */
