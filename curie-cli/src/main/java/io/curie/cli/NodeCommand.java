@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -43,15 +44,24 @@ final class NodeCommand {
       ClusterFile cluster = ClusterFile.read(directory);
       int siteIndex = findTargetSite(cluster);
       String siteName = cluster.sites().get(siteIndex).name();
-      int id = 0;
-      while (Files.exists(ClusterInitializer.getConfigFile(directory, siteName, id))) {
-        id++;
-      }
-      ClusterConfig.Node node = NodeSpecification.parse(id, nodeText);
       // The file of a removed node lacks later sites and secrets.
       int templateId = cluster.sites().get(siteIndex).nodes().getFirst().id();
       NodeConfig template =
           NodeConfig.read(ClusterInitializer.getConfigFile(directory, siteName, templateId));
+      // The operator may have moved a node's directory to its machine, or deleted it.
+      Set<Integer> usedIds = cluster.sites().get(siteIndex).listUsedNodeIds();
+      template
+          .cluster()
+          .sites()
+          .get(siteIndex)
+          .nodes()
+          .forEach(founder -> usedIds.add(founder.id()));
+      int id = 0;
+      while (usedIds.contains(id)
+          || Files.exists(ClusterInitializer.getConfigFile(directory, siteName, id))) {
+        id++;
+      }
+      ClusterConfig.Node node = NodeSpecification.parse(id, nodeText);
 
       ClusterInitializer.NodeFile nodeFile;
       try {
@@ -110,9 +120,19 @@ final class NodeCommand {
 
   @Command(name = "drain", description = "Start to move all replicas off a node.")
   static final class Drain extends ExistingNodeCommand {
+    @Option(
+        names = "--cancel",
+        description = "End the drain, so that the node gets replicas again.")
+    private boolean isCancelled;
+
     @Override
     void run() throws IOException {
-      new Membership(connect()).drainNode(id);
+      var membership = new Membership(connect());
+      if (isCancelled) {
+        membership.cancelDrain(id);
+      } else {
+        membership.drainNode(id);
+      }
     }
   }
 
@@ -155,6 +175,11 @@ final class NodeCommand {
         description = "A further name or address, such as a load balancer's. Repeatable.")
     private List<String> extraHosts = List.of();
 
+    @Option(
+        names = "--drop-earlier-hosts",
+        description = "Omit the further names and addresses of the previous certificate.")
+    private boolean dropsEarlierHosts;
+
     @Override
     void run() throws IOException {
       Path directory = target.getDirectory();
@@ -164,7 +189,8 @@ final class NodeCommand {
       ClusterFile cluster = ClusterFile.read(directory);
       String siteName = cluster.sites().get(findTargetSite(cluster)).name();
       NodeConfig.Tls files =
-          ClusterInitializer.renewCertificate(directory, siteName, id, extraHosts);
+          ClusterInitializer.renewCertificate(
+              directory, siteName, id, extraHosts, dropsEarlierHosts);
       printResult(files.certificate());
       printResult(files.privateKey());
       printRemark("Copy both files to the node's machine. It needs no restart.");

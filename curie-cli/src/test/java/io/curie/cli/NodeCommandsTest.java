@@ -84,6 +84,17 @@ final class NodeCommandsTest {
       }
     }
     execute("verify --scan --wait 60").assertSuccess();
+    verifyIdsAreNotReused();
+  }
+
+  private void verifyIdsAreNotReused() throws IOException {
+    execute("node add " + describeNode(0)).assertSuccess();
+    execute("node remove 5").assertSuccess();
+    for (int id : List.of(0, 4, 5)) {
+      Files.delete(ClusterInitializer.getConfigFile(directory, "east", id));
+    }
+
+    assertThat(execute("node add " + describeNode(0)).output()).contains("node6");
   }
 
   private void restartEachNode() throws IOException {
@@ -107,6 +118,9 @@ final class NodeCommandsTest {
     startNode(3);
     waitUntilSettled(0, 1, 2, 3);
 
+    execute("node drain 3").assertSuccess();
+    execute("node drain 3 --cancel").assertSuccess();
+    // With node 3 still drained, this would leave too few nodes.
     execute("node drain 0").assertSuccess();
     ClusterFile beforeRemoval = ClusterFile.read(directory);
     execute("node remove 0").assertSuccess();

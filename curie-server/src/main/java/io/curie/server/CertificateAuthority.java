@@ -17,8 +17,11 @@ import java.security.SecureRandom;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Date;
+import java.util.List;
+import org.bouncycastle.asn1.ASN1OctetString;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
@@ -141,8 +144,28 @@ final class CertificateAuthority {
   /** Replaces the key and certificate in {@code directory}, and keeps the certificate's names. */
   void reissueCertificate(Path directory) throws IOException {
     var old = (X509CertificateHolder) readPem(directory.resolve(NODE_CERTIFICATE_FILE));
-    var names = GeneralNames.fromExtensions(old.getExtensions(), Extension.subjectAlternativeName);
-    issueCertificate(old.getSubject(), names, directory);
+    issueCertificate(old.getSubject(), getHostNames(old), directory);
+  }
+
+  /** Returns the names and addresses of the certificate in {@code directory}, if it has one. */
+  static List<String> listHosts(Path directory) throws IOException {
+    Path file = directory.resolve(NODE_CERTIFICATE_FILE);
+    List<String> hosts = new ArrayList<>();
+    if (Files.exists(file) && readPem(file) instanceof X509CertificateHolder old) {
+      for (GeneralName name : getHostNames(old).getNames()) {
+        if (name.getName() instanceof ASN1OctetString address) {
+          hosts.add(NetUtil.bytesToIpAddress(address.getOctets()));
+        } else if (name.getTagNo() == GeneralName.dNSName) {
+          hosts.add(name.getName().toString());
+        }
+      }
+    }
+    return hosts;
+  }
+
+  private static GeneralNames getHostNames(X509CertificateHolder certificate) {
+    return GeneralNames.fromExtensions(
+        certificate.getExtensions(), Extension.subjectAlternativeName);
   }
 
   void copyTrustedCertificates(Path directory) throws IOException {

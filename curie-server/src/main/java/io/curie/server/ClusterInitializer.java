@@ -143,12 +143,24 @@ public final class ClusterInitializer {
     }
   }
 
-  /** Replaces a node's key and certificate, which then also names {@code extraHosts}. */
+  /**
+   * Replaces a node's key and certificate, which then also names {@code extraHosts}, and those of
+   * the previous one unless {@code dropsEarlierHosts}.
+   */
   public static NodeConfig.Tls renewCertificate(
-      Path directory, String siteName, int nodeId, List<String> extraHosts) throws IOException {
+      Path directory,
+      String siteName,
+      int nodeId,
+      List<String> extraHosts,
+      boolean dropsEarlierHosts)
+      throws IOException {
     Path file = getConfigFile(directory, siteName, nodeId);
+    List<String> hosts = new ArrayList<>(extraHosts);
+    if (!dropsEarlierHosts) {
+      hosts.addAll(CertificateAuthority.listHosts(PrivateFiles.getDirectory(file)));
+    }
     return issueCertificate(
-        CertificateAuthority.load(directory), NodeConfig.read(file), file, extraHosts);
+        CertificateAuthority.load(directory), NodeConfig.read(file), file, hosts);
   }
 
   /** Returns a new random bearer token. */

@@ -153,13 +153,29 @@ final class NodeConfigTest {
         ClusterInitializer.initialize(directory, TestSupport.createSites(1, 1), 4, 1, true);
 
     NodeConfig.Tls files =
-        ClusterInitializer.renewCertificate(directory, "site0", 0, List.of("registry.invalid"));
+        ClusterInitializer.renewCertificate(
+            directory, "site0", 0, List.of("registry.invalid"), false);
 
     X509Certificate certificate = readCertificate(files.certificate());
     certificate.verify(readCertificate(result.caCertificate()).getPublicKey());
     assertThat(certificate.getSubjectAlternativeNames().toString())
         .contains("registry.invalid", "127.0.0.1");
     assertThat(files).isEqualTo(result.nodes().getFirst().config().tls());
+  }
+
+  @Test
+  void renewalKeepsEarlierHostsUnlessTheyAreDropped() throws Exception {
+    ClusterInitializer.initialize(directory, TestSupport.createSites(1, 1), 4, 1, true);
+    renewHosts(List.of("registry.invalid", "192.0.2.7"), false);
+
+    assertThat(renewHosts(List.of(), false)).contains("registry.invalid", "192.0.2.7");
+    assertThat(renewHosts(List.of(), true)).doesNotContain("registry.invalid", "192.0.2.7");
+  }
+
+  private String renewHosts(List<String> hosts, boolean dropsEarlierHosts) throws Exception {
+    NodeConfig.Tls files =
+        ClusterInitializer.renewCertificate(directory, "site0", 0, hosts, dropsEarlierHosts);
+    return readCertificate(files.certificate()).getSubjectAlternativeNames().toString();
   }
 
   private static X509Certificate readCertificate(Path file) throws Exception {

@@ -10,6 +10,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +26,19 @@ public record ClusterFile(String token, @Nullable String caCertificate, List<Sit
   private static final String FILE_NAME = "cluster.json";
 
   /** A site; its position in the list is its index. */
-  public record Site(String name, List<Node> nodes) {}
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  public record Site(String name, List<Node> nodes, @Nullable List<Integer> removedNodeIds) {
+    public Site(String name, List<Node> nodes) {
+      this(name, nodes, null);
+    }
+
+    /** Returns a new set with the ids of the present and the removed nodes. */
+    public Set<Integer> listUsedNodeIds() {
+      Set<Integer> ids = new TreeSet<>(Objects.requireNonNullElse(removedNodeIds, List.of()));
+      nodes.forEach(node -> ids.add(node.id()));
+      return ids;
+    }
+  }
 
   /**
    * A node and the base URL of its API. The other components describe a local process: {@code pid}
@@ -79,8 +94,15 @@ public record ClusterFile(String token, @Nullable String caCertificate, List<Sit
   private ClusterFile withEditedNodes(int siteIndex, Consumer<List<Node>> edit) {
     List<Node> nodes = new ArrayList<>(sites.get(siteIndex).nodes());
     edit.accept(nodes);
+    Set<Integer> removedIds = sites.get(siteIndex).listUsedNodeIds();
+    nodes.forEach(node -> removedIds.remove(node.id()));
     List<Site> editedSites = new ArrayList<>(sites);
-    editedSites.set(siteIndex, new Site(sites.get(siteIndex).name(), nodes));
+    editedSites.set(
+        siteIndex,
+        new Site(
+            sites.get(siteIndex).name(),
+            nodes,
+            removedIds.isEmpty() ? null : List.copyOf(removedIds)));
     return new ClusterFile(token, caCertificate, editedSites);
   }
 

@@ -31,6 +31,22 @@ public record Membership(ApiClient site) {
     sendForNode(AdminOperation.NODE_DRAIN, id);
   }
 
+  /** Ends a drain, so that the node is given replicas again. */
+  public void cancelDrain(int id) throws IOException {
+    for (JsonNode node : site.send(ApiRequest.getStatus()).path("nodes")) {
+      if (node.path("id").asInt() == id) {
+        addNode(
+            new ClusterConfig.Node(
+                id,
+                node.path("zone").asText(),
+                node.path("peer_endpoint").asText(),
+                node.path("endpoint").asText()));
+        return;
+      }
+    }
+    throw new IllegalArgumentException("the site has no node " + id);
+  }
+
   /** Drains a node, waits until it has no replica, and removes it. */
   public void removeNode(int id) throws IOException {
     drainNode(id);
