@@ -1,19 +1,26 @@
 # A number that was assigned to a counter became a difference
 
-- **Found by:** two independent testers of records.
+- **Found by:** three independent testers of records.
 - **Cause:** An assigned number always incremented the counter by its difference from the read, whatever had happened to that base.
+- **Fix:** A write to a counter is either an increment or an assignment, and its request and read alone decide which. An assignment removes the entries that it
+  observed, with the usual floors, and stores its number. The value is that number plus the remaining increments. Concurrent assignments merge like registers.
 
-| History | Before | Now |
+| History, from a conflict of the counter 2 and the register 7 | Before | Now |
 | --- | --- | --- |
-| Of the counter 2 and the register 7, one user discards the counter and another sets 7 | 5 | 7. Across sites, the `set` writes a resolution that keeps the counter. |
-| Both enter 7, with `set` or in a form | 12 | 7: equal differences from one state count once |
-| In one site, one sets 7, and the other then enters 9, removes the field or deletes the record | 14 or 5 | 412. Across sites this is still open. |
-| 5 is read, unset in the same site, and saved as 3 | -2 | 412 |
-| An absent field is read, incremented by 3, and set to 5 | 8 | A conflict, as across sites |
+| One user discards the counter, and another sets 7 | 5 | 7 |
+| Both enter 7, with `set` or in a form | 12 | 7 |
+| They set 7 and 9 | 14 | A conflict of 7 and 9 |
+| One sets 7, and the other removes the field or deletes the record | 5 | 7 |
 
-- **Unchanged:** If another site unsets the 5 concurrently, -2 remains, and two forms that each enter 3 in a new counter give 6. Both follow the rule that an edit
-  is an increment. Saving the whole number instead would bring removed increments back, or lose one of two edits from 5 to 6.
-- **Failed attempt:** In commit 797c7fff, the `set` replaced the observed runs by their sum, and the merge guessed a common base. An independent tester showed
-  that this lost or doubled increments if the reads differed. The property test had skipped exactly those merges.
-- **Cost:** A form that changes a removed counter must be read again.
-- **Tests:** `CounterAssignmentTest`.
+Without a conflict, an edited number stays an increment. It gets 412 if its site has removed the base, where 5, unset and saved as 3 gave -2. A number
+for a field that was absent at the read conflicts with a newer counter instead of adding to it.
+
+- **Unchanged:** If another site unsets the 5 concurrently, -2 remains, and two forms that each enter 3 in a new counter give 6. Saving the whole number
+  instead would bring removed increments back, or lose one of two edits from 5 to 6.
+- **Failed attempts:**
+  - In commit 797c7fff, every resolving `set` replaced the observed runs by their sum, and the merge guessed a common base. That lost or doubled increments if the
+    reads differed. Now nothing is guessed, and a `set` of the counter's own number leaves its runs alone.
+  - Commit 95f9a796 stored the difference with a hash of its base, and counted equal hashes once. Different numbers still added up, and each kind of removal
+    needed its own refusal.
+- **Cost:** New forms of counter keys in format version 3. A form that changes a removed or assigned counter must be read again. The time was not measured.
+- **Tests:** `CounterAssignmentTest`, and `CounterPropertyTest`, whose model identifies each increment in every value.

@@ -2,10 +2,13 @@
 
 - **Found by** the import's design notes, and reproduced by an independent tester.
 - **Symptoms:** A counter of 3 became 6 after the heal.
-- **Cause:** A put became an increment by the difference.
-- **Fix:** The difference gets a run of its own, with a hash of its amount and of the increments that it observed. Runs with one hash count once. A
-  first fix replaced the observed runs by their sum, and guessed the common base of concurrent puts; an independent tester showed that it lost and
-  doubled plain increments. Letting the latest put win would drop an edit.
-- **Cost:** A new form of counter key. Two users who edit the same 5 to 6 in two sites get 6, as in one site. The runs cannot be merged while a
-  duplicate or a removal may be on its way, and each enlarges every context, so a counter keeps 16. Later puts add up as before.
-- **Test:** `RecordCopyTest`, `ImportedRowTest.importInTwoSitesSetsCounter`. `RecordCopyTest.longEqualSeriesOfCopiesCountOnce` is expected to fail.
+- **Cause:** A put became an increment by the difference. The import sent one both for a number from elsewhere and for an edit of an exported number.
+- **Fix:** A put [assigns](bug-assigned-counter-becomes-difference.md) the counter. An edit of an export is an increment with a hash of the row's `_base`, and
+  concurrent increments with one hash count once.
+- **Failed attempts:**
+  - Replacing the observed runs by their sum, and guessing the common base of concurrent puts, lost and doubled plain increments.
+  - Counting equal differences from equal states once also merged two users' edits from 5 to 6. It failed if the sites' increments differed, and after the
+    16 runs that it allowed.
+- **Cost:** A new edit on the wire. Each imported edit keeps a run of about 30 bytes until its counter is assigned or removed, because a duplicate may be on its
+  way. Two exports with an equal `_base`, as from one idle site, count as copies of one.
+- **Tests:** `RecordCopyTest`, `CounterPropertyTest`, `ImportedRowTest.importInTwoSitesSetsCounter`.

@@ -8,8 +8,6 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +28,6 @@ final class Baseline {
   private final ReadScope scope;
   private @Nullable ObservedValues values;
   private @Nullable Boolean isIncomplete;
-  private @Nullable Set<Dot> unreadResolutionDots;
 
   /** A null {@code context} observes the whole record. */
   Baseline(
@@ -284,37 +281,26 @@ final class Baseline {
     return Counters.getValue(entries);
   }
 
-  /**
-   * Checks that no write since the read has resolved a conflict under {@code path} by adding a
-   * difference to a counter, other than the one with {@code differenceId}.
-   */
-  void checkNoOtherNumberWasChosen(byte[] path, @Nullable Long differenceId) {
-    if (rules.isLegacy() || context == null) {
-      return;
-    }
-    if (unreadResolutionDots == null) {
-      unreadResolutionDots =
-          record.getSuppressedEntries().entries().stream()
-              .filter(entry -> entry.isResolution() && !isObserved(entry))
-              .map(Entry::getDot)
-              .collect(Collectors.toSet());
-    }
-    for (Entry entry : unreadResolutionDots.isEmpty() ? List.<Entry>of() : reader.list(path)) {
-      Long id = entry.isTotal() ? Counters.findDifferenceId(entry) : null;
-      if (id != null && !id.equals(differenceId) && unreadResolutionDots.contains(entry.getDot())) {
-        throw new CurieException(
-            ErrorCode.PRECONDITION_FAILED,
-            "update replaces a counter whose conflict was resolved since its read; read the record again");
-      }
+  /** Checks that a difference from the counter's value at the read still has its base. */
+  void checkCounterRemains(byte[] path) {
+    if (!rules.isLegacy()
+        && !Counters.getValue(listRemainingCounterEntries(path)).equals(getCounterValue(path))) {
+      throw createCounterError();
     }
   }
 
-  /** Checks that a difference from the counter's value at the read still has its base. */
-  void checkCounterRemains(byte[] path) {
-    if (context == null || rules.isLegacy()) {
-      return;
-    }
+  static CurieException createCounterError() {
+    return new CurieException(
+        ErrorCode.PRECONDITION_FAILED,
+        "update edits a counter that was removed, replaced or discarded since its read; read the record again");
+  }
+
+  /** Returns what remains of {@link #listCounterEntries}, without any later increment. */
+  List<Entry> listRemainingCounterEntries(byte[] path) {
     List<Entry> entries = reader.list(EntryKey.appendKind(path, EntryKey.COUNTER));
+    if (context == null) {
+      return entries;
+    }
     List<Entry> remaining = new ArrayList<>();
     for (Entry entry : entries) {
       if (entry.isFloor()) {
@@ -329,11 +315,7 @@ final class Baseline {
         }
       }
     }
-    if (!Counters.getValue(remaining).equals(getCounterValue(path))) {
-      throw new CurieException(
-          ErrorCode.PRECONDITION_FAILED,
-          "update assigns a counter that was removed or discarded since its read; read the record again");
-    }
+    return remaining;
   }
 
   /** Checks that a field without a fingerprint was absent, and not removed since. */

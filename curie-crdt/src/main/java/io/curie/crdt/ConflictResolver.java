@@ -61,6 +61,7 @@ final class ConflictResolver {
   private void discardValues(Field field, ValueIds ids) {
     if (!delta.getRules().isLegacy()) {
       checkNamesNoFormerMap(field, ids);
+      ids.addImpliedIds(Counters.groupValues(baseline.listCounterEntries(path)));
     }
     List<List<Field>> groups = field.groupValues(delta.getRules());
     List<Field> named = new ArrayList<>();
@@ -79,6 +80,11 @@ final class ConflictResolver {
       throw new CurieException(
           ErrorCode.PRECONDITION_FAILED,
           "discard names every value that its field still has; read the record again");
+    }
+    List<Entry> counter = field.selectKind(EntryKey.COUNTER);
+    List<Entry> increments = Counters.selectIncrements(counter);
+    if (ids.containsIncrements() && !increments.isEmpty() && increments.size() < counter.size()) {
+      named.add(new Field(increments, path.length));
     }
     if (named.isEmpty()) {
       return;
@@ -132,7 +138,8 @@ final class ConflictResolver {
   private boolean isObserved(Field value) {
     return value.getKind() == EntryKey.MARKER
         ? delta.isObserved(value.entries().getFirst())
-        : value.getKind() == EntryKey.COUNTER
+        : (value.getKind() == EntryKey.COUNTER
+                && !Counters.isAssignment(value.entries().getFirst()))
             || value.entries().stream().anyMatch(delta::isObserved);
   }
 }

@@ -18,14 +18,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the entries that one mutation adds to a record and removes from it. */
 final class DeltaBuilder {
   static final byte[] NO_VALUE = {};
-
-  /** Each difference stays in its record and in every context until the counter is removed. */
-  private static final int MAX_DIFFERENCE_COUNT = 16;
 
   private final CrdtRecord record;
   private final EntryReader reader;
@@ -359,7 +357,7 @@ final class DeltaBuilder {
       if (entry.isTotal()
           && entry.getDot().actor() == stamp.dot().actor()
           && entry.getDot().sequence() > restartSequence
-          && Counters.findDifferenceId(entry) == null) {
+          && Counters.isContinuable(entry)) {
         removedSize += entry.getDataSize();
         add(
             entry.copyPrefix(entry.keyLength()),
@@ -370,21 +368,28 @@ final class DeltaBuilder {
     add(Counters.createTotalKey(path, stamp.dot()), amount.toByteArray());
   }
 
-  /**
-   * Like an increment, but one {@code amount} counts once for the same {@code observed} entries.
-   */
-  void addCounterDifference(byte[] path, List<Entry> observed, BigInteger amount) {
+  /** Like {@link #incrementCounter}, but concurrent increments with one {@code id} count once. */
+  void addIdempotentIncrement(byte[] path, BigInteger amount, long id) {
     List<Entry> entries = reader.list(EntryKey.appendKind(path, EntryKey.COUNTER));
-    if (entries.stream().map(Counters::findDifferenceId).filter(Objects::nonNull).distinct().count()
-        >= MAX_DIFFERENCE_COUNT) {
-      incrementCounter(path, amount);
-      return;
-    }
     checkCounterRange(Counters.getValue(entries), amount);
-    add(
-        Counters.createDifferenceKey(
-            path, stamp.dot(), Counters.computeDifferenceId(observed, amount)),
-        amount.toByteArray());
+    Set<Long> usedIds =
+        entries.stream()
+            .map(Counters::findIncrementId)
+            .filter(Objects::nonNull)
+            .collect(Collectors.toSet());
+    long storedId = Summary.mixBits(Summary.mixBits(id) + amount.longValue());
+    while (usedIds.contains(storedId)) {
+      storedId++;
+    }
+    add(Counters.createIdempotentKey(path, stamp.dot(), storedId), amount.toByteArray());
+  }
+
+  /** Replaces the observed increments and assignments of the counter at {@code path}. */
+  void replaceCounter(byte[] path, BigInteger observedValue, BigInteger value) {
+    checkCounterRange(observedValue, value.subtract(observedValue));
+    clearResolutions(path);
+    replace(EntryKey.appendKind(path, EntryKey.COUNTER));
+    add(Counters.createAssignmentKey(path, stamp.dot()), value.toByteArray());
   }
 
   private static void checkCounterRange(BigInteger value, BigInteger amount) {
@@ -405,11 +410,7 @@ final class DeltaBuilder {
         add(
             rules.isLegacy()
                 ? Counters.createTotalKey(path, stamp.dot())
-                : Counters.createDifferenceKey(
-                    path,
-                    stamp.dot(),
-                    Counters.computeDifferenceId(
-                        reader.list(EntryKey.appendKind(path, EntryKey.COUNTER)), amount)),
+                : Counters.createAssignmentKey(path, stamp.dot()),
             amount.toByteArray());
       }
     }
@@ -429,6 +430,9 @@ final class DeltaBuilder {
    * first.
    */
   void addFloor(Entry floor) {
+    if (!Counters.isContinuable(floor)) {
+      return;
+    }
     floors.merge(
         floor,
         floor.withStamp(stamp).withOrdinal(0),

@@ -56,7 +56,8 @@ record Field(List<Entry> entries, int pathLength) {
     }
     return switch (getKind()) {
       case EntryKey.REGISTER -> new Field(List.of(Collections.max(entries, BY_STAMP)), pathLength);
-      case EntryKey.ELEMENT, EntryKey.COUNTER -> new Field(selectKind(getKind()), pathLength);
+      case EntryKey.ELEMENT -> new Field(selectKind(getKind()), pathLength);
+      case EntryKey.COUNTER -> Counters.groupValues(selectKind(getKind())).getFirst().getFirst();
       default -> ConcurrentObjects.of(this).getDisplayedValue();
     };
   }
@@ -128,7 +129,9 @@ record Field(List<Entry> entries, int pathLength) {
       }
     }
     addToGroup(groups, EntryKey.ELEMENT, selectKind(EntryKey.ELEMENT));
-    addToGroup(groups, EntryKey.COUNTER, selectKind(EntryKey.COUNTER));
+    for (List<Field> group : Counters.groupValues(selectKind(EntryKey.COUNTER))) {
+      groups.put(Counters.getValue(group.getFirst().entries), group);
+    }
     List<Entry> registers = selectKind(EntryKey.REGISTER);
     registers.sort(BY_STAMP.reversed());
     for (Entry register : registers) {
@@ -159,6 +162,8 @@ record Field(List<Entry> entries, int pathLength) {
       case EntryKey.MARKER ->
           lastKind == EntryKey.CHILD && entries.get(1).getKindAt(pathLength) == EntryKey.CHILD;
       case EntryKey.REGISTER -> false;
+      case EntryKey.COUNTER ->
+          lastKind == EntryKey.COUNTER && !Counters.isAssignment(entries.get(entries.size() - 2));
       default -> lastKind == getKind();
     };
   }
@@ -209,7 +214,7 @@ record Field(List<Entry> entries, int pathLength) {
     }
   }
 
-  private List<Entry> selectKind(int kind) {
+  List<Entry> selectKind(int kind) {
     return Entries.filter(entries, entry -> entry.getKindAt(pathLength) == kind);
   }
 

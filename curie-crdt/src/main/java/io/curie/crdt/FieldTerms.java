@@ -93,12 +93,12 @@ final class FieldTerms {
     List<Entry> registers = listAncestorRegisters(reader, path);
     registers.addAll(reader.list(EntryKey.appendKind(path, EntryKey.REGISTER)));
     registers.forEach(register -> values.add(new Field(List.of(register), register.pathLength())));
-    for (int kind : new int[] {EntryKey.ELEMENT, EntryKey.COUNTER}) {
-      List<Entry> entries = reader.list(EntryKey.appendKind(path, kind));
-      if (!entries.isEmpty()) {
-        values.add(new Field(entries, path.length));
-      }
+    List<Entry> elements = reader.list(EntryKey.appendKind(path, EntryKey.ELEMENT));
+    if (!elements.isEmpty()) {
+      values.add(new Field(elements, path.length));
     }
+    Counters.groupValues(reader.list(EntryKey.appendKind(path, EntryKey.COUNTER)))
+        .forEach(group -> values.add(group.getFirst()));
     return collectTerms(values, path, range, limit);
   }
 

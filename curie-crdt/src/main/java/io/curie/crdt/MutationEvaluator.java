@@ -115,7 +115,6 @@ final class MutationEvaluator {
   private Delta evaluateDelete() {
     delta.checkMayRemove(EntryKey.ROOT_PATH, List.of());
     baseline.checkIsFullyRead(EntryKey.ROOT_PATH);
-    baseline.checkNoOtherNumberWasChosen(EntryKey.ROOT_PATH, null);
     delta.replace(EntryKey.ROOT_PATH);
     if (!isLegacy && record.isPresent() && Existence.needsTombstones(reader)) {
       delta.addTombstone();
@@ -145,7 +144,6 @@ final class MutationEvaluator {
         case FieldEdit.Unset _ -> {
           byte[] path = EntryKey.encodePath(edit.path());
           baseline.checkIsFullyRead(path);
-          baseline.checkNoOtherNumberWasChosen(path, null);
           delta.replace(path);
         }
         case FieldEdit.SetValue set -> setValue(assigner, edit, TypedValue.plain(set.value()));
@@ -159,6 +157,12 @@ final class MutationEvaluator {
           byte[] path = resolvePath(edit);
           resolveKind(path, EntryKey.COUNTER, "increment");
           delta.incrementCounter(path, BigInteger.valueOf(increment.amount()));
+        }
+        case FieldEdit.IdempotentIncrement increment -> {
+          byte[] path = resolvePath(edit);
+          resolveKind(path, EntryKey.COUNTER, "increment");
+          delta.addIdempotentIncrement(
+              path, BigInteger.valueOf(increment.amount()), increment.id());
         }
       }
     }

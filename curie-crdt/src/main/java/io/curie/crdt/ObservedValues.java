@@ -97,6 +97,11 @@ final class ObservedValues {
     return contains(hash) || contains(Summary.mixBits(hash));
   }
 
+  /** Returns whether the read listed {@code register} in a conflict that displayed a counter. */
+  boolean containsListedRegister(Entry register) {
+    return contains(hashContent(hashRegister(register), CONFLICT));
+  }
+
   boolean containsElement(Entry element) {
     return contains(hashElement(element));
   }
@@ -277,6 +282,10 @@ final class ObservedValues {
         fields.writeLong(hashContent(pathHash, CONFLICT));
         if (field.getKind() == EntryKey.MARKER) {
           details.writeLong(hashObjects(field));
+        } else if (field.getKind() == EntryKey.COUNTER) {
+          for (Entry register : field.selectKind(EntryKey.REGISTER)) {
+            fields.writeLong(hashContent(hashRegister(register), CONFLICT));
+          }
         }
       }
       if (value.getKind() == EntryKey.REGISTER) {

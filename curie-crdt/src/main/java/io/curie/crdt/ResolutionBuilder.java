@@ -67,10 +67,18 @@ final class ResolutionBuilder {
     }
   }
 
-  /**
-   * Adds a resolution that discards nothing new, but opposes a concurrent discard of {@code kept}.
-   */
-  void addKeepingResolution(List<Field> kept) {
+  /** Adds a resolution that discards the {@code named} assignments, and keeps the counter. */
+  void addCounterResolution(List<Field> named) {
+    named.forEach(value -> discarded.addAll(value.entries()));
+    addKeepingResolution(
+        Counters.groupValues(field.selectKind(EntryKey.COUNTER)).stream()
+            .flatMap(List::stream)
+            .filter(value -> !discarded.contains(value.entries().getFirst()))
+            .toList());
+  }
+
+  /** Adds a resolution that opposes a concurrent discard of {@code kept}. */
+  private void addKeepingResolution(List<Field> kept) {
     byte[] path = field.entries().getFirst().copyPrefix(field.pathLength());
     delta.add(EntryKey.appendKind(path, EntryKey.RESOLUTION), createResolution(kept).toBytes());
   }

@@ -84,7 +84,9 @@ record Summary(
     boolean isSameValue =
         kind == EntryKey.MARKER
             ? nextKind == EntryKey.CHILD
-            : kind == nextKind && (kind == EntryKey.ELEMENT || kind == EntryKey.COUNTER);
+            : kind == nextKind
+                && (kind == EntryKey.ELEMENT
+                    || (kind == EntryKey.COUNTER && !Counters.isAssignment(previous)));
     return !isSameValue && previous.hasCommonPrefix(next, pathLength);
   }
 

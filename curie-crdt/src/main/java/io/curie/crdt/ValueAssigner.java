@@ -101,9 +101,9 @@ final class ValueAssigner {
       case EntryKey.ELEMENT -> assignElements(path, value);
       case EntryKey.COUNTER -> {
         if (isConflictChoice(path, toInteger(input))) {
-          resolveToCounter(path, toInteger(input));
+          replaceValue(path, TypedValue.plain(value), /* hasConcurrentObject= */ false);
         } else {
-          assignCounter(path, TypedValue.plain(value), kinds.isEmpty());
+          addDifference(path, toInteger(input), kinds.isEmpty());
         }
       }
       case EntryKey.REGISTER -> assignRegister(path, value);
@@ -164,13 +164,7 @@ final class ValueAssigner {
     }
     switch (kind) {
       case EntryKey.ELEMENT -> assignElements(path, typed.value());
-      case EntryKey.COUNTER -> {
-        if (!isLegacy && baseline.getValues().containsConflict(path)) {
-          resolveToCounter(path, toInteger(typed));
-        } else {
-          assignCounter(path, typed, kinds.isEmpty());
-        }
-      }
+      case EntryKey.COUNTER -> assignCounter(path, typed, kinds.isEmpty());
       case EntryKey.REGISTER -> assignRegister(path, typed.value());
       default -> replaceObject(path, typed.value().asMap(), hasConcurrentObject);
     }
@@ -208,7 +202,6 @@ final class ValueAssigner {
     } else if (values.containsType(path, EntryKey.ELEMENT)) {
       delta.replace(EntryKey.appendKind(path, EntryKey.ELEMENT));
     } else if (values.containsType(path, EntryKey.COUNTER)) {
-      baseline.checkNoOtherNumberWasChosen(path, null);
       delta.replace(EntryKey.appendKind(path, EntryKey.COUNTER));
     } else {
       byte[] key = EntryKey.appendKind(path, EntryKey.REGISTER);
@@ -262,9 +255,23 @@ final class ValueAssigner {
     }
   }
 
-  /** Adds the difference from the observed value. That of a copied counter is idempotent. */
+  /**
+   * A copy of a counter, or a new number for a field in conflict, replaces what the read observed.
+   * Any other number is an increment by its difference.
+   */
   private void assignCounter(byte[] path, TypedValue number, boolean wasAbsent) {
     BigInteger value = toInteger(number);
+    boolean hadConflict = !isLegacy && baseline.getValues().containsConflict(path);
+    if (isLegacy || (!hadConflict && number.type() != TypedValue.Type.COUNTER)) {
+      addDifference(path, value, wasAbsent);
+    } else if (!Counters.containsValue(baseline.listCounterEntries(path), value)) {
+      delta.replaceCounter(path, baseline.getCounterValue(path), value);
+    } else if (hadConflict) {
+      keepCounterValue(path, value);
+    }
+  }
+
+  private void addDifference(byte[] path, BigInteger value, boolean wasAbsent) {
     BigInteger observedValue = baseline.getCounterValue(path);
     if (!wasAbsent) {
       if (value.equals(observedValue)) {
@@ -273,52 +280,37 @@ final class ValueAssigner {
       delta.checkMayReplace();
     }
     baseline.checkCounterRemains(path);
-    baseline.checkNoOtherNumberWasChosen(path, null);
-    if (number.type() == TypedValue.Type.COUNTER && !isLegacy) {
-      delta.addCounterDifference(
-          path, baseline.listCounterEntries(path), value.subtract(observedValue));
-    } else {
-      delta.incrementCounter(path, value.subtract(observedValue));
-    }
+    delta.incrementCounter(path, value.subtract(observedValue));
   }
 
-  /** Returns whether a form's changed {@code value} is a conflicting one, or was chosen since. */
+  /** Returns whether the read listed a form's {@code value} after the displayed one. */
   private boolean isConflictChoice(byte[] path, BigInteger value) {
-    if (isLegacy || !baseline.getValues().containsConflict(path)) {
-      return false;
-    }
-    BigInteger amount = value.subtract(baseline.getCounterValue(path));
-    Entry register = delta.createRegister(path, Value.from(value));
-    Long id = Counters.computeDifferenceId(baseline.listCounterEntries(path), amount);
-    return amount.signum() != 0
-        && (baseline.listEntries(EntryKey.appendKind(path, EntryKey.REGISTER)).stream()
-                .anyMatch(register::hasSameValue)
-            || reader.list(EntryKey.appendKind(path, EntryKey.COUNTER)).stream()
-                .anyMatch(entry -> id.equals(Counters.findDifferenceId(entry))));
+    return !isLegacy
+        && baseline.getValues().containsConflict(path)
+        && !value.equals(baseline.getCounterValue(path))
+        && (Counters.containsValue(baseline.listCounterEntries(path), value)
+            || baseline
+                .getValues()
+                .containsListedRegister(delta.createRegister(path, Value.from(value))));
   }
 
-  /** Another user may concurrently choose the same number, or discard the counter. */
-  private void resolveToCounter(byte[] path, BigInteger value) {
+  /**
+   * Keeps the counter's {@code value} as a discard of its other values does. An assignment would
+   * remove its increments, so those of two sites that both resolve the conflict would not add up.
+   */
+  private void keepCounterValue(byte[] path, BigInteger value) {
     delta.checkMayReplace();
-    List<Entry> counter = reader.list(EntryKey.appendKind(path, EntryKey.COUNTER));
-    Entry register = delta.createRegister(path, Value.from(value));
-    if (counter.isEmpty()
-        && baseline.listEntries(EntryKey.appendKind(path, EntryKey.REGISTER)).stream()
-            .anyMatch(register::hasSameValue)) {
-      delta.add(register);
-      return;
+    List<Entry> remaining = baseline.listRemainingCounterEntries(path);
+    if (!Counters.containsValue(remaining, value)) {
+      throw Baseline.createCounterError();
     }
-    baseline.checkCounterRemains(path);
-    BigInteger amount = value.subtract(baseline.getCounterValue(path));
-    baseline.checkNoOtherNumberWasChosen(
-        path, Counters.computeDifferenceId(baseline.listCounterEntries(path), amount));
-    if (amount.signum() != 0 || counter.isEmpty()) {
-      delta.addCounterDifference(path, baseline.listCounterEntries(path), amount);
-    }
-    if (!counter.isEmpty()) {
-      new ResolutionBuilder(delta, baseline, new Field(reader.list(path), path.length))
-          .addKeepingResolution(List.of(new Field(counter, path.length)));
-    }
+    List<Field> otherValues =
+        Counters.groupValues(remaining).stream()
+            .flatMap(List::stream)
+            .filter(each -> !Counters.getValue(each.entries()).equals(value))
+            .toList();
+    new ResolutionBuilder(delta, baseline, new Field(reader.list(path), path.length))
+        .addCounterResolution(otherValues);
   }
 
   private static BigInteger toInteger(TypedValue number) {
@@ -398,7 +390,9 @@ final class ValueAssigner {
       if (kinds.isEmpty() && !Field.canHide(newer) && newer.pathLength() == path.length) {
         baseline.checkWasAbsent(path);
       }
-      if (isLegacy || newer.getKindAt(path.length) != EntryKey.COUNTER) {
+      if (isLegacy
+          || (typed.type() == TypedValue.Type.PLAIN
+              && newer.getKindAt(path.length) != EntryKey.COUNTER)) {
         return newer.getKindAt(path.length);
       }
     }

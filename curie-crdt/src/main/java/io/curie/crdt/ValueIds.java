@@ -13,11 +13,13 @@ import java.util.regex.Pattern;
 /**
  * The ids by which a client names conflicting values. That of a register or an object names its
  * write, which stays the same when a rejoin renames its dot, and then its content, which stays the
- * same when the value is written again.
+ * same when the value is written again. That of an assigned counter names only its write.
  */
 final class ValueIds {
   private static final Pattern SYNTAX =
       Pattern.compile("(map|set|counter|[0-9a-f]{16})([0-9a-f]{8}|)");
+
+  private static final String INCREMENTS_ID = EntryKey.getTypeName(EntryKey.COUNTER);
 
   private final Set<String> writeIds = new HashSet<>();
   private final Set<String> contentIds = new HashSet<>();
@@ -34,7 +36,7 @@ final class ValueIds {
   }
 
   static String formatId(Field value) {
-    return isWrittenWhole(value) ? getWriteId(value) + hashContent(value) : value.getId();
+    return isWrittenWhole(value) ? getWriteId(value) + hashContent(value) : getStableId(value);
   }
 
   /** Returns whether {@code value} is a register or an object. */
@@ -46,6 +48,28 @@ final class ValueIds {
     return writeIds.contains(getStableId(value));
   }
 
+  /**
+   * Adds the ids that the present ones imply for a counter with the read's {@code groups}: those of
+   * equal assignments, and that of the increments, which belong to every value, if all are named.
+   */
+  void addImpliedIds(List<List<Field>> groups) {
+    boolean namesWholeCounter = containsIncrements() && groups.size() == 1;
+    List<List<Field>> named =
+        groups.stream()
+            .filter(group -> namesWholeCounter || group.stream().anyMatch(this::contains))
+            .toList();
+    named.forEach(group -> group.forEach(value -> writeIds.add(getStableId(value))));
+    if (named.size() < groups.size()) {
+      writeIds.remove(INCREMENTS_ID);
+    } else if (!named.isEmpty()) {
+      writeIds.add(INCREMENTS_ID);
+    }
+  }
+
+  boolean containsIncrements() {
+    return writeIds.contains(INCREMENTS_ID);
+  }
+
   /** Returns whether an id names the map that was only written with dotted names. */
   boolean containsMap() {
     return writeIds.contains(EntryKey.getTypeName(EntryKey.CHILD));
@@ -53,7 +77,9 @@ final class ValueIds {
 
   /** Returns the part of an id that neither a rejoin nor an edit of the value's members changes. */
   static String getStableId(Field value) {
-    return isWrittenWhole(value) ? getWriteId(value) : value.getId();
+    return isWrittenWhole(value) || Counters.isAssignment(value.entries().getFirst())
+        ? getWriteId(value)
+        : value.getId();
   }
 
   boolean containsEqualValue(Field value) {

@@ -52,7 +52,12 @@ public final class WriteReplay {
     }
     var replay = new WriteReplay(record.getFrontier());
     writes.values().forEach(replay::addEntries);
-    setsAndCounters.values().forEach(replay::addEntries);
+    for (List<Entry> entries : setsAndCounters.values()) {
+      new Field(entries, entries.getFirst().pathLength())
+          .listDistinctValues()
+          .reversed()
+          .forEach(value -> replay.addEntries(value.entries()));
+    }
     if (!render(record).deletedConcurrently()) {
       // Concurrent values alone create a record that is marked as deleted concurrently.
       replay.steps.addFirst(List.of());

@@ -1,7 +1,6 @@
 package io.curie.crdt;
 
 import static io.curie.protocol.Update.builder;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,17 +9,15 @@ import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.Requirement;
 import io.curie.protocol.TypedValue;
+import io.curie.protocol.Update;
 import io.curie.protocol.Value;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.TreeMap;
-import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A number that is assigned to a counter does not become a difference from a removed value. */
 final class CounterAssignmentTest {
@@ -75,32 +72,62 @@ final class CounterAssignmentTest {
   }
 
   @Test
-  void otherResolutionIsRefusedAfterASetInTheSameSite() {
+  void editOfAReplacedCounterIsRefused() {
     ReadContext context = createConflict();
     siteA.save(builder().set("count", 7), context);
-    for (var update :
-        List.of(
-            builder().set("count", 9),
-            builder().set("count", 2),
-            builder().unset("count"),
-            builder().form(Map.of("count", Value.NULL)),
-            builder().form(Map.of("count", 9)))) {
+
+    for (var update : List.of(builder().set("count", 2), builder().form(Map.of("count", 9)))) {
       assertThatThrownBy(() -> siteA.save(update, context))
           .hasMessageContaining("read the record again");
     }
-    assertThatThrownBy(() -> siteA.write(Mutation.DELETE, context))
-        .hasMessageContaining("read the record again");
+
     assertOnlyValue(7);
   }
 
-  @Test
-  @ExpectedToFail("each set adds its difference from the counter that it read")
-  void differentResolutionsInTwoSitesLeaveAChosenNumber() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resolutionSurvivesConcurrentRemovals(boolean isSameSite) {
+    ReadContext context = createConflict();
+    Replica other = isSameSite ? siteA : siteB;
+    siteA.save(builder().set("count", 7), context);
+
+    other.save(builder().form(Map.of("count", Value.NULL)), context);
+    other.save(builder().unset("count"), context);
+    other.write(Mutation.DELETE, context);
+    siteA.join(other);
+
+    assertThat(siteA.readFields()).isEqualTo(Value.from(Map.of("count", 7)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void differentResolutionsLeaveTheChosenNumbers(boolean isSameSite) {
     ReadContext context = createConflict();
     siteA.save(builder().set("count", 7), context);
-    siteB.save(builder().set("count", 9), context);
+    (isSameSite ? siteA : siteB).save(builder().set("count", 9), context);
+
     siteA.join(siteB);
-    assertThat(siteA.read().fields().get(FIELD)).isIn(Value.of(7), Value.of(9));
+
+    assertThat(siteA.read().conflicts().get(FIELD))
+        .map(RecordBody.Candidate::value)
+        .containsExactlyInAnyOrder(Value.of(7), Value.of(9));
+  }
+
+  @Test
+  void copiesOnBothBranchesOfARollbackStayAssignments() {
+    siteA.update(builder().increment("count", 5));
+    Replica lost = siteA.copy();
+    copyCounter(lost, 7);
+    lost.update(builder().increment("count", 100));
+    copyCounter(siteA, 9);
+    var fork = new Fork(siteA.actor, 1, Actor.getSalvageActor(siteA.actor));
+
+    RecordDiff renamed = Fork.rename(List.of(fork), lost.record, siteA.record, Map.of());
+    siteA.record = siteA.record.join(siteA.sequences, renamed, fork.rename(lost.sequences));
+
+    assertThat(siteA.read().conflicts().get(FIELD))
+        .map(RecordBody.Candidate::value)
+        .containsExactlyInAnyOrder(Value.of(107), Value.of(109));
   }
 
   @Test
@@ -158,10 +185,11 @@ final class CounterAssignmentTest {
   }
 
   @Test
-  void editOfACopiedCounterAddsItsDifference() {
+  void formAddsItsDifferenceToAnImportedEdit() {
     siteA.update(builder().increment("count", 5));
     ReadContext context = siteA.getContext();
-    copyCounter(siteA, 80);
+    FieldEdit imported = new FieldEdit.IdempotentIncrement(FIELD, 75, 1);
+    siteA.write(Mutation.of(new Update(List.of(imported), false, null, Requirement.NONE)), null);
     siteA.save(builder().form(Map.of("count", 6)), context);
     assertOnlyValue(81);
   }
@@ -177,74 +205,10 @@ final class CounterAssignmentTest {
         .containsExactly(Value.of(3), Value.of(5));
   }
 
-  /** Writes with one {@code id} count once. An unset removes the writes in {@code observed}. */
-  private record Write(Dot dot, long amount, UUID id, VersionVector observed) {}
-
-  @Test
-  void counterIsTheSumOfItsDistinctSurvivingWrites() {
-    Seeds.runEach(
-        300,
-        seed -> {
-          var random = new Random(seed * 0x9E3779B97F4A7C15L);
-          List<Replica> sites = List.of(new Replica(0), new Replica(1), new Replica(2));
-          sites.forEach(site -> site.update(builder()));
-          List<Write> writes = new ArrayList<>();
-          for (int step = 0; step < 40; step++) {
-            Replica site = sites.get(random.nextInt(sites.size()));
-            site.join(sites.get(random.nextInt(sites.size())));
-            checkValue(site, writes);
-            writes.add(runWrite(site, random, writes));
-            checkValue(site, writes);
-          }
-        });
-  }
-
-  private static Write runWrite(Replica site, Random random, List<Write> writes) {
-    VersionVector observed = site.sequences;
-    Map<UUID, Long> live = mapLiveAmounts(site, writes);
-    int amount = 1 + random.nextInt(3);
-    int choice = random.nextInt(4);
-    var id = new UUID(0, writes.size());
-    if (choice == 0) {
-      return new Write(site.update(builder().unset("count")).getDot(), 0, id, observed);
-    }
-    if (choice == 1 && !Value.of(amount).equals(site.read().fields().get(FIELD))) {
-      UUID copyId = UUID.nameUUIDFromBytes((live + " " + amount).getBytes(UTF_8));
-      return new Write(
-          copyCounter(site, amount).getDot(),
-          amount - sumAmounts(live),
-          copyId,
-          VersionVector.EMPTY);
-    }
-    Dot dot = site.update(builder().increment("count", amount)).getDot();
-    return new Write(dot, amount, id, VersionVector.EMPTY);
-  }
-
-  private static Map<UUID, Long> mapLiveAmounts(Replica site, List<Write> writes) {
-    List<Write> known =
-        writes.stream().filter(each -> each.dot.isCoveredBy(site.sequences)).toList();
-    Map<UUID, Long> amounts = new TreeMap<>();
-    known.stream()
-        .filter(each -> known.stream().noneMatch(other -> each.dot.isCoveredBy(other.observed)))
-        .filter(each -> each.amount != 0)
-        .forEach(each -> amounts.put(each.id, each.amount));
-    return amounts;
-  }
-
-  private static long sumAmounts(Map<UUID, Long> amounts) {
-    return amounts.values().stream().mapToLong(Long::longValue).sum();
-  }
-
-  private static void checkValue(Replica site, List<Write> writes) {
-    Map<UUID, Long> live = mapLiveAmounts(site, writes);
-    assertThat(site.read().fields().get(FIELD))
-        .isEqualTo(live.isEmpty() ? null : Value.of(sumAmounts(live)));
-  }
-
-  private static Delta copyCounter(Replica site, int value) {
+  private static void copyCounter(Replica site, int value) {
     var put =
         new FieldEdit.Put(FIELD, new TypedValue(TypedValue.Type.COUNTER, Value.of(value)), false);
-    return site.write(
+    site.write(
         new Mutation.Edit(List.of(put), false, Requirement.NONE, Mutation.Protection.VALUES),
         site.getContext());
   }

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Copies records through {@link RecordContent}. */
 final class RecordCopyTest {
@@ -96,7 +95,7 @@ final class RecordCopyTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0,3,3,3", "0,3,4,7", "5,7,7,7", "5,7,8,10", "100,5,5,5", "5,0,0,0"})
+  @CsvSource({"0,3,3,3", "0,3,4,3", "5,7,7,7", "5,7,8,7", "100,5,5,5", "5,0,0,0"})
   void concurrentCopiesOfOneCounterValueCountOnce(
       int initial, int eastValue, int westValue, int expected) {
     var east = new Replica(0);
@@ -114,6 +113,9 @@ final class RecordCopyTest {
 
     assertThat(List.of(east.readFields(), west.readFields()))
         .containsOnly(Value.from(Map.of("count", expected + 21_000)));
+    assertThat(readContent(west).fields().get(FieldPath.of("count")))
+        .map(count -> count.value().asLong() - 21_000)
+        .containsOnly((long) eastValue, (long) westValue);
     copyCounter(east, eastValue);
     west.join(east);
     assertThat(west.readFields()).isEqualTo(Value.from(Map.of("count", eastValue)));
@@ -174,8 +176,8 @@ final class RecordCopyTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"100,-30,0,72", "5,3,3,13", "5,0,10,17"})
-  void copiesOfDifferentStatesKeepEveryIncrement(
+  @CsvSource({"100,-30,0,72", "5,3,3,13", "5,0,10,17", "5,0,0,7"})
+  void editsOfDifferentExportsKeepEveryIncrement(
       int initial, int eastAmount, int westAmount, int expected) {
     var east = new Replica(0);
     var west = new Replica(1);
@@ -183,42 +185,54 @@ final class RecordCopyTest {
     west.join(east);
     east.update(builder().increment("count", eastAmount));
     west.update(builder().increment("count", westAmount));
-    copyCounter(east, initial + eastAmount + 1);
-    copyCounter(west, initial + westAmount + 1);
+    incrementOnce(east, 1);
+    incrementOnce(west, 2);
     east.join(west);
     assertThat(readCount(east)).isEqualTo(expected);
   }
 
   @Test
-  void copyRestoresNoRemovedIncrement() {
+  void editOfAnExportRestoresNoRemovedIncrement() {
     var east = new Replica(0);
     var west = new Replica(1);
     copyCounter(east, 100);
     west.join(east);
     east.update(builder().unset("count"));
-    copyCounter(west, 101);
+    incrementOnce(west, 1);
     east.join(west);
     assertThat(readCount(east)).isOne();
   }
 
   @Test
-  void equalSeriesOfCopiesCountOnce() {
-    assertSeriesCountsOnce(16);
+  void longEqualSeriesOfCopiesCountOnce() {
+    Replica[] sites = {new Replica(0), new Replica(1)};
+    for (Replica site : sites) {
+      site.update(builder().increment("count", 1000 + site.actor));
+      IntStream.rangeClosed(1, 100).forEach(value -> copyCounter(site, value));
+    }
+
+    Replica.converge(sites);
+
+    assertThat(readCount(sites[0])).isEqualTo(100);
+    assertThat(sites[0].record.hasConflicts()).isFalse();
+    assertThat(sites[0].record.getSummary().totalCount()).isEqualTo(sites.length);
   }
 
   @Test
-  @ExpectedToFail("after 16 copies, a counter takes further ones as ordinary increments")
-  void longEqualSeriesOfCopiesCountOnce() {
-    assertSeriesCountsOnce(17);
-  }
-
-  private static void assertSeriesCountsOnce(int copyCount) {
+  void idempotentIncrementsCountOnceOnlyIfTheyAreConcurrent() {
     Replica[] sites = {new Replica(0), new Replica(1)};
     for (Replica site : sites) {
-      IntStream.rangeClosed(1, copyCount).forEach(value -> copyCounter(site, value));
+      IntStream.range(0, 100).forEach(index -> incrementOnce(site, index / 2));
     }
+
     Replica.converge(sites);
-    assertThat(readCount(sites[0])).isEqualTo(copyCount);
+
+    assertThat(readCount(sites[0])).isEqualTo(100);
+  }
+
+  private static void incrementOnce(Replica site, long id) {
+    FieldEdit edit = new FieldEdit.IdempotentIncrement(FieldPath.of("count"), 1, id);
+    site.write(Mutation.of(new Update(List.of(edit), false, null, Requirement.NONE)), null);
   }
 
   private static long readCount(Replica site) {

@@ -118,7 +118,10 @@ final class Specification {
       operation.removals().add(write -> write.path().equals(path) && write.type() != type);
     }
     switch (edit) {
-      case FieldEdit.Put _, FieldEdit.FormInput _, FieldEdit.Discard _ ->
+      case FieldEdit.Put _,
+          FieldEdit.FormInput _,
+          FieldEdit.Discard _,
+          FieldEdit.IdempotentIncrement _ ->
           throw new IllegalArgumentException(edit.getClass().getSimpleName() + " is not modeled");
       case FieldEdit.Unset _ -> {}
       case FieldEdit.SetValue set -> addWrites(operation.writes(), origin, path, set.value());

@@ -74,6 +74,14 @@ public sealed interface FieldEdit {
   record Increment(FieldPath path, @Signed long amount) implements FieldEdit {}
 
   /**
+   * Like an {@link Increment}, but concurrent ones with equal {@code id} and {@code amount} count
+   * once. The record and its contexts keep each one until the counter is removed or replaced.
+   */
+  @Tag(8)
+  record IdempotentIncrement(FieldPath path, @Signed long amount, @Signed long id)
+      implements FieldEdit {}
+
+  /**
    * Writes a whole value of any type, as a copy of a record does; see {@link RecordContent}.
    *
    * @param isConcurrent whether the write observed nothing: it replaces no value, and is displayed

@@ -205,7 +205,7 @@ final class FieldChecker {
       case FieldEdit.EditElements elements -> elements.removed().contains(value);
       case FieldEdit.Increment _ -> false;
       case FieldEdit.Put put -> !put.isConcurrent();
-      case FieldEdit.FormInput _, FieldEdit.Discard _ -> false;
+      case FieldEdit.FormInput _, FieldEdit.Discard _, FieldEdit.IdempotentIncrement _ -> false;
     };
   }
 
@@ -217,7 +217,11 @@ final class FieldChecker {
           case FieldEdit.Increment increment -> Value.of(increment.amount());
           case FieldEdit.EditElements elements ->
               elements.added().isEmpty() ? null : elements.added().getFirst();
-          case FieldEdit.Unset _, FieldEdit.FormInput _, FieldEdit.Discard _ -> null;
+          case FieldEdit.Unset _,
+              FieldEdit.FormInput _,
+              FieldEdit.Discard _,
+              FieldEdit.IdempotentIncrement _ ->
+              null;
           case FieldEdit.Put put -> put.value().value();
         };
       }

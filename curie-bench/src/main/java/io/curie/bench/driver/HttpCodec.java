@@ -178,7 +178,10 @@ final class HttpCodec {
     for (FieldEdit edit : update.edits()) {
       String field = edit.path().toString();
       switch (edit) {
-        case FieldEdit.Put _, FieldEdit.FormInput _, FieldEdit.Discard _ ->
+        case FieldEdit.Put _,
+            FieldEdit.FormInput _,
+            FieldEdit.Discard _,
+            FieldEdit.IdempotentIncrement _ ->
             throw new IllegalArgumentException(
                 "no workload uses " + edit.getClass().getSimpleName());
         case FieldEdit.SetValue set -> getSection.apply("set").put(field, set.value());

@@ -35,7 +35,10 @@ record Edits(List<Slot> slots, long[] operands) {
           slots.add(new Slot(path, Action.SET));
           operands.add(Fingerprints.compute(value));
         }
-        case FieldEdit.Put _, FieldEdit.FormInput _, FieldEdit.Discard _ ->
+        case FieldEdit.Put _,
+            FieldEdit.FormInput _,
+            FieldEdit.Discard _,
+            FieldEdit.IdempotentIncrement _ ->
             throw new IllegalArgumentException(edit.getClass().getSimpleName() + " is not modeled");
         case FieldEdit.Unset(FieldPath path) -> {
           slots.add(new Slot(path, Action.UNSET));

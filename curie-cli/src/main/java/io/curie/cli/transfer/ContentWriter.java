@@ -531,8 +531,9 @@ public final class ContentWriter {
             .flatMap(List::stream)
             .anyMatch(
                 edit ->
-                    edit instanceof FieldEdit.Put put
-                        && put.value().type() == TypedValue.Type.COUNTER);
+                    edit instanceof FieldEdit.IdempotentIncrement
+                        || (edit instanceof FieldEdit.Put put
+                            && put.value().type() == TypedValue.Type.COUNTER));
     return writesCounter || plan.keep() ? Requirement.UNCHANGED : Requirement.EXISTS;
   }
 }

@@ -249,6 +249,11 @@ final class RowBaseline {
         + (version.length == 0 ? "" : "." + encoder.encodeToString(version));
   }
 
+  /** Returns an id that the copies of one exported row share. */
+  long computeId() {
+    return UNKEYED_HASH.hashString(format(), UTF_8).asLong();
+  }
+
   byte[] getVersion() {
     return version;
   }

@@ -13,6 +13,7 @@ import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordContent;
 import io.curie.protocol.TypedValue;
 import io.curie.protocol.Value;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -281,6 +282,9 @@ final class RowMerge {
       addConflict(path, field);
       return;
     }
+    if (ancestor != null && addIncrement(path, field, overlap)) {
+      return;
+    }
     boolean completesConflict =
         policy.mode() == Mode.RESTORE && isPartlyWritten(path, field, overlap);
     if (ancestor == null && policy.mode() != Mode.REPLACE && !completesConflict) {
@@ -296,6 +300,30 @@ final class RowMerge {
     }
     checkMayRemove(path);
     writtenFields.putAll(field);
+  }
+
+  /**
+   * Adds the edit of an exported counter as an increment, which counts once if several sites import
+   * the same row. Returns false unless both fields are counters whose difference fits in 64 bits.
+   */
+  private boolean addIncrement(
+      FieldPath path,
+      Map<FieldPath, List<TypedValue>> field,
+      Map<FieldPath, List<TypedValue>> stored) {
+    if (row.baseline() == null
+        || !(findOnlyValue(field, path, TypedValue.Type.COUNTER)
+            instanceof Value.NumberValue edited)
+        || !(findOnlyValue(stored, path, TypedValue.Type.COUNTER)
+            instanceof Value.NumberValue exported)) {
+      return false;
+    }
+    BigInteger amount = edited.toBigDecimal().subtract(exported.toBigDecimal()).toBigInteger();
+    if (amount.bitLength() >= Long.SIZE) {
+      return false;
+    }
+    edits.add(
+        new FieldEdit.IdempotentIncrement(path, amount.longValue(), row.baseline().computeId()));
+    return true;
   }
 
   /** Returns whether {@code stored} has no value that {@code whole} lacks. */

@@ -130,7 +130,7 @@ public final class RequestSize {
       }
       case FieldEdit.Discard discard ->
           discard.ids().forEach(id -> decodedBytes += OBJECT_BYTES + id.length());
-      case FieldEdit.Unset _, FieldEdit.Increment _ -> {}
+      case FieldEdit.Unset _, FieldEdit.Increment _, FieldEdit.IdempotentIncrement _ -> {}
     }
   }
 
