@@ -7,6 +7,7 @@ import io.curie.partition.leader.LeaderServices;
 import io.curie.partition.purge.PurgeQueue;
 import io.curie.partition.scrub.ScrubFindings;
 import io.curie.partition.stream.LargeMessageLimit;
+import io.curie.partition.stream.StatusPacer;
 import io.curie.records.RecordStore;
 import io.curie.runtime.Environment;
 import io.curie.runtime.work.WorkScheduler;
@@ -21,8 +22,10 @@ public record ShardServices(
     ScrubFindings scrubFindings,
     PurgeQueue purges,
     RowWindows rowWindows,
-    LargeMessageLimit largeMessages) {
+    LargeMessageLimit largeMessages,
+    StatusPacer statusPacer) {
   LeaderServices toLeaderServices() {
-    return new LeaderServices(environment, records, epochs, directory, work, largeMessages);
+    return new LeaderServices(
+        environment, records, epochs, directory, work, largeMessages, statusPacer);
   }
 }

@@ -17,6 +17,7 @@ import java.time.Duration;
  * @param retainedEpochCount epoch vectors kept per origin for lagging sites
  * @param heapBytes the heap that {@link #getMemory} divides
  * @param scrubPeriod the time between two scrub passes over a replica or an index
+ * @param statusesPerRound the leaders that may repeat their status in one round of heartbeats
  */
 public record Tuning(
     long checkpointBytes,
@@ -27,7 +28,10 @@ public record Tuning(
     int chunkBytes,
     int retainedEpochCount,
     long heapBytes,
-    Duration scrubPeriod) {
+    Duration scrubPeriod,
+    int statusesPerRound) {
+  private static final int DEFAULT_STATUSES_PER_ROUND = 32;
+
   public static final Tuning DEFAULT =
       new Tuning(
           32 << 20,
@@ -39,6 +43,44 @@ public record Tuning(
           100_000,
           1280 << 20,
           Duration.ofDays(1));
+
+  /** Creates bounds with the default {@code statusesPerRound}. */
+  public Tuning(
+      long checkpointBytes,
+      long retainedLogBytes,
+      long backlogBytes,
+      long changeIndexKeyCount,
+      long changeFeedBytes,
+      int chunkBytes,
+      int retainedEpochCount,
+      long heapBytes,
+      Duration scrubPeriod) {
+    this(
+        checkpointBytes,
+        retainedLogBytes,
+        backlogBytes,
+        changeIndexKeyCount,
+        changeFeedBytes,
+        chunkBytes,
+        retainedEpochCount,
+        heapBytes,
+        scrubPeriod,
+        DEFAULT_STATUSES_PER_ROUND);
+  }
+
+  public Tuning withStatusesPerRound(int count) {
+    return new Tuning(
+        checkpointBytes,
+        retainedLogBytes,
+        backlogBytes,
+        changeIndexKeyCount,
+        changeFeedBytes,
+        chunkBytes,
+        retainedEpochCount,
+        heapBytes,
+        scrubPeriod,
+        count);
+  }
 
   /** Returns the size of the term directory's filter, which needs about two bytes per term. */
   public long getTermFilterBytes() {

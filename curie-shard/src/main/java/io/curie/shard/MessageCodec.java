@@ -8,6 +8,8 @@ import io.curie.partition.catchup.CatchUpMessage;
 import io.curie.partition.catchup.CatchUpMessageCodec;
 import io.curie.partition.scrub.ScrubDigest;
 import io.curie.partition.scrub.ScrubDigestCodec;
+import io.curie.partition.stream.KeepAlive;
+import io.curie.partition.stream.KeepAliveCodec;
 import io.curie.partition.stream.StreamMessage;
 import io.curie.partition.stream.StreamMessageCodec;
 import io.curie.protocol.ByteReader;
@@ -32,6 +34,7 @@ public final class MessageCodec {
   private static final int RELAY = 7;
   private static final int PING = 8;
   private static final int PONG = 9;
+  private static final int KEEP_ALIVE = 10;
 
   private MessageCodec() {}
 
@@ -43,6 +46,7 @@ public final class MessageCodec {
       case CatchUpMessage catchUp ->
           CatchUpMessageCodec.encode(catchUp, writer.writeByte(CATCH_UP));
       case RequestMessage request -> RequestMessageCodec.encode(request, writer.writeByte(REQUEST));
+      case KeepAlive keepAlive -> KeepAliveCodec.encode(keepAlive, writer.writeByte(KEEP_ALIVE));
       case ScrubDigest digest -> ScrubDigestCodec.encode(digest, writer.writeByte(SCRUB));
       case LocalMessage(int actor, Message content) ->
           encode(content, writer.writeByte(LOCAL).writeInt(actor));
@@ -87,6 +91,7 @@ public final class MessageCodec {
       case STREAM -> StreamMessageCodec.decode(reader);
       case CATCH_UP -> CatchUpMessageCodec.decode(reader);
       case REQUEST -> RequestMessageCodec.decode(reader);
+      case KEEP_ALIVE -> KeepAliveCodec.decode(reader);
       case SCRUB -> ScrubDigestCodec.decode(reader);
       default -> throw MalformedDataException.unknownTag("message", tag);
     };

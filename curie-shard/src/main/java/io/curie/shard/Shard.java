@@ -18,7 +18,9 @@ import io.curie.partition.purge.Purger;
 import io.curie.partition.scrub.ScrubDigest;
 import io.curie.partition.scrub.ScrubFindings;
 import io.curie.partition.scrub.Scrubber;
+import io.curie.partition.stream.KeepAlive;
 import io.curie.partition.stream.LargeMessageLimit;
+import io.curie.partition.stream.StatusPacer;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.records.RecordStore;
@@ -35,6 +37,7 @@ import io.curie.shard.rpc.RequestMessage;
 import io.curie.storage.Store;
 import io.curie.storage.wal.WriteAheadLog;
 import java.util.List;
+
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -54,6 +57,7 @@ public final class Shard {
   private final ControlPlane control;
   private final RecordStore records;
   private final PartitionReplicas replicas;
+  private final StatusPacer statusPacer;
   private final RequestRouter router;
   private final GroupHost groups;
   private final Scrubber scrubber;
@@ -63,7 +67,7 @@ public final class Shard {
   public Shard(Environment host, WriteAheadLog log, Store store, CacheBudget caches) {
     records = new RecordStore(store, caches);
     address = host.address();
-    relays = new RelayNetwork(host, this::getNodeIds, this::dispatchMessage);
+    relays = new RelayNetwork(host, this::getNodeIds,  this::dispatchMessage);
     network = new IncarnationNetwork(relays, address.site(), this::getActor);
     Environment environment = host.withNetwork(network);
     filter = new MessageFilter(environment.cluster(), address);
@@ -72,6 +76,7 @@ public final class Shard {
     majorityMonitor = new MajorityMonitor(environment, epochs);
     SiteDirectory directory = control.getDirectory();
     work = new WorkScheduler(environment.clock(), environment.scheduler(), this::isStoreBehind);
+    statusPacer = new StatusPacer(environment);
     var services =
         new ShardServices(
             environment,
@@ -82,7 +87,8 @@ public final class Shard {
             new ScrubForwarder(),
             new PurgeQueue(store),
             new RowWindows(environment),
-            new LargeMessageLimit(environment.clock()));
+            new LargeMessageLimit(environment.clock()),
+            statusPacer);
     replicas = new PartitionReplicas(services, this::stopGroups);
     router =
         new RequestRouter(
@@ -140,6 +146,7 @@ public final class Shard {
       case ControlMessage controlMessage -> control.receive(sender, controlMessage);
       case RequestMessage requestMessage -> router.receive(sender, requestMessage);
       case PartitionMessage partitionMessage -> replicas.receive(sender, partitionMessage);
+      case KeepAlive keepAlive -> statusPacer.receive(sender, keepAlive);
       case ScrubDigest digest -> replicas.receive(sender, digest);
       default -> throw new IllegalArgumentException("no protocol has " + message.getClass());
     }
@@ -217,6 +224,8 @@ public final class Shard {
   private List<Integer> getNodeIds(int site) {
     return control.getDirectory().getNodeIds(site);
   }
+
+  
 
   private int getActor() {
     SiteDirectory directory = control.getDirectory();

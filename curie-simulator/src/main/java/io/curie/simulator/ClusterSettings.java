@@ -85,7 +85,7 @@ record ClusterSettings(
         random.chooseElement(List.of(3, 3, 3, 3, 3, 3, 3, 4, 4, 4, 5, 6, 7)),
         random.nextInt(2, 5),
         shardCount,
-        tuning,
+        tuning.chunkBytes() % 2 == 0 ? tuning : tuning.withStatusesPerRound(1),
         random.nextLogUniform(50_000, 2_000_000),
         random.nextLogUniform(2_000_000, 80_000_000),
         random.nextLogUniform(500_000, 15_000_000),

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replication from site 0 to site 1 that is slow or stalled. */
 final class SlowLinkTest {
@@ -85,7 +84,6 @@ final class SlowLinkTest {
   }
 
   @Test
-  @ExpectedToFail("a link timeout renews the subscription, which repeats the deltas in flight")
   void briefLossOfStatusesRepeatsNoDelta() {
     startSites(1, Tuning.DEFAULT);
     sites.cluster.getNetwork().limitBandwidth(1);
@@ -97,6 +95,24 @@ final class SlowLinkTest {
 
     assertThat(sites.awaitConvergence()).hasSize(1);
     assertThat(sentBytes).isLessThan(220_000);
+  }
+
+  @Test
+  void linkThatReturnsFirstRelaysNoDeltas() {
+    startSites(3, 6, Tuning.DEFAULT);
+    sites.isolate(1);
+    sites.runSeconds(4);
+    writeKeys(6, 50_000);
+    sites.runSeconds(1);
+    sites.cluster.getNetwork().limitBandwidth(1);
+    sentBytes = 0;
+    sites.heal();
+    sites.cluster.getNetwork().cut((from, to) -> from.site() + to.site() == 1);
+    sites.runSeconds(1);
+    sites.heal();
+
+    assertThat(sites.awaitConvergence()).hasSize(6);
+    assertThat(sentBytes).isBetween(300_000L, 330_000L);
   }
 
   @Test
@@ -185,7 +201,11 @@ final class SlowLinkTest {
   }
 
   private void startSites(int partitionCount, Tuning tuning) {
-    sites = new ScriptedCluster(1, ClusterSettings.of(2, 3, partitionCount, 1, tuning));
+    startSites(2, partitionCount, tuning);
+  }
+
+  private void startSites(int siteCount, int partitionCount, Tuning tuning) {
+    sites = new ScriptedCluster(1, ClusterSettings.of(siteCount, 3, partitionCount, 1, tuning));
     sites
         .cluster
         .getNetwork()

@@ -3,6 +3,7 @@ package io.curie.partition.leader;
 import io.curie.control.api.EpochService;
 import io.curie.control.api.SiteDirectory;
 import io.curie.partition.stream.LargeMessageLimit;
+import io.curie.partition.stream.StatusPacer;
 import io.curie.records.RecordStore;
 import io.curie.runtime.Environment;
 import io.curie.runtime.work.WorkScheduler;
@@ -14,4 +15,5 @@ public record LeaderServices(
     EpochService epochs,
     SiteDirectory directory,
     WorkScheduler work,
-    LargeMessageLimit largeMessages) {}
+    LargeMessageLimit largeMessages,
+    StatusPacer statusPacer) {}

@@ -113,10 +113,12 @@ public final class PartitionLeader implements ChunkProposer.Host {
             state::getRestartSequence,
             this::proposeDeltas,
             branchMatcher);
+    services.statusPacer().addLeader(group.getId(), streams);
   }
 
   public void close() {
     isClosed = true;
+    services.statusPacer().removeLeader(group.getId(), streams);
     catchUpSource.closeSenders();
     replayCredit.close();
     backpressure.close();
@@ -216,7 +218,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
   public void sendHeartbeats() {
     grant.readFirstEpoch();
     backpressure.releaseWrites();
-    streams.sendHeartbeats();
+    streams.sendHeartbeats(services.statusPacer());
     catchUpSource.sendProbes(streams::getLink);
     if (catchUp != null) {
       catchUp.sendHeartbeat();

@@ -20,6 +20,9 @@ public final class PeerLink {
   /** Silence after which the site counts as cut off, and its backlog is no longer retained. */
   private static final long DISCONNECT_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
 
+  /** The time in which the links that a cut has affected normally all return. */
+  private static final long RECONNECTION_NANOS = Duration.ofSeconds(2).toNanos();
+
   private final Environment environment;
   private final SiteDirectory directory;
   private final int site;
@@ -27,7 +30,10 @@ public final class PeerLink {
   private VersionVector comparedEpochs = VersionVector.EMPTY;
   private long lastHeardNanos;
   private long lastStatusNanos;
+  private long reconnectionEndNanos = Long.MIN_VALUE;
   private int lookupCount;
+  private @Nullable Status sentStatus;
+  private boolean isLastStatusRefused;
 
   PeerLink(Environment environment, SiteDirectory directory, int site) {
     this.environment = environment;
@@ -59,6 +65,26 @@ public final class PeerLink {
     environment.network().send(destination, message);
   }
 
+  void sendStatus(Status newStatus) {
+    sentStatus = newStatus;
+    send(newStatus);
+  }
+
+  @Nullable Status getSentStatus() {
+    return sentStatus;
+  }
+
+  void recordRefusedStatus() {
+    isLastStatusRefused = true;
+  }
+
+  /** After a cut or a refused status, only a status can show that the sites still match. */
+  void recordKeepAlive(Address sender) {
+    if (!isLastStatusRefused && !isDisconnected()) {
+      recordMessage(sender);
+    }
+  }
+
   /** Makes {@link #send} try another node while the leader is unknown. */
   void rotateLookup() {
     lookupCount++;
@@ -66,9 +92,13 @@ public final class PeerLink {
 
   /** Returns whether the sender does not know this leader yet, so that it needs a prompt reply. */
   boolean recordStatus(Status newStatus, VersionVector newComparedEpochs) {
+    if (isDisconnected()) {
+      reconnectionEndNanos = environment.clock().getMonotonicNanos() + RECONNECTION_NANOS;
+    }
     boolean isNew =
         !isInboundLinkUp() || status == null || !status.sender().equals(newStatus.sender());
     status = newStatus;
+    isLastStatusRefused = false;
     comparedEpochs = newComparedEpochs;
     lastHeardNanos = environment.clock().getMonotonicNanos();
     lastStatusNanos = lastHeardNanos;
@@ -119,6 +149,11 @@ public final class PeerLink {
   /** Returns whether {@code actor} sent the last status, and the site is not cut off. */
   boolean isStreamActive(int actor) {
     return status != null && status.actor() == actor && !isDisconnected();
+  }
+
+  /** Returns whether a cut has just ended, so that other links may be about to return. */
+  boolean isReconnecting() {
+    return environment.clock().getMonotonicNanos() < reconnectionEndNanos;
   }
 
   boolean isDisconnected() {

@@ -36,6 +36,7 @@ public final class StreamExchange {
   private final List<PeerLink> links = new ArrayList<>();
   private final List<StreamSender> senders = new ArrayList<>();
   private final TreeMap<Integer, StreamReceiver> receivers = new TreeMap<>();
+  private long heartbeatCount;
   private long localSealedEpoch;
   private boolean hasAllSeals;
 
@@ -82,11 +83,15 @@ public final class StreamExchange {
   public void receive(Address sender, StreamMessage message) {
     switch (message) {
       case Status status -> {
-        if (!getLink(status.sender().site()).isOutdated(status)
-            && verifier.verifyStatus(status)
-            && directory.mayStreamWith(
-                status.actor(), getLink(status.sender().site()).isStreamActive(status.actor()))) {
+        PeerLink link = getLink(status.sender().site());
+        if (link.isOutdated(status)) {
+          return;
+        }
+        if (verifier.verifyStatus(status)
+            && directory.mayStreamWith(status.actor(), link.isStreamActive(status.actor()))) {
           receiveStatus(status);
+        } else {
+          link.recordRefusedStatus();
         }
       }
       case Batch batch -> {
@@ -97,7 +102,7 @@ public final class StreamExchange {
           // The batch counts although it has outlasted the link's timeout.
           receiver.selectSource(links);
         }
-        if (receiver != null && link.equals(receiver.getSource()) && receiver.receiveBatch(batch)) {
+        if (receiver != null && receiver.getGeneration(link) != 0 && receiver.receiveBatch(batch)) {
           sendStatus(link);
         }
       }
@@ -139,12 +144,18 @@ public final class StreamExchange {
     }
   }
 
-  /** Reconsiders the sources and sends a status to every site. */
-  public void sendHeartbeats() {
+  /** Reconsiders the sources and sends a status or a keep-alive to every site. */
+  public void sendHeartbeats(StatusPacer pacer) {
+    boolean isDue = pacer.isStatusDue(partition, heartbeatCount++);
     selectSources();
     for (PeerLink link : links) {
       link.rotateLookup();
-      sendStatus(link);
+      Status received = link.getStatus();
+      if (received == null || isDue || isStatusUrgent(link, received)) {
+        sendStatus(link);
+      } else {
+        pacer.addKeepAlive(received.sender(), partition);
+      }
     }
   }
 
@@ -273,12 +284,46 @@ public final class StreamExchange {
     return hasChanged;
   }
 
+  /**
+   * Returns whether a stream or an admission may be waiting for the next status on {@code link}.
+   */
+  private boolean isStatusUrgent(PeerLink link, Status received) {
+    Status sent = link.getSentStatus();
+    if (!link.isUsable()
+        || sent == null
+        || !sent.isInboundLinkUp()
+        || sent.hasAllSeals() != hasAllSeals) {
+      return true;
+    }
+    for (Map.Entry<Integer, StreamReceiver> receiver : receivers.entrySet()) {
+      int actor = receiver.getKey();
+      long generation = receiver.getValue().getGeneration(link);
+      if (generation != sent.subscriptions().get(actor)
+          || (generation != 0
+              && deltas.getReceivedSequence(actor) != sent.receivedSequences().get(actor))) {
+        return true;
+      }
+      // A relayed epoch is admitted only once the statuses have compared it.
+      boolean isRelayed =
+          actor != received.actor()
+              && (generation != 0 || received.subscriptions().get(actor) != 0);
+      if (isRelayed
+          && !verifier.getClosedActors().contains(actor)
+          && receiver.getValue().getSealedEpoch()
+              > Math.min(
+                  verifier.getAdmittedEpochs().get(actor), received.admittedEpochs().get(actor))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private void sendStatus(PeerLink link) {
     VersionVector receivedSequences = deltas.getAppliedSequences();
     for (int actor : receivers.keySet()) {
       receivedSequences = receivedSequences.with(actor, deltas.getReceivedSequence(actor));
     }
-    link.send(
+    link.sendStatus(
         new Status(
             partition,
             environment.address(),

@@ -25,6 +25,10 @@ final class StreamReceiver {
   private final ObjLongConsumer<DeltaRun> stager;
   private final AdmissionWindow window;
   private @Nullable PeerLink source;
+
+  /** The {@link #source}, or the last one while its link is briefly down and no other is found. */
+  private @Nullable PeerLink subscribedLink;
+
   private long generation;
   private long proposedSequence;
   private long unacknowledgedBytes;
@@ -61,7 +65,7 @@ final class StreamReceiver {
 
   /** Returns the generation of the subscription at {@code link}, or 0 if there is none. */
   long getGeneration(PeerLink link) {
-    return link.equals(source) ? generation : 0;
+    return link.equals(subscribedLink) ? generation : 0;
   }
 
   /**
@@ -125,19 +129,28 @@ final class StreamReceiver {
 
   /** Subscribes at the best of {@code links}, and returns whether the subscription changed. */
   boolean selectSource(List<PeerLink> links) {
-    PeerLink selected = isFull() ? null : findSource(links);
-    if (Objects.equals(selected, source)) {
+    boolean isFull = isFull();
+    PeerLink selected = isFull ? null : findSource(links);
+    // A timeout proves no loss, and a new subscription would repeat the deltas in flight.
+    boolean isSuspended =
+        selected == null && !isFull && subscribedLink != null && !subscribedLink.isDisconnected();
+    PeerLink subscribed = isSuspended ? subscribedLink : selected;
+    boolean hasChanged = !Objects.equals(subscribed, subscribedLink);
+    if (!hasChanged && Objects.equals(selected, source)) {
       return false;
     }
-    if (selected != null) {
+    if (subscribed != null) {
       // After a rollback, the new source may fill the pending seal's sequences with other deltas.
       pendingEpoch = getSealedEpoch();
       originEpoch = getOriginEpoch();
     }
     source = selected;
+    subscribedLink = subscribed;
     unavailableSequence = 0;
-    restart();
-    return true;
+    if (hasChanged) {
+      restart();
+    }
+    return hasChanged;
   }
 
   /** Requests the stream again from the last delta that is durable here. */
@@ -167,10 +180,10 @@ final class StreamReceiver {
       unacknowledgedBytes += run.getByteCount();
       stager.accept(run, batch.branchId());
     }
-    if (batch.sealedEpoch() > getSealedEpoch()) {
+    if (source != null && batch.sealedEpoch() > getSealedEpoch()) {
       pendingEpoch = batch.sealedEpoch();
       pendingSequence = batch.sealedSequence();
-      if (batch.generation() == generation && source != null && source.isStreamActive(actor)) {
+      if (batch.generation() == generation && source.isStreamActive(actor)) {
         originEpoch = pendingEpoch;
       }
     }
@@ -213,7 +226,7 @@ final class StreamReceiver {
       if (status.actor() == actor) {
         return link;
       }
-      if (!isSourceAhead && link.getSealedEpoch(actor) > knownEpoch) {
+      if (!isSourceAhead && !link.isReconnecting() && link.getSealedEpoch(actor) > knownEpoch) {
         best = link;
         knownEpoch = link.getSealedEpoch(actor);
       }

@@ -92,7 +92,7 @@ final class StreamSender {
 
   /** Sends each subscription its next deltas, if {@code sealedEpochs} is news to the receiver. */
   void sendBatches(VersionVector sealedEpochs) {
-    if (link.isInboundLinkUp()) {
+    if (link.isUsable()) {
       subscriptions.forEach(
           (actor, subscription) -> sendBatches(actor, subscription, sealedEpochs.get(actor)));
     }
