@@ -47,6 +47,7 @@ import io.curie.runtime.Environment;
 import io.curie.storage.Store;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +74,7 @@ public final class ControlPlane implements EpochService {
   private @Nullable GroupServices groups;
   private @Nullable Bootstrap bootstrap;
   private @Nullable ControlReplica controlReplica;
+  private Map<Integer, Integer> relaySites = Map.of();
   private long announcementDeadlineNanos = Long.MIN_VALUE;
 
   /** Loads the layout that {@code store} holds, if any. */
@@ -123,6 +125,11 @@ public final class ControlPlane implements EpochService {
 
   public SiteDirectory getDirectory() {
     return directory;
+  }
+
+  /** Returns the last {@link Announcement#relaySites}. */
+  public Map<Integer, Integer> getRelaySites() {
+    return relaySites;
   }
 
   /** Returns whether this shard has its replicas and an epoch, and its site is open. */
@@ -251,6 +258,7 @@ public final class ControlPlane implements EpochService {
     announcementDeadlineNanos =
         environment.clock().getMonotonicNanos() + ANNOUNCEMENT_TIMEOUT_NANOS;
     directory.setSiteLinks(announcement.connectedSites(), announcement.divergedSites());
+    relaySites = announcement.relaySites();
     if (announcement.layoutVersion() > layout.version()) {
       coordinatorClient.scheduleReport();
     }

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,7 +23,8 @@ import org.slf4j.LoggerFactory;
  * Routes the messages of all protocols around cut links between nodes. A peer that stays silent is
  * pinged: first directly, then also through another node of this site, of its site, or of both. Its
  * messages take the first route that answers, until a direct ping does. Within a site, peers are
- * also pinged periodically, and a link whose round trip exceeds a tick yields to a faster route.
+ * also pinged periodically, and a link whose round trip exceeds a tick yields to a faster route. A
+ * route passes through a third site only while that site offers to relay a catch-up.
  */
 final class RelayNetwork implements Network {
   private static final Logger LOG = LoggerFactory.getLogger(RelayNetwork.class);
@@ -84,6 +86,7 @@ final class RelayNetwork implements Network {
   private final Address address;
   private final long processId;
   private final IntFunction<List<Integer>> nodeIdsBySite;
+  private final Supplier<Map<Integer, Integer>> relaySites;
   private final BiConsumer<Address, Message> receiver;
   private final Map<Address, Peer> peers = new LinkedHashMap<>();
 
@@ -91,9 +94,11 @@ final class RelayNetwork implements Network {
   RelayNetwork(
       Environment host,
       IntFunction<List<Integer>> nodeIdsBySite,
+      Supplier<Map<Integer, Integer>> relaySites,
       BiConsumer<Address, Message> receiver) {
     this.host = host;
     this.nodeIdsBySite = nodeIdsBySite;
+    this.relaySites = relaySites;
     this.receiver = receiver;
     address = host.address();
     processId = host.clock().getMonotonicNanos();
@@ -252,7 +257,10 @@ final class RelayNetwork implements Network {
     if (pingCount >= MAX_SILENT_TICK_COUNT) {
       peer.directProcessId = null;
     }
-    if (peer.route != null && peer.unansweredRoutePingCount++ < MAX_SILENT_TICK_COUNT) {
+    Integer relaySite = relaySites.get().get(peer.address.site());
+    if (peer.route != null
+        && isPermitted(peer.route, relaySite)
+        && peer.unansweredRoutePingCount++ < MAX_SILENT_TICK_COUNT) {
       sendOnRoute(peer.route, ping);
       if (++peer.routeTickCount == UNLOGGED_TICK_COUNT) {
         LOG.warn("The link to {} is cut; messages take the route {}", peer.address, peer.route);
@@ -260,6 +268,13 @@ final class RelayNetwork implements Network {
       return;
     }
     peer.route = null;
+    // While a site is being added, only the restarted nodes know it.
+    if (relaySite != null && relaySite < host.cluster().sites().size()) {
+      List<Integer> nodeIds = nodeIdsBySite.apply(relaySite);
+      int node = nodeIds.get(Math.floorMod(address.node() + pingCount, nodeIds.size()));
+      sendOnRoute(
+          List.of(address, new Address(relaySite, node, address.shard()), peer.address), ping);
+    }
     if (pingCount >= MAX_SILENT_TICK_COUNT
         && (peer.attemptCount < QUICK_ATTEMPT_COUNT || pingCount % QUICK_ATTEMPT_COUNT == 0)) {
       // Within a site, the quick attempts together cover all relays.
@@ -272,6 +287,13 @@ final class RelayNetwork implements Network {
       }
       peer.attemptCount++;
     }
+  }
+
+  private static boolean isPermitted(List<Address> route, @Nullable Integer relaySite) {
+    Integer site = route.get(1).site();
+    return site == route.getFirst().site()
+        || site == route.getLast().site()
+        || site.equals(relaySite);
   }
 
   /** Successive values of {@code attempt} enumerate all routes with at most one relay per site. */

@@ -37,7 +37,7 @@ import io.curie.shard.rpc.RequestMessage;
 import io.curie.storage.Store;
 import io.curie.storage.wal.WriteAheadLog;
 import java.util.List;
-
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -67,7 +67,7 @@ public final class Shard {
   public Shard(Environment host, WriteAheadLog log, Store store, CacheBudget caches) {
     records = new RecordStore(store, caches);
     address = host.address();
-    relays = new RelayNetwork(host, this::getNodeIds,  this::dispatchMessage);
+    relays = new RelayNetwork(host, this::getNodeIds, this::getRelaySites, this::dispatchMessage);
     network = new IncarnationNetwork(relays, address.site(), this::getActor);
     Environment environment = host.withNetwork(network);
     filter = new MessageFilter(environment.cluster(), address);
@@ -225,7 +225,9 @@ public final class Shard {
     return control.getDirectory().getNodeIds(site);
   }
 
-  
+  private Map<Integer, Integer> getRelaySites() {
+    return control.getRelaySites();
+  }
 
   private int getActor() {
     SiteDirectory directory = control.getDirectory();

@@ -20,7 +20,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Splits that heal by stream, relay, delta interval and full sync. */
 final class HealingTest {
@@ -193,8 +192,6 @@ final class HealingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "site 0 admits a catch-up that site 1 can get only from site 0, and only afterward")
   void connectedSitesSeeEachOtherInAPartialHeal() {
     var sites = new ScriptedCluster(8, 3, ScriptedCluster.SMALL_BOUNDS);
     editOnBothSides(sites, 0, 2, 0, 1);

@@ -9,6 +9,7 @@ import io.curie.crdt.VersionVector;
 import io.curie.runtime.Environment;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,7 @@ final class CatchUpPlanner {
   private final List<SiteLink> links;
   private final InSyncSites inSyncSites;
   private final SourceSelector sources;
+  private final CatchUpRelays relays;
 
   private @Nullable PinRequest request;
   private @Nullable CatchUpRounds rounds;
@@ -53,11 +55,13 @@ final class CatchUpPlanner {
     this.links = links;
     this.inSyncSites = inSyncSites;
     sources = new SourceSelector(environment, state, exchange, links);
+    relays = new CatchUpRelays(environment.clock(), links, inSyncSites);
   }
 
   /** Starts or withdraws the request for a pin; returns whether it did. */
   boolean updateRequest() {
     CatchUp catchUp = state.getEpoch().catchUp();
+    relays.updateRelays(state.getEpoch().vector(), findPendingSource(catchUp));
     int round = state.isRolledBack() ? 0 : findRoundToPin(catchUp);
     if (request != null) {
       if (round == 0
@@ -139,6 +143,11 @@ final class CatchUpPlanner {
         : 0;
   }
 
+  /** Returns the sites that {@code site} may reach through this one. */
+  List<Integer> listRelayedSites(int site) {
+    return relays.listRelayedSites(site);
+  }
+
   RoundStatus getRoundStatus() {
     CatchUp catchUp = state.getEpoch().catchUp();
     if (catchUp == null || catchUp.isRestore()) {
@@ -201,7 +210,9 @@ final class CatchUpPlanner {
     if (state.getLayout().isOpen() && inSyncSites.isMeasuring(catchUp.sourceSite())) {
       return Step.WAIT;
     }
-    return updateRounds(catchUp).chooseStep(inSyncSites.getRoundStatuses());
+    Map<Integer, RoundStatus> statuses = inSyncSites.getRoundStatuses();
+    relays.listStartingSites().forEach(site -> statuses.replace(site, new RoundStatus(0, 1, 0)));
+    return updateRounds(catchUp).chooseStep(statuses);
   }
 
   private CatchUpRounds updateRounds(CatchUp catchUp) {
@@ -234,6 +245,13 @@ final class CatchUpPlanner {
     return (request != null && request.previousPinId() == catchUp.pinId())
         ? getNowNanos() - request.startNanos() < REQUEST_TIMEOUT_NANOS
         : sources.chooseNextSource(catchUp) != null;
+  }
+
+  private @Nullable SiteLink findPendingSource(@Nullable CatchUp catchUp) {
+    if (request != null) {
+      return request.source();
+    }
+    return catchUp == null || catchUp.isAdmitted() ? null : findSource(catchUp);
   }
 
   private @Nullable SiteLink findSource(CatchUp catchUp) {

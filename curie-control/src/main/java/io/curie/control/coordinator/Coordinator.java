@@ -19,7 +19,9 @@ import io.curie.runtime.Environment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -341,8 +343,20 @@ public final class Coordinator {
             List.copyOf(nodes.listDownNodes(layout)),
             weights.listReducedWeights(),
             listSites(this::mayStartStreams),
-            listSites(SiteLink::hasDiverged));
+            listSites(SiteLink::hasDiverged),
+            getRelaySites());
     nodes.listShards(layout).forEach(shard -> environment.network().send(shard, announcement));
+  }
+
+  private Map<Integer, Integer> getRelaySites() {
+    Map<Integer, Integer> relaySites = new TreeMap<>();
+    for (SiteLink link : links) {
+      PeerUpdate update = link.findLiveUpdate();
+      if (update != null) {
+        update.catchUp().relayedSites().forEach(site -> relaySites.put(site, link.getSite()));
+      }
+    }
+    return relaySites;
   }
 
   private boolean mayStartStreams(SiteLink link) {
@@ -404,6 +418,9 @@ public final class Coordinator {
       // The announcement starts or stops the shards' streams with the site.
       isAnnouncementDue = true;
     }
+    isAnnouncementDue |=
+        previous != null
+            && !previous.catchUp().relayedSites().equals(update.catchUp().relayedSites());
     if (link.hasDiverged()) {
       if (!hadDiverged) {
         LOG.error(

@@ -27,6 +27,7 @@ public sealed interface CoordinatorMessage extends ControlMessage {
    * @param reducedWeights the weights that are not full
    * @param connectedSites the sites with which this one can merge, in both directions
    * @param divergedSites the sites that hold another branch of some rolled-back site
+   * @param relaySites by site, the third site that relays its messages during a catch-up
    */
   @Tag(7)
   record Announcement(
@@ -38,7 +39,8 @@ public sealed interface CoordinatorMessage extends ControlMessage {
       List<@Signed Integer> downNodeIds,
       List<ShardWeight> reducedWeights,
       List<@Signed Integer> connectedSites,
-      List<@Signed Integer> divergedSites)
+      List<@Signed Integer> divergedSites,
+      Map<Integer, Integer> relaySites)
       implements CoordinatorMessage {}
 
   /**

@@ -253,7 +253,7 @@ final class HistoryExchange {
     for (SiteLink link : links) {
       PeerUpdate update = link.findLiveUpdate();
       if (update != null && update.history().floors().get(actor) <= lastHeld) {
-        if (update.actor() == actor) {
+        if (update.actor() == actor && !link.isUpdateOverdue()) {
           return update;
         }
         if (update.vector().get(actor) > (best == null ? lastHeld : best.vector().get(actor))) {

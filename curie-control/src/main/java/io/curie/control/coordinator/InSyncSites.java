@@ -33,7 +33,7 @@ final class InSyncSites {
   private static final int REPLAY_END_EPOCH_COUNT = 4;
 
   /** Time for all sites to find out, after a link has returned, whether they need a catch-up. */
-  private static final Duration SETTLING_TIME = Duration.ofSeconds(4);
+  static final Duration SETTLING_TIME = Duration.ofSeconds(4);
 
   /** Measures how long one site takes to admit a local epoch, for one epoch at a time. */
   private final class LagMeter {
@@ -42,6 +42,9 @@ final class InSyncSites {
     long awaitedSinceNanos;
     long lastLagNanos = MAX_LAG_NANOS;
     boolean isInSync;
+
+    /** Until this time, the site may have to find new sources for all of its streams. */
+    long relayEndNanos = Long.MIN_VALUE;
 
     LagMeter(SiteLink link) {
       this.link = link;
@@ -96,6 +99,21 @@ final class InSyncSites {
         && meters.stream().anyMatch(meter -> !meter.isInSync && meter.link.getSite() != sourceSite);
   }
 
+  List<SiteLink> listLinks() {
+    return meters.stream()
+        .filter(meter -> meter.findInSyncSiteUpdate() != null)
+        .map(meter -> meter.link)
+        .toList();
+  }
+
+  /** Records that the site of {@code link} depends on one of the {@link CatchUpRelays}. */
+  void recordRelay(SiteLink link) {
+    meters.stream()
+        .filter(meter -> meter.link.equals(link))
+        .forEach(
+            meter -> meter.relayEndNanos = clock.getMonotonicNanos() + SETTLING_TIME.toNanos());
+  }
+
   /** Returns whether an in-sync site has yet to admit a catch-up of its own. */
   boolean isAnyTransferring() {
     return getRoundStatuses().values().stream().anyMatch(RoundStatus::isTransferring);
@@ -134,7 +152,8 @@ final class InSyncSites {
         VersionVector admissible = peer.vector().max(peer.catchUp().admissibleEpochs());
         for (int index = 0; index < staged.size(); index++) {
           int actor = staged.getActor(index);
-          if (checkReplay(actor, admitted)) {
+          if (checkReplay(actor, admitted)
+              || (meter.isInSync && clock.getMonotonicNanos() < meter.relayEndNanos)) {
             limit = limit.with(actor, Math.min(limit.get(actor), admissible.get(actor)));
           }
         }

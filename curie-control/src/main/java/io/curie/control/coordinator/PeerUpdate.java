@@ -79,6 +79,7 @@ public record PeerUpdate(
    * @param admissibleEpochs per actor, the last epoch that all partitions of the sender have staged
    * @param grantedPin the pin that the sender keeps for the recipient
    * @param terms the sender's while it keeps that pin, and otherwise empty
+   * @param relayedSites the sites that the recipient may reach through the sender
    */
   public record CatchUpState(
       long pinRequestId,
@@ -86,7 +87,8 @@ public record PeerUpdate(
       RoundStatus rounds,
       VersionVector admissibleEpochs,
       @Nullable Pin grantedPin,
-      TermHistory terms) {
+      TermHistory terms,
+      List<Integer> relayedSites) {
     /** Returns whether {@code grantedPin} holds all epochs of the pin that is in transfer. */
     boolean coversPinOf(CatchUp catchUp) {
       return grantedPin != null

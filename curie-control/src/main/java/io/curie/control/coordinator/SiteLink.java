@@ -121,6 +121,10 @@ final class SiteLink {
         : lastUpdate.wallMillis() - TimeUnit.NANOSECONDS.toMillis(lastUpdateNanos);
   }
 
+  boolean isUpdateOverdue() {
+    return getNowNanos() - lastUpdateNanos > PROBE_DELAY_NANOS;
+  }
+
   boolean isInboundLinkUp() {
     return lastUpdate != null && getNowNanos() - lastUpdateNanos < TIMEOUT_NANOS;
   }
@@ -177,7 +181,7 @@ final class SiteLink {
     if (coordinatorNode >= 0) {
       environment.network().send(new Address(site, coordinatorNode, 0), update);
     }
-    if (findLiveUpdate() == null || getNowNanos() - lastUpdateNanos > PROBE_DELAY_NANOS) {
+    if (findLiveUpdate() == null || isUpdateOverdue()) {
       int probedNode = nodeIds.get(Math.floorMod(probeIndex++, nodeIds.size()));
       if (probedNode != coordinatorNode) {
         environment.network().send(new Address(site, probedNode, 0), update);

@@ -1,0 +1,102 @@
+package io.curie.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.protocol.Update;
+import io.curie.protocol.Value;
+import io.curie.runtime.Tuning;
+import io.curie.shard.RelayMessage;
+import io.curie.simulator.SimulatedNetwork.LinkFault;
+import java.time.Duration;
+import java.util.function.BiPredicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Sites 0 and 1 are on one side of a split, and only site 0 regains its link to site 2. */
+final class PartialHealTest {
+  private static final int KEY_COUNT = 200;
+
+  /** Chunks of 32 bytes make a catch-up take several seconds. */
+  private final ScriptedCluster sites =
+      new ScriptedCluster(
+          1,
+          3,
+          new Tuning(
+              32 << 20,
+              32 << 20,
+              16 << 10,
+              1 << 20,
+              64 << 10,
+              32,
+              100_000,
+              128 << 20,
+              Duration.ofDays(1)));
+
+  private int probeCount;
+
+  @ParameterizedTest(name = "isOutboundCut={0} isInboundCut={1}")
+  @CsvSource({"true, true", "true, false", "false, true"})
+  void neighborsSeeEachOtherUntilTheRelayHasEnded(boolean isOutboundCut, boolean isInboundCut) {
+    writeInSplit();
+    healExcept((from, to) -> from * to == 2 && (from == 1 ? isOutboundCut : isInboundCut));
+    verifyVisibility(25);
+
+    assertThat(sites.get(1, "case-0")).isNotNull();
+    assertThat(new SiteOperator(sites, 1).getStatus("peers", 1, "link"))
+        .isEqualTo(Value.of(isInboundCut ? "down" : "one_way"));
+    assertThat(new SiteOperator(sites, 1).getStatus("state")).isEqualTo(Value.of("healthy"));
+    assertThat(sites.awaitConvergence()).hasSize(KEY_COUNT + 2 * probeCount);
+  }
+
+  @Test
+  void neighborsSeeEachOtherIfALinkFailsDuringTheirTransfers() {
+    writeInSplit();
+    sites.heal();
+    new RowObserver(sites, 1).awaitRows(1);
+    healExcept((from, to) -> from * to == 2);
+    verifyVisibility(15);
+
+    assertThat(sites.get(1, "case-0")).isNotNull();
+  }
+
+  @Test
+  void neighborThatCannotUseTheRelayDelaysTheHealOnlyBriefly() {
+    writeInSplit();
+    healExcept((from, to) -> from * to == 2);
+    sites
+        .cluster
+        .getNetwork()
+        .addFault(
+            new LinkFault(
+                (from, to) -> from.site() == 1 && to.site() == 0, RelayMessage.class, 1, 0, 0, 0));
+    sites.runSeconds(15);
+
+    assertThat(sites.get(0, "case-0")).isNotNull();
+    assertThat(sites.awaitConvergence()).hasSize(KEY_COUNT);
+  }
+
+  private void writeInSplit() {
+    sites.isolate(2);
+    for (int index = 0; index < KEY_COUNT; index++) {
+      sites.update(2, "case-" + index, Update.builder().set("note", "x".repeat(2100)));
+    }
+    sites.runSeconds(5);
+  }
+
+  private void healExcept(BiPredicate<Integer, Integer> isCut) {
+    sites.heal();
+    sites.cluster.getNetwork().cut((from, to) -> isCut.test(from.site(), to.site()));
+  }
+
+  private void verifyVisibility(int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      int index = probeCount++;
+      sites.update(0, "left-" + index, Update.builder().set("status", "open"));
+      sites.update(1, "right-" + index, Update.builder().set("status", "open"));
+      sites.runSeconds(1);
+      assertThat(sites.get(1, "left-" + index)).as("left at second=%d", index).isNotNull();
+      assertThat(sites.get(0, "right-" + index)).as("right at second=%d", index).isNotNull();
+    }
+  }
+}
