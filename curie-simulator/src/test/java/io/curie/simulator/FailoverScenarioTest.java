@@ -53,6 +53,18 @@ final class FailoverScenarioTest {
     assertThat(responses).singleElement().isInstanceOf(Response.RecordPage.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 5})
+  void scanOfRecordsEndsSoonAfterACrash(int nodeId) {
+    SimulatedCluster cluster = startCluster(nodeId);
+    cluster.getNodes(0).get(nodeId).crash();
+    List<Response> responses = new ArrayList<>();
+    cluster.submit(0, new Request.Scan(Schema.TABLE, 1000, null, null), responses::add);
+    cluster.getEvents().runFor(Duration.ofMillis(470));
+
+    assertThat(responses).singleElement().isInstanceOf(Response.RecordPage.class);
+  }
+
   private static SimulatedCluster startCluster(long seed) {
     var cluster =
         new SimulatedCluster(seed, ClusterSettings.of(1, 7, 28, 1, ScriptedCluster.SMALL_BOUNDS));

@@ -22,6 +22,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class ConnectionLimitsTest {
   private static final Duration TRANSFER_TIME = Duration.ofSeconds(3);
@@ -85,6 +87,27 @@ final class ConnectionLimitsTest {
                             .hasCapacity(2 << 20))
                 .get())
         .isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100_000, 1 << 20, 2 << 20, 5 << 20, 20 << 20})
+  void responsesOfAnySizeStayWithinTheReserve(int responseBytes) throws Exception {
+    long totalBytes =
+        loop.submit(
+                () -> {
+                  ConnectionLimits limits = fillResponseBudget();
+                  long acceptedBytes = 0;
+                  for (int index = 0; index < 1000; index++) {
+                    ConnectionLimits.Output output = limits.createOutput(new EmbeddedChannel());
+                    if (output.hasCapacity(responseBytes)) {
+                      output.write(Unpooled.EMPTY_BUFFER, responseBytes);
+                      acceptedBytes += responseBytes;
+                    }
+                  }
+                  return acceptedBytes;
+                })
+            .get();
+    assertThat(totalBytes).isLessThanOrEqualTo(17 << 20);
   }
 
   /** The kernel would otherwise take megabytes, and a slow reader would seem stalled. */
