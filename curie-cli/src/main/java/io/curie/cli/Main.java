@@ -6,6 +6,7 @@ import io.curie.server.ServerCommand;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
+import java.util.Collections;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -80,7 +81,21 @@ public final class Main {
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExecutionExceptionHandler(ExitCodes::reportFailure)
+        .setExecutionStrategy(Main::executeCommand)
         .execute(arguments);
+  }
+
+  /** A key such as {@code -hQ12} parses as {@code -h}, which would succeed without any effect. */
+  private static int executeCommand(CommandLine.ParseResult result) {
+    for (CommandLine command : result.asCommandLineList()) {
+      if ((command.isUsageHelpRequested() || command.isVersionHelpRequested())
+          && Collections.disjoint(
+              result.originalArgs(), List.of("-h", "--help", "-V", "--version"))) {
+        throw new CommandLine.ParameterException(
+            command, "unknown option; put -- before a key that starts with a hyphen");
+      }
+    }
+    return new CommandLine.RunLast().execute(result);
   }
 
   /** Building the model of every subcommand would take longer than running most of them. */

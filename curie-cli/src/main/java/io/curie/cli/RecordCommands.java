@@ -6,7 +6,6 @@ import io.curie.cli.api.ErasureReport;
 import io.curie.protocol.AdminOperation;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -34,6 +33,9 @@ final class RecordCommands {
 
     @Override
     void run() throws IOException {
+      if (idempotencyKey != null) {
+        target.checkUrlsHaveOneSite();
+      }
       printResponse(createRequest().withIdempotencyKey(idempotencyKey).withAfter(after));
     }
   }
@@ -123,17 +125,9 @@ final class RecordCommands {
     }
 
     private boolean isErased() throws IOException {
-      try {
-        ApiRequest request =
-            ApiRequest.administer(
-                AdminOperation.ERASURE_FILTER, Map.of("table", table, "keys", List.of(key)));
-        return !send(request).path("keys").isEmpty();
-      } catch (ApiException e) {
-        if (e.getCode().equals("forbidden")) {
-          return false; // A token that is limited to tables may erase, but not ask.
-        }
-        throw e;
-      }
+      ApiRequest request =
+          ApiRequest.administer(AdminOperation.ERASURE_STATUS, Map.of("table", table, "key", key));
+      return !send(request).path("state").asText().equals("not_erased");
     }
   }
 }

@@ -13,9 +13,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -139,6 +141,39 @@ final class Target {
       clients.put(site.getKey(), cluster.connect(site.getValue(), getTimeout()));
     }
     return clients;
+  }
+
+  /**
+   * Refuses URLs of two sites, since an earlier command may have used another URL than this one
+   * will. The site of an unreachable URL is unknown only if the URLs are aliases of the endpoints.
+   */
+  void checkUrlsHaveOneSite() throws IOException {
+    if (getUrls().size() < 2) {
+      return;
+    }
+    Map<String, String> sitesByUrl = new LinkedHashMap<>();
+    Set<String> nodeEndpoints = new HashSet<>();
+    for (String url : getUrls()) {
+      try {
+        if (!nodeEndpoints.contains(getEndpoint(url))) {
+          JsonNode status =
+              describeCluster().connect(List.of(url), Duration.ZERO).send(ApiRequest.getStatus());
+          sitesByUrl.put(url, status.path("site").asText());
+          nodeEndpoints.addAll(status.path("nodes").findValuesAsText("endpoint"));
+        }
+      } catch (IOException _) {
+        // The write reports the failure if it needs this URL.
+      }
+    }
+    List<String> unlistedUrls = new ArrayList<>(getUrls());
+    if (unlistedUrls.removeIf(url -> nodeEndpoints.contains(getEndpoint(url)))) {
+      unlistedUrls.forEach(url -> sitesByUrl.putIfAbsent(url, "unknown"));
+    }
+    if (Set.copyOf(sitesByUrl.values()).size() > 1) {
+      throw new IllegalArgumentException(
+          "--idempotency-key holds in one site, but the sites of the URLs are %s; give only the URLs of the first attempt's site"
+              .formatted(sitesByUrl));
+    }
   }
 
   private static String getEndpoint(String url) {

@@ -43,6 +43,21 @@ final class CommandsTest extends TlsClusterFixture {
   }
 
   @Test
+  void administratorOfOneTableCanRepeatAnErasure() throws IOException {
+    execute("table create private").assertSuccess();
+    execute("update private k --set a=b").assertSuccess();
+    String token =
+        execute("token create privacy --role admin --table private").assertSuccess().output();
+    String command =
+        "erase private k --yes --wait 0 --token-file "
+            + Files.writeString(directory.resolve("privacy-token"), token);
+
+    execute(command).assertSuccess();
+    execute(command).assertSuccess();
+    execute("token revoke privacy").assertSuccess();
+  }
+
+  @Test
   void savesAStaleFormAndResolvesItsConflict() {
     execute("table create forms").assertSuccess();
     execute("update forms k --set lab=pending --set status=open").assertSuccess();

@@ -2,13 +2,19 @@ package io.curie.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpHandlers;
+import com.sun.net.httpserver.HttpServer;
 import io.curie.cli.api.ClusterFile;
 import io.curie.cli.dev.ClusterShape;
 import io.curie.cli.dev.DevCluster;
 import io.curie.runtime.ClusterConfig;
 import io.curie.server.ClusterInitializer;
 import io.curie.server.NodeConfig;
+import io.curie.support.FreePorts;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -48,6 +54,8 @@ final class OfflineCommandsTest {
           count -d D cases i --filter age>=65       | 2 | write a comparison as
           query -d D cases i -w status!=open        | 2 | write a comparison as
           erase -d D cases k                        | 2 | confirm it with --yes
+          erase --yes -d D cases -hQ12              | 2 | put -- before
+          delete -d D cases -V7k                    | 2 | put -- before
           server --config D/missing.yaml            | 2 | missing.yaml
           init -d D/new --site a                    | 2 | --site must be NAME=NODE
           init -d D/new --site a=x,y,z --no-tls     | 2 | --no-tls needs loopback hosts
@@ -59,6 +67,38 @@ final class OfflineCommandsTest {
     CommandResult.execute(command.replace(" D", " " + directory))
         .assertFailure(expectedExitCode, expectedMessage);
     assertThat(directory.resolve("new")).doesNotExist();
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          # the URL that is down | endpoints in the status of the other | exit code
+          is of another site     | [{"endpoint": "UP"}]                 | 2
+          is of this site        | [{"endpoint": "UP"}, {"endpoint": "DOWN"}] | 0
+          may be an alias        | [{"endpoint": "e1:7100"}]            | 0
+          """)
+  void writeWithOwnKeyStaysInOneSite(String name, String nodes, int expectedExitCode)
+      throws IOException {
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    String up = "127.0.0.1:" + server.getAddress().getPort();
+    String down = "127.0.0.1:" + FreePorts.findRange(1);
+    String status =
+        "{\"site\": \"east\", \"nodes\": %s}"
+            .formatted(nodes.replace("UP", up).replace("DOWN", down));
+    server.createContext("/", HttpHandlers.of(200, Headers.of(), status));
+    Path tokenFile = Files.writeString(directory.resolve("token"), "token");
+    server.start();
+    try {
+      CommandResult result =
+          CommandResult.execute(
+              "update cases k --increment n=1 --idempotency-key a --token-file %s --url http://%s,http://%s"
+                  .formatted(tokenFile, down, up));
+      assertThat(result.exitCode()).isEqualTo(expectedExitCode);
+    } finally {
+      server.stop(0);
+    }
   }
 
   @Test

@@ -88,6 +88,7 @@ final class HeaderSearch {
       if (names.isEmpty()) {
         checkTitleRows(lines, header);
       }
+      checkRecordsAbove(lines, header);
       int[] cellCounts =
           lines.stream()
               .filter(line -> line.number() > header.number() && line.countFilledCells() > 0)
@@ -132,6 +133,34 @@ final class HeaderSearch {
                 .formatted(line.number(), header.number()));
       }
     }
+  }
+
+  /** Sorting a file moves its header between the records. */
+  private static void checkRecordsAbove(List<Line> lines, Line header) {
+    List<Line> records =
+        lines.stream()
+            .filter(line -> line.number() > header.number() && line.countFilledCells() > 0)
+            .toList();
+    for (Line line : lines) {
+      String form = describeForm(line);
+      if (line.number() < header.number()
+          && line.cells().size() == header.cells().size()
+          && (line.countFilledCells() > 1 || form.equals("0"))
+          && (records.isEmpty()
+              ? 2 * line.countFilledCells() > header.countFilledCells()
+              : records.stream().anyMatch(record -> describeForm(record).equals(form)))) {
+        throw new IllegalArgumentException(
+            "line %d looks like a record, but the header is in line %d; move the header above the records, or delete the titles"
+                .formatted(line.number(), header.number()));
+      }
+    }
+  }
+
+  /** Returns one character for each cell, which shows whether it is blank or has a digit. */
+  private static String describeForm(Line line) {
+    return line.cells().stream()
+        .map(cell -> cell.isBlank() ? " " : cell.chars().anyMatch(Character::isDigit) ? "0" : "a")
+        .collect(Collectors.joining());
   }
 
   private static Predicate<Line> createNameTest(Collection<String> names, ColumnRules rules) {

@@ -285,6 +285,21 @@ final class RowReaderTest {
             "{\"key\":\"c1\",\"fields\":{\"contact_of_case\":\"c7\",\"name\":\"Ann\"}}");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"a1,open,4\nid,state,n\nz1,open,7", "a1,open,\nid,state,n", "a1\nid\nz1"})
+  void recordAboveTheHeaderIsRefused(String text) {
+    assertThatThrownBy(() -> readRows(Format.CSV, text.getBytes(UTF_8), "--key", "id"))
+        .hasMessageContaining("line 1 looks like a record");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"Week 3,,", "Created 2026,by lab,", "Patient,Case,Lab", "Week 3,2026,page 1"})
+  void titleWithSeveralCellsIsSkipped(String title) throws IOException {
+    byte[] bytes = (title + "\nid,state,n\nz1,open,7\n").getBytes(UTF_8);
+    assertThat(readRows(Format.CSV, bytes, "--key", "id")).hasSize(1);
+  }
+
   @Test
   void trailingSeparatorsDoNotDisplaceTheHeader() throws IOException {
     byte[] bytes = "key,age\nAnn,41,\nBo,7,\n".getBytes(UTF_8);
