@@ -31,5 +31,9 @@ raise an alert. A salvage saves each side, and a rejoin merges them. A counter t
 The rule is conservative: it also separates a witness that has no write of its own. It misses an image from the last second before the witness crashed, whose mark was not yet logged.
 Comparing the logs or the partitions' branches instead would miss entries that the witness does not know to be committed.
 
+A lineage from after a refill covers both sides of a fork. In a site of four or more nodes, wiping the restored node before the witness returned therefore hid the fork. A shard now adopts such a lineage
+only after it has compared the old one with all other members of that node's groups; until then it would miss a second rollback of that node. It also stores its diverged peers, and reports a silent
+one while they share a group (`DivergenceTest`).
+
 A tester lost the witness's writes by starting it after a first salvage had stopped its peers. A salvage now compares the lineages itself:
 `UndetectedRollbackTest.repeatedSalvageSavesAWitnessThatStartedAfterTheFirst`.

@@ -14,7 +14,8 @@
   A damaged log is read up to twice more at the start. Speed was not measured.
 - **First attempt:** the detached entries stayed in memory, up to a twentieth of the heap. That tester made the intact replica lag further, and the start then dropped the
   only copies. They are now rows of the store, and offers carry a commit index, so that the candidate can apply them.
-- **Limit:** nothing covers the last frame, or one with a start or a replica's creation or destruction. Such damage still makes the whole shard recovering. On two nodes
-  at once that needs a salvage: an entry in both last frames may have been acknowledged, and the disks look the same if it was not.
-  If no surviving replica has a lost entry, a salvage ends before it: replicas evaluate writes, so later ones would get other results and dots.
+- **Rows:** a tester saw in the code that a gap in a replaced suffix hid a later term's rows from the offers, and that a shorter update overwrote a longer one. Each row now holds one entry,
+  and each term gets an offer (`DetachedUpdatesTest`).
+- **Limit:** nothing covers a frame with a start or a replica's creation or destruction. Such damage still makes the whole shard recovering.
+  See also [the last frame](bug-last-frames-stop-site.md) and [salvages](bug-salvage-drops-writes-after-gap.md).
 - **Tests:** `DamagedFramesTest`, `DamagedReplicasTest.intactReplicaRefillsTwoWithOneBadFrameEach`.

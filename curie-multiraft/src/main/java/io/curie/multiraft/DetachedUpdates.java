@@ -2,6 +2,7 @@ package io.curie.multiraft;
 
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import io.curie.raft.Entry;
 import io.curie.raft.LogUpdate;
 import io.curie.raft.RaftMessage.LogOffer;
 import io.curie.raft.RaftMessageCodec;
@@ -12,17 +13,18 @@ import io.curie.storage.StoreTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A replica's intact entries after a gap in its log. They may be the only copies, so the store
  * keeps them until the replica is refilled.
  *
- * <p>Row {@code "gd" + group + last term + last index} in {@link StoreTable#METADATA} is a {@link
- * LogOffer}.
+ * <p>Row {@code "gd" + group + term + index} in {@link StoreTable#METADATA} is a {@link LogOffer}
+ * of one entry.
  */
 record DetachedUpdates(Store store, int groupId) {
   private static final int MAX_READ_BYTES = 256 << 10;
-  private static final int MAX_READ_COUNT = 256;
 
   void addUpdate(LogUpdate update, long previousTerm) {
     createRows(update, previousTerm)
@@ -30,31 +32,80 @@ record DetachedUpdates(Store store, int groupId) {
   }
 
   List<Map.Entry<byte[], byte[]>> createRows(LogUpdate update, long previousTerm) {
-    var writer = new ByteWriter();
-    RaftMessageCodec.encode(
-        new LogOffer(
-            0, update.firstIndex() - 1, previousTerm, update.entries(), update.commitIndex()),
-        writer);
-    byte[] key = getKey(update.getLastIndex(), update.getLastTerm(previousTerm));
-    return List.of(Map.entry(key, writer.toByteArray()));
+    List<Map.Entry<byte[], byte[]>> rows = new ArrayList<>();
+    long index = update.firstIndex();
+    long term = previousTerm;
+    for (Entry entry : update.entries()) {
+      var offer =
+          new LogOffer(0, index - 1, term, List.of(entry), Math.min(update.commitIndex(), index));
+      var writer = new ByteWriter();
+      RaftMessageCodec.encode(offer, writer);
+      term = entry.term();
+      rows.add(Map.entry(getKey(index++, term), writer.toByteArray()));
+    }
+    return rows;
   }
 
   /** See {@link io.curie.raft.RaftHost#readDetachedUpdates}. */
   List<LogOffer> readUpdates(long lastIndex, long lastTerm) {
     List<LogOffer> offers = new ArrayList<>();
-    long sizeBytes = 0;
-    try (StoreCursor cursor =
-        store.openCursor(
-            StoreTable.METADATA,
-            getKey(lastIndex + 1, lastTerm),
-            StoreKeys.getPrefixEnd(startKey().toByteArray()),
-            false)) {
-      while (sizeBytes < MAX_READ_BYTES && offers.size() < MAX_READ_COUNT && cursor.next()) {
-        offers.add((LogOffer) RaftMessageCodec.decode(new ByteReader(cursor.getValue())));
-        sizeBytes += offers.getLast().getSizeBytes();
+    LogOffer run = readRun(lastIndex + 1, lastTerm, lastIndex);
+    while (run != null) {
+      if (run.previousIndex() <= lastIndex) {
+        offers.add(run);
       }
+      run = readRun(0, run.entries().getFirst().term() + 1, lastIndex);
     }
     return offers;
+  }
+
+  /** Visits the entries that are more up to date than that entry, by term and then by index. */
+  void forEachEntry(long lastIndex, long lastTerm, Consumer<Entry> visitor) {
+    try (StoreCursor cursor = openCursor(lastIndex + 1, lastTerm)) {
+      for (LogOffer row; (row = readRow(cursor)) != null; ) {
+        row.entries().forEach(visitor);
+      }
+    }
+  }
+
+  /**
+   * Returns consecutive entries of one term, from the first row at or after that key. It reads only
+   * one if that follows an index beyond {@code maxPreviousIndex}.
+   */
+  private @Nullable LogOffer readRun(long index, long term, long maxPreviousIndex) {
+    try (StoreCursor cursor = openCursor(index, term)) {
+      LogOffer first = readRow(cursor);
+      if (first == null || first.previousIndex() > maxPreviousIndex) {
+        return first;
+      }
+      List<Entry> entries = new ArrayList<>();
+      long commitIndex = 0;
+      long sizeBytes = 0;
+      LogOffer row = first;
+      do {
+        entries.addAll(row.entries());
+        commitIndex = Math.max(commitIndex, row.commitIndex());
+        sizeBytes += row.getSizeBytes();
+        row = sizeBytes < MAX_READ_BYTES ? readRow(cursor) : null;
+      } while (row != null
+          && row.previousIndex() == first.previousIndex() + entries.size()
+          && row.entries().getFirst().term() == entries.getLast().term());
+      return new LogOffer(0, first.previousIndex(), first.previousTerm(), entries, commitIndex);
+    }
+  }
+
+  private StoreCursor openCursor(long index, long term) {
+    return store.openCursor(
+        StoreTable.METADATA,
+        getKey(index, term),
+        StoreKeys.getPrefixEnd(startKey().toByteArray()),
+        false);
+  }
+
+  private static @Nullable LogOffer readRow(StoreCursor cursor) {
+    return cursor.next()
+        ? (LogOffer) RaftMessageCodec.decode(new ByteReader(cursor.getValue()))
+        : null;
   }
 
   boolean hasUpdates() {

@@ -89,6 +89,23 @@ final class GapReplay {
     }
   }
 
+  /** Copies the deferred entries to the store's buffer, for a stopped shard that writes no more. */
+  void bufferDeferredUpdates() {
+    log.readRecoveredRecords(
+        reader -> {
+          if (ShardRecord.read(reader)
+                  instanceof ReplicaUpdate(int groupId, LogUpdate update, long previousTerm)
+              && isDeferred(groupId, update)) {
+            new DetachedUpdates(store, groupId).addUpdate(update, previousTerm);
+          }
+        });
+    deferredIndexes.clear();
+  }
+
+  private boolean isDeferred(int groupId, LogUpdate update) {
+    return update.firstIndex() >= deferredIndexes.getOrDefault(groupId, Long.MAX_VALUE);
+  }
+
   private boolean hasDetachedLog(int groupId) {
     ShardState.StoredReplica replica = state.replicas.get(groupId);
     return replica != null && replica.raftState.hasDetachedLog();
@@ -99,7 +116,7 @@ final class GapReplay {
         && log.hasReserve()
         && record instanceof ReplicaUpdate(int groupId, LogUpdate update, long previousTerm)
         && !update.entries().isEmpty()
-        && update.firstIndex() >= deferredIndexes.getOrDefault(groupId, Long.MAX_VALUE)) {
+        && isDeferred(groupId, update)) {
       pendingRows.addAll(new DetachedUpdates(store, groupId).createRows(update, previousTerm));
       pendingBytes += update.entries().stream().mapToLong(Entry::getSizeBytes).sum();
       if (pendingBytes > batchBytes) {

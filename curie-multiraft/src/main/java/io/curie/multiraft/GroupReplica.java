@@ -3,6 +3,7 @@ package io.curie.multiraft;
 import static java.util.Objects.requireNonNull;
 
 import io.curie.multiraft.ShardState.StoredReplica;
+import io.curie.raft.Entry;
 import io.curie.raft.Leader;
 import io.curie.raft.LogPrefix;
 import io.curie.raft.LogUpdate;
@@ -201,7 +202,7 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
    */
   @Nullable StoppedReplica stop() {
     boolean hadState = hasState();
-    destroy();
+    deactivate();
     updateLeadership();
     if (!hadState) {
       return null;
@@ -211,10 +212,25 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
     long committedSequence = getStateMachine().getSequence();
     applier.applyThrough(getLastIndex());
     long term = raft.getLog().getPrefix(getAppliedIndex()).term();
+    LogPrefix end = raft.getVotingEnd();
+    if (raft.hasDetachedLog()) {
+      log.bufferDeferredUpdates();
+      log.getDetachedUpdates(id)
+          .forEachEntry(
+              getAppliedIndex(),
+              term,
+              entry -> {
+                if (entry.type() == Entry.Type.COMMAND) {
+                  getStateMachine().onCommandDetached(entry.data());
+                }
+              });
+    }
     return new StoppedReplica(
         id,
         term,
         getAppliedIndex(),
+        end.term(),
+        end.index(),
         committedSequence,
         raft.hasLostState(),
         peers.lineageExchange.listDivergedNodes(),
@@ -226,8 +242,12 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
 
   /** Stops the replica for good. Only its state machine's clearing remains. */
   void destroy() {
-    isDestroyed = true;
     deleteDetachedUpdates();
+    deactivate();
+  }
+
+  private void deactivate() {
+    isDestroyed = true;
     snapshotReceiver = null;
     barriers.expireAll();
     electionWaiters.expire();

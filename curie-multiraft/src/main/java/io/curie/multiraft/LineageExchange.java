@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +34,10 @@ final class LineageExchange {
     final Set<Integer> sharedNodes = new TreeSet<>();
 
     long receiveNanos;
+
+    /** The time until which the peer's last lineages count as current. */
+    long comparedUntilNanos = Long.MIN_VALUE;
+
     boolean isExchangeDue;
   }
 
@@ -40,12 +45,13 @@ final class LineageExchange {
   private final ShardLog log;
   private final Map<Integer, NodeLineage> lineages;
   private final Map<Integer, Peer> peers = new HashMap<>();
-  private final Set<Integer> divergedNodes = new TreeSet<>();
+  private final Set<Integer> divergedNodes;
 
   LineageExchange(Environment environment, ShardLog log) {
     this.environment = environment;
     this.log = log;
     lineages = log.state.nodeLineages;
+    divergedNodes = log.state.divergedNodes;
   }
 
   /** Makes the next batch for {@code node} carry the lineages of {@code members}. */
@@ -75,6 +81,8 @@ final class LineageExchange {
     getPeer(node).receiveNanos = environment.clock().getMonotonicNanos();
     List<NodeLineage> received = batch.lineages();
     if (received != null) {
+      getPeer(node).comparedUntilNanos = environment.clock().getMonotonicNanos() + SILENCE_NANOS;
+      Set<Integer> previous = Set.copyOf(divergedNodes);
       NodeLineage forked = received.stream().filter(this::hasForked).findFirst().orElse(null);
       if (forked == null) {
         divergedNodes.remove(node);
@@ -85,10 +93,14 @@ final class LineageExchange {
             node,
             forked.node());
       }
-      // A lineage from after a refill covers both sides of a fork.
+      divergedNodes.removeIf(this::isRemoved);
+      if (!divergedNodes.equals(previous)) {
+        log.requestCheckpoint(() -> {});
+      }
       if (divergedNodes.isEmpty()) {
         received.stream()
             .filter(lineage -> lineage.node() != environment.address().node())
+            .filter(lineage -> !mayHideFork(lineage))
             .forEach(this::adoptLineage);
       }
     }
@@ -111,9 +123,36 @@ final class LineageExchange {
   }
 
   List<Integer> listDivergedNodes() {
-    return divergedNodes.stream()
-        .filter(node -> getSilentNanos(getPeer(node)) < REPORT_NANOS)
-        .toList();
+    return divergedNodes.stream().filter(node -> !isRemoved(node)).toList();
+  }
+
+  private boolean isRemoved(int node) {
+    return getSilentNanos(getPeer(node)) >= REPORT_NANOS
+        && streamGroupMembers(node).findAny().isEmpty();
+  }
+
+  /**
+   * A lineage from after a refill covers both sides of a fork, so it replaces the known one only
+   * once that was compared with all other members of the node's groups.
+   */
+  private boolean mayHideFork(NodeLineage lineage) {
+    NodeLineage known = lineages.get(lineage.node());
+    long nowNanos = environment.clock().getMonotonicNanos();
+    return known != null
+        && known.tip().generation() < lineage.firstCheckedGeneration()
+        && streamGroupMembers(lineage.node())
+            .anyMatch(
+                member ->
+                    member != environment.address().node()
+                        && getPeer(member).comparedUntilNanos < nowNanos);
+  }
+
+  /** Returns the members of the groups that this shard shares with {@code node}, with repeats. */
+  private Stream<Integer> streamGroupMembers(int node) {
+    return log.state.replicas.values().stream()
+        .map(replica -> replica.raftState.getLatestMembership())
+        .filter(membership -> membership.isMember(node))
+        .flatMap(membership -> membership.getMembers().stream());
   }
 
   private boolean hasForked(NodeLineage lineage) {

@@ -34,6 +34,7 @@ final class LogSummarizer {
 
   private long minStartPosition;
   private long nextStartPosition;
+  private long lastFramePosition;
 
   /** Notes that {@code record} was logged, and ends at {@code position}. */
   void addRecord(ShardRecord record, long position) {
@@ -63,9 +64,16 @@ final class LogSummarizer {
   @Nullable Summary createSummary(long framePosition) {
     long startPosition = Math.max(minStartPosition, nextStartPosition);
     nextStartPosition = framePosition;
-    if (minStartPosition == 0) {
-      return null;
-    }
+    lastFramePosition = framePosition;
+    return minStartPosition == 0 ? null : summarizeFrom(startPosition);
+  }
+
+  /** Returns the summary of the current frame, for its end mark. */
+  Summary summarizeFrame() {
+    return summarizeFrom(Math.max(minStartPosition, lastFramePosition));
+  }
+
+  private Summary summarizeFrom(long startPosition) {
     List<LogEnd> ends = new ArrayList<>();
     for (LoggedState state : states.sequencedValues().reversed()) {
       if (state.position <= startPosition) {

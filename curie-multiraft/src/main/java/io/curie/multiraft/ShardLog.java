@@ -1,5 +1,6 @@
 package io.curie.multiraft;
 
+import io.curie.protocol.ByteWriter;
 import io.curie.raft.LogUpdate;
 import io.curie.runtime.Environment;
 import io.curie.storage.Store;
@@ -61,6 +62,8 @@ final class ShardLog {
     maxUnsyncedBytes = environment.tuning().getMemory().getMaxUnsyncedLogBytes();
     maxLogBytes = BUFFER_BUDGET_FACTOR * environment.tuning().getMemory().getWriteBufferBytes();
     log.setMaxUnsyncedBytes(maxUnsyncedBytes);
+    log.setSummarizer(
+        () -> ShardRecordCodec.encode(summarizer.summarizeFrame(), new ByteWriter()).toByteArray());
   }
 
   /**
@@ -116,6 +119,13 @@ final class ShardLog {
     return new DetachedUpdates(store, groupId);
   }
 
+  /** Completes the {@link DetachedUpdates} of a stopped shard whose disk is full. */
+  void bufferDeferredUpdates() {
+    if (gapReplay != null && gapReplay.hasDeferredUpdates()) {
+      gapReplay.bufferDeferredUpdates();
+    }
+  }
+
   boolean hasUncertainTail() {
     return log.hasUncertainTail();
   }
@@ -152,11 +162,18 @@ final class ShardLog {
     return log.getDurablePosition() >= structurePosition;
   }
 
-  /** Starts a generation after {@code lostGeneration}, which is 0 if unknown. */
+  /**
+   * Starts a generation after {@code lostGeneration}, which is 0 if unknown. Only the first record
+   * of a process is one without {@code isAfterDataLoss}.
+   */
   void startGeneration(boolean isAfterDataLoss, long lostGeneration) {
     long wallMillis = environment.clock().getWallMillis();
     long next = state.lineage.chooseGeneration(lostGeneration, wallMillis, environment.random());
-    appendStructural(new ShardRecord.GenerationStart(next, log.getEndPosition(), isAfterDataLoss));
+    var start = new ShardRecord.GenerationStart(next, log.getEndPosition(), isAfterDataLoss);
+    if (!isAfterDataLoss) {
+      log.appendRecoveredSummary();
+    }
+    appendStructural(start);
   }
 
   long getEndPosition() {

@@ -44,6 +44,9 @@ final class ShardState {
   final SortedMap<Integer, LogMark> peerMarks = new TreeMap<>();
   final SortedMap<Integer, NodeLineage> nodeLineages = new TreeMap<>();
 
+  /** See {@link LineageExchange}. */
+  final SortedSet<Integer> divergedNodes = new TreeSet<>();
+
   /** The groups that this shard has left. It can rejoin them, but not found them again. */
   final SortedSet<Integer> destroyedGroups = new TreeSet<>();
 
@@ -102,6 +105,7 @@ final class ShardState {
     writer.writeList(destroyedGroups, (groupId, output) -> output.writeVarInt(groupId));
     writer.writeList(unclearedGroups, (groupId, output) -> output.writeVarInt(groupId));
     writer.writeList(nodeLineages.values(), NodeLineageCodec::encode);
+    writer.writeList(divergedNodes, (node, output) -> output.writeVarInt(node));
     store.put(StoreTable.METADATA, KEY, writer.toByteArray());
   }
 
@@ -132,6 +136,9 @@ final class ShardState {
       reader
           .readList(NodeLineageCodec::decode)
           .forEach(known -> state.nodeLineages.put(known.node(), known));
+    }
+    if (reader.hasRemaining()) {
+      state.divergedNodes.addAll(reader.readList(ByteReader::readVarInt));
     }
     return state;
   }

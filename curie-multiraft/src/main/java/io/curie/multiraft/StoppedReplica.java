@@ -7,6 +7,7 @@ import java.util.List;
 /**
  * A replica that {@link GroupHost#stop} left with a state, and the last entry in that state.
  *
+ * @param endTerm with {@code endIndex}, the last entry of the log, which may follow a gap
  * @param committedSequence {@link StateMachine#getSequence} at the last entry known to be committed
  * @param divergedNodes see {@link GroupHost#listDivergedNodes}
  * @param memberLineages those of the group's members, which show a divergence also between shards
@@ -17,6 +18,8 @@ public record StoppedReplica(
     int groupId,
     long term,
     long index,
+    long endTerm,
+    long endIndex,
     long committedSequence,
     boolean hasLostState,
     List<Integer> divergedNodes,
@@ -24,6 +27,17 @@ public record StoppedReplica(
   /** Orders the replicas of one group as a Raft election does. */
   public static final Comparator<StoppedReplica> BY_LOG_POSITION =
       Comparator.comparingLong(StoppedReplica::term).thenComparingLong(StoppedReplica::index);
+
+  /** Orders the replicas of one group by the ends that their logs had without gaps. */
+  public static final Comparator<StoppedReplica> BY_LOG_END =
+      Comparator.comparingLong(StoppedReplica::endTerm).thenComparingLong(StoppedReplica::endIndex);
+
+  /**
+   * Returns whether this log had entries that are more up to date than the state of {@code other}.
+   */
+  public boolean endsAfterStateOf(StoppedReplica other) {
+    return endTerm == other.term ? endIndex > other.index : endTerm > other.term;
+  }
 
   public boolean hasDivergedFrom(int otherNode, StoppedReplica other) {
     return divergedNodes.contains(otherNode)

@@ -252,7 +252,9 @@ final class GroupHostTest {
   @EnumSource
   void replicaWithShortenedLogDoesNotHelpStaleReplicaToLead(MemoryDisk.Damage kind) {
     verifyDamagedReplicaAbstains(
-        () -> second.damageLog(kind), kind == MemoryDisk.Damage.CORRUPT_PREVIOUS_WRITE);
+        () -> second.damageLog(kind),
+        kind == MemoryDisk.Damage.CORRUPT_PREVIOUS_WRITE
+            || kind == MemoryDisk.Damage.CORRUPT_LAST_WRITE);
   }
 
   @ParameterizedTest

@@ -22,8 +22,14 @@ final class Candidate implements Role {
     this.local = local;
     this.timeoutTicks = timeoutTicks;
     long term = local.getTerm() + (isPreVote ? 1 : 0);
-    request = new VoteRequest(term, isPreVote, local.log.getLastIndex(), local.log.getLastTerm());
-    if (local.state.detachedLog == null) {
+    request =
+        new VoteRequest(
+            term,
+            isPreVote,
+            local.log.getLastIndex(),
+            local.log.getLastTerm(),
+            local.state.detachedLog != null);
+    if (!request.hasDetachedLog()) {
       votes.put(local.node, local.getGrant());
     }
   }

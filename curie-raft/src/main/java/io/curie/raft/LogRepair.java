@@ -19,11 +19,8 @@ final class LogRepair {
     this.local = local;
   }
 
-  /** Sends {@code candidate} what continues its log, if this replica has a detached log. */
+  /** Sends {@code candidate} what continues its log. */
   void offerEntries(int candidate, VoteRequest preVote) {
-    if (local.state.detachedLog == null) {
-      return;
-    }
     long term = Math.max(local.getTerm(), preVote.term() - 1);
     LogOffer offer = createOffer(term, preVote.lastIndex(), preVote.lastTerm());
     if (offer != null) {

@@ -85,6 +85,12 @@ public final class Raft {
     return local.state.detachedLog != null;
   }
 
+  /** Returns where the log ended before it lost any entry. */
+  public LogPrefix getVotingEnd() {
+    RaftLog votingLog = local.state.getVotingLog();
+    return votingLog.getPrefix(votingLog.getLastIndex());
+  }
+
   /** Returns whether the replica abstains from elections. */
   public boolean hasLostState() {
     return local.getIntegrity() == Integrity.RECOVERING;
@@ -190,6 +196,9 @@ public final class Raft {
 
   public void receive(int sender, RaftMessage message) {
     if (message instanceof VoteRequest request && hasLostState()) {
+      if (request.hasDetachedLog() && getLeaderNode() == NO_NODE) {
+        repair.offerEntries(sender, request);
+      }
       local.send(sender, request.createAbstention());
       return;
     }
@@ -283,7 +292,7 @@ public final class Raft {
       // voter is down, neither the sender nor any other voter can win.
       startPreVote();
     }
-    if (!isContested) {
+    if (!isContested && hasDetachedLog()) {
       repair.offerEntries(sender, request);
     }
     local.send(

@@ -18,8 +18,8 @@ public interface RaftHost {
   }
 
   /**
-   * Returns the first few updates after a gap in the log whose ends are more up to date than the
-   * entry at {@code lastIndex} of {@code lastTerm}, in that order.
+   * Returns, for each term in ascending order, the first few entries after a gap that may continue
+   * a log which ends at {@code lastIndex} of {@code lastTerm}.
    */
   default List<RaftMessage.LogOffer> readDetachedUpdates(long lastIndex, long lastTerm) {
     return List.of();

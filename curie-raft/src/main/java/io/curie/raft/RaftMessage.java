@@ -66,9 +66,17 @@ public sealed interface RaftMessage {
       boolean hasDiskReserve)
       implements RaftMessage {}
 
+  /**
+   * {@code hasDetachedLog} asks even a replica that abstains for the entries of the sender's gap.
+   */
   @Tag(2)
-  record VoteRequest(long term, boolean isPreVote, long lastIndex, long lastTerm)
+  record VoteRequest(
+      long term, boolean isPreVote, long lastIndex, long lastTerm, boolean hasDetachedLog)
       implements RaftMessage {
+    public VoteRequest(long term, boolean isPreVote, long lastIndex, long lastTerm) {
+      this(term, isPreVote, lastIndex, lastTerm, false);
+    }
+
     public VoteReply createAbstention() {
       return new VoteReply(term, isPreVote, Vote.ABSTAINED);
     }

@@ -85,6 +85,10 @@ public final class ReplicaState {
     return detachedLog != null;
   }
 
+  public Membership getLatestMembership() {
+    return log.getLatestMembership();
+  }
+
   /** Returns the log whose end a candidate must have reached. */
   RaftLog getVotingLog() {
     releaseDetachedLog();

@@ -194,21 +194,23 @@ final class CatalogTest {
     assertThat(credential.allows(Role.READ, "other")).isFalse();
     assertThat(credential.allows(Role.READ, null)).isFalse();
     assertThat(
-            site.execute(createAdmin("credential.list", Map.of()), Response.Admin.class).result())
-        .isEqualTo(
+            site.execute(createAdmin("credential.list", Map.of()), Response.Admin.class)
+                .result()
+                .asMap())
+        .containsOnlyKeys("credentials", "digest")
+        .containsEntry(
+            "credentials",
             Value.from(
-                Map.of(
-                    "credentials",
-                    List.of(
-                        Map.of(
-                            "name",
-                            "lab",
-                            "role",
-                            "read",
-                            "tables",
-                            List.of(TABLE),
-                            "state",
-                            "valid")))));
+                List.of(
+                    Map.of(
+                        "name",
+                        "lab",
+                        "role",
+                        "read",
+                        "tables",
+                        List.of(TABLE),
+                        "state",
+                        "valid"))));
 
     site.stoppedNodes.add(3);
     site.execute(createAdmin("credential.revoke", Map.of("name", "lab")), Response.Admin.class);

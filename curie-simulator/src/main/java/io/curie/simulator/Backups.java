@@ -278,7 +278,7 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
   }
 
   /** Returns null if a page cannot be read. */
-  private @Nullable Image tryRead(
+  @Nullable Image tryRead(
       int site,
       String operation,
       Map<String, Value> source,

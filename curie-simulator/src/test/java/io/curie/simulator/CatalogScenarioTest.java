@@ -15,6 +15,7 @@ import io.curie.shard.catalog.Credential;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -55,6 +56,34 @@ final class CatalogScenarioTest {
     assertThat(responses).hasSize(200).hasOnlyElementsOfType(Response.Failure.class);
     assertThat(((Response.Failure) responses.getLast()).code())
         .isEqualTo(ErrorCode.CONTEXT_REQUIRED);
+  }
+
+  @Test
+  void tokenDigestDiffersUntilTheSitesHaveTheSameTokens() {
+    script.isolate(1);
+    List<SiteOperator> operators =
+        List.of(new SiteOperator(script, 0), new SiteOperator(script, 1));
+    for (int site = 0; site < 2; site++) {
+      operators
+          .get(site)
+          .execute(
+              "credential.create",
+              Map.of(
+                  "name",
+                  "clinic",
+                  "role",
+                  "read",
+                  "token_hash",
+                  Integer.toString(site).repeat(64)));
+    }
+    Function<SiteOperator, Value> getDigest =
+        operator -> operator.execute("credential.list", Map.of()).get("digest");
+    assertThat(operators.stream().map(getDigest).distinct()).hasSize(2);
+
+    script.heal();
+    script.runSeconds(10);
+
+    assertThat(operators.stream().map(getDigest).distinct()).hasSize(1);
   }
 
   @Test

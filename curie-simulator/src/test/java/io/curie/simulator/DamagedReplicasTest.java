@@ -48,11 +48,23 @@ final class DamagedReplicasTest {
   }
 
   @Test
-  void statusWithoutACoordinatorNamesTheRecoveringNodes() {
+  void intactReplicaRefillsTwoWithoutTheirLastFrames() {
     crashAllNodes();
     for (int nodeId : List.of(1, 2)) {
       damageLog(
           nodeId, log -> log.damage(MemoryDisk.Damage.CORRUPT_LAST_WRITE, new RandomSource(1)));
+    }
+
+    startNodesAndVerifyReads(0, 1, 2);
+  }
+
+  @Test
+  void statusWithoutACoordinatorNamesTheRecoveringNodes() {
+    crashAllNodes();
+    for (int nodeId : List.of(1, 2)) {
+      damageLog(
+          nodeId,
+          log -> log.damage(MemoryDisk.Damage.DELETED_FILE_AND_END_MARK, new RandomSource(1)));
     }
     sites.cluster.getNodes(0).forEach(SimulatedNode::start);
     sites.runSeconds(3);

@@ -2,10 +2,17 @@ package io.curie.cli.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.sun.net.httpserver.HttpServer;
 import io.curie.cli.api.ApiClient;
 import io.curie.cli.api.Json;
+import io.curie.control.api.AdminArguments;
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.RecordKey;
+import io.curie.crdt.VersionVector;
+import io.curie.partition.catchup.BackupPage;
+import io.curie.partition.catchup.BackupPageCodec;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -13,6 +20,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,9 +56,42 @@ final class BackupWriterTest {
     assertThat(warnings).singleElement().asString().contains("The nodes [1] have lost data");
   }
 
+  @Test
+  void writesAfterAGapAreSavedAndListedByTheRejoin(@TempDir Path root) throws IOException {
+    RecordKey deletedKey = RecordKey.of("cases", "deleted");
+    BackupPage page =
+        BackupPage.readAll(
+            new TreeMap<>(Map.of(deletedKey, CrdtRecord.EMPTY)), VersionVector.EMPTY);
+    ApiClient node =
+        startNode(
+            Map.of(
+                "actor",
+                2,
+                "incarnation",
+                "2",
+                "site",
+                "east",
+                "source_nodes",
+                List.of(-1),
+                "detached_nodes",
+                List.of(0),
+                "page",
+                AdminArguments.encode(writer -> BackupPageCodec.encode(page, writer))));
+    var directory = new BackupDirectory(root);
+
+    BackupWriter.createSalvages(List.of(node), directory, _ -> {});
+
+    assertThat(directory.listSalvages()).map(Manifest::holdsEstimates).containsExactly(false, true);
+    var rejoin = new SiteRejoin(node, directory);
+    assertThatIOException()
+        .isThrownBy(() -> rejoin.run(_ -> {}))
+        .withMessageContaining("wipe it first");
+    assertThat(rejoin.getIncompleteKeys()).containsExactly(deletedKey);
+  }
+
   /** Starts a mock node of the incarnation {@code actor}, which holds no replica. */
   private ApiClient startNode(int actor, int layoutVersion) throws IOException {
-    Map<String, ?> response =
+    return startNode(
         Map.of(
             "actor",
             actor,
@@ -61,7 +102,10 @@ final class BackupWriterTest {
             "damaged_nodes",
             List.of(1),
             "source_nodes",
-            List.of(-1));
+            List.of(-1)));
+  }
+
+  private ApiClient startNode(Map<String, ?> response) throws IOException {
     byte[] body = Json.toTree(response).toString().getBytes(UTF_8);
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext(

@@ -352,7 +352,22 @@ public final class CredentialService {
       }
       descriptions.add(description);
     }
-    return Map.of("credentials", descriptions);
+    return Map.of("credentials", descriptions, "digest", computeDigest(current));
+  }
+
+  /** Covers all that converged sites agree on, which excludes the tokens' states. */
+  private static String computeDigest(Credentials current) {
+    List<Value> definitions =
+        current.getAll().stream()
+            .map(
+                credential ->
+                    Value.from(
+                        List.of(
+                            describe(credential),
+                            credential.tokenHash(),
+                            current.getExpiryMillis(credential.tokenHash()))))
+            .toList();
+    return Long.toHexString(definitions.stream().mapToLong(Catalog::computeDigest).sum());
   }
 
   private static Map<String, Object> describe(Credential credential) {

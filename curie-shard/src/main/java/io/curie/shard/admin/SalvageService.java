@@ -117,6 +117,8 @@ record SalvageService(SiteClient siteClient, SiteDirectory directory) {
             AdminArguments.encode(vector::encode),
             "other_branches",
             branches.subList(1, branches.size()),
+            "detached_nodes",
+            sources.listDetachedNodes(),
             "silent_nodes",
             silentNodeIds));
     return description;

@@ -28,6 +28,28 @@ final class SalvageSources {
   }
 
   /**
+   * Returns, for each partition, the node with the latest entries after a gap that no source has
+   * passed, or -1.
+   */
+  List<Integer> listDetachedNodes() {
+    return sourcesByPartition.stream().map(SalvageSources::findDetachedNode).toList();
+  }
+
+  private static int findDetachedNode(List<Source> sources) {
+    return sources.stream()
+        .filter(
+            source ->
+                sources.stream()
+                    .allMatch(
+                        other ->
+                            source.replica().endsAfterStateOf(other.replica())
+                                || source.replica().hasDivergedFrom(other.node(), other.replica())))
+        .max(Comparator.comparing(Source::replica, StoppedReplica.BY_LOG_END))
+        .map(Source::node)
+        .orElse(-1);
+  }
+
+  /**
    * Returns one description for each salvage to create. There are several if nodes have diverged. A
    * partition's source node is -1 if no replica has a state.
    */

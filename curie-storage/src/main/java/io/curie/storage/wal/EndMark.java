@@ -10,12 +10,19 @@ package io.curie.storage.wal;
  *     {@link #NO_SEGMENT}
  * @param isExact whether no frame after {@code logPosition} was acknowledged. Before format version
  *     3, marks were synced late.
+ * @param summary a record that stands for the last frame if that is lost, or no bytes
  */
-public record EndMark(long logPosition, long checkpointPosition, long segmentId, boolean isExact) {
+public record EndMark(
+    long logPosition, long checkpointPosition, long segmentId, boolean isExact, byte[] summary) {
   static final long NO_SEGMENT = 0;
+  static final byte[] NO_SUMMARY = {};
 
   /** The mark that every log and store satisfy. */
   public static final EndMark ZERO = new EndMark(0, 0, NO_SEGMENT, false);
+
+  public EndMark(long logPosition, long checkpointPosition, long segmentId, boolean isExact) {
+    this(logPosition, checkpointPosition, segmentId, isExact, NO_SUMMARY);
+  }
 
   EndMark toInexact() {
     return new EndMark(logPosition, checkpointPosition, segmentId, false);

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -16,17 +17,22 @@ import org.jspecify.annotations.Nullable;
  * Stores an {@link EndMark} in two files, each with the layout
  *
  * <pre>
- * sequence:8 logPosition:8 checkpointPosition:8 segmentId:8 checksum:4
+ * sequence:8 logPosition:8 checkpointPosition:8 segmentId:8 checksum:4 summaryLength:4 summary checksum:4
  * </pre>
  *
- * The sequence is negated if the mark is exact. Writes alternate between the files and are synced,
- * so a power loss cannot garble both. Not thread-safe.
+ * Each checksum covers all bytes before it, and the mark is valid without the summary. The sequence
+ * is negated if the mark is exact. Writes alternate between the files and are synced, so a power
+ * loss cannot garble both. Not thread-safe.
  */
 final class EndMarkFiles implements AutoCloseable {
   private static final int CHECKSUM_OFFSET = 4 * Long.BYTES;
-  private static final int FILE_BYTES = CHECKSUM_OFFSET + Integer.BYTES;
+  private static final int MARK_BYTES = CHECKSUM_OFFSET + Integer.BYTES;
+  private static final int SUMMARY_OFFSET = MARK_BYTES + Integer.BYTES;
 
-  private final ByteBuffer buffer = ByteBuffer.allocate(FILE_BYTES);
+  /** A file stays within its first block, so that a full disk can store the mark. */
+  static final int MAX_SUMMARY_BYTES = Disk.BLOCK_BYTES - SUMMARY_OFFSET - Integer.BYTES;
+
+  private final ByteBuffer buffer = ByteBuffer.allocate(Disk.BLOCK_BYTES);
   private FileChannel activeFile;
   private FileChannel syncedFile;
   private long sequence;
@@ -57,7 +63,11 @@ final class EndMarkFiles implements AutoCloseable {
     sequence++;
     buffer.clear().putLong(mark.isExact() ? -sequence : sequence);
     buffer.putLong(mark.logPosition()).putLong(mark.checkpointPosition()).putLong(mark.segmentId());
-    buffer.putInt(computeChecksum()).flip();
+    buffer
+        .putInt(computeChecksum(CHECKSUM_OFFSET))
+        .putInt(mark.summary().length)
+        .put(mark.summary());
+    buffer.putInt(computeChecksum(buffer.position())).flip();
     while (buffer.hasRemaining()) {
       activeFile.write(buffer, buffer.position());
     }
@@ -73,8 +83,7 @@ final class EndMarkFiles implements AutoCloseable {
   }
 
   private @Nullable EndMark readIfNewer(FileChannel file) throws IOException {
-    if (file.read(buffer.clear(), 0) != FILE_BYTES
-        || buffer.getInt(CHECKSUM_OFFSET) != computeChecksum()) {
+    if (file.read(buffer.clear(), 0) < MARK_BYTES || !hasChecksumAt(CHECKSUM_OFFSET)) {
       hasInvalidFile = true;
       return null;
     }
@@ -83,7 +92,20 @@ final class EndMarkFiles implements AutoCloseable {
       return null;
     }
     sequence = Math.abs(storedSequence);
-    return new EndMark(buffer.getLong(), buffer.getLong(), buffer.getLong(), storedSequence < 0);
+    return new EndMark(
+        buffer.getLong(), buffer.getLong(), buffer.getLong(), storedSequence < 0, readSummary());
+  }
+
+  private byte[] readSummary() {
+    int capacity = buffer.limit() - SUMMARY_OFFSET - Integer.BYTES;
+    int length = capacity > 0 ? buffer.getInt(MARK_BYTES) : 0;
+    return length > 0 && length <= capacity && hasChecksumAt(SUMMARY_OFFSET + length)
+        ? Arrays.copyOfRange(buffer.array(), SUMMARY_OFFSET, SUMMARY_OFFSET + length)
+        : EndMark.NO_SUMMARY;
+  }
+
+  private boolean hasChecksumAt(int offset) {
+    return buffer.getInt(offset) == computeChecksum(offset);
   }
 
   private void swapFiles() {
@@ -92,9 +114,9 @@ final class EndMarkFiles implements AutoCloseable {
     syncedFile = previousFile;
   }
 
-  private int computeChecksum() {
+  private int computeChecksum(int length) {
     var checksum = new CRC32C();
-    checksum.update(buffer.array(), 0, CHECKSUM_OFFSET);
+    checksum.update(buffer.array(), 0, length);
     return (int) checksum.getValue();
   }
 }

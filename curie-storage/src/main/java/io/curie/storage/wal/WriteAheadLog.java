@@ -12,6 +12,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
 
@@ -63,10 +64,14 @@ public final class WriteAheadLog {
   private ByteWriter openFrame = new ByteWriter().writeRaw(BLANK_HEADER);
   private byte[] submittedBlocks = new byte[0];
   private Runnable durabilityListener = () -> {};
+  private Supplier<byte[]> summarizer = () -> EndMark.NO_SUMMARY;
   private long maxUnsyncedBytes = DEFAULT_MAX_UNSYNCED_BYTES;
 
   /** The frames after the checkpoint of {@link #recover}, until the next one. */
   private List<FrameLocation> recoveredFrames = List.of();
+
+  /** The {@link EndMark#summary} of the frame that ends at {@link #submittedPosition}. */
+  private byte[] lastSummary = EndMark.NO_SUMMARY;
 
   private long submittedPosition;
   private long durablePosition;
@@ -140,6 +145,9 @@ public final class WriteAheadLog {
     }
     durablePosition = Math.max(isEndLost ? position + 1 : position, mark.logPosition());
     submittedPosition = durablePosition;
+    if (hasCheckpoint && durablePosition == mark.logPosition()) {
+      lastSummary = mark.summary();
+    }
     highestCheckpointPosition = Math.max(checkpointPosition, mark.checkpointPosition());
     readRecords(frames.subList(0, intactCount), checkpointPosition, recordReader);
     EndMark newMark = createEndMark(markedSegmentId);
@@ -159,7 +167,8 @@ public final class WriteAheadLog {
   }
 
   /**
-   * Reads the records that {@link #recover} has skipped. It must precede the next write.
+   * Reads the records that {@link #recover} has skipped, and the summary of a lost last frame. It
+   * must precede the next write.
    *
    * @param gapListener receives the start of each gap, before the records that follow it
    * @return false if the log's end or its checkpoint is lost
@@ -179,7 +188,27 @@ public final class WriteAheadLog {
         return false;
       }
     }
+    if (position < durablePosition && lastSummary.length > 0) {
+      gapListener.accept(position);
+      recordReader.accept(new ByteReader(lastSummary));
+      return true;
+    }
     return !recoveredFrames.isEmpty() && position == durablePosition;
+  }
+
+  /**
+   * Sets the source of a record that summarizes the buffered ones. The end mark stores it beside
+   * their frame, unless it is too large.
+   */
+  public void setSummarizer(Supplier<byte[]> summarizer) {
+    this.summarizer = summarizer;
+  }
+
+  /**
+   * Buffers the summary that {@link #recover} found in the end mark, which the next frame replaces.
+   */
+  public void appendRecoveredSummary() {
+    openFrame.writeRaw(lastSummary);
   }
 
   /** Returns whether the next record will be the first of its frame. */
@@ -249,6 +278,8 @@ public final class WriteAheadLog {
     Frame.writeHeader(openFrame.array(), length, segment.id, submittedPosition);
     submittedPosition = getEndPosition();
     segment.endPosition = submittedPosition;
+    byte[] summary = summarizer.get();
+    lastSummary = summary.length <= EndMarkFiles.MAX_SUMMARY_BYTES ? summary : EndMark.NO_SUMMARY;
     packOpenFrame(storedBytes);
     startWrite(segment, storedBytes);
   }
@@ -344,7 +375,7 @@ public final class WriteAheadLog {
   }
 
   private EndMark createEndMark(long segmentId) {
-    return new EndMark(submittedPosition, highestCheckpointPosition, segmentId, true);
+    return new EndMark(submittedPosition, highestCheckpointPosition, segmentId, true, lastSummary);
   }
 
   private void readRecords(

@@ -115,6 +115,25 @@ final class FileDiskTest {
   }
 
   @Test
+  void endMarkOutlivesItsDamagedSummary() throws Exception {
+    byte[] summary = new byte[EndMarkFiles.MAX_SUMMARY_BYTES];
+    Arrays.fill(summary, (byte) 9);
+    try (var files = new EndMarkFiles(directory)) {
+      files.write(EndMark.ZERO);
+      files.write(new EndMark(7, 3, 5, true, summary));
+    }
+    try (var files = new EndMarkFiles(directory)) {
+      assertThat(files.read().summary()).isEqualTo(summary);
+    }
+    byte[] content = Files.readAllBytes(directory.resolve("end1"));
+    content[100] ^= 1;
+    Files.write(directory.resolve("end1"), content);
+    try (var files = new EndMarkFiles(directory)) {
+      assertThat(files.read()).isEqualTo(new EndMark(7, 3, 5, true));
+    }
+  }
+
+  @Test
   void keepsSyncedEndMarkWhenLaterWritesAreGarbled() throws Exception {
     for (int syncCount = 1; syncCount < 5; syncCount++) {
       var syncedMark = new EndMark(syncCount, 0, 0, true);

@@ -1,0 +1,83 @@
+package io.curie.simulator;
+
+import static io.curie.simulator.ScriptedCluster.TABLE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Bytes;
+import io.curie.protocol.RecordBody;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.protocol.Update;
+import io.curie.protocol.Value;
+import io.curie.runtime.Tuning;
+import io.curie.storage.wal.MemoryDisk;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The only surviving node has a corrupt frame before acknowledged writes. */
+final class SalvageAfterGapTest {
+  private final ScriptedCluster sites =
+      new ScriptedCluster(1, ClusterSettings.of(1, 3, 1, 1, Tuning.DEFAULT));
+  private final Backups backups = new Backups(sites.cluster, new AdminCalls(sites.cluster));
+
+  @ParameterizedTest(name = "isDiskFull={0}")
+  @ValueSource(booleans = {false, true})
+  void writesAfterTheGapAreSavedAsEstimates(boolean isDiskFull) {
+    for (String key : List.of("unchanged", "counted", "deleted")) {
+      sites.update(0, key, Update.builder().increment("count", 1));
+    }
+    sites.update(0, "damaged", Update.builder().set("status", "open"));
+    sites.update(0, "counted", Update.builder().increment("count", 20));
+    sites.delete(0, "deleted");
+    sites.update(0, "edited", Update.builder().set("status", "open"));
+    for (String status : List.of("closed", "reopened")) {
+      var found = (Response.Found) sites.call(0, new Request.Get(TABLE, "edited", null));
+      sites.update(
+          0, "edited", Update.builder().set("status", status).context(found.record().context()));
+    }
+    List<SimulatedNode> nodes = sites.cluster.getNodes(0);
+    sites.runSeconds(0.1);
+    nodes.forEach(SimulatedNode::crash);
+    MemoryDisk log = nodes.getFirst().getLogDisk(0);
+    for (String name : log.listFiles()) {
+      int offset = Bytes.indexOf(log.readFile(name), "damaged".getBytes(UTF_8));
+      if (offset >= 0) {
+        log.corrupt(name, offset);
+      }
+    }
+    nodes.getFirst().setDiskFull(isDiskFull);
+    nodes.getFirst().start();
+    sites.runSeconds(3);
+
+    Map<String, Value> stop = backups.admin().call(0, "salvage.stop", Map.of());
+
+    assertThat(stop).containsEntry("detached_nodes", Value.from(List.of(0)));
+    Map<String, Object> estimates = new TreeMap<>();
+    backups
+        .tryRead(0, "salvage.read", stop, _ -> Map.of("node", 0, "detached", true))
+        .partitions()
+        .getFirst()
+        .records()
+        .forEach(
+            (key, record) ->
+                estimates.put(
+                    key.getKey(),
+                    record.isPresent()
+                        ? RecordBody.fromBytes(record.render(null, List.of())).fields()
+                        : "absent"));
+    assertThat(Value.from(estimates))
+        .isEqualTo(
+            Value.from(
+                Map.of(
+                    "counted",
+                    Map.of("count", 21),
+                    "deleted",
+                    "absent",
+                    "edited",
+                    Map.of("status", "reopened"))));
+  }
+}
