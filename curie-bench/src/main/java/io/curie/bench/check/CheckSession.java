@@ -112,9 +112,7 @@ final class CheckSession {
       record(targetSite, call, startMicros, reply);
     }
     if (isDuplicated && reply.isOk() && reply.body().findValue("error") == null) {
-      // It is not recorded, so any effect that it has is a violation.
-      transport.send(
-          targetSite, call.kind() == Call.Kind.BULK ? drawPartialBulk(call) : call, idempotencyKey);
+      sendDuplicate(targetSite, call, idempotencyKey);
     }
     return reply;
   }
@@ -216,7 +214,9 @@ final class CheckSession {
       for (int position = 0; position < indexes.size(); position++) {
         Reply first = results.get(indexes.get(position));
         Reply second = getResult(retry, position);
-        if (!first.isOk()) {
+        if (first.isOk()) {
+          checkRetry(site, toUpdate(bulk, indexes.get(position)), startMicros, second);
+        } else {
           results.set(
               indexes.get(position),
               first.outcome() == Outcome.UNKNOWN ? second.afterUnknownAttempt() : second);
@@ -224,13 +224,44 @@ final class CheckSession {
       }
     }
     for (int index = 0; index < keys.size(); index++) {
-      var update = (ObjectNode) bulk.body().path("operations").get(index);
-      record(
-          site,
-          new Call(Call.Kind.UPDATE, bulk.table(), keys.get(index), update, null),
-          startMicros,
-          results.get(index));
+      record(site, toUpdate(bulk, index), startMicros, results.get(index));
     }
+  }
+
+  private void sendDuplicate(int targetSite, Call call, @Nullable String idempotencyKey)
+      throws InterruptedException {
+    long startMicros = recorder.getMicros();
+    if (call.kind() != Call.Kind.BULK) {
+      checkRetry(targetSite, call, startMicros, transport.send(targetSite, call, idempotencyKey));
+      return;
+    }
+    Call part = drawPartialBulk(call);
+    Reply reply = transport.send(targetSite, part, idempotencyKey);
+    for (int index = 0; index < part.body().path("operations").size(); index++) {
+      checkRetry(targetSite, toUpdate(part, index), startMicros, getResult(reply, index));
+    }
+  }
+
+  /**
+   * Records the retry of an acknowledged write only if it was refused for good, with an error that
+   * no checker accepts. Any effect of an unrecorded retry is a violation too.
+   */
+  private void checkRetry(int targetSite, Call call, long startMicros, Reply reply) {
+    if (!reply.isOk() && !Reply.TRANSIENT_ERRORS.contains(reply.error())) {
+      record(
+          targetSite,
+          call,
+          startMicros,
+          new Reply(
+              reply.outcome(),
+              reply.error() + " in the retry of an acknowledged write",
+              reply.body()));
+    }
+  }
+
+  private static Call toUpdate(Call bulk, int index) {
+    var update = (ObjectNode) bulk.body().path("operations").get(index);
+    return new Call(Call.Kind.UPDATE, bulk.table(), update.path("key").asText(), update, null);
   }
 
   /** Returns the operations of some records of {@code bulk}, at other positions. */
