@@ -436,15 +436,31 @@ final class ImportedRowTest extends TransferFixture {
   void importInTwoSitesSetsCounter() throws IOException {
     Path file = Files.writeString(directory.resolve("twice.csv"), "key,n:counter\nk,3\n");
     execute("table create twice").assertSuccess();
-    execute("table create twice --site 1").assertSuccess();
+    execute("update twice edited --increment shared=5 --increment own=5").assertSuccess();
+    execute("verify --wait 60").assertSuccess();
+    Path sharedEdit = exportIncrement("shared", 0);
+    List<Path> ownEdits = List.of(exportIncrement("own", 0), exportIncrement("own", 1));
+    execute("verify --wait 60").assertSuccess();
     execute("dev cut 0").assertSuccess();
     try {
-      execute("import twice " + file).assertSuccess();
-      execute("import twice " + file + " --site 1").assertSuccess();
+      for (int site = 0; site < 2; site++) {
+        for (Path each : List.of(file, sharedEdit, ownEdits.get(site))) {
+          execute("import twice " + each + " --site " + site).assertSuccess();
+        }
+      }
     } finally {
       execute("dev heal").assertSuccess();
     }
     execute("verify --scan twice --wait 60").assertSuccess();
     assertThat(execute("get twice k").parseJson().path("fields")).hasToString("{\"n\":3}");
+    assertThat(execute("get twice edited").parseJson().path("fields"))
+        .hasToString("{\"own\":7,\"shared\":6}");
+  }
+
+  private Path exportIncrement(String field, int site) throws IOException {
+    Path file = directory.resolve(field + site + ".jsonl");
+    execute("export twice " + file + " --site " + site).assertSuccess();
+    replaceInFile(file, field + "\":5", field + "\":6");
+    return file;
   }
 }
