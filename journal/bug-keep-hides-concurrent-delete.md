@@ -18,4 +18,7 @@ B then receives A's delete, so in both histories it stores nothing and has the s
 Only a tombstone for every ordinary delete would separate them, and those must leave none, or a split's deletes would stay on disk.
 
 So a `keep` overrules all concurrent *first* deletes (`KeepTest.keepOverrulesOnlyOneOfTwoFirstDeletes`, expected to fail). If no field remains, a table with safe writes
-marks the record in both histories.
+marks the record in both histories (`unsetInASiteThatLacksTheDeleteDoesNotVoidAKeep`, expected to fail).
+
+A trace of the `unset` instead does not suffice. Let A's `keep` replace `name`, and let B either delete the record or write another key. Both leave B the same vector. Once B has
+all of A's writes, it holds A's entries in both histories, unless it stored something for the deleted record in between.

@@ -173,8 +173,15 @@ final class Baseline {
         reader.scan(EntryKey.ROOT_PATH, entry -> !existedAtRead(entry)) != null
             || record.getSuppressedEntries().entries().stream().anyMatch(this::existedAtRead);
     return !hasRemainingEntry
-        || (Existence.isDeletedConcurrently(reader)
-            && (!scope.isDeletedConcurrently() || hasUnreadTombstone()));
+        || (Existence.isDeletedConcurrently(reader) && (!wasMarked() || hasUnreadTombstone()));
+  }
+
+  /** Returns true only if the read found the record, which is now marked, marked too. */
+  private boolean wasMarked() {
+    if (context == null || !scope.isUnknown()) {
+      return scope.isDeletedConcurrently();
+    }
+    return context.isUnchanged(record) || context.hasOldestEntriesIn(record);
   }
 
   private boolean hasUnreadTombstone() {
@@ -183,7 +190,9 @@ final class Baseline {
     }
     VersionVector read = context.getSequences().max(context.getFrontier());
     return Existence.listTombstones(reader).stream()
-        .anyMatch(tombstone -> !tombstone.getDot().isCoveredBy(read));
+        .anyMatch(
+            tombstone ->
+                Existence.isFromDelete(tombstone) && !tombstone.getDot().isCoveredBy(read));
   }
 
   /** For a total, returns whether it has increments from before the read that are not removed. */

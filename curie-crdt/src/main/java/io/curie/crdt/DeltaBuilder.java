@@ -107,6 +107,9 @@ final class DeltaBuilder {
         && record.getSizeBytes() + growth > Limits.MAX_RECORD_BYTES) {
       checkSize(suppressedSize);
     }
+    if (needsEditTombstone()) {
+      replaceEditTombstones();
+    }
     added.addAll(floors.values());
     added.sort(null);
     for (Entry entry : protectedEntries) {
@@ -317,7 +320,28 @@ final class DeltaBuilder {
   /** Adds a tombstone that replaces the record's present ones. */
   void addTombstone() {
     clearTombstones(record.getFrontier());
-    addFloor(Existence.createTombstone(stamp));
+    addFloor(Existence.createTombstone(stamp, /* isFromDelete= */ true));
+  }
+
+  /** Returns whether this edit and concurrent ones may together leave a kept record no field. */
+  private boolean needsEditTombstone() {
+    return addedSize == 0
+        && !clearsTombstones
+        && !rules.isLegacy()
+        && (removed.stream().anyMatch(entry -> entry.pathLength() > 0)
+            || Entries.containsResolution(added))
+        && Existence.needsTombstones(reader)
+        && record.getSummary().dataSize() > 0;
+  }
+
+  private void replaceEditTombstones() {
+    for (Entry tombstone : Existence.listTombstones(reader)) {
+      if (!Existence.isFromDelete(tombstone)) {
+        clearedDots = clearedDots.including(tombstone.getDot());
+        clearedPrefixes.add(tombstone.copyPrefix(tombstone.keyLength()));
+      }
+    }
+    addFloor(Existence.createTombstone(stamp, /* isFromDelete= */ false));
   }
 
   /** Removes the observed resolutions of a field that is replaced, with what they suppress. */

@@ -14,12 +14,17 @@ import java.util.Set;
  * nothing to remove, so the delete of such a record leaves a tombstone, which voids all
  * confirmations until a {@code keep} removes it. A tombstone is stored as an orphan floor of the
  * root, which no read or digest includes.
+ *
+ * <p>An edit of such a record that only removes values leaves a tombstone too, with another amount.
+ * It voids nothing, and shows that the record may have lost its last field without a delete.
  */
 enum Existence {
   /** Before format version 3, also written by some keeps. */
   CREATION,
 
-  /** Void while the record has no field, which reveals a delete that left no tombstone. */
+  /**
+   * Void while the record has no field and no tombstone of an edit, which reveals a first delete.
+   */
   FIELD_CONFIRMATION,
 
   CONFIRMATION,
@@ -53,11 +58,14 @@ enum Existence {
     if (kinds.contains(CREATION)) {
       return false;
     }
+    List<Entry> tombstones = listTombstones(entries);
     boolean isConfirmed =
         kinds.contains(CONFIRMATION)
             || (kinds.contains(FIELD_CONFIRMATION)
-                && entries.scan(EntryKey.EXISTENCE_KEY, entry -> entry.pathLength() == 0) != null);
-    return !isConfirmed || !listTombstones(entries).isEmpty();
+                && (!tombstones.isEmpty()
+                    || entries.scan(EntryKey.EXISTENCE_KEY, entry -> entry.pathLength() == 0)
+                        != null));
+    return !isConfirmed || tombstones.stream().anyMatch(Existence::isFromDelete);
   }
 
   /** Returns whether a tombstone can matter to a present record, or to a {@code keep} of it. */
@@ -68,9 +76,14 @@ enum Existence {
         || kinds.contains(FIELD_CONFIRMATION);
   }
 
-  static Entry createTombstone(Stamp stamp) {
+  static boolean isFromDelete(Entry tombstone) {
+    return Counters.getAmount(tombstone).signum() == 0;
+  }
+
+  static Entry createTombstone(Stamp stamp, boolean isFromDelete) {
     byte[] totalKey = Counters.createTotalKey(EntryKey.ROOT_PATH, stamp.dot());
-    return Counters.createFloor(Entry.of(totalKey, new byte[] {0}, stamp));
+    return Counters.createFloor(
+        Entry.of(totalKey, new byte[] {(byte) (isFromDelete ? 0 : 1)}, stamp));
   }
 
   static List<Entry> listTombstones(EntryReader entries) {

@@ -126,7 +126,7 @@ public record Fork(int actor, long lastCommonSequence, int newActor) {
     Set<Resolution.Source> discarded = new LinkedHashSet<>();
     for (Resolution.Source source : resolution.discarded()) {
       discarded.add(source.withDot(rename(source.dot())));
-      if (source.kind() == EntryKey.COUNTER && source.dot().actor() == actor) {
+      if (source.isCounter() && source.dot().actor() == actor) {
         discarded.add(source.withDot(new Dot(newActor, source.dot().sequence())));
       }
     }

@@ -222,8 +222,6 @@ final class MutationEvaluator {
         // A new field must not make a void confirmation valid again.
         delta.clearExistence(Set.of(Existence.FIELD_CONFIRMATION));
       }
-    } else if (needsFields && delta.getResultDataSize() == 0) {
-      writeExistenceEntry(Existence.CONFIRMATION, kinds);
     } else if (keep) {
       writeExistenceEntry(Existence.PRESENCE, Set.of(Existence.PRESENCE));
     }

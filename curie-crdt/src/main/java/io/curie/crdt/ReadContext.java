@@ -186,6 +186,17 @@ public final class ReadContext {
     return dot.isCoveredBy(sequences) && (isSkipped || oldest == 0 || dot.sequence() < oldest);
   }
 
+  /** Returns true only if no delete has removed an entry that {@code record} had at the read. */
+  boolean hasOldestEntriesIn(CrdtRecord record) {
+    return record.openReader().listAll().stream()
+            .filter(entry -> !entry.isFloor())
+            .map(Entry::getDot)
+            .filter(dot -> dot.sequence() == oldestSequences.get(dot.actor()))
+            .distinct()
+            .count()
+        == oldestSequences.size();
+  }
+
   /**
    * Returns what an entity tag has instead of the state digest. Every write to the record changes
    * it.

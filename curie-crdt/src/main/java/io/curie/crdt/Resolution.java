@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One site's choice among the concurrent values of a field, and the value of a resolution entry. It
- * keeps every entry of the field that it observed and does not discard.
+ * keeps every entry of the field that it observed and neither discards nor {@link #ignores}.
  *
  * <pre>
  * resolution = vector(observed) list(dot kind) list(bytes(segment of floors))
@@ -27,11 +27,13 @@ record Resolution(
   /**
    * The entries of one kind that a write, or a counter run, gave a field.
    *
-   * @param kind ELEMENT, COUNTER, or REGISTER for registers and markers
+   * @param kind ELEMENT, COUNTER, or REGISTER for registers and markers; plus {@link #IGNORED} if
+   *     the resolution neither keeps nor discards them
    * @param pathHash restricts the source to the entries of one path, unless it is {@link #ANY_PATH}
    */
   record Source(Dot dot, int kind, long pathHash) {
     static final long ANY_PATH = 0;
+    static final int IGNORED = 0x40;
 
     /** Returns the source of {@code entry} and of its like at any path. */
     static Source of(Entry entry) {
@@ -44,6 +46,14 @@ record Resolution(
     static Source ofPath(Entry entry) {
       return of(entry)
           .withPathHash(ContentDigest.hashBytes(entry.bytes(), entry.offset(), entry.pathLength()));
+    }
+
+    Source toIgnored() {
+      return new Source(dot, kind | IGNORED, pathHash);
+    }
+
+    boolean isCounter() {
+      return (kind & ~IGNORED) == EntryKey.COUNTER;
     }
 
     Source withDot(Dot newDot) {
@@ -101,6 +111,15 @@ record Resolution(
 
   boolean discards(Entry entry) {
     return discarded.contains(Source.of(entry)) || discarded.contains(Source.ofPath(entry));
+  }
+
+  /**
+   * Returns whether the writer's site had discarded {@code entry} at an ancestor or a descendant.
+   */
+  boolean ignores(Entry entry) {
+    return (discarded.contains(Source.of(entry).toIgnored())
+            || discarded.contains(Source.ofPath(entry).toIgnored()))
+        && !discards(entry);
   }
 
   /** Returns the values among {@code entries} that this resolution discards. */

@@ -22,11 +22,19 @@ final class ResolutionBuilder {
   private final Set<Entry> discarded = new TreeSet<>();
   private final Set<Entry> floors = new TreeSet<>();
 
+  /** What resolutions of other levels discard. The writer has not chosen to keep it. */
+  private final Set<Entry> ignored = new TreeSet<>();
+
   ResolutionBuilder(DeltaBuilder delta, Baseline baseline, Field field) {
     this.baseline = baseline;
     this.delta = delta;
     this.field = field;
-    stored = delta.listStoredEntries(field.entries().getFirst().copyPrefix(field.pathLength()));
+    byte[] path = field.entries().getFirst().copyPrefix(field.pathLength());
+    stored = delta.listStoredEntries(path);
+    ignored.addAll(
+        Entries.filter(
+            delta.getSuppressedEntries().list(path),
+            entry -> !entry.isFloor() && !entry.isResolution()));
   }
 
   /**
@@ -61,7 +69,9 @@ final class ResolutionBuilder {
         List<Field> values =
             new Field(kept, member.pathLength())
                 .groupValues().stream().flatMap(List::stream).toList();
-        new ResolutionBuilder(delta, baseline, member).addKeepingResolution(values);
+        var builder = new ResolutionBuilder(delta, baseline, member);
+        builder.ignored.addAll(Entries.filter(builder.stored, discarded::contains));
+        builder.addKeepingResolution(values);
       }
       addMemberResolutions(member, shared);
     }
@@ -86,8 +96,11 @@ final class ResolutionBuilder {
   private Resolution createResolution(List<Field> kept) {
     addVisibleFloors();
     repeatEarlierResolutions();
+    ignored.removeIf(discarded::contains);
+    Set<Source> sources = listSources(discarded);
+    listSources(ignored).forEach(source -> sources.add(source.toIgnored()));
     return new Resolution(
-        delta.getRecord().getFrontier(), listSources(), List.copyOf(floors), listReadIds(kept));
+        delta.getRecord().getFrontier(), sources, List.copyOf(floors), listReadIds(kept));
   }
 
   private void discardIfObserved(Entry entry) {
@@ -203,16 +216,16 @@ final class ResolutionBuilder {
     }
   }
 
-  /** Names a write without its paths, unless the field keeps some of its entries. */
-  private Set<Source> listSources() {
+  /** Names a write without its paths, unless {@code selected} lacks some of its entries. */
+  private Set<Source> listSources(Set<Entry> selected) {
     Set<Source> keptSources = new HashSet<>();
     for (Entry entry : stored) {
-      if (!entry.isFloor() && !entry.isResolution() && !discarded.contains(entry)) {
+      if (!entry.isFloor() && !entry.isResolution() && !selected.contains(entry)) {
         keptSources.add(Source.of(entry));
       }
     }
     Set<Source> sources = new LinkedHashSet<>();
-    for (Entry entry : discarded) {
+    for (Entry entry : selected) {
       sources.add(keptSources.contains(Source.of(entry)) ? Source.ofPath(entry) : Source.of(entry));
     }
     return sources;

@@ -110,6 +110,7 @@ final class ResolutionMerge {
               !choice.resolution.observes(entry, floorSequence)
                   && !keepsStartOfRun(choice.resolution, entry));
       observers.forEach(choice -> suppressed.add(choice.entry));
+      observers.removeIf(choice -> choice.resolution.ignores(entry));
       List<Choice> discarding =
           observers.stream().filter(choice -> choice.resolution.discards(entry)).toList();
       if (discarding.size() == observers.size()

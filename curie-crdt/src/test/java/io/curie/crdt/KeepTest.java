@@ -120,7 +120,6 @@ final class KeepTest {
   }
 
   @Test
-  @ExpectedToFail("a kept record without fields counts as deleted")
   void concurrentUnsetsOfAKeptRecordDoNotMarkIt() {
     createRecord(/* isMarked= */ true);
     site.save(builder().keep(true).set("phone", "0100"), site.getContext());
@@ -129,6 +128,68 @@ final class KeepTest {
     site.save(builder().unset("name"), site.getContext());
     other.save(builder().unset("phone"), other.getContext());
     site.join(other);
+    assertThat(site.read().deletedConcurrently()).isFalse();
+  }
+
+  @Test
+  void unsetOfAMarkedRecordDoesNotVoidAConcurrentKeep() {
+    createRecord(/* isMarked= */ true);
+    var other = new Replica(1);
+    other.join(site);
+    site.save(builder().keep(true), site.getContext());
+
+    site.receive(other.save(builder().unset("name"), other.getContext()));
+
+    assertThat(site.record.hasConflicts()).isFalse();
+  }
+
+  @Test
+  void unsetsOfAKeptRecordLeaveOneTombstoneThatSurvivesNoDelete() {
+    createRecord(/* isMarked= */ true);
+    site.save(builder().keep(true).set("phone", "0100"), site.getContext());
+    ReadContext context = site.getContext();
+    var other = new Replica(1);
+    other.join(site);
+    site.save(builder().unset("name"), context);
+    site.save(builder().unset("phone"), context);
+    assertThat(site.record.getSummary().orphanCount()).isOne();
+
+    site.receive(other.write(Mutation.DELETE, context));
+
+    assertThat(site.record.pruneFloors((_, _) -> true).isEmpty()).isTrue();
+  }
+
+  @Test
+  void contextOfVersion2KeepsARecordOnlyIfItsReadSawTheDelete() {
+    site.update(builder());
+    ReadContext creation = site.getContext();
+    site.update(builder().set("name", "Ann"));
+    ReadContext unmarked = ReadScopeTest.removeScope(site.getContext());
+    site.write(Mutation.DELETE, creation);
+    ReadContext marked = ReadScopeTest.removeScope(site.getContext());
+    site.update(builder().increment("count", 1));
+
+    assertThatThrownBy(() -> site.save(builder().keep(true), unmarked))
+        .hasMessageContaining("was deleted");
+    site.save(builder().keep(true), marked);
+
+    assertThat(site.record.hasConflicts()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail("an unset of all kept fields looks like a second first delete")
+  void unsetInASiteThatLacksTheDeleteDoesNotVoidAKeep() {
+    site.update(builder());
+    ReadContext context = site.getContext();
+    site.update(builder().set("name", "Ann"));
+    var other = new Replica(1);
+    other.join(site);
+    other.update(builder().unset("name"));
+    site.write(Mutation.DELETE, context);
+    site.save(builder().keep(true), site.getContext());
+
+    site.join(other);
+
     assertThat(site.read().deletedConcurrently()).isFalse();
   }
 

@@ -12,6 +12,8 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -32,11 +34,17 @@ final class LiveValuesModel {
     LATER_DELETE,
     /** An edit of an empty marked record, whose fields may have been deleted or unset. */
     REFILL,
+    /** An edit that removes values in a site that knows of a creation which no delete has read. */
+    UNMARKED_REMOVAL,
     /** A keep of a marked record. */
     KEEP
   }
 
-  /** An accepted write, with the tokens that it wrote, removed and discarded. */
+  /**
+   * An accepted write, with the tokens that it wrote, removed and discarded.
+   *
+   * @param path the edited field, or null for a delete or a creation
+   */
   record Operation(
       String site,
       VersionVector dependencies,
@@ -45,11 +53,18 @@ final class LiveValuesModel {
       Set<String> written,
       Set<String> removed,
       Set<String> kept,
-      @Nullable FieldPath discardPath,
+      @Nullable FieldPath path,
+      boolean isDiscard,
+      CrdtRecord before,
+      CrdtRecord after,
       Set<String> discarded,
       Effect effect) {
     boolean isKnownTo(VersionVector sequences) {
       return delta.getDot().isCoveredBy(sequences);
+    }
+
+    boolean isConcurrentWith(Operation other) {
+      return !equals(other) && !isKnownTo(other.dependencies) && !other.isKnownTo(dependencies);
     }
   }
 
@@ -71,27 +86,13 @@ final class LiveValuesModel {
     List<Operation> known =
         operations.stream().filter(each -> each.isKnownTo(replica.sequences)).toList();
     for (Operation discard : known) {
-      // Only a concurrent discard of the same field or of an ancestor can restore a value.
-      List<Operation> others =
-          known.stream()
-              .filter(
-                  other ->
-                      discard.discardPath != null
-                          && other.discardPath != null
-                          && discard.discardPath.startsWith(other.discardPath))
-              .toList();
-      if (others.stream()
-          .allMatch(
-              other ->
-                  other.equals(discard)
-                      || other.isKnownTo(discard.dependencies)
-                      || discard.isKnownTo(other.dependencies))) {
-        assertThat(Sets.intersection(visible, discard.discarded))
-            .as("discarded tokens that returned")
-            .isEmpty();
+      for (String token : Sets.intersection(visible, discard.discarded)) {
+        assertThat(known.stream().anyMatch(other -> mayRestore(other, discard, token)))
+            .as("a concurrent discard kept %s, which returned", token)
+            .isTrue();
       }
     }
-    checkDiscardsLeaveAValue(known, visible, live);
+    checkDiscardsLeaveAValue(replica, known, live);
     if (replica.record.isPresent()) {
       RecordBody body = replica.read();
       assertThat(replica.record.hasConflicts())
@@ -99,6 +100,35 @@ final class LiveValuesModel {
       body.conflicts().values().forEach(candidates -> candidates.forEach(this::checkSite));
       checkMark(body, replica.sequences);
     }
+  }
+
+  /**
+   * Returns whether {@code other} kept {@code token} concurrently with {@code discard}: in the same
+   * field, or in an object that it preferred to one with another value of that field. A counter is
+   * kept as a whole.
+   */
+  private static boolean mayRestore(Operation other, Operation discard, String token) {
+    if (!other.isDiscard
+        || !other.isConcurrentWith(discard)
+        || !discard.path.startsWith(other.path)) {
+      return false;
+    }
+    Set<String> kept = listTokens(readBody(other.after), discard.path.segments());
+    return (kept.contains(token)
+            || (isIncrement(token) && kept.stream().anyMatch(LiveValuesModel::isIncrement)))
+        && (discard.path.equals(other.path)
+            || !listValues(other.before, discard.path)
+                .equals(listValues(other.after, discard.path)));
+  }
+
+  private static RecordBody readBody(CrdtRecord record) {
+    return record.isPresent()
+        ? RecordBody.fromBytes(record.render(null, Replica.SITE_NAMES))
+        : new RecordBody(new Value.ObjectValue(Map.of()), Map.of(), false);
+  }
+
+  private static boolean isIncrement(String token) {
+    return token.startsWith("increment");
   }
 
   private void checkMark(RecordBody body, VersionVector sequences) {
@@ -114,10 +144,22 @@ final class LiveValuesModel {
         || !listOperations(sequences, Effect.LATER_DELETE).stream().allMatch(isOverruled)) {
       assertThat(body.deletedConcurrently()).as("mark after a delete").isTrue();
     } else if (listOperations(sequences, Effect.FIRST_DELETE).stream().allMatch(isOverruled)
-        && listOperations(sequences, Effect.REFILL).stream().allMatch(isOverruled)
-        && !body.fields().members().isEmpty()) {
+        && !mayLookDeleted(body, sequences, isOverruled)) {
       assertThat(body.deletedConcurrently()).as("mark after a keep").isFalse();
     }
+  }
+
+  /**
+   * Returns whether a site that knew of no delete may have removed the last fields that a keep
+   * confirmed. No state tells that from a first delete.
+   */
+  private boolean mayLookDeleted(
+      RecordBody body, VersionVector sequences, Predicate<Operation> isOverruled) {
+    List<Operation> keeps = listOperations(sequences, Effect.KEEP);
+    return (body.fields().members().isEmpty()
+            || !listOperations(sequences, Effect.REFILL).stream().allMatch(isOverruled))
+        && listOperations(sequences, Effect.UNMARKED_REMOVAL).stream()
+            .anyMatch(removal -> keeps.stream().anyMatch(removal::isConcurrentWith));
   }
 
   boolean hasUndeletedCreation(VersionVector sequences) {
@@ -143,7 +185,7 @@ final class LiveValuesModel {
 
   /** Two concurrent discards never remove all values of a field in which each kept some. */
   private static void checkDiscardsLeaveAValue(
-      List<Operation> known, Set<String> visible, Set<String> live) {
+      Replica replica, List<Operation> known, Set<String> live) {
     List<Operation> discards = known.stream().filter(each -> !each.discarded.isEmpty()).toList();
     for (Operation first : discards) {
       Set<String> tokens = Sets.union(first.kept, first.discarded);
@@ -153,12 +195,46 @@ final class LiveValuesModel {
                   other -> !other.equals(first) && !Collections.disjoint(other.discarded, tokens))
               .toList();
       if (others.size() == 1
-          && !first.kept.isEmpty()
           && live.containsAll(tokens)
-          && !Collections.disjoint(others.getFirst().kept, tokens)) {
-        assertThat(Sets.intersection(visible, tokens)).as("visible of %s", tokens).isNotEmpty();
+          && !Collections.disjoint(others.getFirst().kept, tokens)
+          && Collections.disjoint(listTokens(replica), tokens)) {
+        // Both may have kept a null or an empty object, which only another write can remove.
+        assertThat(listValues(first.after, first.path))
+            .as("kept beside %s", tokens)
+            .anyMatch(value -> listTokens(value).isEmpty());
+        if (known.stream().noneMatch(write -> mayRemoveKeptValue(write, first))) {
+          assertThat(listValues(replica.record, first.path))
+              .as("values left of %s", tokens)
+              .isNotEmpty();
+        }
       }
     }
+  }
+
+  private static boolean mayRemoveKeptValue(Operation write, Operation discard) {
+    return !write.isDiscard
+        && !write.isKnownTo(discard.dependencies)
+        && (write.path == null
+            || write.path.startsWith(discard.path)
+            || discard.path.startsWith(write.path));
+  }
+
+  /** Returns the values at {@code path} that a read displays or lists in any conflict. */
+  private static List<Value> listValues(CrdtRecord record, FieldPath path) {
+    RecordBody body = readBody(record);
+    List<String> names = path.segments();
+    List<Value> values = new ArrayList<>();
+    values.add(findMember(body.fields(), names));
+    body.conflicts()
+        .forEach(
+            (conflictPath, candidates) -> {
+              if (path.startsWith(conflictPath)) {
+                List<String> suffix = names.subList(conflictPath.segments().size(), names.size());
+                candidates.forEach(candidate -> values.add(findMember(candidate.value(), suffix)));
+              }
+            });
+    values.removeIf(Objects::isNull);
+    return values;
   }
 
   Set<String> collectTokens(VersionVector sequences, Function<Operation, Set<String>> getTokens) {

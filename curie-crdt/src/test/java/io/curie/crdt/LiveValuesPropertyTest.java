@@ -155,6 +155,7 @@ final class LiveValuesPropertyTest {
 
     private void applyIntent(
         Replica replica, Intent intent, Replica read, @Nullable ReadContext context) {
+      CrdtRecord previousRecord = replica.record;
       Set<String> before = listTokens(replica);
       VersionVector dependencies = replica.sequences;
       Requirement requirement =
@@ -167,6 +168,11 @@ final class LiveValuesPropertyTest {
                   ? new Mutation.Delete(requirement, intent.protection)
                   : new Mutation.Edit(intent.edits, intent.isKeep, requirement, intent.protection),
               context);
+      if (effect == Effect.NONE
+          && model.hasUndeletedCreation(dependencies)
+          && (intent.discardPath != null || !delta.getClearedPrefixes().isEmpty())) {
+        effect = Effect.UNMARKED_REMOVAL;
+      }
       Replica result = replica.copy();
       log.add(
           () ->
@@ -205,10 +211,15 @@ final class LiveValuesPropertyTest {
               delta,
               intent.written,
               isDiscard ? Set.of() : Sets.union(vanished, intent.mustRemove),
-              intent.discardPath == null || vanished.isEmpty()
-                  ? Set.of()
-                  : listKeptTokens(replica, intent.discardPath),
-              intent.discardPath,
+              isDiscard && replica.record.isPresent()
+                  ? listTokens(
+                      replica.readProjection(List.of(intent.discardPath)),
+                      intent.discardPath.segments())
+                  : Set.of(),
+              intent.isDelete || intent.edits.isEmpty() ? null : intent.edits.getFirst().path(),
+              isDiscard,
+              previousRecord,
+              replica.record,
               isDiscard ? vanished : Set.of(),
               effect));
     }
@@ -230,15 +241,6 @@ final class LiveValuesPropertyTest {
         return Effect.KEEP;
       }
       return body.fields().members().isEmpty() ? Effect.REFILL : Effect.NONE;
-    }
-
-    private static Set<String> listKeptTokens(Replica replica, FieldPath path) {
-      RecordBody body = replica.readProjection(List.of(path));
-      // A null or an empty object, which the model cannot follow, may be what all discards keep.
-      boolean keepsUntrackedValue =
-          body.conflicts().getOrDefault(path, List.of()).stream()
-              .anyMatch(candidate -> listTokens(candidate.value()).isEmpty());
-      return keepsUntrackedValue ? Set.of() : listTokens(body, path.segments());
     }
 
     private Intent drawIntent(RecordBody read) {

@@ -141,6 +141,22 @@ final class ObjectConflictTest {
   }
 
   @Test
+  void memberThatBothSitesDiscardedStaysDiscarded() {
+    setConcurrently(
+        "lab",
+        Map.of("result", "open"),
+        "lab",
+        Map.of("result", "negative"),
+        "lab.result",
+        "positive");
+    discardValue(siteA, "lab.result", "positive");
+    discardValue(siteA, "lab", Map.of("result", "open"));
+    discardValue(siteB, "lab", Map.of("result", "positive"));
+    converge();
+    assertThat(siteB.read().conflicts()).containsOnlyKeys(FieldPath.of("lab"));
+  }
+
+  @Test
   void discardsLeaveAValueAfterTheKeptOneWasReplaced() {
     siteA.update(builder().set("status", "a"));
     ReadContext context = siteA.getContext();
@@ -202,7 +218,7 @@ final class ObjectConflictTest {
     siteA.receive(siteB.save(builder().unset("phone"), siteB.getContext()));
     siteB.receive(keep);
     assertThat(List.of(siteA.record.hasConflicts(), siteB.record.hasConflicts()))
-        .containsOnly(survivedDelete);
+        .containsOnly(false);
   }
 
   @Test

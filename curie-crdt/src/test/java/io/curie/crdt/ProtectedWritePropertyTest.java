@@ -72,9 +72,39 @@ final class ProtectedWritePropertyTest {
           }
           // An explicit edit fails if its field or an ancestor has another type by now.
           if (tryWrite(() -> expected.save(edits, read.getContext()))) {
-            assertThat(actual.record.getDigest()).isEqualTo(expected.record.getDigest());
+            assertThat(computeDigest(actual.record.listStoredEntries()))
+                .isEqualTo(
+                    computeDigest(
+                        Entries.merge(
+                            expected.record.listStoredEntries(),
+                            listHiddenMaps(edits, read, replica))));
           }
         });
+  }
+
+  private static long computeDigest(List<Entry> entries) {
+    return Entries.computeDigest(Entries.removeOrphanFloors(entries, _ -> true));
+  }
+
+  /**
+   * Returns what a form leaves, unlike a set: a conflicting object's map in place of a register.
+   */
+  private static List<Entry> listHiddenMaps(Update.Builder edits, Replica read, Replica current) {
+    List<Entry> entries = new ArrayList<>();
+    for (FieldEdit edit : edits.build().edits()) {
+      byte[] path = EntryKey.encodePath(edit.path());
+      if (edit instanceof FieldEdit.SetValue) {
+        Set<Dot> hiddenDots = new HiddenObjects(read.record.openReader()).findDots(path);
+        entries.addAll(
+            Entries.filter(
+                current.record.openReader().list(path),
+                entry ->
+                    Field.isHidden(entry, hiddenDots)
+                        && entry.getKindAt(path.length) <= EntryKey.CHILD));
+      }
+    }
+    entries.sort(null);
+    return entries;
   }
 
   private static boolean hasLostIncrements(FieldPath path, Replica read, Replica current) {
