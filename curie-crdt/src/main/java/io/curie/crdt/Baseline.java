@@ -287,6 +287,7 @@ final class Baseline {
         }
       }
     }
+    entries.sort(null);
     return Counters.getValue(entries);
   }
 
@@ -294,18 +295,14 @@ final class Baseline {
   void checkCounterRemains(byte[] path) {
     if (!rules.isLegacy()
         && !Counters.getValue(listRemainingCounterEntries(path)).equals(getCounterValue(path))) {
-      throw createCounterError();
+      throw new CurieException(
+          ErrorCode.PRECONDITION_FAILED,
+          "update edits a counter that was removed, replaced or discarded since its read; read the record again");
     }
   }
 
-  static CurieException createCounterError() {
-    return new CurieException(
-        ErrorCode.PRECONDITION_FAILED,
-        "update edits a counter that was removed, replaced or discarded since its read; read the record again");
-  }
-
   /** Returns what remains of {@link #listCounterEntries}, without any later increment. */
-  List<Entry> listRemainingCounterEntries(byte[] path) {
+  private List<Entry> listRemainingCounterEntries(byte[] path) {
     List<Entry> entries = reader.list(EntryKey.appendKind(path, EntryKey.COUNTER));
     if (context == null) {
       return entries;

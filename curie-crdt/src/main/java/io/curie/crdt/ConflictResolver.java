@@ -61,7 +61,11 @@ final class ConflictResolver {
   private void discardValues(Field field, ValueIds ids) {
     if (!delta.getRules().isLegacy()) {
       checkNamesNoFormerMap(field, ids);
-      ids.addImpliedIds(Counters.groupValues(baseline.listCounterEntries(path)));
+      ids.addImpliedIds(
+          Counters.groupValues(baseline.listCounterEntries(path)),
+          delta.getSuppressedEntries().list(Counters.createAssignmentPrefix(path)).stream()
+              .map(Entry::getDot)
+              .collect(Collectors.toSet()));
     }
     List<List<Field>> groups = field.groupValues(delta.getRules());
     List<Field> named = new ArrayList<>();
@@ -138,8 +142,7 @@ final class ConflictResolver {
   private boolean isObserved(Field value) {
     return value.getKind() == EntryKey.MARKER
         ? delta.isObserved(value.entries().getFirst())
-        : (value.getKind() == EntryKey.COUNTER
-                && !Counters.isAssignment(value.entries().getFirst()))
+        : (value.getKind() == EntryKey.COUNTER && !value.isAssignment())
             || value.entries().stream().anyMatch(delta::isObserved);
   }
 }

@@ -10,7 +10,9 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,14 +20,15 @@ import org.jspecify.annotations.Nullable;
  * total holds the run's sum. A floor holds the sum that a remove observed, which is subtracted, so
  * that a concurrent increment brings back only itself.
  *
- * <p>An assignment removes the entries that it observed, as the write of a register does, and adds
- * its number. The counter's value is that number plus the remaining increments, so concurrent
- * assignments give one value each. Idempotent increments with one id count once. Both kinds are
- * runs of a single write, which need no floor.
+ * <p>An assignment replaces the assignments that it observed, as the write of a register does. Its
+ * value is its number plus the increments that it did not observe, so concurrent assignments give
+ * one value each. It removes the others, or else holds floors for them that only its own value
+ * subtracts. Idempotent increments with one id count once. Both kinds are runs of a single write,
+ * whose removal needs no floor.
  *
  * <pre>
  * run         = dot [IDEMPOTENT long(id)] | ASSIGNMENT dot
- * total value = amount
+ * total value = amount, after list(bytes(key of a floor) bytes(floor value)) in an assignment
  * floor value = varint(sequence of the observed total) amount
  * amount      = two's complement, big-endian, of any length
  * </pre>
@@ -38,10 +41,34 @@ final class Counters {
 
   private Counters() {}
 
-  static byte[] createAssignmentKey(byte[] path, Dot run) {
-    var writer = new ByteWriter().writeRaw(path).writeByte(EntryKey.COUNTER).writeByte(ASSIGNMENT);
+  /** Returns an assignment whose {@code amount} includes the increments up to {@code floors}. */
+  static Entry createAssignment(byte[] path, BigInteger amount, List<Entry> floors, Stamp stamp) {
+    var value = new ByteWriter().writeVarInt(floors.size());
+    for (Entry floor : floors) {
+      value
+          .writeBytes(floor.copyPrefix(floor.keyLength()))
+          .writeBytes(floor.readValue().readRaw(floor.valueLength()));
+    }
+    return Entry.of(
+        createAssignmentKey(path, stamp.dot()),
+        value.writeRaw(amount.toByteArray()).toByteArray(),
+        stamp);
+  }
+
+  static List<Entry> listIncludedFloors(Entry assignment) {
+    return assignment
+        .readValue()
+        .readList(reader -> Entry.of(reader.readBytes(), reader.readBytes(), assignment.stamp()));
+  }
+
+  private static byte[] createAssignmentKey(byte[] path, Dot run) {
+    var writer = new ByteWriter().writeRaw(createAssignmentPrefix(path));
     DotCodec.encode(run, writer);
     return writer.writeByte(EntryKey.TOTAL).toByteArray();
+  }
+
+  static byte[] createAssignmentPrefix(byte[] path) {
+    return EntryKey.concatenate(path, new byte[] {EntryKey.COUNTER, ASSIGNMENT});
   }
 
   static byte[] createIdempotentKey(byte[] path, Dot run, long id) {
@@ -128,6 +155,10 @@ final class Counters {
     ByteReader reader = entry.readValue();
     if (entry.isFloor()) {
       reader.readVarLong();
+    } else if (isAssignment(entry)) {
+      for (int count = 2 * reader.readCount(); count > 0; count--) {
+        reader.skip(reader.readVarInt());
+      }
     }
     return readAmount(reader);
   }
@@ -160,7 +191,41 @@ final class Counters {
       }
       sum = entry.isFloor() ? sum.subtract(getAmount(entry)) : sum.add(getAmount(entry));
     }
-    return latestAssignment == null ? sum : sum.add(getAmount(latestAssignment));
+    return latestAssignment == null
+        ? sum
+        : sum.add(getOffset(latestAssignment, entries, ids == null ? Set.of() : ids));
+  }
+
+  /**
+   * Returns what {@code assignment} adds to the sum of the increments among the sorted {@code
+   * entries}, of which the idempotent ones have {@code ids}.
+   */
+  private static BigInteger getOffset(Entry assignment, List<Entry> entries, Set<Long> ids) {
+    BigInteger offset = getAmount(assignment);
+    Set<Long> includedIds = new HashSet<>();
+    for (Entry included : listIncludedFloors(assignment)) {
+      Long id = findIncrementId(included);
+      if (id == null) {
+        offset = offset.subtract(sumRemainingIncrements(included, entries));
+      } else if (ids.contains(id) && includedIds.add(id)) {
+        offset = offset.subtract(getAmount(included));
+      }
+    }
+    return offset;
+  }
+
+  /** Returns the sum of the increments up to {@code floor} that its run has in {@code entries}. */
+  private static BigInteger sumRemainingIncrements(Entry floor, List<Entry> entries) {
+    List<Entry> run = Entries.selectPrefix(entries, floor.copyPrefix(floor.keyLength() - 1));
+    if (run.isEmpty()
+        || (run.getLast().isFloor() && getLastSequence(run.getLast()) >= getLastSequence(floor))) {
+      return BigInteger.ZERO;
+    }
+    // A fork can end the run before the floor.
+    BigInteger sum =
+        getAmount(
+            getLastSequence(run.getFirst()) < getLastSequence(floor) ? run.getFirst() : floor);
+    return run.getLast().isFloor() ? sum.subtract(getAmount(run.getLast())) : sum;
   }
 
   /**
@@ -176,17 +241,21 @@ final class Counters {
       return List.of(List.of(new Field(entries, pathLength)));
     }
     BigInteger sum = getValue(selectIncrements(entries));
+    Set<Long> ids =
+        entries.stream()
+            .map(Counters::findIncrementId)
+            .filter(Objects::nonNull)
+            .collect(Collectors.toSet());
     List<Entry> assignments = Entries.filter(entries, Counters::isAssignment);
     assignments.sort(Comparator.comparing(Entry::stamp).reversed());
     Map<BigInteger, List<Field>> groups = new LinkedHashMap<>();
     for (Entry assignment : assignments) {
-      BigInteger value = sum.add(getAmount(assignment));
-      byte[] key = assignment.copyPrefix(assignment.keyLength());
+      BigInteger value = sum.add(getOffset(assignment, entries, ids));
+      Entry copy =
+          createAssignment(assignment.copyPrefix(pathLength), value, List.of(), assignment.stamp());
       groups
           .computeIfAbsent(value, _ -> new ArrayList<>(1))
-          .add(
-              new Field(
-                  List.of(Entry.of(key, value.toByteArray(), assignment.stamp())), pathLength));
+          .add(new Field(List.of(copy), pathLength));
     }
     return List.copyOf(groups.values());
   }

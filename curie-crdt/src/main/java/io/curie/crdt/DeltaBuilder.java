@@ -212,6 +212,10 @@ final class DeltaBuilder {
     }
   }
 
+  boolean mayReplace() {
+    return mayReplace;
+  }
+
   void checkMayReplace() {
     if (!mayReplace) {
       throw new CurieException(
@@ -408,12 +412,27 @@ final class DeltaBuilder {
     add(Counters.createIdempotentKey(path, stamp.dot(), storedId), amount.toByteArray());
   }
 
-  /** Replaces the observed increments and assignments of the counter at {@code path}. */
-  void replaceCounter(byte[] path, BigInteger observedValue, BigInteger value) {
-    checkCounterRange(observedValue, value.subtract(observedValue));
+  /**
+   * Assigns {@code value} to a counter whose read had the {@code observed} entries. A value that
+   * the read listed removes no increment, so those of two sites that each keep the counter still
+   * add up.
+   */
+  void assignCounter(byte[] path, List<Entry> observed, BigInteger value) {
     clearResolutions(path);
-    replace(EntryKey.appendKind(path, EntryKey.COUNTER));
-    add(Counters.createAssignmentKey(path, stamp.dot()), value.toByteArray());
+    List<Entry> includedFloors = List.of();
+    if (Counters.containsValue(observed, value)) {
+      replace(Counters.createAssignmentPrefix(path));
+      includedFloors =
+          Counters.selectIncrements(observed).stream()
+              .filter(Entry::isTotal)
+              .map(Counters::createFloor)
+              .toList();
+    } else {
+      BigInteger observedValue = Counters.getValue(observed);
+      checkCounterRange(observedValue, value.subtract(observedValue));
+      replace(EntryKey.appendKind(path, EntryKey.COUNTER));
+    }
+    add(Counters.createAssignment(path, value, includedFloors, stamp));
   }
 
   private static void checkCounterRange(BigInteger value, BigInteger amount) {
@@ -433,9 +452,8 @@ final class DeltaBuilder {
         var amount = new BigInteger(((Value.NumberValue) value).text());
         add(
             rules.isLegacy()
-                ? Counters.createTotalKey(path, stamp.dot())
-                : Counters.createAssignmentKey(path, stamp.dot()),
-            amount.toByteArray());
+                ? Entry.of(Counters.createTotalKey(path, stamp.dot()), amount.toByteArray(), stamp)
+                : Counters.createAssignment(path, amount, List.of(), stamp));
       }
     }
   }

@@ -38,6 +38,11 @@ record Field(List<Entry> entries, int pathLength) {
     return getKind() <= EntryKey.CHILD;
   }
 
+  /** Returns whether this single value is that of an assignment of a counter. */
+  boolean isAssignment() {
+    return getKind() == EntryKey.COUNTER && Counters.isAssignment(entries.getFirst());
+  }
+
   FieldPath getPath() {
     return EntryKey.decodePath(entries.getFirst().bytes(), entries.getFirst().offset(), pathLength);
   }

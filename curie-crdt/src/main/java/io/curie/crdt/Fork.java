@@ -102,14 +102,24 @@ public record Fork(int actor, long lastCommonSequence, int newActor) {
         } else {
           renamed.addAll(splitRun(entry, selectRun(entries, entry), otherRun));
         }
+      } else if (entry.isTotal() && Counters.isAssignment(entry)) {
+        List<Entry> floors =
+            renameFloors(Counters.listIncludedFloors(entry), otherEntries, prunedFloors);
+        renamed.add(
+            Counters.createAssignment(
+                    entry.copyPrefix(entry.pathLength()),
+                    Counters.getAmount(entry),
+                    floors,
+                    rename(entry.stamp()))
+                .withOrdinal(entry.ordinal()));
       } else if (entry.getKind() == EntryKey.COUNTER) {
         renamed.add(
             Counters.moveToRun(
                 entry, rename(Counters.getRun(entry)), BigInteger.ZERO, rename(entry.stamp())));
       } else if (entry.isResolution()) {
         var resolution = Resolution.of(entry);
-        List<Entry> movedFloors = rename(resolution.floors(), otherEntries, prunedFloors);
-        byte[] value = rename(resolution, Entries.filter(movedFloors, Entry::isFloor)).toBytes();
+        List<Entry> floors = renameFloors(resolution.floors(), otherEntries, prunedFloors);
+        byte[] value = rename(resolution, floors).toBytes();
         renamed.add(
             Entry.of(entry.copyPrefix(entry.keyLength()), value, rename(entry.stamp()))
                 .withOrdinal(entry.ordinal()));
@@ -121,8 +131,17 @@ public record Fork(int actor, long lastCommonSequence, int newActor) {
     return renamed;
   }
 
+  /** Renames the floors inside an entry. A run that spans the fork gets one for each part. */
+  private List<Entry> renameFloors(
+      List<Entry> floors, List<Entry> otherEntries, Map<Long, PrunedFloor> prunedFloors) {
+    NavigableSet<Entry> renamed =
+        new TreeSet<>(Entries.filter(rename(floors, otherEntries, prunedFloors), Entry::isFloor));
+    renamed.addAll(Entries.filter(floors, this::spansFork));
+    return List.copyOf(renamed);
+  }
+
   /** A run that spans the fork becomes two, and the resolution applies to both. */
-  private Resolution rename(Resolution resolution, List<Entry> movedFloors) {
+  private Resolution rename(Resolution resolution, List<Entry> floors) {
     Set<Resolution.Source> discarded = new LinkedHashSet<>();
     for (Resolution.Source source : resolution.discarded()) {
       discarded.add(source.withDot(rename(source.dot())));
@@ -130,10 +149,7 @@ public record Fork(int actor, long lastCommonSequence, int newActor) {
         discarded.add(source.withDot(new Dot(newActor, source.dot().sequence())));
       }
     }
-    NavigableSet<Entry> floors = new TreeSet<>(movedFloors);
-    floors.addAll(Entries.filter(resolution.floors(), this::spansFork));
-    return new Resolution(
-        rename(resolution.observed()), discarded, List.copyOf(floors), resolution.keptIds());
+    return new Resolution(rename(resolution.observed()), discarded, floors, resolution.keptIds());
   }
 
   /**

@@ -77,16 +77,6 @@ final class ResolutionBuilder {
     }
   }
 
-  /** Adds a resolution that discards the {@code named} assignments, and keeps the counter. */
-  void addCounterResolution(List<Field> named) {
-    named.forEach(value -> discarded.addAll(value.entries()));
-    addKeepingResolution(
-        Counters.groupValues(field.selectKind(EntryKey.COUNTER)).stream()
-            .flatMap(List::stream)
-            .filter(value -> !discarded.contains(value.entries().getFirst()))
-            .toList());
-  }
-
   /** Adds a resolution that opposes a concurrent discard of {@code kept}. */
   private void addKeepingResolution(List<Field> kept) {
     byte[] path = field.entries().getFirst().copyPrefix(field.pathLength());
@@ -100,7 +90,23 @@ final class ResolutionBuilder {
     Set<Source> sources = listSources(discarded);
     listSources(ignored).forEach(source -> sources.add(source.toIgnored()));
     return new Resolution(
-        delta.getRecord().getFrontier(), sources, List.copyOf(floors), listReadIds(kept));
+        delta.getRecord().getFrontier(),
+        sources,
+        List.copyOf(floors),
+        listReadIds(selectSufficientValues(kept)));
+  }
+
+  /**
+   * Returns the {@code kept} values that may be all that concurrent discards leave. After a choice
+   * among assignments that share increments, one must stay, or the increments would be a value.
+   */
+  private List<Field> selectSufficientValues(List<Field> kept) {
+    List<Field> assignments = kept.stream().filter(Field::isAssignment).toList();
+    boolean isChoice =
+        !assignments.isEmpty()
+            && discarded.stream().anyMatch(Counters::isAssignment)
+            && !Counters.selectIncrements(field.selectKind(EntryKey.COUNTER)).isEmpty();
+    return isChoice ? assignments : kept;
   }
 
   private void discardIfObserved(Entry entry) {

@@ -9,6 +9,7 @@ import io.curie.protocol.TypedValue;
 import io.curie.protocol.Value;
 import io.curie.protocol.ValueCodec;
 import java.math.BigInteger;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -20,6 +21,16 @@ import java.util.stream.IntStream;
 final class ValueAssigner {
   /** The 17 significant digits of a double, with a sign and a point. */
   private static final int MAX_DOUBLE_LENGTH = 19;
+
+  /** Which of the values that the read displayed a whole value writes again. */
+  private enum Rewrite {
+    /** The registers that no write has replaced or removed since. */
+    REMAINING,
+    /** All registers, because each of several concurrent objects must be complete by itself. */
+    REGISTERS,
+    /** Also sets and counters, because another resolution of the conflict may remove them. */
+    ALL
+  }
 
   private final Baseline baseline;
   private final EntryReader reader;
@@ -46,7 +57,7 @@ final class ValueAssigner {
       List<Integer> kinds = baseline.listKinds(path);
       if (kinds.isEmpty() || kinds.stream().anyMatch(kind -> baseline.isDisplayed(path, kind))) {
         baseline.checkIsFullyRead(path);
-        replaceValue(path, value, /* hasConcurrentObject= */ false);
+        replaceValue(path, value, hadConflictAbove(path) ? Rewrite.REGISTERS : Rewrite.REMAINING);
       } else {
         addToUnreadField(path, value, kinds);
       }
@@ -101,7 +112,7 @@ final class ValueAssigner {
       case EntryKey.ELEMENT -> assignElements(path, value);
       case EntryKey.COUNTER -> {
         if (isConflictChoice(path, toInteger(input))) {
-          replaceValue(path, TypedValue.plain(value), /* hasConcurrentObject= */ false);
+          replaceValue(path, TypedValue.plain(value), Rewrite.ALL);
         } else {
           addDifference(path, toInteger(input), kinds.isEmpty());
         }
@@ -143,7 +154,26 @@ final class ValueAssigner {
         .forEach((name, member) -> saveInput(appendName(path, name), TypedValue.plain(member)));
   }
 
-  private void replaceValue(byte[] path, TypedValue typed, boolean hasConcurrentObject) {
+  private boolean hadConflict(byte[] path) {
+    // Without a context, getValues() decodes the edited fields.
+    return !isLegacy
+        && (followsRead || (delta.mayReplace() && delta.getRecord().hasConflicts()))
+        && baseline.getValues().containsConflict(path);
+  }
+
+  private boolean hadConflictAbove(byte[] path) {
+    for (int length = EntryKey.skipName(path, 0);
+        length < path.length;
+        length = EntryKey.skipName(path, length)) {
+      if (hadConflict(Arrays.copyOf(path, length))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void replaceValue(byte[] path, TypedValue typed, Rewrite outerRewrite) {
+    Rewrite rewrite = hadConflict(path) ? Rewrite.ALL : outerRewrite;
     List<Integer> kinds = baseline.listKinds(path);
     int kind = chooseKind(path, typed, kinds);
     for (int otherKind : kinds) {
@@ -163,22 +193,32 @@ final class ValueAssigner {
       }
     }
     switch (kind) {
-      case EntryKey.ELEMENT -> assignElements(path, typed.value());
-      case EntryKey.COUNTER -> assignCounter(path, typed, kinds.isEmpty());
+      case EntryKey.ELEMENT -> {
+        if (rewrite == Rewrite.ALL) {
+          replaceElements(path, typed.value());
+        } else {
+          assignElements(path, typed.value());
+        }
+      }
+      case EntryKey.COUNTER -> {
+        if (rewrite == Rewrite.ALL || isChangedCopy(path, typed)) {
+          delta.assignCounter(path, baseline.listCounterEntries(path), toInteger(typed));
+        } else {
+          addDifference(path, toInteger(typed), kinds.isEmpty());
+        }
+      }
       case EntryKey.REGISTER -> assignRegister(path, typed.value());
-      default -> replaceObject(path, typed.value().asMap(), hasConcurrentObject);
+      default -> replaceObject(path, typed.value().asMap(), rewrite);
     }
   }
 
-  /**
-   * Writes a whole object. An unchanged member that was replaced or removed since the read is left
-   * out, unless another whole object is concurrent: then each must be complete by itself.
-   */
-  private void replaceObject(
-      byte[] path, Map<String, Value> members, boolean hasConcurrentAncestor) {
+  private void replaceObject(byte[] path, Map<String, Value> members, Rewrite outerRewrite) {
     byte[] markerKey = EntryKey.appendKind(path, EntryKey.MARKER);
-    boolean hasConcurrentObject =
-        hasConcurrentAncestor || !reader.list(markerKey).stream().allMatch(delta::isObserved);
+    Rewrite rewrite =
+        outerRewrite == Rewrite.REMAINING
+                && !reader.list(markerKey).stream().allMatch(delta::isObserved)
+            ? Rewrite.REGISTERS
+            : outerRewrite;
     delta.clearResolutions(path);
     delta.replace(markerKey);
     delta.add(markerKey, DeltaBuilder.NO_VALUE);
@@ -186,10 +226,10 @@ final class ValueAssigner {
     members.forEach(
         (name, member) -> {
           byte[] memberPath = appendName(path, name);
-          if (hasConcurrentObject
+          if (rewrite != Rewrite.REMAINING
               || !baseline.listEntries(memberPath).isEmpty()
               || !isUnchanged(memberPath, member)) {
-            replaceValue(memberPath, TypedValue.plain(member), hasConcurrentObject);
+            replaceValue(memberPath, TypedValue.plain(member), rewrite);
           }
         });
   }
@@ -228,6 +268,13 @@ final class ValueAssigner {
     delta.add(delta.createRegister(path, value));
   }
 
+  private void replaceElements(byte[] path, Value array) {
+    delta.checkMayReplace();
+    delta.clearResolutions(path);
+    delta.replace(EntryKey.appendKind(path, EntryKey.ELEMENT));
+    createAssignedElements(path, array).forEach(delta::add);
+  }
+
   private void assignElements(byte[] path, Value array) {
     List<Entry> elements = createAssignedElements(path, array);
     byte[] prefix = EntryKey.appendKind(path, EntryKey.ELEMENT);
@@ -255,20 +302,10 @@ final class ValueAssigner {
     }
   }
 
-  /**
-   * A copy of a counter, or a new number for a field in conflict, replaces what the read observed.
-   * Any other number is an increment by its difference.
-   */
-  private void assignCounter(byte[] path, TypedValue number, boolean wasAbsent) {
-    BigInteger value = toInteger(number);
-    boolean hadConflict = !isLegacy && baseline.getValues().containsConflict(path);
-    if (isLegacy || (!hadConflict && number.type() != TypedValue.Type.COUNTER)) {
-      addDifference(path, value, wasAbsent);
-    } else if (!Counters.containsValue(baseline.listCounterEntries(path), value)) {
-      delta.replaceCounter(path, baseline.getCounterValue(path), value);
-    } else if (hadConflict) {
-      keepCounterValue(path, value);
-    }
+  private boolean isChangedCopy(byte[] path, TypedValue number) {
+    return !isLegacy
+        && number.type() == TypedValue.Type.COUNTER
+        && !Counters.containsValue(baseline.listCounterEntries(path), toInteger(number));
   }
 
   private void addDifference(byte[] path, BigInteger value, boolean wasAbsent) {
@@ -285,32 +322,12 @@ final class ValueAssigner {
 
   /** Returns whether the read listed a form's {@code value} after the displayed one. */
   private boolean isConflictChoice(byte[] path, BigInteger value) {
-    return !isLegacy
-        && baseline.getValues().containsConflict(path)
+    return hadConflict(path)
         && !value.equals(baseline.getCounterValue(path))
         && (Counters.containsValue(baseline.listCounterEntries(path), value)
             || baseline
                 .getValues()
                 .containsListedRegister(delta.createRegister(path, Value.from(value))));
-  }
-
-  /**
-   * Keeps the counter's {@code value} as a discard of its other values does. An assignment would
-   * remove its increments, so those of two sites that both resolve the conflict would not add up.
-   */
-  private void keepCounterValue(byte[] path, BigInteger value) {
-    delta.checkMayReplace();
-    List<Entry> remaining = baseline.listRemainingCounterEntries(path);
-    if (!Counters.containsValue(remaining, value)) {
-      throw Baseline.createCounterError();
-    }
-    List<Field> otherValues =
-        Counters.groupValues(remaining).stream()
-            .flatMap(List::stream)
-            .filter(each -> !Counters.getValue(each.entries()).equals(value))
-            .toList();
-    new ResolutionBuilder(delta, baseline, new Field(reader.list(path), path.length))
-        .addCounterResolution(otherValues);
   }
 
   private static BigInteger toInteger(TypedValue number) {

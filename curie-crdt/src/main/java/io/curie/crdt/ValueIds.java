@@ -50,16 +50,19 @@ final class ValueIds {
 
   /**
    * Adds the ids that the present ones imply for a counter with the read's {@code groups}: those of
-   * equal assignments, and that of the increments, which belong to every value, if all are named.
+   * equal assignments, and that of the increments, which belong to every value, if all are named or
+   * among the {@code discardedDots}.
    */
-  void addImpliedIds(List<List<Field>> groups) {
+  void addImpliedIds(List<List<Field>> groups, Set<Dot> discardedDots) {
     boolean namesWholeCounter = containsIncrements() && groups.size() == 1;
     List<List<Field>> named =
         groups.stream()
             .filter(group -> namesWholeCounter || group.stream().anyMatch(this::contains))
             .toList();
     named.forEach(group -> group.forEach(value -> writeIds.add(getStableId(value))));
-    if (named.size() < groups.size()) {
+    if (groups.stream()
+        .flatMap(List::stream)
+        .anyMatch(value -> !contains(value) && !discardedDots.contains(value.getStamp().dot()))) {
       writeIds.remove(INCREMENTS_ID);
     } else if (!named.isEmpty()) {
       writeIds.add(INCREMENTS_ID);
@@ -77,9 +80,7 @@ final class ValueIds {
 
   /** Returns the part of an id that neither a rejoin nor an edit of the value's members changes. */
   static String getStableId(Field value) {
-    return isWrittenWhole(value) || Counters.isAssignment(value.entries().getFirst())
-        ? getWriteId(value)
-        : value.getId();
+    return isWrittenWhole(value) || value.isAssignment() ? getWriteId(value) : value.getId();
   }
 
   boolean containsEqualValue(Field value) {

@@ -31,8 +31,7 @@ final class CounterAssignmentTest {
   void setOfAConflictSurvivesADiscardOfItsCounter(int value) {
     ReadContext context = createConflict();
     siteA.save(builder().discard(FIELD, List.of("counter")), context);
-    assertThatThrownBy(() -> siteA.save(builder().set("count", 2), context))
-        .hasMessageContaining("read the record again");
+    siteA.save(builder().set("count", value), context);
     siteB.save(builder().set("count", value), context);
     assertOnlyValue(value);
   }
@@ -76,41 +75,76 @@ final class CounterAssignmentTest {
     ReadContext context = createConflict();
     siteA.save(builder().set("count", 7), context);
 
-    for (var update : List.of(builder().set("count", 2), builder().form(Map.of("count", 9)))) {
-      assertThatThrownBy(() -> siteA.save(update, context))
-          .hasMessageContaining("read the record again");
-    }
+    assertThatThrownBy(() -> siteA.save(builder().form(Map.of("count", 9)), context))
+        .hasMessageContaining("read the record again");
 
     assertOnlyValue(7);
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void resolutionSurvivesConcurrentRemovals(boolean isSameSite) {
+  @CsvSource({"false,7", "true,7", "false,2", "true,2"})
+  void resolutionSurvivesConcurrentRemovals(boolean isSameSite, int value) {
     ReadContext context = createConflict();
     Replica other = isSameSite ? siteA : siteB;
-    siteA.save(builder().set("count", 7), context);
+    siteA.save(builder().set("count", value), context);
 
     other.save(builder().form(Map.of("count", Value.NULL)), context);
     other.save(builder().unset("count"), context);
     other.write(Mutation.DELETE, context);
     siteA.join(other);
 
-    assertThat(siteA.readFields()).isEqualTo(Value.from(Map.of("count", 7)));
+    assertThat(siteA.readFields()).isEqualTo(Value.from(Map.of("count", value)));
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void differentResolutionsLeaveTheChosenNumbers(boolean isSameSite) {
+  @CsvSource({"false,9", "true,9", "false,2", "true,2"})
+  void differentResolutionsLeaveTheChosenNumbers(boolean isSameSite, int value) {
     ReadContext context = createConflict();
     siteA.save(builder().set("count", 7), context);
-    (isSameSite ? siteA : siteB).save(builder().set("count", 9), context);
+    (isSameSite ? siteA : siteB).save(builder().set("count", value), context);
 
     siteA.join(siteB);
 
     assertThat(siteA.read().conflicts().get(FIELD))
         .map(RecordBody.Candidate::value)
-        .containsExactlyInAnyOrder(Value.of(7), Value.of(9));
+        .containsExactlyInAnyOrder(Value.of(7), Value.of(value));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void discardsOfOneAssignmentEachDoNotLeaveTheirIncrementsAsAValue(boolean isSameSite) {
+    ReadContext first = createConflict();
+    List.of("none", 7, 9).forEach(value -> siteA.save(builder().set("count", value), first));
+    siteA.save(builder().increment("count", 3), null);
+    siteB.join(siteA);
+    ReadContext second = siteA.getContext();
+    List<RecordBody.Candidate> listed = siteA.read().conflicts().get(FIELD);
+
+    siteA.save(builder().discard(FIELD, List.of(listed.get(0).id())), second);
+    (isSameSite ? siteA : siteB)
+        .save(builder().discard(FIELD, List.of(listed.get(1).id())), second);
+    siteA.join(siteB);
+
+    assertThat(siteA.record.toContent().fields().get(FIELD))
+        .map(TypedValue::value)
+        .isEqualTo(Value.from(isSameSite ? List.of("none") : List.of(12, 10, "none")).asList());
+  }
+
+  @Test
+  void salvagedResolutionIncludesBothPartsOfARunThatSpansTheFork() {
+    createConflict();
+    Replica lost = siteA.copy();
+    lost.save(builder().increment("count", 10), null);
+    lost.save(builder().set("count", 12), lost.getContext());
+    lost.save(builder().increment("count", 100), null);
+    siteB.save(builder().increment("count", 1000), null);
+    var fork = new Fork(siteA.actor, 1, Actor.getSalvageActor(siteA.actor));
+
+    RecordDiff renamed = Fork.rename(List.of(fork), lost.record, siteA.record, Map.of());
+    siteA.record = siteA.record.join(siteA.sequences, renamed, fork.rename(lost.sequences));
+    siteA.sequences = siteA.sequences.max(fork.rename(lost.sequences));
+
+    assertOnlyValue(1112);
   }
 
   @Test

@@ -3,7 +3,6 @@ package io.curie.crdt;
 import static io.curie.protocol.Update.builder;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Sets;
 import io.curie.crdt.Mutation.Protection;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
@@ -19,37 +18,39 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
- * Checks random writes of three sites to one field against a plain model: a counter is an assigned
- * number plus the increments that no removal or assignment observed.
- *
- * <p>Each increment is another power of 4, and each assigned number a multiple of a higher one. So
- * a value names its writes, and shows one that counts twice.
+ * Checks random writes of three sites to one field against a plain model: each value of a counter
+ * is an assigned number plus the increments that neither its assignment nor a removal observed.
  */
 final class CounterPropertyTest {
-  private static final int MAX_INCREMENT_COUNT = 28;
-  private static final long ASSIGNMENT_UNIT = 1L << (2 * MAX_INCREMENT_COUNT);
+  private static final int STEP_COUNT = 40;
+
+  /** Each increment is another power of 2 below this, so no two errors cancel out. */
+  private static final long ASSIGNMENT_UNIT = 1L << STEP_COUNT;
 
   private enum Kind {
+    REMOVAL,
+    DISCARD,
     INCREMENT,
     ASSIGNMENT,
     REGISTER
   }
 
-  private record Token(Kind kind, long number) {}
-
-  /** An accepted write. It removes or discards only the tokens of the writes that its read saw. */
+  /** An accepted write. */
   private static final class Operation {
-    final Set<Token> written = new HashSet<>();
-    final Set<Token> removed = new HashSet<>();
-    final Set<Token> discarded = new HashSet<>();
+    final Set<Operation> removed = new HashSet<>();
+    final Set<Operation> discarded = new HashSet<>();
+    Kind kind = Kind.REMOVAL;
+    long amount;
+
+    /** The bits of the increments that an assignment observed and did not remove. */
+    long includedAmounts;
+
     VersionVector dependencies;
-    VersionVector readSequences;
-    boolean isResolution;
     boolean mayBeRefused;
     Delta delta;
 
@@ -92,7 +93,7 @@ final class CounterPropertyTest {
     }
 
     void runSteps() {
-      for (int step = 0; step < 40 && incrementCount < MAX_INCREMENT_COUNT; step++) {
+      for (int step = 0; step < STEP_COUNT; step++) {
         Replica site = chooseElement(sites);
         switch (random.nextInt(4)) {
           case 0 -> site.join(chooseElement(sites));
@@ -136,7 +137,6 @@ final class CounterPropertyTest {
       Replica read = random.nextBoolean() ? usable.getFirst() : chooseElement(usable);
       var operation = new Operation();
       operation.dependencies = site.sequences;
-      operation.readSequences = read.sequences;
       FieldEdit edit = drawEdit(operation, site, read);
       Mutation mutation =
           edit instanceof FieldEdit.Unset && random.nextBoolean()
@@ -149,9 +149,9 @@ final class CounterPropertyTest {
         if (e.getCode() == ErrorCode.TYPE_MISMATCH) {
           assertThat(edit)
               .isInstanceOfAny(FieldEdit.Increment.class, FieldEdit.IdempotentIncrement.class);
-          assertThat(listTokens(listValues(site)))
-              .extracting(Token::kind)
-              .containsOnly(Kind.REGISTER);
+          assertThat(listValues(site))
+              .extracting(TypedValue::type)
+              .containsOnly(TypedValue.Type.PLAIN);
         } else {
           assertThat(e.getCode()).isEqualTo(ErrorCode.PRECONDITION_FAILED);
           assertThat(operation.mayBeRefused && !read.record.equals(site.record))
@@ -162,16 +162,9 @@ final class CounterPropertyTest {
       }
       operations.add(operation);
       log.add(
-          "site=%d sequences=%s read=%s edit=%s written=%s removed=%s discarded=%s result=%s"
+          "site=%d sequences=%s read=%s edit=%s result=%s"
               .formatted(
-                  sites.indexOf(site),
-                  site.sequences,
-                  read.sequences,
-                  edit.getClass().getSimpleName(),
-                  operation.written,
-                  operation.removed,
-                  operation.discarded,
-                  listTokens(listValues(site))));
+                  sites.indexOf(site), site.sequences, read.sequences, edit, listValues(site)));
     }
 
     /** Returns an edit, and stores its meaning in {@code operation}. */
@@ -182,30 +175,30 @@ final class CounterPropertyTest {
       if (values.size() > 1 && random.nextInt(3) > 0) {
         int choice = random.nextInt(5);
         if (choice < 2) {
-          return drawDiscard(operation, read);
+          return drawDiscard(operation, site, read);
         }
         if (choice == 2) {
           Value listed = chooseElement(values.subList(1, values.size())).value();
           if (!listed.equals(values.getFirst().value())) {
-            assignValue(operation, values, listed, hasCounter);
+            assignValue(operation, read, listed, hasCounter);
           }
           return new FieldEdit.FormInput(path, TypedValue.plain(listed));
         }
         Value value = choice == 3 ? number : chooseElement(values).value();
-        assignValue(operation, values, value, hasCounter);
+        assignValue(operation, read, value, hasCounter);
         return new FieldEdit.SetValue(path, value);
       }
       int choice = random.nextInt(10);
       if (choice == 0) {
-        operation.removed.addAll(listTokens(values));
+        operation.removed.addAll(listLiveWrites(read));
         return new FieldEdit.Unset(path);
       }
       if (choice <= 3) {
-        assignValue(operation, values, number, hasCounter || values.isEmpty());
+        assignValue(operation, read, number, hasCounter || values.isEmpty());
         return new FieldEdit.Put(path, toCounter(number), false);
       }
       if (choice <= 6 && !hasCounter) {
-        assignValue(operation, values, number, false);
+        assignValue(operation, read, number, false);
         return new FieldEdit.SetValue(path, number);
       }
       if (choice <= 5) {
@@ -216,7 +209,8 @@ final class CounterPropertyTest {
             : new FieldEdit.FormInput(path, TypedValue.plain(edited));
       }
       if (choice == 6) {
-        operation.written.addAll(listTokens(List.of(TypedValue.plain(number))));
+        operation.kind = Kind.REGISTER;
+        operation.amount = number.asLong();
         return new FieldEdit.Put(path, TypedValue.plain(number), true);
       }
       return choice == 7
@@ -224,34 +218,44 @@ final class CounterPropertyTest {
           : new FieldEdit.Increment(path, drawAmount(operation));
     }
 
-    private void assignValue(
-        Operation operation, List<TypedValue> values, Value number, boolean isCounter) {
+    private void assignValue(Operation operation, Replica read, Value number, boolean isCounter) {
+      List<TypedValue> values = listValues(read);
       TypedValue value = isCounter ? toCounter(number) : TypedValue.plain(number);
       if (values.equals(List.of(value))) {
         return;
       }
-      if (isCounter && values.contains(value)) {
-        operation.isResolution = true;
-        operation.mayBeRefused = true;
-        for (Token token : Sets.difference(listTokens(values), listTokens(List.of(value)))) {
-          (token.kind == Kind.REGISTER ? operation.removed : operation.discarded).add(token);
-        }
-      } else {
-        operation.removed.addAll(listTokens(values));
-        operation.written.addAll(listTokens(List.of(value)));
+      operation.kind = isCounter ? Kind.ASSIGNMENT : Kind.REGISTER;
+      operation.amount = number.asLong();
+      operation.removed.addAll(listLiveWrites(read));
+      if (values.contains(value)) {
+        operation.includedAmounts = sumIncrements(listLiveWrites(read));
+        operation.removed.removeIf(write -> write.kind == Kind.INCREMENT);
       }
     }
 
-    private FieldEdit drawDiscard(Operation operation, Replica read) {
+    private FieldEdit drawDiscard(Operation operation, Replica site, Replica read) {
       List<TypedValue> values = listValues(read);
       List<TypedValue> shuffled = new ArrayList<>(values);
       Collections.shuffle(shuffled, random);
-      int namedCount = random.nextInt(1, values.size());
-      List<TypedValue> named = shuffled.subList(0, namedCount);
-      operation.isResolution = true;
+      List<TypedValue> named = shuffled.subList(0, random.nextInt(1, values.size()));
+      operation.kind = Kind.DISCARD;
       operation.mayBeRefused = true;
-      operation.discarded.addAll(listTokens(named));
-      operation.discarded.removeAll(listTokens(shuffled.subList(namedCount, values.size())));
+      List<Operation> live = listLiveWrites(read);
+      live.stream()
+          .filter(
+              write -> write.kind != Kind.INCREMENT && named.contains(computeValue(write, live)))
+          .forEach(operation.discarded::add);
+      List<Operation> suppressed = new ArrayList<>(listStoredWrites(site));
+      suppressed.removeAll(listLiveWrites(site));
+      if (named.stream().anyMatch(value -> value.type() == TypedValue.Type.COUNTER)
+          && live.stream()
+              .filter(write -> write.kind == Kind.ASSIGNMENT)
+              .allMatch(
+                  write -> operation.discarded.contains(write) || suppressed.contains(write))) {
+        live.stream()
+            .filter(write -> write.kind == Kind.INCREMENT)
+            .forEach(operation.discarded::add);
+      }
       var candidates = read.read().conflicts().get(path);
       return new FieldEdit.Discard(
           path, named.stream().map(value -> candidates.get(values.indexOf(value)).id()).toList());
@@ -260,39 +264,38 @@ final class CounterPropertyTest {
     /** Repeats an idempotent increment that {@code site} lacks, if there is one. */
     private FieldEdit drawIdempotentIncrement(Operation operation, Replica site) {
       for (long amount : idempotentAmounts) {
-        Set<Token> tokens = listTokens(List.of(toCounter(Value.of(amount))));
-        if (listKnownOperations(site).stream().noneMatch(each -> each.written.equals(tokens))) {
-          operation.written.addAll(tokens);
+        if (listKnownOperations(site).stream().noneMatch(each -> each.amount == amount)) {
+          operation.kind = Kind.INCREMENT;
+          operation.amount = amount;
           return new FieldEdit.IdempotentIncrement(path, amount, 1);
         }
       }
       idempotentAmounts.add(drawAmount(operation));
-      return new FieldEdit.IdempotentIncrement(path, idempotentAmounts.getLast(), 1);
+      return new FieldEdit.IdempotentIncrement(path, operation.amount, 1);
     }
 
     private long drawAmount(Operation operation) {
-      operation.written.add(new Token(Kind.INCREMENT, incrementCount));
-      return 1L << (2 * incrementCount++);
+      operation.kind = Kind.INCREMENT;
+      operation.amount = 1L << incrementCount++;
+      return operation.amount;
     }
 
     private void checkSite(Replica site) {
-      List<Operation> known = listKnownOperations(site);
+      List<Operation> live = listLiveWrites(site);
+      boolean isAssigned = live.stream().anyMatch(write -> write.kind == Kind.ASSIGNMENT);
       List<TypedValue> values = listValues(site);
-      Set<Token> visible = listTokens(values);
-      Set<Token> kept = listSurvivors(known, each -> Sets.union(each.removed, each.discarded));
-      Set<Token> live = listSurvivors(known, each -> each.removed);
-      assertThat(Sets.difference(kept, visible)).as("lost tokens at %s", site.sequences).isEmpty();
-      assertThat(Sets.difference(visible, hasConcurrentResolutions(known) ? live : kept))
-          .as("tokens that returned at %s", site.sequences)
-          .isEmpty();
-      if (known.stream().allMatch(each -> each.removed.isEmpty())) {
-        assertThat(visible.isEmpty()).as("discards left no value").isEqualTo(live.isEmpty());
-      }
-      Set<Token> increments = Sets.filter(visible, token -> token.kind == Kind.INCREMENT);
       assertThat(values)
-          .doesNotHaveDuplicates()
-          .filteredOn(value -> value.type() == TypedValue.Type.COUNTER)
-          .allMatch(value -> listTokens(List.of(value)).containsAll(increments));
+          .as("values at %s", site.sequences)
+          .containsExactlyInAnyOrderElementsOf(
+              live.stream()
+                  .filter(write -> write.kind != Kind.INCREMENT || !isAssigned)
+                  .map(write -> computeValue(write, live))
+                  .collect(Collectors.toSet()));
+      if (listKnownOperations(site).stream().allMatch(each -> each.removed.isEmpty())) {
+        assertThat(live.isEmpty())
+            .as("discards left no value")
+            .isEqualTo(listStoredWrites(site).isEmpty());
+      }
       if (site.record.isPresent()) {
         assertThat(site.record.hasConflicts())
             .isEqualTo(values.size() > 1 || site.read().deletedConcurrently());
@@ -325,28 +328,67 @@ final class CounterPropertyTest {
       }
     }
 
-    private static Set<Token> listSurvivors(
-        List<Operation> known, Function<Operation, Set<Token>> getRemoved) {
-      Set<Token> survivors = new HashSet<>();
-      for (Operation write : known) {
-        for (Token token : write.written) {
-          if (known.stream()
-              .noneMatch(
-                  other ->
-                      write.isKnownTo(other.readSequences)
-                          && getRemoved.apply(other).contains(token))) {
-            survivors.add(token);
-          }
-        }
-      }
-      return survivors;
+    private static TypedValue computeValue(Operation write, List<Operation> live) {
+      return switch (write.kind) {
+        case INCREMENT -> toCounter(Value.of(sumIncrements(live)));
+        case ASSIGNMENT ->
+            toCounter(Value.of(write.amount + (sumIncrements(live) & ~write.includedAmounts)));
+        default -> TypedValue.plain(Value.of(write.amount));
+      };
     }
 
-    private static boolean hasConcurrentResolutions(List<Operation> known) {
-      List<Operation> resolutions = known.stream().filter(each -> each.isResolution).toList();
-      return IntStream.range(1, resolutions.size())
-          .anyMatch(
-              index -> !resolutions.get(index - 1).isKnownTo(resolutions.get(index).dependencies));
+    /** The copies of an idempotent increment have the same bit. */
+    private static long sumIncrements(List<Operation> writes) {
+      return writes.stream()
+          .filter(write -> write.kind == Kind.INCREMENT)
+          .mapToLong(write -> write.amount)
+          .reduce(0, (left, right) -> left | right);
+    }
+
+    private List<Operation> listStoredWrites(Replica site) {
+      List<Operation> known = listKnownOperations(site);
+      List<Operation> writes = new ArrayList<>(known);
+      known.forEach(each -> writes.removeAll(each.removed));
+      writes.removeIf(write -> write.kind == Kind.REMOVAL || write.kind == Kind.DISCARD);
+      return writes;
+    }
+
+    /** Only concurrent discards may restore a write. The record tells which ones they did. */
+    private List<Operation> listLiveWrites(Replica site) {
+      List<Operation> discards =
+          listKnownOperations(site).stream().filter(each -> each.kind == Kind.DISCARD).toList();
+      boolean hasConcurrentDiscards =
+          IntStream.range(1, discards.size())
+              .anyMatch(
+                  index -> !discards.get(index - 1).isKnownTo(discards.get(index).dependencies));
+      return listStoredWrites(site).stream()
+          .filter(
+              write ->
+                  discards.stream().noneMatch(discard -> discard.discarded.contains(write))
+                      || (hasConcurrentDiscards && isVisible(write.delta.getDot(), site)))
+          .toList();
+    }
+
+    private boolean isVisible(Dot dot, Replica site) {
+      boolean isVisible = false;
+      for (Entry entry : site.record.openReader().list(EntryKey.encodePath(path))) {
+        if (entry.getKind() != EntryKey.COUNTER) {
+          isVisible |= entry.getDot().equals(dot);
+        } else if (Counters.getRunOwner(entry) == dot.actor()
+            && Counters.getRun(entry).sequence() <= dot.sequence()
+            && dot.sequence() <= Counters.getLastSequence(entry)
+            && Counters.isContinuable(entry) == isContinuable(dot)) {
+          isVisible = entry.isTotal();
+        }
+      }
+      return isVisible;
+    }
+
+    private boolean isContinuable(Dot dot) {
+      return operations.stream()
+          .filter(each -> each.delta.getDot().equals(dot))
+          .flatMap(each -> each.delta.getEntries().stream())
+          .anyMatch(entry -> entry.isTotal() && Counters.isContinuable(entry));
     }
 
     private List<Operation> listKnownOperations(Replica site) {
@@ -357,25 +399,6 @@ final class CounterPropertyTest {
       return site.record.isPresent()
           ? site.record.toContent().fields().getOrDefault(path, List.of())
           : List.of();
-    }
-
-    private static Set<Token> listTokens(List<TypedValue> values) {
-      Set<Token> tokens = new HashSet<>();
-      for (TypedValue value : values) {
-        long number = value.value().asLong();
-        if (number / ASSIGNMENT_UNIT != 0) {
-          Kind kind = value.type() == TypedValue.Type.COUNTER ? Kind.ASSIGNMENT : Kind.REGISTER;
-          tokens.add(new Token(kind, number / ASSIGNMENT_UNIT));
-        }
-        for (long bits = number % ASSIGNMENT_UNIT; bits != 0; bits &= bits - 1) {
-          int bit = Long.numberOfTrailingZeros(bits);
-          if (bit % 2 != 0) {
-            throw new AssertionError("increment=" + bit / 2 + " does not count once");
-          }
-          tokens.add(new Token(Kind.INCREMENT, bit / 2));
-        }
-      }
-      return tokens;
     }
 
     private static TypedValue toCounter(Value number) {

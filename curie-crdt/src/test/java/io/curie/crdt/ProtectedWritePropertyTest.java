@@ -235,6 +235,76 @@ final class ProtectedWritePropertyTest {
   }
 
   @Test
+  void resolvingSetKeepsItsWholeValueAgainstAnyOtherResolution() {
+    forEachRecord(
+        (history, replica) ->
+            replica
+                .read()
+                .conflicts()
+                .forEach(
+                    (path, candidates) -> {
+                      Random random = history.random;
+                      Replica site = replica.copy();
+                      Replica other =
+                          random.nextBoolean()
+                              ? site
+                              : new Replica((Actor.getSite(site.actor) + 1) % 5);
+                      other.join(site);
+                      Candidate otherChoice = candidates.get(random.nextInt(candidates.size()));
+                      other.save(
+                          switch (random.nextInt(3)) {
+                            case 0 -> discardOthers(path, candidates, otherChoice);
+                            case 1 -> Update.builder().set(path, otherChoice.value());
+                            default -> Update.builder().unset(path);
+                          },
+                          replica.getContext());
+                      Value value = candidates.get(random.nextInt(candidates.size())).value();
+                      if (tryWrite(
+                          () ->
+                              site.save(Update.builder().set(path, value), replica.getContext()))) {
+                        site.join(other);
+                        assertThat(listLeaves(site.read())).containsAll(listLeaves(path, value));
+                      }
+                    }));
+  }
+
+  private static Set<Map.Entry<FieldPath, Object>> listLeaves(RecordBody body) {
+    Set<Map.Entry<FieldPath, Object>> leaves = new HashSet<>();
+    body.fields()
+        .members()
+        .forEach((name, value) -> leaves.addAll(listLeaves(FieldPath.of(name), value)));
+    body.conflicts()
+        .forEach(
+            (path, candidates) ->
+                candidates.forEach(each -> leaves.addAll(listLeaves(path, each.value()))));
+    return leaves;
+  }
+
+  /**
+   * Ignores what a set or counter does not keep: the order of elements, and the text of a number.
+   */
+  private static Set<Map.Entry<FieldPath, Object>> listLeaves(FieldPath path, Value value) {
+    Map<FieldPath, List<TypedValue>> fields = new HashMap<>();
+    RecordContent.addLeaves(path, TypedValue.plain(value), fields);
+    Set<Map.Entry<FieldPath, Object>> leaves = new HashSet<>();
+    fields.forEach(
+        (leafPath, values) -> {
+          Value leaf = values.getFirst().value();
+          for (Value element : leaf instanceof Value.ArrayValue ? leaf.asList() : List.of(leaf)) {
+            if (element.isScalar()) {
+              leaves.add(
+                  Map.entry(
+                      leafPath,
+                      element instanceof Value.NumberValue number
+                          ? number.toBigDecimal().stripTrailingZeros()
+                          : element));
+            }
+          }
+        });
+    return leaves;
+  }
+
+  @Test
   void deltasAndJoinsOfProtectedWritesConverge() {
     forEachRecord(
         (history, _) -> {
