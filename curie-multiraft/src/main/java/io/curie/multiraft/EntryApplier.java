@@ -29,7 +29,9 @@ final class EntryApplier<R> {
   /** The class of the applied entry for which the state machine has work left. */
   private @Nullable WorkClass unfinishedClass;
 
-  /** {@code onApplicable} runs when the next entry no longer waits for the disk. */
+  private boolean isContinuationWaiting;
+
+  /** {@code onApplicable} runs when the next entry no longer waits for another thread. */
   EntryApplier(
       GroupReplica<R> replica,
       StoredReplica stored,
@@ -61,16 +63,24 @@ final class EntryApplier<R> {
 
   /** Applies one committed entry, or a part of a large one, and continues while {@code hasTime}. */
   void applyEntries(BooleanSupplier hasTime) {
+    applyEntries(hasTime, /* mayWait= */ true);
+  }
+
+  /** With {@code mayWait}, it returns when the state machine needs another thread's result. */
+  void applyEntries(BooleanSupplier hasTime, boolean mayWait) {
     while (canApplyEntry()) {
       long startNanos = clock.getMonotonicNanos();
       WorkClass workClass = unfinishedClass;
       if (workClass == null || mayNextEntryOvertake()) {
+        if (mayWait && !prepareNextEntry()) {
+          return;
+        }
         workClass = applyNextEntry();
         if (unfinishedClass == null && replica.getStateMachine().hasUnfinishedCommand()) {
           unfinishedClass = workClass;
         }
       } else {
-        replica.getStateMachine().continueCommand(() -> hasNextEntry() && hasTime.getAsBoolean());
+        continueEntry(() -> hasNextEntry() && hasTime.getAsBoolean(), mayWait);
         unfinishedClass = replica.getStateMachine().hasUnfinishedCommand() ? workClass : null;
       }
       grantor.chargeEntry(stored.appliedIndex, workClass, clock.getMonotonicNanos() - startNanos);
@@ -86,7 +96,10 @@ final class EntryApplier<R> {
   }
 
   boolean canApplyEntry() {
-    return replica.hasState() && (unfinishedClass != null || hasNextEntry());
+    return replica.hasState()
+        && (unfinishedClass == null
+            ? hasNextEntry()
+            : !isContinuationWaiting || mayNextEntryOvertake());
   }
 
   /** Returns the number of entries that are committed, but not completely applied yet. */
@@ -133,6 +146,30 @@ final class EntryApplier<R> {
     while (!proposals.isEmpty() && proposals.getLast().index > index) {
       proposals.removeLast().listener.onUnknown();
     }
+  }
+
+  private boolean prepareNextEntry() {
+    Entry next = raft.getLog().getEntry(stored.appliedIndex + 1);
+    boolean isPrepared =
+        next.type() != Entry.Type.COMMAND
+            || replica.getStateMachine().prepareCommand(next.data(), () -> finishLoad(next));
+    if (!isPrepared) {
+      loadingEntries.add(next);
+    }
+    return isPrepared;
+  }
+
+  private void continueEntry(BooleanSupplier hasTime, boolean mayWait) {
+    if (mayWait) {
+      isContinuationWaiting = !replica.getStateMachine().continueCommand(hasTime, this::finishWait);
+    } else {
+      replica.getStateMachine().continueCommand(hasTime);
+    }
+  }
+
+  private void finishWait() {
+    isContinuationWaiting = false;
+    onApplicable.run();
   }
 
   private void finishLoad(Entry entry) {

@@ -113,7 +113,7 @@ final class LogReplay {
         && replica.applier.canApplyEntry()
         && !log.areBuffersFull()
         && !(log.isStoreBehind() && replica.applier.isNextEntryBlocked())) {
-      replica.applier.applyEntries(() -> false);
+      replica.applier.applyEntries(() -> false, /* mayWait= */ false);
     }
     replica.raft.getLog().compact(replica.getAppliedIndex());
   }

@@ -19,6 +19,15 @@ public interface StateMachine<R> {
     onLoaded.run();
   }
 
+  /**
+   * Precedes the {@link #apply} of {@code command}, except in a replay or a salvage. If it returns
+   * false, the state machine has passed work to another thread, and runs {@code onPrepared} after
+   * this call. The call is then repeated.
+   */
+  default boolean prepareCommand(byte[] command, Runnable onPrepared) {
+    return true;
+  }
+
   /** Returns the class that the time to apply {@code command} is charged to. */
   default WorkClass getWorkClass(byte[] command) {
     return WorkClass.LOG_APPLY;
@@ -55,6 +64,14 @@ public interface StateMachine<R> {
 
   /** Does a part of the unfinished command's work, and further parts while {@code hasTime}. */
   default void continueCommand(BooleanSupplier hasTime) {}
+
+  /**
+   * Like {@link #continueCommand(BooleanSupplier)}, but may wait as {@link #prepareCommand} does.
+   */
+  default boolean continueCommand(BooleanSupplier hasTime, Runnable onPrepared) {
+    continueCommand(hasTime);
+    return true;
+  }
 
   /**
    * Reports a change of {@link Group#isLeader}. Before it reports true, every entry that any leader

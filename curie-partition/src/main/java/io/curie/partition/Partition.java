@@ -6,7 +6,7 @@ import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.leader.WriteHolds;
 import io.curie.partition.state.ApplyResult;
-import io.curie.partition.state.WriteCommand;
+import io.curie.partition.state.EncodedWrite;
 import io.curie.partition.stream.BranchTip;
 import io.curie.records.RecordBatch;
 import io.curie.storage.StoreReader;
@@ -45,7 +45,7 @@ public interface Partition {
   }
 
   /** Replicates and applies {@code command} if this replica is the leader. */
-  void write(WriteCommand command, Consumer<ApplyResult> callback);
+  void write(EncodedWrite command, Consumer<ApplyResult> callback);
 
   /**
    * Waits until this replica, leader or follower, holds every change to {@code key} that was

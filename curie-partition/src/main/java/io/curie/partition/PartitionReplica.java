@@ -20,11 +20,12 @@ import io.curie.partition.scrub.ReplicaScrub;
 import io.curie.partition.state.ApplyResult;
 import io.curie.partition.state.Command;
 import io.curie.partition.state.DetachedWrites;
+import io.curie.partition.state.EncodedWrite;
 import io.curie.partition.state.PartitionSnapshot;
 import io.curie.partition.state.PartitionState;
 import io.curie.partition.state.PartitionView;
+import io.curie.partition.state.PlanPool;
 import io.curie.partition.state.SalvagedRemovals;
-import io.curie.partition.state.WriteCommand;
 import io.curie.partition.stream.BranchTip;
 import io.curie.protocol.ErrorCode;
 import io.curie.records.RecordBatch;
@@ -40,6 +41,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Connects a partition's Raft group to its state, its reads and, while it leads, its leader. */
@@ -48,6 +50,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
   private static final long IDEMPOTENCY_PERIOD_NANOS = Duration.ofSeconds(630).toNanos();
 
   private final ShardServices services;
+  private final PlanPool plans;
   private final Group<Optional<ApplyResult>> group;
   private final int partition;
   private final Runnable releaseReads;
@@ -70,9 +73,11 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
 
   PartitionReplica(
       ShardServices services,
+      PlanPool plans,
       Group<Optional<ApplyResult>> group,
       Consumer<PartitionReplica> onClosed) {
     this.services = services;
+    this.plans = plans;
     this.group = group;
     this.onClosed = onClosed;
     partition = group.getId();
@@ -169,8 +174,16 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
   }
 
   @Override
+  public boolean prepareCommand(byte[] command, Runnable onPrepared) {
+    return state.planCommand(command, plans, onPrepared);
+  }
+
+  @Override
   public Optional<ApplyResult> apply(byte[] bytes) {
-    Command command = Command.fromBytes(bytes);
+    if (!group.hasState()) {
+      state.cancelPlans();
+    }
+    Command command = state.decodeCommand(bytes);
     isInReplacedSuffix |=
         command instanceof Command.Advance(Epoch next, _)
             && !group.hasState()
@@ -231,8 +244,19 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
 
   @Override
   public void continueCommand(BooleanSupplier hasTime) {
+    runPart(() -> state.continueCommand(hasTime));
+  }
+
+  @Override
+  public boolean continueCommand(BooleanSupplier hasTime, Runnable onPrepared) {
+    runPart(() -> state.continueCommand(hasTime, plans, onPrepared));
+    return !state.isAwaitingPlan();
+  }
+
+  /** Runs {@code part}, which returns the number of deltas that it has merged. */
+  private void runPart(IntSupplier part) {
     long startNanos = getNowNanos();
-    int deltaCount = state.continueCommand(hasTime);
+    int deltaCount = part.getAsInt();
     if (leader != null && deltaCount > 0) {
       leader.recordMerge(deltaCount, getNowNanos() - startNanos);
     }
@@ -341,11 +365,11 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
   }
 
   @Override
-  public void write(WriteCommand command, Consumer<ApplyResult> callback) {
+  public void write(EncodedWrite command, Consumer<ApplyResult> callback) {
     group.awaitElection(() -> writeIfLeader(command, callback));
   }
 
-  private void writeIfLeader(WriteCommand command, Consumer<ApplyResult> callback) {
+  private void writeIfLeader(EncodedWrite command, Consumer<ApplyResult> callback) {
     if (group.isBlockedByFullDisk()) {
       callback.accept(
           ApplyResult.reject(
@@ -463,6 +487,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
   private void closeState() {
     if (!isCleared) {
       isCleared = true;
+      state.cancelPlans();
       stopLeading();
       catchUpSource.setPins(List.of());
       readGate.close();

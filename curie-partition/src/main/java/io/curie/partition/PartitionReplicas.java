@@ -12,6 +12,7 @@ import io.curie.partition.purge.Purger;
 import io.curie.partition.scrub.ReplicaScrub;
 import io.curie.partition.scrub.ScrubDigest;
 import io.curie.partition.state.PartitionView;
+import io.curie.partition.state.PlanPool;
 import io.curie.partition.stream.StreamMessage.Status;
 import io.curie.runtime.Address;
 import io.curie.runtime.Environment;
@@ -34,6 +35,7 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
   private static final int MAX_HOP_COUNT = 2;
 
   private final ShardServices services;
+  private final PlanPool plans;
   private final @Nullable PartitionReplica[] replicasByPartition;
   private final Map<Integer, PartitionReplica> replicas = new TreeMap<>();
 
@@ -44,6 +46,7 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
   public PartitionReplicas(ShardServices services, Supplier<List<StoppedReplica>> groupStopper) {
     this.groupStopper = groupStopper;
     this.services = services;
+    plans = new PlanPool(services.environment().worker());
     services
         .records()
         .getTagSweep()
@@ -71,6 +74,7 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
     var replica =
         new PartitionReplica(
             services,
+            plans,
             group.withResultType(),
             closed -> {
               if (replicas.remove(partition, closed)) {

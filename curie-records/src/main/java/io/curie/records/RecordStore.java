@@ -13,6 +13,7 @@ import io.curie.storage.StoreReader;
 import io.curie.storage.StoreTable;
 import io.curie.storage.ValueCache;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -135,6 +136,16 @@ public final class RecordStore {
    * record gets them too. Otherwise the row and the indexes change only once for all of them.
    */
   public CrdtRecord apply(int partition, RecordKey key, CrdtRecord before, List<Delta> deltas) {
+    return apply(partition, key, before, deltas, null);
+  }
+
+  /** As above, with the results of {@code planned} that are still valid. */
+  public CrdtRecord apply(
+      int partition,
+      RecordKey key,
+      CrdtRecord before,
+      List<Delta> deltas,
+      @Nullable PlannedChange planned) {
     if (!deltas.isEmpty() && prepared.contains(partition, key)) {
       CrdtRecord next = before;
       for (Delta delta : deltas) {
@@ -145,7 +156,8 @@ public final class RecordStore {
       }
       return next;
     }
-    CrdtRecord after = before.applyAll(deltas);
+    PlannedChange plan = planned != null && planned.isFor(before, deltas) ? planned : null;
+    CrdtRecord after = plan == null ? before.applyAll(deltas) : plan.after;
     if (after.equals(before)) {
       return before;
     }
@@ -155,8 +167,20 @@ public final class RecordStore {
     if (!rows.tryAppend(storeKey, key, before, after, deltas, false)) {
       rows.replace(storeKey, key, before, after);
     }
-    derived.update(storeKey, before, after);
+    if (plan != null && plan.derivedChange.layouts().equals(getIndexes().listLayouts(storeKey))) {
+      derived.applyChange(storeKey, plan.derivedChange);
+    } else {
+      derived.update(storeKey, before, after);
+    }
     return after;
+  }
+
+  /** Returns a thread-safe function that plans an {@link #apply} to {@code before}. */
+  public Function<List<Delta>, PlannedChange> createPlanner(
+      int partition, RecordKey key, CrdtRecord before) {
+    byte[] storeKey = RecordKeys.encode(partition, key);
+    List<IndexLayout> layouts = getIndexes().listLayouts(storeKey);
+    return deltas -> new PlannedChange(derived, layouts, storeKey, before, deltas);
   }
 
   /** Replaces the record, and its prepared version, with their results of {@code function}. */

@@ -10,8 +10,29 @@ public record Environment(
     Clock clock,
     Scheduler scheduler,
     RandomGenerator random,
-    Network network) {
+    Network network,
+    Worker worker) {
+  /** Creates the environment of a host without a second thread. */
+  public Environment(
+      Address address,
+      ClusterConfig cluster,
+      Tuning tuning,
+      Clock clock,
+      Scheduler scheduler,
+      RandomGenerator random,
+      Network network) {
+    this(
+        address,
+        cluster,
+        tuning,
+        clock,
+        scheduler,
+        random,
+        network,
+        new Worker(Worker.LARGE_INPUT_BYTES, Runnable::run, task -> scheduler.defer(task)));
+  }
+
   public Environment withNetwork(Network newNetwork) {
-    return new Environment(address, cluster, tuning, clock, scheduler, random, newNetwork);
+    return new Environment(address, cluster, tuning, clock, scheduler, random, newNetwork, worker);
   }
 }

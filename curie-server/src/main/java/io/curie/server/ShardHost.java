@@ -53,7 +53,8 @@ final class ShardHost implements Backend {
             loop,
             loop.getScheduler(),
             random,
-            network);
+            network,
+            loop.getWorker());
     var log = new WriteAheadLog(storage.logDisk(), WriteAheadLog.DEFAULT_SEGMENT_BYTES, random);
     var caches =
         CacheBudget.forShard(memory, config.getCacheBytes(), config.cluster().shardCount());

@@ -8,6 +8,8 @@ import io.curie.partition.Freshness;
 import io.curie.partition.Partition;
 import io.curie.partition.leader.WriteHolds;
 import io.curie.partition.state.ApplyResult;
+import io.curie.partition.state.Command;
+import io.curie.partition.state.EncodedWrite;
 import io.curie.partition.state.WriteCommand;
 import io.curie.partition.stream.BranchTip;
 import io.curie.protocol.CurieException;
@@ -102,7 +104,8 @@ final class FakeGroup {
     }
 
     @Override
-    public void write(WriteCommand command, Consumer<ApplyResult> callback) {
+    public void write(EncodedWrite encoded, Consumer<ApplyResult> callback) {
+      WriteCommand command = ((Command.Write) Command.fromBytes(encoded.toLogEntry(0))).write();
       site.proposalCount++;
       if (!isLeader()) {
         callback.accept(new ApplyResult.NotLeader());

@@ -2,6 +2,7 @@ package io.curie.simulator;
 
 import io.curie.runtime.ClusterConfig;
 import io.curie.runtime.Tuning;
+import io.curie.runtime.Worker;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.List;
  * @param remoteDelayNanos the least one-way delay between sites
  * @param syncNanos the greatest duration of an operation on a healthy disk
  * @param hasUncachedData whether requests load their records from the disk in the background
+ * @param largeInputBytes the size from which a shard passes work to its {@link Worker}
  */
 record ClusterSettings(
     int siteCount,
@@ -25,7 +27,8 @@ record ClusterSettings(
     long remoteDelayNanos,
     long syncNanos,
     CostModel costs,
-    boolean hasUncachedData) {
+    boolean hasUncachedData,
+    long largeInputBytes) {
 
   /** Returns settings with 80 ms round trips between sites and fast disks. */
   static ClusterSettings of(
@@ -40,7 +43,8 @@ record ClusterSettings(
         40_000_000,
         1_500_000,
         CostModel.FREE,
-        /* hasUncachedData= */ true);
+        /* hasUncachedData= */ true,
+        Worker.LARGE_INPUT_BYTES);
   }
 
   ClusterSettings withCosts(CostModel newCosts) {
@@ -63,7 +67,8 @@ record ClusterSettings(
         remoteDelayNanos,
         syncNanos,
         newCosts,
-        isUncached);
+        isUncached,
+        largeInputBytes);
   }
 
   /** Returns random settings. Small clusters are likelier, because they are cheaper to run. */
@@ -90,7 +95,8 @@ record ClusterSettings(
         random.nextLogUniform(2_000_000, 80_000_000),
         random.nextLogUniform(500_000, 15_000_000),
         random.nextBoolean(0.5) ? CostModel.of(random.nextLogUniform(2, 20)) : CostModel.FREE,
-        /* hasUncachedData= */ random.nextBoolean(0.3));
+        /* hasUncachedData= */ random.nextBoolean(0.3),
+        tuning.chunkBytes());
   }
 
   /** A simulation may add one site. */

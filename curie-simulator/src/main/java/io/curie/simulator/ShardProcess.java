@@ -1,5 +1,6 @@
 package io.curie.simulator;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
@@ -10,6 +11,7 @@ import io.curie.runtime.Message;
 import io.curie.runtime.Network;
 import io.curie.runtime.Scheduler;
 import io.curie.runtime.Tuning;
+import io.curie.runtime.Worker;
 import io.curie.runtime.memory.CacheBudget;
 import io.curie.shard.MessageCodec;
 import io.curie.shard.Shard;
@@ -27,6 +29,7 @@ import java.util.function.Consumer;
 final class ShardProcess implements Clock, Network {
   private static final int SEGMENT_BYTES = 64 * Disk.BLOCK_BYTES;
   private static final long MAX_WAKE_UP_DELAY_NANOS = 50_000;
+  private static final long MAX_WORKER_DELAY_NANOS = 200_000;
 
   private final SimulatedCluster cluster;
   private final SimulatedNode node;
@@ -71,7 +74,18 @@ final class ShardProcess implements Clock, Network {
     chargedStoreNanos = getStoreNanos();
     Tuning tuning = cluster.getSettings().tuning();
     var environment =
-        new Environment(address, cluster.getConfig(), tuning, this, scheduler, random, this);
+        new Environment(
+            address,
+            cluster.getConfig(),
+            tuning,
+            this,
+            scheduler,
+            random,
+            this,
+            new Worker(
+                cluster.getSettings().largeInputBytes(),
+                ShardProcess::runOnWorkerThread,
+                this::completeWorkerTask));
     var log = new WriteAheadLog(disk, SEGMENT_BYTES, random);
     shard = new Shard(environment, log, store, new CacheBudget(cluster.getRecordCacheBytes(), 0));
     execute(() -> shard.start(node.toString(), _ -> false));
@@ -132,6 +146,16 @@ final class ShardProcess implements Clock, Network {
             execute(completion);
           }
         });
+  }
+
+  /** Waits for {@code task}, so that a run stays deterministic. */
+  private static void runOnWorkerThread(Runnable task) {
+    Uninterruptibles.joinUninterruptibly(Thread.startVirtualThread(task));
+  }
+
+  private void completeWorkerTask(Runnable completion) {
+    events.schedule(
+        getBusyNanos() + random.nextLong(MAX_WORKER_DELAY_NANOS), () -> execute(completion));
   }
 
   @Override

@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Measures a step's work by its allocations, which unlike its time do not depend on the machine.
@@ -26,9 +25,6 @@ final class LargeUpdateStepTest {
   private long maxStepBytes;
 
   @Test
-  @ExpectedToFail(
-      value = "an update is evaluated and applied in one step, which stalls its shard",
-      withExceptions = AssertionError.class)
   void largeUpdateIsAppliedInSteps() {
     var sites = new ScriptedCluster(1, 1, Tuning.DEFAULT);
     Map<String, Integer> members =
@@ -49,6 +45,7 @@ final class LargeUpdateStepTest {
             },
             Duration.ofSeconds(30));
 
+    assertThat(responses).singleElement().isInstanceOf(Response.Written.class);
     assertThat(maxStepBytes).isLessThan(16 << 20);
   }
 

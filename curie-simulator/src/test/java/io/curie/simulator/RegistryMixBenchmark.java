@@ -1,6 +1,7 @@
 package io.curie.simulator;
 
 import io.curie.runtime.Tuning;
+import io.curie.runtime.Worker;
 import io.curie.shard.rpc.RequestMessage;
 import io.curie.simulator.RegistryLoad.Operation;
 import java.time.Duration;
@@ -31,7 +32,8 @@ final class RegistryMixBenchmark {
             40_000_000,
             1_500_000,
             CostModel.of(2),
-            /* hasUncachedData= */ false);
+            /* hasUncachedData= */ false,
+            Worker.LARGE_INPUT_BYTES);
     var cluster = new SimulatedCluster(1, settings);
     cluster.setRecordCacheBytes(32 << 20); // It also sizes the term logs.
     var load = new RegistryLoad(cluster, CASE_COUNT);

@@ -13,6 +13,7 @@ import io.curie.protocol.ByteWriter;
 import io.curie.records.JoinBatch;
 import io.curie.records.JoinPlans;
 import io.curie.records.KeyedJoin;
+import io.curie.records.PlannedChange;
 import io.curie.records.PreparedRecords;
 import io.curie.records.RecordJoin;
 import io.curie.records.RecordStore;
@@ -298,10 +299,15 @@ public final class StagedRows implements StagedRowsView {
 
   /** Like {@link #read}, but makes that the stored record. It must precede each change to it. */
   public CrdtRecord readForUpdate(RecordKey key) {
+    return readForUpdate(key, records.getForUpdate(partition, key));
+  }
+
+  /** As above, if the caller has the result of {@link RecordStore#getForUpdate}. */
+  public CrdtRecord readForUpdate(RecordKey key, CrdtRecord stored) {
     if (catchUpId != 0 && !transfer.isComplete()) {
       recentChanges.recordChange(key, getLogicalTime());
     }
-    CrdtRecord stored = records.getForUpdate(partition, key);
+
     Version1Rows rows = isAdmitted ? version1Rows : null;
     CrdtRecord joined = rows == null ? null : rows.join(key, stored);
     if (rows == null || joined == null) {
@@ -329,7 +335,8 @@ public final class StagedRows implements StagedRowsView {
   }
 
   /** Applies {@code keyDeltas} as {@link RecordStore#apply} does, but once to each version. */
-  public CrdtRecord applyDeltas(RecordKey key, CrdtRecord before, List<Delta> keyDeltas) {
+  public CrdtRecord applyDeltas(
+      RecordKey key, CrdtRecord before, List<Delta> keyDeltas, @Nullable PlannedChange plan) {
     CrdtRecord record = before;
     int start = 0;
     for (int index = 0; index < keyDeltas.size(); index++) {
@@ -339,7 +346,7 @@ public final class StagedRows implements StagedRowsView {
         start = index + 1;
       }
     }
-    return records.apply(partition, key, record, keyDeltas.subList(start, keyDeltas.size()));
+    return records.apply(partition, key, record, keyDeltas.subList(start, keyDeltas.size()), plan);
   }
 
   @Override

@@ -20,9 +20,9 @@ import io.curie.partition.catchup.StagedRowsView;
 import io.curie.partition.catchup.StepProposer;
 import io.curie.partition.state.ApplyResult;
 import io.curie.partition.state.Command;
+import io.curie.partition.state.EncodedWrite;
 import io.curie.partition.state.FloorArchive;
 import io.curie.partition.state.PartitionView;
-import io.curie.partition.state.WriteCommand;
 import io.curie.partition.stream.DeltaRun;
 import io.curie.partition.stream.ReplayCredit;
 import io.curie.partition.stream.StreamExchange;
@@ -92,7 +92,11 @@ public final class PartitionLeader implements ChunkProposer.Host {
 
     stepProposer = new StepProposer(state.getRows(), this::proposeStep);
     branchStarter = new BranchStarter(group, restartDetector, services.environment().random());
-    var floorArchive = new FloorArchive(services.environment(), group.getId(), this::write);
+    var floorArchive =
+        new FloorArchive(
+            services.environment(),
+            group.getId(),
+            (command, callback) -> write(EncodedWrite.of(command), callback));
     floorPruner = new FloorPruner(services, group, state, floorArchive);
     branchMatcher =
         new BranchMatcher(
@@ -125,7 +129,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
     writeHolds.releaseAll();
   }
 
-  public void write(WriteCommand command, Consumer<ApplyResult> callback) {
+  public void write(EncodedWrite command, Consumer<ApplyResult> callback) {
     if (!group.hasDiskSpace()) {
       callback.accept(
           ApplyResult.reject(
@@ -134,7 +138,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
     } else {
       // With the current epoch, the write follows its causes and every seal of an earlier leader.
       writeHolds.runAfterHolds(
-          command.key(),
+          command.readKey(),
           () -> grant.awaitCurrentEpoch(epoch -> proposeWrite(epoch, command, callback)));
     }
   }
@@ -262,14 +266,13 @@ public final class PartitionLeader implements ChunkProposer.Host {
   }
 
   private void proposeWrite(
-      @Nullable Epoch epoch, WriteCommand command, Consumer<ApplyResult> callback) {
+      @Nullable Epoch epoch, EncodedWrite command, Consumer<ApplyResult> callback) {
     if (isClosed) {
       callback.accept(new ApplyResult.NotLeader());
     } else if (epoch == null) {
       callback.accept(new ApplyResult.NoQuorum());
     } else {
-      byte[] entry =
-          new Command.Write(command, services.environment().clock().getWallMillis()).toBytes();
+      byte[] entry = command.toLogEntry(services.environment().clock().getWallMillis());
       if (group.hasLogCapacity(backpressure.getDeferredBytes() + entry.length)) {
         submitWrite(entry, callback);
       } else {

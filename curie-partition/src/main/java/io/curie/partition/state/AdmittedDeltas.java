@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -35,6 +36,8 @@ import org.jspecify.annotations.Nullable;
 final class AdmittedDeltas {
 
   private static final int KEY_BATCH_BYTES = 1 << 20;
+
+  private record Batch(RecordKey key, List<Delta> deltas, List<Dot> unloadedDots, boolean isLast) {}
 
   private final BiConsumer<RecordKey, List<Delta>> merger;
   private final SequencedMap<RecordKey, List<Delta>> deltasByKey = new LinkedHashMap<>();
@@ -123,20 +126,30 @@ final class AdmittedDeltas {
 
   /** Merges one key, and further ones while {@code hasTime}; returns the number of deltas. */
   int merge(BooleanSupplier hasTime) {
+    return merge(hasTime, (_, _) -> true);
+  }
+
+  /** Like {@link #merge(BooleanSupplier)}, but stops before deltas that fail {@code isReady}. */
+  int merge(BooleanSupplier hasTime, BiPredicate<RecordKey, List<Delta>> isReady) {
     int deltaCount = 0;
     for (boolean isFirst = true;
         !isEmpty() && (isFirst || hasTime.getAsBoolean());
         isFirst = false) {
-      deltaCount +=
-          mergeBatch(
+      Batch batch =
+          readBatch(
               deltasByKey.isEmpty() ? readFirstUnloadedKey() : deltasByKey.firstEntry().getKey());
+      if (!isReady.test(batch.key(), batch.deltas())) {
+        break;
+      }
+      mergeBatch(batch);
+      deltaCount += batch.deltas().size();
     }
     return deltaCount;
   }
 
   void mergeKey(RecordKey key) {
     while (contains(key)) {
-      mergeBatch(key);
+      mergeBatch(readBatch(key));
     }
   }
 
@@ -162,25 +175,37 @@ final class AdmittedDeltas {
     merge(() -> true);
   }
 
-  /** Merges the next deltas of {@code key}, which must have some, and returns their number. */
-  private int mergeBatch(RecordKey key) {
-    List<Delta> deltas = Objects.requireNonNullElseGet(deltasByKey.remove(key), ArrayList::new);
+  List<Delta> readNextDeltas(RecordKey key) {
+    return readBatch(key).deltas();
+  }
+
+  /** Reads the next deltas of {@code key}, which must have some. */
+  private Batch readBatch(RecordKey key) {
+    List<Delta> deltas = new ArrayList<>(deltasByKey.getOrDefault(key, List.of()));
+    List<Dot> unloadedDots = new ArrayList<>();
     Iterator<Header> headers = findUnloaded(key);
     for (long loadedBytes = 0; loadedBytes < KEY_BATCH_BYTES && headers.hasNext(); ) {
       Header header = headers.next();
       deltas.add(log.readDelta(header.dot()));
-      Objects.requireNonNull(unloadedByActor.get(header.dot().actor())).remove(header.dot());
+      unloadedDots.add(header.dot());
       loadedBytes += header.sizeBytes();
     }
-    if (headers.hasNext()) {
-      deltasByKey.put(key, new ArrayList<>());
+    return new Batch(key, deltas, unloadedDots, !headers.hasNext());
+  }
+
+  private void mergeBatch(Batch batch) {
+    deltasByKey.remove(batch.key());
+    for (Dot dot : batch.unloadedDots()) {
+      Objects.requireNonNull(unloadedByActor.get(dot.actor())).remove(dot);
+    }
+    if (!batch.isLast()) {
+      deltasByKey.put(batch.key(), new ArrayList<>());
     }
     unloadedByActor.values().removeIf(UnloadedDeltas::isEmpty);
-    merger.accept(key, deltas);
+    merger.accept(batch.key(), batch.deltas());
     if (deferredPruning != null) {
       runWhenLoaded(deferredPruning);
     }
-    return deltas.size();
   }
 
   /** Returns the headers in causal order. */

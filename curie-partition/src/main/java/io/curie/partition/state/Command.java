@@ -27,7 +27,16 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Command {
   /** Evaluates a client's write. The timestamp only chooses which concurrent value is displayed. */
   @Tag(0)
-  record Write(WriteCommand write, @Signed long timestampMillis) implements Command {}
+  record Write(WriteCommand write, @Signed long timestampMillis) implements Command {
+    static boolean isEncodedIn(byte[] bytes) {
+      return bytes[0] == CommandCodec.WRITE_TAG;
+    }
+
+    /** Returns the key of an encoded write, without decoding its mutation. */
+    static RecordKey readKey(byte[] bytes) {
+      return RecordKey.decode(new ByteReader(bytes, 1, bytes.length - 1));
+    }
+  }
 
   /**
    * Moves the partition to {@code epoch}, through every admission and pin on the way.

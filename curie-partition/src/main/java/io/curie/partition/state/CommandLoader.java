@@ -17,6 +17,9 @@ final class CommandLoader {
   /** Behind this many staged deltas, a loaded record would be evicted before its admission. */
   private static final int MAX_LOADED_DELTA_COUNT = 256;
 
+  /** Decoding a larger write for its id takes longer than reading its outcome from the disk. */
+  private static final int MAX_DECODED_WRITE_BYTES = 64 << 10;
+
   private final RecordStore records;
   private final int partition;
   private final DeltaLog deltas;
@@ -37,6 +40,10 @@ final class CommandLoader {
     Store store = records.getStore();
     if (!records.isReadSlow() && !store.isReadSlow(StoreTable.IDEMPOTENCY)) {
       onLoaded.run();
+      return;
+    }
+    if (command.length > MAX_DECODED_WRITE_BYTES && Command.Write.isEncodedIn(command)) {
+      records.load(partition, List.of(Command.Write.readKey(command)), onLoaded);
       return;
     }
     switch (Command.fromBytes(command)) {

@@ -9,15 +9,14 @@ import io.curie.control.api.Pin;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Delta;
 import io.curie.crdt.Dot;
-import io.curie.crdt.Mutation;
-import io.curie.crdt.ReadContext;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.ChangeIndex;
 import io.curie.partition.catchup.PinnedState;
 import io.curie.partition.catchup.StagedRows;
 import io.curie.partition.catchup.StagedRowsView;
-import io.curie.partition.state.OutcomeGroup.Outcome;
+import io.curie.partition.state.ChangePlanner.MergePlan;
+import io.curie.partition.state.ChangePlanner.WritePlan;
 import io.curie.partition.state.PendingAdvance.Stage;
 import io.curie.partition.stream.BranchTip;
 import io.curie.partition.stream.BranchTipCodec;
@@ -27,8 +26,7 @@ import io.curie.partition.stream.DeltaRun;
 import io.curie.partition.stream.StreamEntry;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
-import io.curie.protocol.CurieException;
-import io.curie.protocol.ErrorCode;
+import io.curie.records.PlannedChange;
 import io.curie.records.RecordBatch;
 import io.curie.records.RecordStore;
 import io.curie.runtime.Tuning;
@@ -36,10 +34,8 @@ import io.curie.storage.Store;
 import io.curie.storage.StoreReader;
 import io.curie.storage.StoreTable;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +49,6 @@ import org.jspecify.annotations.Nullable;
  * of its parts, in the order of {@link #save}.
  */
 public final class PartitionState implements PartitionView {
-  private static final int MIN_RETAINED_RESTART_COUNT = 256;
   private static final int MAX_LOADED_CHUNK_COUNT = 32;
 
   /** Receives the effects of commands on what is local to one replica. */
@@ -84,6 +79,8 @@ public final class PartitionState implements PartitionView {
   private final StagedRows rows;
   private final IdempotencyTable idempotency;
   private final CommandLoader loader;
+  private final ChangePlanner planner;
+  private final LocalWrites writes;
   private final ChangeFeed feed;
   private final FeedLineage feedLineage;
   private final AppliedBranches branches;
@@ -97,17 +94,10 @@ public final class PartitionState implements PartitionView {
    */
   private @Nullable Epoch epoch;
 
-  private long lastWriteEpoch;
   private boolean isVersion1Admission;
+  private boolean isAwaitingPlan;
+
   private @Nullable PendingAdvance pendingAdvance;
-
-  /**
-   * The start of the last branch that may follow a rollback. No counter run continues across it.
-   */
-  private long restartSequence;
-
-  /** The epochs of the latest branches that may follow a rollback, by their first sequences. */
-  private final NavigableMap<Long, Long> restartEpochs = new TreeMap<>();
 
   /** Opens the state that {@code store} holds, which is empty if nothing was ever saved. */
   public PartitionState(
@@ -132,21 +122,23 @@ public final class PartitionState implements PartitionView {
             records, partition, tuning.chunkBytes(), deltas, changes, new RowEffects(), saved);
     idempotency = new IdempotencyTable(store, partition, saved);
     loader = new CommandLoader(records, partition, deltas, idempotency);
+    planner = new ChangePlanner(records, partition);
     feedLineage = new FeedLineage(store, partition);
     branches = new AppliedBranches(partition, partitionCount, this::getRecord);
+    long lastWriteEpoch = saved == null ? 0 : saved.readVarLong();
+    long restartSequence = saved == null ? 0 : saved.readVarLong();
     if (saved != null) {
-      lastWriteEpoch = saved.readVarLong();
-      restartSequence = saved.readVarLong();
       Epoch savedEpoch = saved.readNullable(EpochCodec::decode);
       if (savedEpoch != null) {
         setEpoch(savedEpoch);
       }
     }
     feed = new ChangeFeed(store, partition, tuning, saved);
+    writes =
+        new LocalWrites(this, deltas, admittedDeltas, rows, idempotency, branches, feed, purges);
+    writes.loadFields(lastWriteEpoch, restartSequence);
     if (saved != null && saved.hasRemaining()) {
-      for (int count = saved.readCount(); count > 0; count--) {
-        restartEpochs.put(saved.readVarLong(), saved.readVarLong());
-      }
+      writes.loadRestarts(saved);
       saved.readList(BranchTipCodec::decode).forEach(deltas::putTipBeyondGap);
     }
     if (saved != null && saved.hasRemaining()) {
@@ -167,11 +159,10 @@ public final class PartitionState implements PartitionView {
     changes.save(writer);
     rows.save(writer);
     idempotency.save(writer);
-    writer.writeVarLong(lastWriteEpoch).writeVarLong(restartSequence);
+    writes.saveFields(writer);
     writer.writeNullable(epoch, EpochCodec::encode);
     feed.save(writer);
-    writer.writeVarInt(restartEpochs.size());
-    restartEpochs.forEach((sequence, number) -> writer.writeVarLong(sequence).writeVarLong(number));
+    writes.saveRestarts(writer);
     writer.writeList(deltas.listTipsBeyondGap(), BranchTipCodec::encode);
     admittedDeltas.save(writer.writeBoolean(isVersion1Admission));
     writer.writeNullable(pendingAdvance, PendingAdvance::encode);
@@ -216,6 +207,25 @@ public final class PartitionState implements PartitionView {
 
   /** Continues the last command, and returns the number of merged deltas. */
   public int continueCommand(BooleanSupplier hasTime) {
+    return continueCommand(hasTime, (_, _) -> true);
+  }
+
+  /** As above, but stops before a large merge, and then {@link #isAwaitingPlan}. */
+  public int continueCommand(BooleanSupplier hasTime, PlanPool pool, Runnable onPlanned) {
+    return continueCommand(
+        hasTime,
+        (key, keyDeltas) -> {
+          isAwaitingPlan =
+              mayMergeInAnyOrder()
+                  && !planner.planMerge(
+                      key, keyDeltas, admittedDeltas::readNextDeltas, pool, onPlanned);
+          return !isAwaitingPlan;
+        });
+  }
+
+  private int continueCommand(
+      BooleanSupplier hasTime, BiPredicate<RecordKey, List<Delta>> isReady) {
+    isAwaitingPlan = false;
     int deltaCount = 0;
     do {
       if (rows.hasUnfinishedStep()) {
@@ -223,10 +233,15 @@ public final class PartitionState implements PartitionView {
       } else if (pendingAdvance != null && admittedDeltas.isEmpty()) {
         runStages(pendingAdvance.next(), pendingAdvance.stageIndex());
       } else {
-        deltaCount += admittedDeltas.merge(hasTime);
+        deltaCount += admittedDeltas.merge(hasTime, isReady);
       }
-    } while (hasRemainingWork() && hasTime.getAsBoolean());
+    } while (hasRemainingWork() && !isAwaitingPlan && hasTime.getAsBoolean());
     return deltaCount;
+  }
+
+  /** Returns whether the last {@link #continueCommand} has started to plan a merge. */
+  public boolean isAwaitingPlan() {
+    return isAwaitingPlan;
   }
 
   @Override
@@ -239,13 +254,14 @@ public final class PartitionState implements PartitionView {
     return mayMergeInAnyOrder()
         && !isBetweenEpochs()
         && !rows.hasUnfinishedStep()
-        && switch (Command.fromBytes(command)) {
-          case Command.Write _, Command.StartBranch _, Command.StageDeltas _ -> true;
-          case Command.PruneBacklog _ -> true;
-          case Command.Advance(Epoch next, boolean isVersion1) ->
-              !isVersion1 && !needsAdvance(next);
-          default -> false;
-        };
+        && (Command.Write.isEncodedIn(command)
+            || switch (Command.fromBytes(command)) {
+              case Command.StartBranch _, Command.StageDeltas _ -> true;
+              case Command.PruneBacklog _ -> true;
+              case Command.Advance(Epoch next, boolean isVersion1) ->
+                  !isVersion1 && !needsAdvance(next);
+              default -> false;
+            });
   }
 
   /** Returns the record with all admitted changes, which it merges if necessary. */
@@ -329,6 +345,10 @@ public final class PartitionState implements PartitionView {
     return epoch == null ? 0 : epoch.actor();
   }
 
+  Epoch getEpoch() {
+    return Objects.requireNonNull(epoch, "a write precedes the partition's first epoch");
+  }
+
   boolean hasOutcome(WriteId id) {
     return idempotency.findOutcome(id) != null;
   }
@@ -344,13 +364,12 @@ public final class PartitionState implements PartitionView {
 
   @Override
   public long getRestartSequence() {
-    return restartSequence;
+    return writes.getRestartSequence();
   }
 
   @Override
   public boolean hasRestartedWithin(long sequence, long lastEpoch) {
-    Map.Entry<Long, Long> restart = restartEpochs.higherEntry(sequence);
-    return restart != null && restart.getValue() <= lastEpoch;
+    return writes.hasRestartedWithin(sequence, lastEpoch);
   }
 
   @Override
@@ -365,7 +384,7 @@ public final class PartitionState implements PartitionView {
 
   @Override
   public long getLastWriteEpoch() {
-    return lastWriteEpoch;
+    return writes.getLastWriteEpoch();
   }
 
   @Override
@@ -413,18 +432,44 @@ public final class PartitionState implements PartitionView {
     loader.load(command, onLoaded);
   }
 
+  /**
+   * Returns whether the encoded {@code command}, which must be the next, is ready for {@link
+   * #decodeCommand}. Otherwise {@code onPlanned} runs later.
+   */
+  public boolean planCommand(byte[] command, PlanPool pool, Runnable onPlanned) {
+    if (!Command.Write.isEncodedIn(command) || epoch == null || rows.hasUnjoinedRows()) {
+      return true;
+    }
+    if (!admittedDeltas.isEmpty()) {
+      admittedDeltas.mergeKey(Command.Write.readKey(command));
+    }
+    return planner.planWrite(command, writes.createEvaluator(), pool, onPlanned);
+  }
+
+  /** Decodes the command that is applied next, and retains its plan for that. */
+  public Command decodeCommand(byte[] command) {
+    WritePlan writePlan = planner.takeWritePlan(command);
+    writes.setPlan(writePlan);
+    return writePlan == null ? Command.fromBytes(command) : writePlan.command();
+  }
+
+  /** Must precede any change of the partition's records that no command makes. */
+  public void cancelPlans() {
+    planner.cancelPlans();
+  }
+
   /** Applies {@code command}, and returns its result if it is a write. */
   public @Nullable ApplyResult apply(Command command) {
     switch (command) {
       case Command.Write(WriteCommand write, long timestampMillis) -> {
-        return applyWrite(write, timestampMillis);
+        return writes.applyWrite(write, timestampMillis);
       }
       case Command.Advance(Epoch next, boolean isVersion1) -> {
         isVersion1Admission = isVersion1;
         advance(next);
       }
       case Command.StartFeedBranch(long id) -> feedLineage.startBranch(feed.getPosition(), id);
-      case Command.StartBranch start -> startBranch(start);
+      case Command.StartBranch start -> writes.startBranch(start, partition, partitionCount);
       case Command.StageDeltas(DeltaRun run, long branchId) -> {
         long receivedSequence = deltas.getReceivedSequence(run.actor());
         if (!getClosedActors().contains(run.actor())) {
@@ -443,102 +488,9 @@ public final class PartitionState implements PartitionView {
     return null;
   }
 
-  private ApplyResult applyWrite(WriteCommand write, long timestampMillis) {
-    admittedDeltas.mergeKey(write.key());
-    WriteId id = write.id();
-    Outcome outcome = idempotency.findOutcome(id);
-    if (outcome == null) {
-      ReadContext context = write.context();
-      CrdtRecord before = rows.readForUpdate(write.key());
-      if (context != null && before.isBehind(context, deltas.getAppliedSequences())) {
-        purges.purgeIfErased(write.key(), before);
-        // Not recorded, so that a retry succeeds once the changes have arrived.
-        return ApplyResult.reject(
-            ErrorCode.SITE_BEHIND,
-            "context has changes to this record that this site has not received");
-      }
-      if (context != null && branches.hasDivergedFrom(context, write.mutation())) {
-        purges.purgeIfErased(write.key(), before);
-        return ApplyResult.reject(
-            ErrorCode.PRECONDITION_FAILED,
-            "context is from another branch of a rolled-back site; read the record again");
-      }
-      outcome =
-          Outcome.of(
-              id.bodyDigest(),
-              evaluate(write.key(), before, write.mutation(), context, timestampMillis));
-      idempotency.openGroup(id.group()).add(id.slot(), outcome);
-      if (id.isNamed() && outcome.failure() == null) {
-        var version = new WriteVersion(getVersion(), findLocalTip());
-        idempotency.openGroup(id.group()).addVersion(id.slot(), version);
-      }
-    } else {
-      purges.purgeIfErased(write.key());
-    }
-    CurieException error = outcome.getError();
-    return error == null
-        ? new ApplyResult.Applied(
-            id.isNamed() ? idempotency.openGroup(id.group()).findVersion(id.slot()) : null)
-        : new ApplyResult.Rejected(error);
-  }
-
-  private void startBranch(Command.StartBranch start) {
-    var branch = new BranchHistory.Branch(getLocalSequence() + 1, start.id());
-    int actor = Objects.requireNonNull(epoch).actor();
-    RecordKey key =
-        start.isSinglePage()
-            ? BranchHistory.getKey(actor, 0, partition, partitionCount)
-            : branches.findNextPageKey(actor);
-    admittedDeltas.mergeKey(key);
-    CrdtRecord before = rows.readForUpdate(key);
-    evaluate(key, before, BranchHistory.fromRecord(before).append(branch), null, 0);
-    if (start.mayFollowRollback()) {
-      restartSequence = branch.firstSequence();
-      restartEpochs.put(restartSequence, getEpochNumber());
-    }
-  }
-
   private void pruneBacklog(Command.PruneBacklog prune) {
     admittedDeltas.runWhenLoaded(() -> changes.prune(prune.acknowledged(), prune.delivered()));
-    long acknowledgedSequence = epoch == null ? 0 : prune.acknowledged().get(epoch.actor());
-    while (restartEpochs.size() > MIN_RETAINED_RESTART_COUNT
-        && restartEpochs.firstKey() <= acknowledgedSequence) {
-      restartEpochs.pollFirstEntry();
-    }
-  }
-
-  /** Turns {@code mutation} into a delta and applies it; returns the error if it is rejected. */
-  private @Nullable CurieException evaluate(
-      RecordKey key,
-      CrdtRecord before,
-      Mutation mutation,
-      @Nullable ReadContext context,
-      long timestampMillis) {
-    Epoch current = Objects.requireNonNull(epoch, "a write precedes the partition's first epoch");
-    var dot = new Dot(current.actor(), getLocalSequence() + 1);
-    Delta delta;
-    try {
-      delta =
-          before.evaluate(
-              mutation,
-              context,
-              dot,
-              timestampMillis,
-              restartSequence,
-              deltas.getAppliedSequences());
-    } catch (CurieException rejection) {
-      purges.purgeIfErased(key, before);
-      return rejection;
-    }
-    if (!delta.isEmpty()) {
-      rows.recordDelta(key, delta.getDot());
-      if (applyDeltas(key, before, List.of(delta))) {
-        feed.append(key);
-      }
-      deltas.appendLocal(new StreamEntry(current.number(), current.vector().getSum(), key, delta));
-      lastWriteEpoch = current.number();
-    }
-    return null;
+    writes.pruneRestarts(epoch == null ? 0 : prune.acknowledged().get(epoch.actor()));
   }
 
   /**
@@ -648,9 +600,14 @@ public final class PartitionState implements PartitionView {
   }
 
   private void mergeDeltas(RecordKey key, List<Delta> keyDeltas) {
+    MergePlan plan = planner.takeMergePlan(key, keyDeltas);
+    if (plan != null) {
+      applyDeltas(key, rows.readForUpdate(key, plan.before()), plan.deltas(), plan.change());
+      return;
+    }
     for (List<Delta> part :
         Lists.partition(keyDeltas, isVersion1Admission ? 1 : keyDeltas.size())) {
-      if (applyDeltas(key, rows.readForUpdate(key), part) && isVersion1Admission) {
+      if (applyDeltas(key, rows.readForUpdate(key), part, null) && isVersion1Admission) {
         feed.append(key);
       }
     }
@@ -672,8 +629,9 @@ public final class PartitionState implements PartitionView {
   }
 
   /** Returns whether {@code keyDeltas} have changed the record. */
-  private boolean applyDeltas(RecordKey key, CrdtRecord before, List<Delta> keyDeltas) {
-    CrdtRecord after = rows.applyDeltas(key, before, keyDeltas);
+  boolean applyDeltas(
+      RecordKey key, CrdtRecord before, List<Delta> keyDeltas, @Nullable PlannedChange plan) {
+    CrdtRecord after = rows.applyDeltas(key, before, keyDeltas, plan);
     purges.purgeIfErased(key, after);
     return !after.equals(before);
   }

@@ -7,6 +7,7 @@ import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Frames;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
+import io.curie.runtime.Worker;
 import io.curie.runtime.memory.MemoryPool;
 import io.curie.server.api.ClientErrors;
 import io.curie.server.api.ConnectionLimits;
@@ -19,6 +20,9 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,11 +36,14 @@ final class BinaryConnection extends ChannelInboundHandlerAdapter {
   private static final int PROBE_BYTES = 1;
 
   private static final int TARGET_WRITE_BYTES = 128 << 10;
+  private static final int MAX_WAITING_FRAME_COUNT = 64;
 
   private static final Response TOO_LARGE =
       new Response.Failure(
           ErrorCode.TOO_LARGE,
           "request frame is longer than " + Frames.MAX_REQUEST_BYTES + " bytes");
+
+  private record RequestFrame(long requestId, byte[] content) {}
 
   private final Channel channel;
   private final Gateway gateway;
@@ -47,6 +54,7 @@ final class BinaryConnection extends ChannelInboundHandlerAdapter {
   private final ConnectionLimits.Deadline writeDeadline;
   private final Runnable flushTrigger;
   private final ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+  private final Queue<RequestFrame> waitingFrames = new ArrayDeque<>();
   private ByteWriter responses = new ByteWriter();
 
   /** The request being received, or null if it was refused and its bytes are being skipped. */
@@ -54,6 +62,7 @@ final class BinaryConnection extends ChannelInboundHandlerAdapter {
 
   private int missingBytes;
   private int pendingRequestCount;
+  private boolean isDecoding;
   private boolean isInputShutdown;
 
   BinaryConnection(Channel channel, Gateway gateway, Session session) {
@@ -128,10 +137,46 @@ final class BinaryConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void serve(long requestId, byte[] frame) {
-    int reservedBytes = getReservedBytes(frame.length);
+    pendingRequestCount++;
+    waitingFrames.add(new RequestFrame(requestId, frame));
+    decodeFrames();
+  }
+
+  /** Starts the requests in their order, although the worker decodes the large ones. */
+  private void decodeFrames() {
+    Worker worker = gateway.getLoop().getWorker();
+    int maxTokenCount = gateway.getLimits().getMaxTokenCount();
+    while (!isDecoding && !waitingFrames.isEmpty()) {
+      RequestFrame frame = waitingFrames.remove();
+      int frameBytes = frame.content().length;
+      isDecoding = true;
+      worker.decodeRequest(
+          frameBytes,
+          () -> Frames.readRequest(new ByteReader(frame.content()), maxTokenCount),
+          decoder -> {
+            isDecoding = false;
+            try {
+              serveDecoded(frame.requestId(), getReservedBytes(frameBytes), decoder);
+            } catch (RuntimeException | OutOfMemoryError e) {
+              ClientErrors.closeOnError(channel, e);
+            }
+            if (worker.isLarge(frameBytes)) {
+              decodeFrames();
+            }
+          });
+    }
+    updateAutoRead();
+  }
+
+  private void updateAutoRead() {
+    boolean hasRoom = waitingFrames.size() < MAX_WAITING_FRAME_COUNT;
+    channel.config().setAutoRead(hasRoom && channel.isWritable() && !isInputShutdown);
+  }
+
+  private void serveDecoded(long requestId, int reservedBytes, Supplier<Request> decoder) {
     Request request = null;
     try {
-      request = Frames.readRequest(new ByteReader(frame), gateway.getLimits().getMaxTokenCount());
+      request = decoder.get();
     } catch (CurieException e) {
       gateway.auditInvalidRequest(session, e.getCode());
       respond(requestId, Response.Failure.of(e));
@@ -139,9 +184,9 @@ final class BinaryConnection extends ChannelInboundHandlerAdapter {
     } finally {
       if (request == null) {
         requestMemory.release(reservedBytes);
+        pendingRequestCount--;
       }
     }
-    pendingRequestCount++;
     gateway.serve(
         session,
         request,
@@ -211,7 +256,7 @@ final class BinaryConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
-    channel.config().setAutoRead(channel.isWritable() && !isInputShutdown);
+    updateAutoRead();
     if (channel.isWritable()) {
       writeDeadline.clear();
     } else {

@@ -32,9 +32,11 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +63,8 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
           "a compressed body is not supported; send no Content-Encoding, and no Transfer-Encoding other than chunked");
 
   private record Part(HttpObject object, int memoryBytes) {}
+
+  private record ParsedRequest(Arguments arguments, Request request) {}
 
   private final Channel channel;
   private final Gateway gateway;
@@ -329,21 +333,38 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
         send(HttpReplies.createUnrouted(Routes.getAllowedMethods(path)));
         return;
       }
+      // From here the memory stays reserved until the response, even if the client disconnects.
+      exchange = null;
+      ByteBuffer content = body.getContent();
+      int maxTokenCount = gateway.getLimits().getMaxTokenCount();
+      gateway
+          .getLoop()
+          .getWorker()
+          .decodeRequest(
+              content.remaining(),
+              () -> {
+                var arguments =
+                    new Arguments(route, target, head.headers(), content, maxTokenCount);
+                return new ParsedRequest(arguments, arguments.parseRequest());
+              },
+              parser -> {
+                try {
+                  serveParsed(authenticatedCaller, parser);
+                } catch (RuntimeException | OutOfMemoryError e) {
+                  body.release();
+                  ClientErrors.closeOnError(channel, e);
+                }
+              });
+    }
+
+    private void serveParsed(Session authenticatedCaller, Supplier<ParsedRequest> parser) {
       try {
-        var arguments =
-            new Arguments(
-                route,
-                target,
-                head.headers(),
-                body.getContent(),
-                gateway.getLimits().getMaxTokenCount());
-        Request request = arguments.parseRequest();
+        ParsedRequest parsed = parser.get();
+        Arguments arguments = parsed.arguments();
         selectedFields = arguments.findFields();
-        // From here the memory stays reserved until the response, even if the client disconnects.
-        exchange = null;
         gateway.serve(
             authenticatedCaller,
-            request,
+            parsed.request(),
             response -> respond(arguments.completeResponse(response)));
       } catch (CurieException e) {
         gateway.auditInvalidRequest(authenticatedCaller, e.getCode());

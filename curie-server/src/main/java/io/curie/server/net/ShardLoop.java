@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.curie.runtime.Clock;
 import io.curie.runtime.Scheduler;
+import io.curie.runtime.Worker;
 import io.netty.channel.Channel;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -12,6 +13,7 @@ import io.netty.util.concurrent.Promise;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -25,11 +27,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardLoop extends SingleThreadIoEventLoop implements Clock {
   private static final long START_NANOS = System.nanoTime();
+  private static final Executor WORKER_THREADS =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("curie-worker").daemon().factory());
 
   private final Scheduler scheduler = new Scheduler(this);
   private final Queue<FlushTrigger> pendingFlushes = new ArrayDeque<>();
 
   private final Consumer<Throwable> fatalErrorHandler;
+  private final Worker worker;
   private @Nullable Future<?> wakeUp;
   private long wakeUpNanos;
   private LongConsumer iterationObserver = _ -> {};
@@ -43,6 +48,7 @@ public final class ShardLoop extends SingleThreadIoEventLoop implements Clock {
 
     super(null, new DefaultThreadFactory("shard" + shardIndex), Sockets.createIoHandlerFactory());
     this.fatalErrorHandler = fatalErrorHandler;
+    worker = new Worker(Worker.LARGE_INPUT_BYTES, WORKER_THREADS, getGuardedExecutor());
   }
 
   /**
@@ -52,6 +58,10 @@ public final class ShardLoop extends SingleThreadIoEventLoop implements Clock {
   public void setObservers(LongConsumer onIteration, LongConsumer onQueueDelay) {
     iterationObserver = onIteration;
     queueDelayObserver = onQueueDelay;
+  }
+
+  public Worker getWorker() {
+    return worker;
   }
 
   public Scheduler getScheduler() {

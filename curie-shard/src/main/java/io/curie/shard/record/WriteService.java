@@ -1,9 +1,11 @@
 package io.curie.shard.record;
 
+import com.google.common.base.Suppliers;
 import com.google.common.hash.Hashing;
 import io.curie.crdt.ContextAuthenticator;
 import io.curie.crdt.Mutation;
 import io.curie.crdt.RecordKey;
+import io.curie.partition.state.EncodedWrite;
 import io.curie.partition.state.WriteCommand;
 import io.curie.partition.state.WriteId;
 import io.curie.protocol.ByteReader;
@@ -11,31 +13,37 @@ import io.curie.protocol.CurieException;
 import io.curie.protocol.IdempotencyKey;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
+import io.curie.runtime.Worker;
+import io.curie.shard.admission.RequestSize;
 import io.curie.shard.catalog.Catalog;
 import io.curie.shard.rpc.LeaderWrite;
-import io.curie.shard.rpc.ReplicaRequest;
 import io.curie.shard.rpc.SiteClient;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** Turns write requests into commands and sends them to their partitions' leaders. */
 public final class WriteService {
-  /** Gives each operation of one request its id. */
+  /** Gives each operation of one request its id, on any thread. */
   private interface WriteIds {
     WriteId get(int operationIndex, RecordKey key);
   }
 
+  private static final WriteId NO_ID = new WriteId(new WriteId.Group(0, 0, 0), 0, 0);
+
   private final SiteClient siteClient;
+  private final Worker worker;
   private final WriteCommandFactory commandFactory;
   private final UUID keySource;
   private long nextKeyNumber;
 
   public WriteService(SiteClient siteClient, ContextAuthenticator contextAuthenticator) {
     this.siteClient = siteClient;
+    worker = siteClient.environment().worker();
     commandFactory = new WriteCommandFactory(contextAuthenticator);
     RandomGenerator random = siteClient.environment().random();
     keySource = new UUID(random.nextLong(), random.nextLong());
@@ -58,11 +66,19 @@ public final class WriteService {
   }
 
   public void writeBulk(Catalog.Table table, Request.Bulk bulk, Consumer<Response> callback) {
-    WriteIds ids = assignWriteIds(bulk, bulk.operations().size());
+    Supplier<WriteIds> ids =
+        bulk.idempotencyKey() instanceof IdempotencyKey.Named named
+            ? Suppliers.memoize(() -> assignBulkIds(named, bulk))
+            : Suppliers.ofInstance(assignWriteIds(bulk, bulk.operations().size()));
     BulkWrite.OperationWriter writer =
         (index, onResult) ->
-            writeOperation(table, bulk.operations().get(index), ids, index, onResult);
-    new BulkWrite(siteClient, bulk, writer, callback).startOperations();
+            writeOperation(table, bulk.operations().get(index), ids.get(), index, onResult);
+    var write = new BulkWrite(siteClient, bulk, writer, callback);
+    long hashedBytes =
+        bulk.idempotencyKey() instanceof IdempotencyKey.Named
+            ? RequestSize.of(bulk).getExpandedBytes()
+            : 0;
+    worker.computeResult(hashedBytes, ids, _ -> write.startOperations());
   }
 
   private void writeOperation(
@@ -72,23 +88,30 @@ public final class WriteService {
       int operationIndex,
       Consumer<? super Response.WriteResult> callback) {
     var key = RecordKey.of(table.name(), operation.key());
-    WriteId id = ids.get(operationIndex, key);
-    WriteCommand command;
-    try {
-      command = commandFactory.createCommand(table, key, operation, id);
-    } catch (CurieException e) {
-      command = new WriteCommand(key, new Mutation.Refuse(e), null, id);
-    }
+    WriteCommand draft = createDraft(table, key, operation);
     int partition = siteClient.getPartition(table.name(), operation.key());
-    var request = new ReplicaRequest.WriteRecord(partition, command);
-    new LeaderWrite(siteClient, request, callback).startAttempt();
+    worker.computeResult(
+        RequestSize.of(operation).getExpandedBytes(),
+        () ->
+            EncodedWrite.of(
+                new WriteCommand(
+                    key, draft.mutation(), draft.context(), ids.get(operationIndex, key))),
+        new LeaderWrite(siteClient, partition, callback)::startAttempt);
+  }
+
+  /** Returns the command without its id, whose digest takes as long as the encoding. */
+  private WriteCommand createDraft(
+      Catalog.Table table, RecordKey key, Request.RecordWrite operation) {
+    try {
+      return commandFactory.createCommand(table, key, operation, NO_ID);
+    } catch (CurieException e) {
+      return new WriteCommand(key, new Mutation.Refuse(e), null, NO_ID);
+    }
   }
 
   /** A request without a key gets one here, because this service retries it too. */
   private WriteIds assignWriteIds(Request.Write request, int operationCount) {
     return switch (request.idempotencyKey()) {
-      case IdempotencyKey.Named named when request instanceof Request.Bulk bulk ->
-          assignBulkIds(named, bulk);
       case IdempotencyKey.Named named ->
           (_, key) -> WriteId.of(named, 0, key, computeDigest(request));
       case IdempotencyKey.Serial serial -> (index, _) -> WriteId.of(serial, index);

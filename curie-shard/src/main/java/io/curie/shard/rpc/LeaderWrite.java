@@ -1,5 +1,6 @@
 package io.curie.shard.rpc;
 
+import io.curie.partition.state.EncodedWrite;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Response;
 import io.curie.protocol.Response.Failure;
@@ -12,7 +13,7 @@ import java.util.function.Consumer;
  */
 public final class LeaderWrite {
   private final SiteClient siteClient;
-  private final ReplicaRequest.WriteRecord request;
+  private final int partition;
   private final Consumer<? super Response.WriteResult> callback;
   private final RetryDeadline deadline;
   private final long callDeadlineNanos;
@@ -22,11 +23,9 @@ public final class LeaderWrite {
   private boolean mayBeApplied;
 
   public LeaderWrite(
-      SiteClient siteClient,
-      ReplicaRequest.WriteRecord request,
-      Consumer<? super Response.WriteResult> callback) {
+      SiteClient siteClient, int partition, Consumer<? super Response.WriteResult> callback) {
     this.siteClient = siteClient;
-    this.request = request;
+    this.partition = partition;
     this.callback = callback;
     deadline = new RetryDeadline(siteClient);
     // A late attempt still gets the time to finish, or its outcome would be needlessly unknown.
@@ -40,31 +39,35 @@ public final class LeaderWrite {
     return code == ErrorCode.OVERLOADED || code.getHttpStatus() >= 500;
   }
 
-  public void startAttempt() {
+  /** Sends {@code command}. Its deadlines count from the creation of this object. */
+  public void startAttempt(EncodedWrite command) {
     if (siteClient.hasPassed(callDeadlineNanos)) {
-      fail(deadline.createFailure(request.partition()));
+      fail(deadline.createFailure(partition));
       return;
     }
     attemptCount++;
-    Address leader = siteClient.selector().selectLeader(request.partition());
+    Address leader = siteClient.selector().selectLeader(partition);
 
-    siteClient.calls().call(leader, request, callDeadlineNanos, reply -> onReply(leader, reply));
+    var request = new ReplicaRequest.WriteRecord(partition, command);
+    siteClient
+        .calls()
+        .call(leader, request, callDeadlineNanos, reply -> onReply(command, leader, reply));
   }
 
-  private void onReply(Address leader, ReplicaReply reply) {
+  private void onReply(EncodedWrite command, Address leader, ReplicaReply reply) {
     switch (reply) {
       case ReplicaReply.Written(byte[] version) -> callback.accept(new Response.Written(version));
       case ReplicaReply.Failed(Failure failure) -> fail(failure);
       default -> {
         mayBeApplied |= reply instanceof ReplicaReply.Unknown;
-        siteClient.selector().reportLeaderMiss(request.partition(), leader, reply);
+        siteClient.selector().reportLeaderMiss(partition, leader, reply);
         deadline.recordReply(reply);
         if (deadline.hasPassed()) {
-          fail(deadline.createFailure(request.partition()));
+          fail(deadline.createFailure(partition));
         } else if (namesNewLeader(reply) || attemptCount == 1) {
-          startAttempt();
+          startAttempt(command);
         } else {
-          siteClient.scheduleRetry(++delayCount, this::startAttempt);
+          siteClient.scheduleRetry(++delayCount, () -> startAttempt(command));
         }
       }
     }

@@ -3,7 +3,7 @@ package io.curie.shard.rpc;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
-import io.curie.partition.state.WriteCommand;
+import io.curie.partition.state.EncodedWrite;
 import io.curie.partition.stream.BranchTip;
 import io.curie.protocol.Encoded;
 import io.curie.protocol.Encoded.Fixed;
@@ -27,7 +27,7 @@ public sealed interface ReplicaRequest {
 
   /** Asks the leader to apply a write; {@link ReplicaReply.Written}. */
   @Tag(0)
-  record WriteRecord(int partition, WriteCommand command) implements ReplicaRequest {}
+  record WriteRecord(int partition, EncodedWrite command) implements ReplicaRequest {}
 
   /** Reads one record; {@link ReplicaReply.Found}, or {@code not_found}. */
   @Tag(1)

@@ -1,0 +1,64 @@
+package io.curie.crdt;
+
+import io.curie.protocol.FieldEdit;
+import java.util.List;
+
+/**
+ * Estimates how many bytes of a segmented record a change decodes, without decoding them. No result
+ * depends on the estimates.
+ */
+public final class ChangeCost {
+  private ChangeCost() {}
+
+  /** Estimates evaluating {@code mutation} as {@code actor}, and applying its delta. */
+  public static long estimateBytes(CrdtRecord record, Mutation mutation, int actor) {
+    if (!record.isSegmented()
+        || mayRewrite(record, actor)
+        || !(mutation instanceof Mutation.Edit edit)
+        || edit.keep()
+        || edit.edits().stream().anyMatch(FieldEdit.Discard.class::isInstance)) {
+      return record.getSizeBytes();
+    }
+    return sumSegmentBytes(
+        record,
+        edit.edits().stream()
+            .filter(each -> !(each instanceof FieldEdit.EditElements))
+            .map(each -> EntryKey.encodePath(each.path()))
+            .toList());
+  }
+
+  /** Estimates applying {@code delta}, whose own size is included. */
+  public static long estimateBytes(CrdtRecord record, Delta delta) {
+    boolean isRewritten =
+        !record.isSegmented()
+            || mayRewrite(record, delta.getDot().actor())
+            || delta.isErasure()
+            || Entries.containsResolution(delta.getEntries());
+    return delta.estimateSize()
+        + (isRewritten
+            ? record.getSizeBytes()
+            : sumSegmentBytes(record, delta.getClearedPrefixes()));
+  }
+
+  /** Segments refer to actors by their index in the frontier. */
+  private static boolean mayRewrite(CrdtRecord record, int actor) {
+    return record.getFrontier().get(actor) == 0;
+  }
+
+  private static long sumSegmentBytes(CrdtRecord record, List<byte[]> prefixes) {
+    EntryReader reader = record.openReader();
+    long sizeBytes = 0;
+    for (byte[] prefix : prefixes) {
+      if (prefix.length == 0 || sizeBytes >= record.getSizeBytes()) {
+        return record.getSizeBytes();
+      }
+      int position = reader.findPosition(prefix, 0, prefix.length);
+      while (reader.startsWith(position, prefix, 0, prefix.length)) {
+        int index = EntryReader.getSegmentIndex(position);
+        sizeBytes += reader.getSegment(index).getBytes().length;
+        position = (index + 1) * Segment.MAX_ENTRY_COUNT;
+      }
+    }
+    return sizeBytes;
+  }
+}

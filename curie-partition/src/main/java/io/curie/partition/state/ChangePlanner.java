@@ -1,0 +1,174 @@
+package io.curie.partition.state;
+
+import io.curie.crdt.ChangeCost;
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.Delta;
+import io.curie.crdt.Dot;
+import io.curie.crdt.RecordKey;
+import io.curie.protocol.CurieException;
+import io.curie.records.PlannedChange;
+import io.curie.records.RecordStore;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans a partition's next write and its next merge, on the worker if they are large. A plan holds
+ * only results of pure functions, so it is no part of the replicated state.
+ *
+ * <p>A plan's record cannot change before the plan is used. A write is planned when it is the next
+ * entry, and its key has no unmerged delta. Any other change of a key merges its deltas first.
+ */
+final class ChangePlanner {
+  /** The heap that decoded values take, as a multiple of their encoding. */
+  private static final int EXPANSION_FACTOR = 8;
+
+  /** The delta and the effect of a write, or its rejection, or neither if it was not evaluated. */
+  record Evaluation(@Nullable PlannedChange change, @Nullable CurieException rejection) {
+    static final Evaluation NONE = new Evaluation(null, null);
+
+    /** Returns or throws what {@code evaluation} would, and calls it only if that is unknown. */
+    Delta getDelta(Supplier<Delta> evaluation) {
+      if (rejection != null) {
+        throw rejection;
+      }
+      return change == null ? evaluation.get() : change.getDeltas().getFirst();
+    }
+  }
+
+  record WritePlan(Command.Write command, int entryBytes, CrdtRecord before, Evaluation evaluation)
+      implements PlanPool.Plan {
+    @Override
+    public long estimateHeapBytes() {
+      return (long) EXPANSION_FACTOR * entryBytes + 2L * before.getSizeBytes();
+    }
+  }
+
+  record MergePlan(CrdtRecord before, List<Delta> deltas, @Nullable PlannedChange change)
+      implements PlanPool.Plan {
+    @Override
+    public long estimateHeapBytes() {
+      return EXPANSION_FACTOR * deltas.stream().mapToLong(Delta::estimateSize).sum()
+          + 2L * before.getSizeBytes();
+    }
+  }
+
+  private record MergeId(Dot firstDot, int deltaCount) {
+    MergeId(List<Delta> deltas) {
+      this(deltas.getFirst().getDot(), deltas.size());
+    }
+  }
+
+  private final RecordStore records;
+  private final int partition;
+  private final PlanPool.Slot<WritePlan> writeSlot = new PlanPool.Slot<>();
+  private final PlanPool.Slot<MergePlan> mergeSlot = new PlanPool.Slot<>();
+  private @Nullable RecordKey mergeKey;
+
+  ChangePlanner(RecordStore records, int partition) {
+    this.records = records;
+    this.partition = partition;
+  }
+
+  /** Returns whether the write {@code entry} is planned. Otherwise {@code onPlanned} runs later. */
+  boolean planWrite(byte[] entry, WriteEvaluator evaluator, PlanPool pool, Runnable onPlanned) {
+    if (writeSlot.isFor(entry)) {
+      return true;
+    }
+    if (!pool.isLarge(entry.length)) {
+      var command = (Command.Write) Command.fromBytes(entry);
+      CrdtRecord before = records.getForUpdate(partition, command.write().key());
+      if (!pool.isLarge(before.getSizeBytes())
+          || !pool.isLarge(
+              ChangeCost.estimateBytes(
+                  before, command.write().mutation(), evaluator.dot().actor()))) {
+        writeSlot.setPlan(entry, new WritePlan(command, entry.length, before, Evaluation.NONE));
+        return true;
+      }
+    }
+    pool.computePlan(writeSlot, entry, () -> createWriteTask(entry, evaluator), onPlanned);
+    return false;
+  }
+
+  @Nullable WritePlan takeWritePlan(byte[] entry) {
+    return writeSlot.takePlan(entry);
+  }
+
+  /**
+   * Like {@link #planWrite}, for the next {@code deltas} of {@code key}.
+   *
+   * @param deltaReader reads a key's next deltas again, so that a waiting task does not hold them
+   */
+  boolean planMerge(
+      RecordKey key,
+      List<Delta> deltas,
+      Function<RecordKey, List<Delta>> deltaReader,
+      PlanPool pool,
+      Runnable onPlanned) {
+    var id = new MergeId(deltas);
+    if (mergeSlot.isFor(id)) {
+      return true;
+    }
+    mergeKey = key;
+    CrdtRecord before = records.getForUpdate(partition, key);
+    if (!isLargeMerge(before, deltas, pool)) {
+      mergeSlot.setPlan(id, new MergePlan(before, deltas, null));
+      return true;
+    }
+    pool.computePlan(mergeSlot, id, () -> createMergeTask(key, deltaReader.apply(key)), onPlanned);
+    return false;
+  }
+
+  /** Must precede each merge. A read may merge any key while another one is being planned. */
+  @Nullable MergePlan takeMergePlan(RecordKey key, List<Delta> deltas) {
+    return Objects.equals(key, mergeKey) ? mergeSlot.takePlan(new MergeId(deltas)) : null;
+  }
+
+  void cancelPlans() {
+    writeSlot.clear();
+    mergeSlot.clear();
+  }
+
+  private static boolean isLargeMerge(CrdtRecord before, List<Delta> deltas, PlanPool pool) {
+    boolean isRecordLarge = pool.isLarge(before.getSizeBytes());
+    long sizeBytes = 0;
+    for (Delta delta : deltas) {
+      sizeBytes += isRecordLarge ? ChangeCost.estimateBytes(before, delta) : delta.estimateSize();
+      if (pool.isLarge(sizeBytes)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private Supplier<WritePlan> createWriteTask(byte[] entry, WriteEvaluator evaluator) {
+    RecordKey key = Command.Write.readKey(entry);
+    CrdtRecord before = records.getForUpdate(partition, key);
+    Function<List<Delta>, PlannedChange> planner = records.createPlanner(partition, key, before);
+    return () -> {
+      var command = (Command.Write) Command.fromBytes(entry);
+      Evaluation evaluation;
+      try {
+        WriteCommand write = command.write();
+        Delta delta =
+            evaluator.evaluateMutation(
+                before, write.mutation(), write.context(), command.timestampMillis());
+        evaluation = new Evaluation(planner.apply(List.of(delta)), null);
+      } catch (CurieException rejection) {
+        evaluation = new Evaluation(null, rejection);
+      } catch (RuntimeException _) {
+        // The context has not been checked yet. If it passes, the evaluation fails again.
+        evaluation = Evaluation.NONE;
+      }
+      return new WritePlan(command, entry.length, before, evaluation);
+    };
+  }
+
+  private Supplier<MergePlan> createMergeTask(RecordKey key, List<Delta> deltas) {
+    CrdtRecord before = records.getForUpdate(partition, key);
+    Function<List<Delta>, PlannedChange> planner = records.createPlanner(partition, key, before);
+    return () -> new MergePlan(before, deltas, planner.apply(deltas));
+  }
+}

@@ -1,0 +1,214 @@
+package io.curie.partition.state;
+
+import io.curie.control.api.Epoch;
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.Delta;
+import io.curie.crdt.Dot;
+import io.curie.crdt.Mutation;
+import io.curie.crdt.ReadContext;
+import io.curie.crdt.RecordKey;
+import io.curie.partition.catchup.StagedRows;
+import io.curie.partition.state.ChangePlanner.Evaluation;
+import io.curie.partition.state.ChangePlanner.WritePlan;
+import io.curie.partition.state.OutcomeGroup.Outcome;
+import io.curie.partition.stream.DeltaLog;
+import io.curie.partition.stream.StreamEntry;
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the writes of the partition's own site. Part of the replicated state. */
+final class LocalWrites {
+  private static final int MIN_RETAINED_RESTART_COUNT = 256;
+
+  private final PartitionState state;
+  private final DeltaLog deltas;
+  private final AdmittedDeltas admittedDeltas;
+  private final StagedRows rows;
+  private final IdempotencyTable idempotency;
+  private final AppliedBranches branches;
+  private final ChangeFeed feed;
+  private final PurgeTrigger purges;
+  private long lastWriteEpoch;
+
+  /** The plan of the next write. It is not saved. */
+  private @Nullable WritePlan writePlan;
+
+  /**
+   * The start of the last branch that may follow a rollback. No counter run continues across it.
+   */
+  private long restartSequence;
+
+  /** The epochs of the latest branches that may follow a rollback, by their first sequences. */
+  private final NavigableMap<Long, Long> restartEpochs = new TreeMap<>();
+
+  LocalWrites(
+      PartitionState state,
+      DeltaLog deltas,
+      AdmittedDeltas admittedDeltas,
+      StagedRows rows,
+      IdempotencyTable idempotency,
+      AppliedBranches branches,
+      ChangeFeed feed,
+      PurgeTrigger purges) {
+    this.state = state;
+    this.deltas = deltas;
+    this.admittedDeltas = admittedDeltas;
+    this.rows = rows;
+    this.idempotency = idempotency;
+    this.branches = branches;
+    this.feed = feed;
+    this.purges = purges;
+  }
+
+  void saveFields(ByteWriter writer) {
+    writer.writeVarLong(lastWriteEpoch).writeVarLong(restartSequence);
+  }
+
+  void loadFields(long savedWriteEpoch, long savedRestartSequence) {
+    lastWriteEpoch = savedWriteEpoch;
+    restartSequence = savedRestartSequence;
+  }
+
+  void saveRestarts(ByteWriter writer) {
+    writer.writeVarInt(restartEpochs.size());
+    restartEpochs.forEach((sequence, number) -> writer.writeVarLong(sequence).writeVarLong(number));
+  }
+
+  void loadRestarts(ByteReader saved) {
+    for (int count = saved.readCount(); count > 0; count--) {
+      restartEpochs.put(saved.readVarLong(), saved.readVarLong());
+    }
+  }
+
+  long getLastWriteEpoch() {
+    return lastWriteEpoch;
+  }
+
+  long getRestartSequence() {
+    return restartSequence;
+  }
+
+  boolean hasRestartedWithin(long sequence, long lastEpoch) {
+    Map.Entry<Long, Long> restart = restartEpochs.higherEntry(sequence);
+    return restart != null && restart.getValue() <= lastEpoch;
+  }
+
+  void pruneRestarts(long acknowledgedSequence) {
+    while (restartEpochs.size() > MIN_RETAINED_RESTART_COUNT
+        && restartEpochs.firstKey() <= acknowledgedSequence) {
+      restartEpochs.pollFirstEntry();
+    }
+  }
+
+  void setPlan(@Nullable WritePlan plan) {
+    writePlan = plan;
+  }
+
+  ApplyResult applyWrite(WriteCommand write, long timestampMillis) {
+    WritePlan plan = writePlan;
+    writePlan = null;
+    admittedDeltas.mergeKey(write.key());
+    WriteId id = write.id();
+    Outcome outcome = idempotency.findOutcome(id);
+    if (outcome == null) {
+      ReadContext context = write.context();
+      CrdtRecord before =
+          plan == null
+              ? rows.readForUpdate(write.key())
+              : rows.readForUpdate(write.key(), plan.before());
+      if (context != null && before.isBehind(context, deltas.getAppliedSequences())) {
+        purges.purgeIfErased(write.key(), before);
+        // Not recorded, so that a retry succeeds once the changes have arrived.
+        return ApplyResult.reject(
+            ErrorCode.SITE_BEHIND,
+            "context has changes to this record that this site has not received");
+      }
+      if (context != null && branches.hasDivergedFrom(context, write.mutation())) {
+        purges.purgeIfErased(write.key(), before);
+        return ApplyResult.reject(
+            ErrorCode.PRECONDITION_FAILED,
+            "context is from another branch of a rolled-back site; read the record again");
+      }
+      outcome =
+          Outcome.of(
+              id.bodyDigest(),
+              evaluate(
+                  write.key(),
+                  before,
+                  write.mutation(),
+                  context,
+                  timestampMillis,
+                  plan == null ? Evaluation.NONE : plan.evaluation()));
+      idempotency.openGroup(id.group()).add(id.slot(), outcome);
+      if (id.isNamed() && outcome.failure() == null) {
+        var version = new WriteVersion(state.getVersion(), state.findLocalTip());
+        idempotency.openGroup(id.group()).addVersion(id.slot(), version);
+      }
+    } else {
+      purges.purgeIfErased(write.key());
+    }
+    CurieException error = outcome.getError();
+    return error == null
+        ? new ApplyResult.Applied(
+            id.isNamed() ? idempotency.openGroup(id.group()).findVersion(id.slot()) : null)
+        : new ApplyResult.Rejected(error);
+  }
+
+  void startBranch(Command.StartBranch start, int partition, int partitionCount) {
+    var branch = new BranchHistory.Branch(state.getLocalSequence() + 1, start.id());
+    int actor = state.getEpoch().actor();
+    RecordKey key =
+        start.isSinglePage()
+            ? BranchHistory.getKey(actor, 0, partition, partitionCount)
+            : branches.findNextPageKey(actor);
+    admittedDeltas.mergeKey(key);
+    CrdtRecord before = rows.readForUpdate(key);
+    evaluate(
+        key, before, BranchHistory.fromRecord(before).append(branch), null, 0, Evaluation.NONE);
+    if (start.mayFollowRollback()) {
+      restartSequence = branch.firstSequence();
+      restartEpochs.put(restartSequence, state.getEpochNumber());
+    }
+  }
+
+  WriteEvaluator createEvaluator() {
+    var dot = new Dot(state.getEpoch().actor(), state.getLocalSequence() + 1);
+    return new WriteEvaluator(dot, restartSequence, deltas.getAppliedSequences());
+  }
+
+  /** Turns {@code mutation} into a delta and applies it; returns the error if it is rejected. */
+  private @Nullable CurieException evaluate(
+      RecordKey key,
+      CrdtRecord before,
+      Mutation mutation,
+      @Nullable ReadContext context,
+      long timestampMillis,
+      Evaluation planned) {
+    Epoch current = state.getEpoch();
+    Delta delta;
+    try {
+      delta =
+          planned.getDelta(
+              () -> createEvaluator().evaluateMutation(before, mutation, context, timestampMillis));
+    } catch (CurieException rejection) {
+      purges.purgeIfErased(key, before);
+      return rejection;
+    }
+    if (!delta.isEmpty()) {
+      rows.recordDelta(key, delta.getDot());
+      if (state.applyDeltas(key, before, List.of(delta), planned.change())) {
+        feed.append(key);
+      }
+      deltas.appendLocal(new StreamEntry(current.number(), current.vector().getSum(), key, delta));
+      lastWriteEpoch = current.number();
+    }
+    return null;
+  }
+}

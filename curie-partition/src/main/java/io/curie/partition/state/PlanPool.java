@@ -1,0 +1,101 @@
+package io.curie.partition.state;
+
+import io.curie.runtime.Worker;
+import java.util.LinkedHashMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes the plans of a shard's {@link ChangePlanner}s, and holds them until they are applied. If
+ * applying stalls, it drops the oldest ones, whose changes are then applied without a plan.
+ */
+public final class PlanPool {
+  private static final long CAPACITY_BYTES = 16 << 20;
+
+  interface Plan {
+    long estimateHeapBytes();
+  }
+
+  private final Worker worker;
+  private final SequencedMap<Slot<?>, Long> planBytes = new LinkedHashMap<>();
+  private long totalBytes;
+
+  public PlanPool(Worker worker) {
+    this.worker = worker;
+  }
+
+  boolean isLarge(long inputBytes) {
+    return worker.isLarge(inputBytes);
+  }
+
+  /** The plan of one upcoming change, which its subject identifies. */
+  static final class Slot<P extends Plan> {
+    private @Nullable Object subject;
+    private @Nullable P plan;
+    private @Nullable PlanPool pool;
+
+    /** Returns whether the change needs no further planning, although its plan may be gone. */
+    boolean isFor(Object change) {
+      return change.equals(subject);
+    }
+
+    void setPlan(Object change, P newPlan) {
+      clear();
+      subject = change;
+      plan = newPlan;
+    }
+
+    /** Clears the slot, and returns its plan if that is for {@code change}. */
+    @Nullable P takePlan(Object change) {
+      P taken = isFor(change) ? plan : null;
+      clear();
+      return taken;
+    }
+
+    void clear() {
+      if (pool != null) {
+        pool.totalBytes -= Objects.requireNonNull(pool.planBytes.remove(this));
+      }
+      pool = null;
+      subject = null;
+      plan = null;
+    }
+  }
+
+  /**
+   * Fills {@code slot} through {@link Worker#submitTask}, unless it is cleared meanwhile, and runs
+   * {@code onDone} in any case.
+   */
+  <P extends Plan> void computePlan(
+      Slot<P> slot, Object change, Supplier<Supplier<P>> taskFactory, Runnable onDone) {
+    slot.clear();
+    slot.subject = change;
+    worker.<Optional<P>>submitTask(
+        () -> {
+          if (!slot.isFor(change)) {
+            return Optional::empty;
+          }
+          Supplier<P> task = taskFactory.get();
+          return () -> Optional.of(task.get());
+        },
+        plan -> {
+          if (plan.isPresent() && slot.isFor(change)) {
+            slot.setPlan(change, plan.get());
+            addSlot(slot, plan.get().estimateHeapBytes());
+          }
+          onDone.run();
+        });
+  }
+
+  private void addSlot(Slot<?> slot, long sizeBytes) {
+    while (!planBytes.isEmpty() && totalBytes + sizeBytes > CAPACITY_BYTES) {
+      planBytes.firstEntry().getKey().clear();
+    }
+    slot.pool = this;
+    planBytes.put(slot, sizeBytes);
+    totalBytes += sizeBytes;
+  }
+}

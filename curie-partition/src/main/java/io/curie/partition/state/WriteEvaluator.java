@@ -1,0 +1,17 @@
+package io.curie.partition.state;
+
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.Delta;
+import io.curie.crdt.Dot;
+import io.curie.crdt.Mutation;
+import io.curie.crdt.ReadContext;
+import io.curie.crdt.VersionVector;
+import org.jspecify.annotations.Nullable;
+
+/** What {@link CrdtRecord#evaluate} needs from the partition for its next write. Thread-safe. */
+record WriteEvaluator(Dot dot, long restartSequence, VersionVector sequences) {
+  Delta evaluateMutation(
+      CrdtRecord record, Mutation mutation, @Nullable ReadContext context, long timestampMillis) {
+    return record.evaluate(mutation, context, dot, timestampMillis, restartSequence, sequences);
+  }
+}
