@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -132,7 +133,7 @@ final class SiteAdminCommand {
           cluster.sites().get(cluster.findSite(name)).nodes().stream()
               .map(node -> ClusterInitializer.getConfigFile(directory, name, node.id()))
               .toList();
-      ClusterInitializer.setFounders(files);
+      ClusterInitializer.setFounders(files, cluster.listConfigFiles(directory));
       files.forEach(this::printResult);
       printRemark(
           "Stop all of the site's nodes, copy each file to its machine, empty the data directories, and start the nodes.");
@@ -189,12 +190,22 @@ final class SiteAdminCommand {
         description = "The directory given to `curie site salvage`.")
     private Path root;
 
+    @Option(
+        names = "--id",
+        paramLabel = "ID",
+        description = "Merge this backup of a lost incarnation instead of the salvages.")
+    private @Nullable String backupId;
+
     @Override
     void run() throws IOException {
       var rejoin = new SiteRejoin(connect(), new BackupDirectory(root));
       try {
         printResult(
-            "Merged the salvage; it changed %d records.".formatted(rejoin.run(this::printRemark)));
+            backupId == null
+                ? "Merged the salvage; it changed %d records."
+                    .formatted(rejoin.run(this::printRemark))
+                : "Merged the backup; it changed %d records."
+                    .formatted(rejoin.mergeBackup(backupId, this::printRemark)));
       } finally {
         rejoin
             .getIncompleteKeys()

@@ -304,9 +304,15 @@ final class RecoveryTest {
 
     // Only the other sites know that a rejoin has merged the writes of this backup.
     cluster.cutGroups(List.of(List.of(2)));
+    execute("delete cases case2 -s 2").assertSuccess();
+    String id = execute("backup create -s 2 " + backups).getLines().getFirst();
     wipeSite(2);
     execute("backup restore -s 2 " + directory.resolve("scheduled"))
         .assertFailure(1, "has retired");
+
+    cluster.heal();
+    execute("site rejoin -s 2 --id " + id + " " + backups).assertSuccess();
+    assertThat(scanFields(0)).hasSize(1);
   }
 
   @Test

@@ -40,9 +40,13 @@ public final class Actor {
   /** Returns whether a rejoin may have given writes of {@code actor} to {@code successor}. */
   static boolean isSalvageSuccessor(int actor, int successor) {
     return actor != successor
-        && IntStream.iterate(getSalvageActor(actor), Actor::getNextSalvageActor)
-            .limit(MAX_SUCCESSOR_DISTANCE)
-            .anyMatch(candidate -> candidate == successor);
+        && streamSalvageActors(actor).anyMatch(candidate -> candidate == successor);
+  }
+
+  /** Returns the actors to which rejoins give the writes of {@code actor}, in order of use. */
+  public static IntStream streamSalvageActors(int actor) {
+    return IntStream.iterate(getSalvageActor(actor), Actor::getNextSalvageActor)
+        .limit(MAX_SUCCESSOR_DISTANCE);
   }
 
   /**

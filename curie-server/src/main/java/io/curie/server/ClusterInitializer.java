@@ -11,6 +11,8 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -129,17 +131,30 @@ public final class ClusterInitializer {
    * create that site when they all start with empty disks.
    */
   public static void setFounders(List<Path> files) throws IOException {
-    List<NodeConfig> configs = new ArrayList<>();
-    for (Path file : files) {
-      configs.add(NodeConfig.read(file));
+    setFounders(files, files);
+  }
+
+  /**
+   * Also lists the other sites' nodes from {@code clusterFiles}, which include {@code files}. Empty
+   * disks have forgotten those sites' node changes too.
+   */
+  public static void setFounders(List<Path> files, List<Path> clusterFiles) throws IOException {
+    Map<Integer, List<ClusterConfig.Node>> nodesBySite = new TreeMap<>();
+    for (Path file : clusterFiles) {
+      if (files.contains(file) || Files.exists(file)) {
+        NodeConfig config = NodeConfig.read(file);
+        nodesBySite.computeIfAbsent(config.site(), _ -> new ArrayList<>()).add(config.node());
+      }
     }
-    List<ClusterConfig.Node> founders = configs.stream().map(NodeConfig::node).toList();
-    for (int index = 0; index < files.size(); index++) {
-      NodeConfig config = configs.get(index);
-      ClusterConfig cluster = config.cluster();
-      List<ClusterConfig.Site> sites = new ArrayList<>(cluster.sites());
-      sites.set(config.site(), new ClusterConfig.Site(sites.get(config.site()).name(), founders));
-      config.withCluster(cluster.withSites(sites)).write(files.get(index));
+    for (Path file : files) {
+      NodeConfig config = NodeConfig.read(file);
+      List<ClusterConfig.Site> sites = new ArrayList<>();
+      for (ClusterConfig.Site site : config.cluster().sites()) {
+        sites.add(
+            new ClusterConfig.Site(
+                site.name(), nodesBySite.getOrDefault(sites.size(), site.nodes())));
+      }
+      config.withCluster(config.cluster().withSites(sites)).write(file);
     }
   }
 

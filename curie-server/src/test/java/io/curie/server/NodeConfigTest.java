@@ -71,6 +71,20 @@ final class NodeConfigTest {
   }
 
   @Test
+  void rebuiltSiteListsThePresentNodesOfOtherSites() throws IOException {
+    List<ClusterConfig.Site> sites = TestSupport.createSites(2, 4);
+    List<Path> files =
+        ClusterInitializer.initialize(directory, sites, 2, 1, false).nodes().stream()
+            .map(ClusterInitializer.NodeFile::file)
+            .toList();
+
+    ClusterInitializer.setFounders(files.subList(0, 4), files.subList(0, 7));
+
+    assertThat(NodeConfig.read(files.getFirst()).cluster().sites().get(1).nodes())
+        .isEqualTo(sites.get(1).nodes().subList(0, 3));
+  }
+
+  @Test
   void writesAPrivateFileThatReadsBackEqual() throws IOException {
     NodeConfig config =
         readConfig(VALID_FILE)

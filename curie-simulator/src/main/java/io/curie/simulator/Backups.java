@@ -37,14 +37,23 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
   private static final Value NO_SOURCE_NODE = Value.of(-1);
 
   /** A backup or a salvage. */
-  record Image(String vector, List<PartitionImage> partitions) {}
-
-  record PartitionImage(VersionVector sequences, NavigableMap<RecordKey, CrdtRecord> records) {
-    PartitionMetadata toMetadata(int partition, int partitionCount) {
-      var copy = new PartitionMetadata(partition, partitionCount, sequences);
-      records.forEach(copy::addRecord);
+  record Image(String vector, List<Integer> closedActors, List<PartitionImage> partitions) {
+    PartitionMetadata toMetadata(int partition) {
+      PartitionImage image = partitions.get(partition);
+      var copy =
+          new PartitionMetadata(partition, partitions.size(), image.sequences(), closedActors);
+      image.records().forEach(copy::addRecord);
       return copy;
     }
+
+    boolean hasPrunedFloors() {
+      return IntStream.range(0, partitions.size())
+          .mapToObj(this::toMetadata)
+          .anyMatch(PartitionMetadata::hasPrunedFloors);
+    }
+  }
+
+  record PartitionImage(VersionVector sequences, NavigableMap<RecordKey, CrdtRecord> records) {
 
     CrdtRecord get(RecordKey key) {
       return records.getOrDefault(key, CrdtRecord.EMPTY);
@@ -81,7 +90,11 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
   void restore(int site, Image backup) {
     restore(
         site,
-        Map.of("vector", backup.vector()),
+        Map.of(
+            "vector",
+            backup.vector(),
+            "closed_actors",
+            backup.hasPrunedFloors() ? backup.closedActors() : List.of()),
         (restoreId, partition) -> {
           PartitionImage image = backup.partitions().get(partition);
           return createChunks(
@@ -146,12 +159,8 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
                         finalActors,
                         actor,
                         salvage.committedSequences().get(partition).asLong(),
-                        salvage
-                            .image()
-                            .partitions()
-                            .get(partition)
-                            .toMetadata(partition, partitionCount),
-                        current.partitions().get(partition).toMetadata(partition, partitionCount),
+                        salvage.image().toMetadata(partition),
+                        current.toMetadata(partition),
                         pairRecords(salvage.image(), current, partition)))
             .toList();
     cluster.log(() -> "merges=" + merges.stream().map(SalvageMerge::forks).toList());
@@ -244,8 +253,8 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
   }
 
   private void restore(
-      int site, Map<String, String> vectors, BiFunction<Long, Integer, List<RowChunk>> chunks) {
-    Map<String, String> arguments = new HashMap<>(vectors);
+      int site, Map<String, ?> vectors, BiFunction<Long, Integer, List<RowChunk>> chunks) {
+    Map<String, Object> arguments = new HashMap<>(vectors);
     arguments.put("cluster", cluster.getConfig().getFingerprint());
     admin.callUntil(
         site,
@@ -311,6 +320,10 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
         }
       }
     }
-    return new Image(getMember(source, "vector").asString(), partitions);
+    List<Integer> closedActors =
+        source.getOrDefault("closed_actors", Value.from(List.of())).asList().stream()
+            .map(actor -> (int) actor.asLong())
+            .toList();
+    return new Image(getMember(source, "vector").asString(), closedActors, partitions);
   }
 }

@@ -1,11 +1,13 @@
 package io.curie.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.curie.control.api.AdminArguments;
 import io.curie.crdt.Actor;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.RecordBody;
+import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
@@ -179,6 +181,126 @@ final class RejoinTest {
   }
 
   @Test
+  void salvageWithAnUnreplicatedRejoinDoesNotRepeatItsWrites() {
+    increment(2, "counted", 100);
+    sites.awaitQuiescence();
+    sites.isolate(2);
+    cluster.getNodes(2).forEach(SimulatedNode::crash);
+    assertThat(cluster.startNodes()).isTrue();
+    increment(2, "counted", 5);
+    Backups.Salvage first = backups.createSalvage(2);
+    Backups.Image beforeRejoin = backups.createBackup(0);
+    rebuildSites(2);
+    backups.rejoin(2, first);
+    Backups.Salvage second = backups.createSalvage(2);
+    rebuildAllSites();
+    backups.restore(0, beforeRejoin);
+
+    backups.rejoin(2, second);
+    backups.rejoin(2, first);
+
+    assertThat(awaitCounts()).isEqualTo(Map.of("counted", 105L));
+  }
+
+  @ParameterizedTest(name = "isFirstMerged={0}")
+  @ValueSource(booleans = {false, true})
+  void salvageWithARejoinKeepsItsDotsInAnEmptyCluster(boolean isFirstMerged) {
+    increment(2, "counted", 100);
+    sites.awaitQuiescence();
+    sites.isolate(2);
+    increment(2, "counted", 5);
+    Backups.Salvage first = backups.createSalvage(2);
+    rebuildSites(2);
+    backups.rejoin(2, first);
+    Backups.Salvage second = backups.createSalvage(2);
+    rebuildAllSites();
+
+    if (isFirstMerged) {
+      backups.rejoin(2, first);
+      assertThatThrownBy(() -> backups.rejoin(2, second))
+          .hasMessageContaining("from another source");
+    } else {
+      assertThat(backups.findDivergedSites(2, first)).isEmpty();
+      backups.rejoin(2, second);
+      backups.rejoin(2, first);
+    }
+
+    assertThat(awaitCounts()).isEqualTo(Map.of("counted", 105L));
+  }
+
+  @Test
+  void deleteInASiteThatRetiredTheOthersStillRemovesTheirIncrements() {
+    increment(0, "counted", 100);
+    sites.awaitQuiescence();
+    sites.isolate(2);
+    increment(0, "counted", 5);
+    sites.delete(2, "counted");
+    sites.runSeconds(5);
+    List.of(0, 1).forEach(site -> retireSite(site, List.of(2)));
+    sites.runSeconds(20);
+
+    salvageAndRejoin(2);
+
+    assertThat(awaitCounts()).isEqualTo(Map.of("counted", 5L));
+  }
+
+  @Test
+  void restoreRetiresTheIncarnationsThatItsBackupHadClosed() {
+    increment(2, "counted", 100);
+    sites.awaitQuiescence();
+    sites.isolate(2);
+    increment(2, "counted", 5);
+    sites.delete(0, "counted");
+    sites.runSeconds(5);
+    retireSite(2, List.of(0, 1));
+    sites.runSeconds(20);
+    Backups.Image backup = backups.createBackup(0);
+    List.of(0, 1).forEach(cluster::wipeSite);
+    sites.runSeconds(2);
+    List.of(0, 1).forEach(site -> cluster.getNodes(site).forEach(SimulatedNode::start));
+
+    backups.restore(0, backup);
+    sites.runSeconds(5);
+    sites.heal();
+    sites.runSeconds(20);
+
+    assertThat(sites.scan(0)).isEmpty();
+    salvageAndRejoin(2);
+    assertThat(awaitCounts()).isEqualTo(Map.of("counted", 5L));
+  }
+
+  @ParameterizedTest(name = "isRetired={0}")
+  @ValueSource(booleans = {false, true})
+  void salvagedKeepDoesNotHideAConcurrentDelete(boolean isRetired) {
+    increment(0, "case", 1);
+    sites.awaitQuiescence();
+    sites.isolate(2);
+    sites.delete(0, "case");
+    sites.update(2, "case", Update.builder().set("status", "open"));
+    sites.heal();
+    sites.awaitQuiescence();
+    sites.isolate(2);
+    var found =
+        (Response.Found) sites.call(2, new Request.Get(ScriptedCluster.TABLE, "case", null));
+    sites.update(
+        2,
+        "case",
+        Update.builder().keep(true).set("phone", "555").context(found.record().context()));
+    sites.delete(0, "case");
+    Backups.Salvage salvage = backups.createSalvage(2);
+    if (isRetired) {
+      sites.runSeconds(5);
+      retireSite(2, List.of(0, 1));
+    }
+    rebuildSites(2);
+    sites.runSeconds(20);
+
+    backups.rejoin(2, salvage);
+
+    assertThat(sites.awaitQuiescence().get("case").deletedConcurrently()).isTrue();
+  }
+
+  @Test
   void rejoinDoesNotContinueTheTransferOfAnother() {
     int actor = fenceLostSite();
     Map<String, ?> first = createRejoinArguments(0, actor);
@@ -328,6 +450,12 @@ final class RejoinTest {
     Backups.Salvage salvage = backups.createSalvage(site);
     rebuildSites(site);
     backups.rejoin(site, salvage);
+  }
+
+  private void rebuildAllSites() {
+    IntStream.range(0, 3).forEach(cluster::wipeSite);
+    sites.runSeconds(2);
+    rebuildSites();
   }
 
   private void rebuildSites(int... indexes) {

@@ -2,6 +2,7 @@ package io.curie.cli.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Comparators;
+import io.curie.crdt.Actor;
 import io.curie.protocol.AdminOperation;
 import java.io.IOException;
 import java.time.Instant;
@@ -13,6 +14,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLHandshakeException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The retirement of a site's dead incarnations, as the reachable sites see it.
@@ -37,7 +40,8 @@ public record SiteRetirement(
     Set<Integer> actors = new TreeSet<>();
     Set<Integer> runningActors = new TreeSet<>();
     Set<Integer> survivingActors = new TreeSet<>();
-    String reportingSite = "";
+    Set<Integer> retiredActors = new TreeSet<>();
+    String reportingSite = "this command";
     Instant replicatedUntil = Instant.MIN;
     for (Map.Entry<String, ApiClient> site : sites.entrySet()) {
       if (site.getKey().equals(name)) {
@@ -48,6 +52,7 @@ public record SiteRetirement(
             site.getValue()
                 .send(ApiRequest.administer(AdminOperation.SITE_DESCRIBE, Map.of("name", name)));
         description.path("actors").forEach(actor -> actors.add(actor.asInt()));
+        description.path("retired_actors").forEach(actor -> retiredActors.add(actor.asInt()));
         for (JsonNode actor : description.path("running_actors")) {
           runningActors.add(actor.asInt());
           reportingSite = site.getKey();
@@ -62,6 +67,18 @@ public record SiteRetirement(
         }
         warnings.accept(
             "Skipping " + site.getKey() + ", which is unreachable; repeat this when it returns.");
+      }
+    }
+    if (runningActors.isEmpty() && sites.containsKey(name)) {
+      // A site that was rebuilt behind a cut may have restored more of its former incarnations.
+      Integer current = findIncarnation(sites.get(name));
+      if (current != null
+          && !retiredActors.contains(current)
+          && !actors.stream()
+              .filter(actor -> !Actor.isSalvageActor(actor))
+              .toList()
+              .equals(List.of(current))) {
+        runningActors.add(current);
       }
     }
     actors.removeAll(runningActors);
@@ -96,6 +113,15 @@ public record SiteRetirement(
     }
     for (ApiClient survivor : survivors) {
       survivor.send(ApiRequest.administer(AdminOperation.SITE_RETIRE, arguments));
+    }
+  }
+
+  private static @Nullable Integer findIncarnation(ApiClient site) throws IOException {
+    try {
+      JsonNode incarnation = site.send(ApiRequest.getStatus()).path("incarnation");
+      return incarnation.isTextual() ? Integer.valueOf(incarnation.asText(), 16) : null;
+    } catch (ApiException | SSLHandshakeException _) {
+      return null;
     }
   }
 

@@ -165,7 +165,10 @@ public record BackupDirectory(Path root) {
         reader -> {
           var metadata =
               new PartitionMetadata(
-                  reader.getPartition(), manifest.partitionCount(), reader.getSequences());
+                  reader.getPartition(),
+                  manifest.partitionCount(),
+                  reader.getSequences(),
+                  manifest.listClosedActors());
           KeyedRecord next = reader.readRecord();
           while (next != null && metadata.addRecord(next.key(), next.record())) {
             next = reader.readRecord();

@@ -218,7 +218,11 @@ public record BackupWriter(ApiClient site, BackupDirectory directory, Consumer<S
         source.path("vector").asText(),
         salvage,
         partitionCount,
-        files);
+        files,
+        salvage == null ? source.path("actor").asInt() : null,
+        salvage == null
+            ? source.path("closed_actors").valueStream().map(JsonNode::asInt).toList()
+            : null);
   }
 
   /** Writes each partition for which {@code requests} has the request of its first page. */

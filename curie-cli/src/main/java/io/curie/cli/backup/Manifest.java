@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param vector the epochs of all sites that the backup holds
  * @param salvage set if the site was damaged, so that {@code vector} does not describe the rows and
  *     they must be renamed before they are joined with a site's
+ * @param actor the incarnation that was backed up; null in a salvage, and before format version 3
+ * @param closedActors the incarnations that the site had retired; null like {@code actor}
  * @param files one per partition, except those that a salvage could not read
  */
 public record Manifest(
@@ -24,8 +26,9 @@ public record Manifest(
     String vector,
     @Nullable Salvage salvage,
     int partitionCount,
-    List<PartitionFile> files) {
-
+    List<PartitionFile> files,
+    @Nullable Integer actor,
+    @Nullable List<Integer> closedActors) {
   /** Version 1 has the same fields, but its readers would misread the records. */
   static final int FORMAT_VERSION = 3;
 
@@ -72,7 +75,37 @@ public record Manifest(
 
   Manifest withId(String newId) {
     return new Manifest(
-        formatVersion, newId, parent, site, cluster, vector, salvage, partitionCount, files);
+        formatVersion,
+        newId,
+        parent,
+        site,
+        cluster,
+        vector,
+        salvage,
+        partitionCount,
+        files,
+        actor,
+        closedActors);
+  }
+
+  /** Returns this backup as a salvage of {@code siteActor}, all of whose writes are committed. */
+  Manifest toSalvage(int siteActor) {
+    return new Manifest(
+        formatVersion,
+        id,
+        parent,
+        site,
+        cluster,
+        vector,
+        new Salvage(siteActor, null, false),
+        partitionCount,
+        files,
+        actor,
+        closedActors);
+  }
+
+  List<Integer> listClosedActors() {
+    return closedActors == null ? List.of() : closedActors;
   }
 
   VersionVector decodeVector() {

@@ -5,6 +5,7 @@ import com.google.common.base.Stopwatch;
 import io.curie.cli.api.ApiClient;
 import io.curie.cli.api.ApiRequest;
 import io.curie.control.api.AdminArguments;
+import io.curie.crdt.Actor;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
@@ -82,8 +83,31 @@ public final class SiteRejoin {
           directory.root() + " holds no salvage; see `curie site salvage`");
     }
     reportMissingPartitions(salvages, progress);
-    salvages = fenceIncarnations(salvages, progress);
-    for (Manifest salvage : salvages) {
+    return mergeSalvages(salvages, progress);
+  }
+
+  /** Like {@link #run}, but merges only the backup {@code id} of a lost incarnation. */
+  public long mergeBackup(String id, Consumer<String> progress) throws IOException {
+    Manifest backup = directory.readManifest(id);
+    Integer actor = backup.actor();
+    if (actor == null) {
+      throw new IllegalArgumentException(
+          backup.salvage() == null
+              ? id + " is from before release 0.2.0; copy it with `curie backup restore-table`"
+              : id + " is a salvage; omit --id");
+    }
+    directory.verifyBackup(backup);
+    return mergeSalvages(List.of(backup.toSalvage(actor)), progress);
+  }
+
+  private long mergeSalvages(List<Manifest> salvages, Consumer<String> progress)
+      throws IOException {
+    List<Manifest> fenced = fenceIncarnations(salvages, progress);
+    // A salvage that holds the rejoin of another has already given that one's writes their dots.
+    fenced.sort(
+        Comparator.comparingInt(
+            salvage -> -Actor.selectSalvageActors(salvage.decodeVector()).size()));
+    for (Manifest salvage : fenced) {
       RejoinPlan plan = mergeSalvage(salvage, progress);
       waitForAgreement(salvage, progress);
       site.send(
@@ -316,7 +340,7 @@ public final class SiteRejoin {
       int partition,
       SalvageMerge.RecordVisitor<IOException> visitor)
       throws IOException {
-    try (var salvaged = PartitionReader.open(directory, List.of(salvage), partition);
+    try (var salvaged = PartitionReader.open(directory, directory.readChain(salvage), partition);
         var existing =
             PartitionReader.open(workDirectory, workDirectory.readChain(current), partition)) {
       KeyedRecord nextSalvaged = salvaged.readRecord();

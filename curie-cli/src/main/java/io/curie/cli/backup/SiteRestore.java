@@ -10,6 +10,7 @@ import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.catchup.RestoreChunks;
 import io.curie.partition.catchup.Row;
+import io.curie.partition.state.PartitionMetadata;
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.ByteWriter;
 import io.curie.records.KeyedRecord;
@@ -92,7 +93,7 @@ public record SiteRestore(ApiClient site, BackupDirectory directory) {
     }
     if (check.path("has_retired_writes").asBoolean()) {
       throw new IOException(
-          "the backup has unreplicated writes of an incarnation that %s has retired, or of another branch of a rolled-back site; restore a later backup, or copy them with `curie backup restore-table`"
+          "the backup has unreplicated writes of an incarnation that %s has retired, or of another branch of a rolled-back site; restore a later backup, merge them with `curie site rejoin --id`, or copy them with `curie backup restore-table`"
               .formatted(name));
     }
     if (check.path("lacks_rejoin").asBoolean()) {
@@ -122,9 +123,19 @@ public record SiteRestore(ApiClient site, BackupDirectory directory) {
     var comparison = BackupComparison.read(site, directory, manifest);
     comparison.checkMergeable();
     checkOtherSites(manifest, comparison, otherSites, warnings);
+    boolean hasPrunedFloors =
+        comparison.partitions().values().stream().anyMatch(PartitionMetadata::hasPrunedFloors);
+    Map<String, ?> arguments =
+        Map.of(
+            "cluster",
+            manifest.cluster(),
+            "vector",
+            manifest.vector(),
+            "closed_actors",
+            hasPrunedFloors ? manifest.listClosedActors() : List.of());
     boolean hasChanged =
         restore(
-            Map.of("cluster", manifest.cluster(), "vector", manifest.vector()),
+            arguments,
             restoreId -> {
               suspendTokens(manifest);
               var lastChunk = new AtomicReference<RowChunk>();
@@ -133,6 +144,8 @@ public record SiteRestore(ApiClient site, BackupDirectory directory) {
                   reader -> sendChunk(lastChunk.getAndSet(pushPartition(restoreId, reader))));
               // Another site may have brought another branch before the restore was listed.
               comparison.checkMergeable();
+              // A site that the backup has retired may have returned.
+              site.send(ApiRequest.administer(AdminOperation.BACKUP_RESTORE, arguments));
               sendChunk(lastChunk.get());
             });
     comparison.checkContained();
@@ -153,7 +166,7 @@ public record SiteRestore(ApiClient site, BackupDirectory directory) {
   }
 
   /** Runs {@code backup.restore} with {@code arguments}; returns false if it has nothing to do. */
-  boolean restore(Map<String, String> arguments, Transfer transfer) throws IOException {
+  boolean restore(Map<String, ?> arguments, Transfer transfer) throws IOException {
     ApiRequest request = ApiRequest.administer(AdminOperation.BACKUP_RESTORE, arguments);
     try (var lease = new Lease(site, request)) {
       JsonNode restore = lease.awaitStateOtherThan("waiting", "applying");

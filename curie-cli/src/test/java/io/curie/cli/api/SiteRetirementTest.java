@@ -14,8 +14,39 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class SiteRetirementTest {
+  @ParameterizedTest(name = "incarnation={0}")
+  @CsvSource({"2, false", "a, true"})
+  void siteThatWasRebuiltBehindACutIsNotRetiredItself(String incarnation, boolean isRebuilt)
+      throws IOException {
+    byte[] body =
+        "{\"actors\": [2], \"incarnation\": \"%s\"}".formatted(incarnation).getBytes(UTF_8);
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          exchange.sendResponseHeaders(200, body.length);
+          exchange.getResponseBody().write(body);
+          exchange.close();
+        });
+    server.start();
+    try {
+      String url = "http://127.0.0.1:" + server.getAddress().getPort();
+      var client = new ApiClient(List.of(url), "token", null, ApiClient.DEFAULT_TIMEOUT);
+
+      var retirement =
+          SiteRetirement.plan(Map.of("east", client, "north", client), "north", _ -> {});
+
+      assertThat(retirement.isRebuilt()).isEqualTo(isRebuilt);
+      assertThat(retirement.actors()).containsExactly(2);
+    } finally {
+      server.stop(0);
+    }
+  }
+
   @Test
   void lossTimeDoesNotIncludeTheWaitForLaterSites() throws IOException {
     byte[] body =

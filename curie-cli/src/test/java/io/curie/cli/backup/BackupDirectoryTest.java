@@ -60,7 +60,8 @@ final class BackupDirectoryTest {
     String id = directory.createId(now, "east");
     Files.createDirectory(root.resolve(id));
     directory.writeManifest(
-        new Manifest(Manifest.FORMAT_VERSION, id, parent, "east", "", "", null, 0, List.of()));
+        new Manifest(
+            Manifest.FORMAT_VERSION, id, parent, "east", "", "", null, 0, List.of(), null, null));
     return id;
   }
 }

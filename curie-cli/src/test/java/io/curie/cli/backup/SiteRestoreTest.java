@@ -62,7 +62,18 @@ final class SiteRestoreTest {
     ApiClient site = connect(startNode("{'peers': [{'site': 'west', 'link': '" + link + "'}]}"));
     new SiteRestore(site, new BackupDirectory(Path.of("unused")))
         .checkOtherSites(
-            new Manifest(Manifest.FORMAT_VERSION, "id", null, "east", "", "", null, 0, List.of()),
+            new Manifest(
+                Manifest.FORMAT_VERSION,
+                "id",
+                null,
+                "east",
+                "",
+                "",
+                null,
+                0,
+                List.of(),
+                null,
+                null),
             new BackupComparison(site, Map.of()),
             Map.of("west", connect(urls)),
             warnings::add);

@@ -147,6 +147,12 @@ final class BackupOperations {
         cluster.sites().get(environment.address().site()).name(),
         "cluster",
         cluster.getFingerprint(),
+        "actor",
+        state.getEpoch().actor(),
+        "closed_actors",
+        state.getEpoch().closedActors().stream()
+            .filter(actor -> pin.vector().get(actor) == state.getEpoch().vector().get(actor))
+            .toList(),
         "partition_count",
         cluster.partitionCount());
   }
@@ -189,7 +195,7 @@ final class BackupOperations {
     }
     if (state.getLayout().endedActors().isFencedAhead(vector, epoch.vector())) {
       throw createConflict(
-          "the backup has writes that no site had, of a retired incarnation or of another branch of a rolled-back site; copy them with restore-table");
+          "the backup has writes that no site had, of a retired incarnation or of another branch of a rolled-back site; merge them with `curie site rejoin --id`, or copy them with restore-table");
     }
     // With a base, the vector is only the epoch of a rejoin.
     if (base == null
@@ -198,11 +204,15 @@ final class BackupOperations {
       throw createConflict(
           "the backup and the site have the same writes from before and after a rejoin; copy its tables with restore-table");
     }
+    if (arguments.contains("closed_actors")) {
+      retirements.adoptClosedActors(arguments.getIds("closed_actors"), vector);
+    }
     CatchUp listed = epoch.catchUp();
     CatchUp restore = listed != null && listed.isRestore() ? listed : null;
     if (epoch.vector().covers(vector)) {
       return Map.of("state", restore != null && restore.isAdmitted() ? "applying" : "done");
     }
+
     if (base != null && !base.covers(Actor.selectSalvageActors(epoch.vector()))) {
       throw createConflict("another rejoin has just ended; repeat this one");
     }

@@ -70,6 +70,28 @@ final class Retirements {
     layoutManager.editLayout(editor -> editor.addEndedActors(ended));
   }
 
+  /**
+   * Retires the {@code actors} whose floors a backup with {@code vector} has pruned, once the
+   * backup is admitted. Until then, throws if this site has or may get later increments of theirs.
+   */
+  void adoptClosedActors(List<Integer> actors, VersionVector vector) {
+    VersionVector admitted = state.getEpoch().vector();
+    if (admitted.covers(vector)) {
+      List<Integer> ended =
+          actors.stream()
+              .filter(
+                  actor ->
+                      actor != state.getEpoch().actor() && admitted.get(actor) == vector.get(actor))
+              .toList();
+      adopt(new EndedActors(ended, ended));
+    } else if (actors.stream()
+        .anyMatch(actor -> admitted.get(actor) > vector.get(actor) || isRunning(actor))) {
+      throw new CurieException(
+          ErrorCode.PRECONDITION_FAILED,
+          "the backup's site had retired an incarnation of which this site has later writes; merge the backup with `curie site rejoin --id`");
+    }
+  }
+
   /** Returns the closed actors that the next epoch should list. */
   List<Integer> planClosedActors() {
     List<Integer> closed = state.getEpoch().closedActors();
@@ -104,6 +126,8 @@ final class Retirements {
             state.getEpoch().actor(),
             "actors",
             actors,
+            "retired_actors",
+            state.getLayout().endedActors().retired(),
             "running_actors",
             actors.stream().filter(this::isRunning).toList()));
   }

@@ -1,5 +1,6 @@
 package io.curie.partition.leader;
 
+import io.curie.crdt.Actor;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.PrunedFloor;
 import io.curie.crdt.RecordKey;
@@ -18,10 +19,13 @@ import io.curie.runtime.work.WorkClass;
 import io.curie.runtime.work.WorkScheduler;
 import io.curie.storage.NonBlockingReader;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -181,15 +185,24 @@ final class FloorPruner implements ProposalListener<Optional<ApplyResult>> {
   /** Returns the sequences to which no site can still have a concurrent delta. */
   private VersionVector intersectReports(int localActor, StreamExchange streams) {
     VersionVector common = usableReports.getOrDefault(localActor, VersionVector.EMPTY);
+    Set<Integer> coveredActors = new HashSet<>(state.getClosedActors());
+    coveredActors.add(localActor);
     for (PeerLink link : streams.getLinks()) {
       if (!link.isRetired()) {
         Status status = link.getStatus();
         if (status == null || state.getClosedActors().contains(status.actor())) {
           return VersionVector.EMPTY;
         }
+        coveredActors.add(status.actor());
         common = common.min(usableReports.getOrDefault(status.actor(), VersionVector.EMPTY));
       }
     }
-    return common;
+    // A former incarnation's deltas may still arrive from its salvage or backup.
+    VersionVector epochs = state.getVersion();
+    return IntStream.range(0, epochs.size())
+            .map(epochs::getActor)
+            .allMatch(actor -> Actor.isSalvageActor(actor) || coveredActors.contains(actor))
+        ? common
+        : VersionVector.EMPTY;
   }
 }

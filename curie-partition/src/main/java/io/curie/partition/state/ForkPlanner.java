@@ -44,7 +44,11 @@ final class ForkPlanner {
           isForkKnown
               ? Math.min(sharedSequence, history.findLastCommonSequence(current.getHistory(actor)))
               : addForkRange(actor, sharedSequence, records).lastCommonSequence();
-      if (actor == siteActor
+      if (holdsRejoin(salvaged, actor)) {
+        // That rejoin has fixed the names of all the actor's dots.
+        checkSameRejoin(
+            actor, /* isSameBranch= */ !isForkKnown || commonSequence == sharedSequence);
+      } else if (actor == siteActor
           && commonSequence >= committedSequence
           && commonSequence < sharedSequence) {
         replacedSuffix = new ReplacedSuffix(actor, commonSequence, salvaged.getRemovals());
@@ -61,11 +65,48 @@ final class ForkPlanner {
       }
     }
     var merge =
-        new SalvageMerge(forks, forkRanges, salvageActors, renamed, replacedSuffix, current);
+        new SalvageMerge(
+            forks,
+            forkRanges,
+            salvageActors,
+            renamed,
+            salvaged.getPrunedFloors(),
+            replacedSuffix,
+            current);
     if (isSuperseded && merge.hasChanges()) {
       throw createReplacedWritesError(siteActor);
     }
     return merge;
+  }
+
+  private static boolean holdsRejoin(PartitionMetadata copy, int actor) {
+    return Actor.streamSalvageActors(actor).anyMatch(target -> copy.getSequences().get(target) > 0);
+  }
+
+  /** Throws if the cluster has given a write of {@code actor} another dot than the salvage has. */
+  private void checkSameRejoin(int actor, boolean isSameBranch) {
+    long forkSequence = salvaged.getSequences().get(actor);
+    long currentSequence = current.getSequences().get(actor);
+    if (!isSameBranch
+        || currentSequence > forkSequence
+        || (currentSequence < forkSequence && holdsRejoin(current, actor))
+        || Actor.streamSalvageActors(actor).anyMatch(target -> hasOtherDeltas(actor, target))) {
+      throw new CurieException(
+          ErrorCode.PRECONDITION_FAILED,
+          "the salvage holds a rejoin of incarnation %x, whose writes the cluster has from another source"
+              .formatted(actor));
+    }
+  }
+
+  private boolean hasOtherDeltas(int actor, int target) {
+    long salvagedSequence = salvaged.getSequences().get(target);
+    long sharedSequence = Math.min(salvagedSequence, current.getSequences().get(target));
+    return sharedSequence > 0
+        && (sharedSequence < salvagedSequence
+            || salvaged
+                    .getSalvagedHistory(actor, target)
+                    .findLastCommonSequence(current.getSalvagedHistory(actor, target))
+                < sharedSequence);
   }
 
   /** Bounds a fork by the records. The merge assumes the earliest fork, which loses no write. */

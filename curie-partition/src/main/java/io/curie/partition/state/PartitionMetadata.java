@@ -29,8 +29,16 @@ public final class PartitionMetadata {
   private final Map<Integer, List<CrdtRecord>> historyPages = new TreeMap<>();
   private final Map<Long, PrunedFloor> prunedFloors = new HashMap<>();
   private final List<Removal> removals = new ArrayList<>();
+  private final List<Integer> closedActors;
 
   public PartitionMetadata(int partition, int partitionCount, VersionVector sequences) {
+    this(partition, partitionCount, sequences, List.of());
+  }
+
+  /** The site of this copy prunes without waiting for the writes of {@code closedActors}. */
+  public PartitionMetadata(
+      int partition, int partitionCount, VersionVector sequences, List<Integer> closedActors) {
+    this.closedActors = closedActors;
     this.partition = partition;
     this.partitionCount = partitionCount;
     this.sequences = sequences;
@@ -63,6 +71,14 @@ public final class PartitionMetadata {
   public boolean containsTip(BranchTip tip) {
     return tip.sequence() <= sequences.get(tip.actor())
         && getHistory(tip.actor()).findBranchId(tip.sequence()) == tip.branchId();
+  }
+
+  public boolean hasPrunedFloors() {
+    return !prunedFloors.isEmpty();
+  }
+
+  List<Integer> getClosedActors() {
+    return closedActors;
   }
 
   Set<Integer> getActors() {

@@ -7,6 +7,7 @@ import io.curie.crdt.Fork;
 import io.curie.crdt.ForkRange;
 import io.curie.crdt.Mutation;
 import io.curie.crdt.PrunedFloor;
+import io.curie.crdt.PrunedRemovals;
 import io.curie.crdt.RecordDiff;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.ReplacedSuffix;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param forkRanges the forks that only the records bound
  * @param salvageActors by incarnation, the salvage actor that gets its last writes
  * @param salvagedSequences the causal context of the salvaged records, already renamed
+ * @param salvagedFloors by run id, the floors that the salvaged site has pruned
  * @param replacedSuffix the salvaged replica's writes that a later leader replaced, if any
  */
 public record SalvageMerge(
@@ -39,6 +41,7 @@ public record SalvageMerge(
     List<ForkRange> forkRanges,
     Map<Integer, SalvageActor> salvageActors,
     VersionVector salvagedSequences,
+    Map<Long, PrunedFloor> salvagedFloors,
     @Nullable ReplacedSuffix replacedSuffix,
     PartitionMetadata current) {
   /** The deltas of {@code actor} after {@code committedSequence} may have been replaced. */
@@ -127,12 +130,7 @@ public record SalvageMerge(
    * Returns the sorted rows that add {@code floors} to the {@link FloorArchive}, under a new dot.
    */
   private List<Row> createArchiveRows(List<PrunedFloor> floors) {
-    Dot dot =
-        forks.stream()
-            .map(fork -> findNewDot(fork.newActor()))
-            .filter(Objects::nonNull)
-            .findFirst()
-            .orElse(null);
+    Dot dot = findAnyNewDot();
     if (dot == null) {
       return List.of();
     }
@@ -160,6 +158,12 @@ public record SalvageMerge(
       return null;
     }
     RecordDiff diff = Fork.rename(forks, salvaged, existing, current.getPrunedFloors());
+    Dot newDot = findAnyNewDot();
+    if (newDot != null) {
+      diff =
+          new PrunedRemovals(diff, existing, newDot)
+              .restoreEntries(salvagedFloors, salvagedSequences, this::isNewDotOfClosedActor);
+    }
     if (replacedSuffix != null) {
       diff = replacedSuffix.revert(diff, existing);
     }
@@ -180,6 +184,21 @@ public record SalvageMerge(
             PartitionMetadata.createSalvagedPage(
                 BranchHistory.getActor(key), target, BranchHistory.fromRecord(salvaged)),
             dot);
+  }
+
+  private boolean isNewDotOfClosedActor(Dot dot) {
+    return !dot.isCoveredBy(current.getSequences())
+        && current.getClosedActors().stream()
+            .map(salvageActors::get)
+            .anyMatch(target -> target != null && target.actor() == dot.actor());
+  }
+
+  private @Nullable Dot findAnyNewDot() {
+    return forks.stream()
+        .map(fork -> findNewDot(fork.newActor()))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
   }
 
   /** Returns the last dot of {@code salvageActor}, or null if the cluster has it. */

@@ -1,0 +1,89 @@
+package io.curie.crdt;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/**
+ * Recreates, in a salvaged record, the floors and tombstones that one side pruned because it had
+ * retired the other.
+ *
+ * @param diff the whole salvaged record, already renamed
+ * @param existing the cluster's record
+ * @param dot a dot of the salvage that the cluster lacks
+ */
+public record PrunedRemovals(RecordDiff diff, CrdtRecord existing, Dot dot) {
+  /**
+   * Returns {@code diff} with the recreated entries.
+   *
+   * @param salvagedFloors by run id, the floors that the salvaged site has pruned
+   * @param salvagedSequences the causal context of {@code diff}
+   * @param isFromRetiredSite whether the cluster lacks a dot, and has not waited for it
+   */
+  public RecordDiff restoreEntries(
+      Map<Long, PrunedFloor> salvagedFloors,
+      VersionVector salvagedSequences,
+      Predicate<Dot> isFromRetiredSite) {
+    List<Entry> added = listFloors(salvagedFloors, salvagedSequences);
+    // The keep may have seen the cluster's last delete, but only a mark is safe if it has not.
+    if (existing.isEmpty()
+        && diff.getNewEntries().stream()
+            .anyMatch(entry -> isConfirmation(entry) && isFromRetiredSite.test(entry.getDot()))) {
+      added.add(Existence.createTombstone(new Stamp(dot, 0), /* isFromDelete= */ true));
+    }
+    if (added.isEmpty()) {
+      return diff;
+    }
+    List<Entry> entries = new ArrayList<>(diff.getNewEntries());
+    int ordinal =
+        entries.stream()
+            .filter(entry -> entry.getDot().equals(dot))
+            .mapToInt(Entry::ordinal)
+            .max()
+            .orElse(-1);
+    for (Entry entry : added) {
+      entries.add(entry.withOrdinal(++ordinal));
+    }
+    entries.sort(null);
+    return RecordDiff.create(
+        entries, diff.getFrontier().with(dot.actor(), dot.sequence()), VersionVector.EMPTY);
+  }
+
+  private List<Entry> listFloors(
+      Map<Long, PrunedFloor> salvagedFloors, VersionVector salvagedSequences) {
+    List<Entry> floors = new ArrayList<>();
+    if (salvagedFloors.isEmpty()) {
+      return floors;
+    }
+    for (Entry entry :
+        Entries.filter(existing.listStoredEntries(), each -> each.getKind() == EntryKey.COUNTER)) {
+      PrunedFloor pruned = salvagedFloors.get(PrunedFloor.getRunId(entry));
+      if (pruned == null) {
+        continue;
+      }
+      var lastDot = new Dot(Counters.getRunOwner(entry), pruned.lastSequence());
+      if (entry.isTotal() && lastDot.isCoveredBy(salvagedSequences)) {
+        Entry removed =
+            Entry.of(
+                entry.copyPrefix(entry.keyLength()),
+                pruned.amount().toByteArray(),
+                new Stamp(lastDot, 0));
+        floors.add(Counters.createFloor(removed).withStamp(new Stamp(dot, 0)));
+      } else if (entry.isFloor()
+          && Counters.getLastSequence(entry) >= pruned.lastSequence()
+          && !floors.isEmpty()
+          && Counters.isSameRun(floors.getLast(), entry)) {
+        floors.removeLast();
+      }
+    }
+    return floors;
+  }
+
+  private static boolean isConfirmation(Entry entry) {
+    return entry.pathLength() == 0
+        && entry.getKind() == EntryKey.MARKER
+        && List.of(Existence.CONFIRMATION, Existence.FIELD_CONFIRMATION)
+            .contains(Existence.of(entry));
+  }
+}
