@@ -125,6 +125,50 @@ final class AsOfTest {
     assertThat(queryOpenCases().asOfMillis().get("site1")).isGreaterThan(getWallMillis() - 4000);
   }
 
+  @Test
+  void rebuiltSiteHasTheTimeOfItsPeerWhileAThirdSiteIsDown() {
+    sites.isolate(2);
+    sites.cluster.getNodes(0).forEach(SimulatedNode::wipe);
+    assertThat(sites.cluster.startNodes()).isTrue();
+    sites.runSeconds(10);
+
+    assertThat(queryOpenCases().asOfMillis().get("site1")).isGreaterThan(getWallMillis() - 4000);
+  }
+
+  @Test
+  void rebuiltSiteClaimsNoWriteThatItsRebuiltPeerLacks() {
+    sites.isolate(0);
+    sites.runSeconds(1);
+    long writeMillis = writeInSite1();
+    sites.runSeconds(3);
+    sites.cluster.getNodes(1).forEach(SimulatedNode::wipe);
+    sites.heal();
+    sites.isolate(2);
+    assertThat(sites.cluster.startNodes()).isTrue();
+    sites.cluster.getNodes(0).forEach(SimulatedNode::wipe);
+    assertThat(sites.cluster.startNodes()).isTrue();
+    sites.runSeconds(10);
+
+    assertThat(queryOpenCases().keys()).isEmpty();
+    assertThat(queryOpenCases().asOfMillis().getOrDefault("site1", 0L)).isLessThan(writeMillis);
+  }
+
+  @ParameterizedTest(name = "isOriginFastToo={0}")
+  @ValueSource(booleans = {false, true})
+  void fastClockOfARelayDoesNotMoveTheTime(boolean isOriginFastToo) {
+    sites.cluster.getNetwork().cut((from, to) -> from.site() + to.site() == 1);
+    for (int site = isOriginFastToo ? 1 : 2; site <= 2; site++) {
+      sites.cluster.getNodes(site).forEach(node -> node.setClockOffset(Duration.ofHours(1)));
+    }
+    sites.runSeconds(15);
+    sites.isolate(1);
+    long writeMillis = writeInSite1();
+    sites.runSeconds(5);
+
+    assertThat(queryOpenCases().asOfMillis().get("site1"))
+        .isBetween(writeMillis - 4000, writeMillis);
+  }
+
   private void wipeAndRetireSite1() {
     sites.cluster.getNodes(1).forEach(SimulatedNode::wipe);
     sites.runSeconds(5);

@@ -85,6 +85,25 @@ final class QueryFreshnessTest {
     assertThat(missedCount).as("queries that did not wait for the admission").isPositive();
   }
 
+  @Test
+  void timeOfAnAnswerPrecedesEachWriteThatItMisses() {
+    sites.cluster.getNodes(0).forEach(node -> node.setSyncNanos(30_000_000));
+    for (int round = 1; round <= 10; round++) {
+      // The first write starts an epoch, so that the second is long before the end of that.
+      sites.update(1, effectKey, Update.builder().set("note", round));
+      sites.runSeconds(0.01 * round);
+      sites.update(1, causeKey, Update.builder().set("status", round));
+      long writeMillis = sites.cluster.getNodes(1).getFirst().getWallMillis();
+      Response.QueryPage page = readPage(createQuery(round));
+      for (int attempt = 0; attempt < 2000 && page.keys().isEmpty(); attempt++) {
+        assertThat(page.asOfMillis().get("site1")).isLessThanOrEqualTo(writeMillis);
+        sites.runSeconds(0.002);
+        page = readPage(createQuery(round));
+      }
+      assertThat(page.keys()).containsExactly(causeKey);
+    }
+  }
+
   /** Returns site 1's time when the cause was acknowledged. */
   private long changeStatusAndAwaitEffect(int status) {
     sites.update(1, causeKey, Update.builder().set("status", status));

@@ -13,12 +13,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Computes {@link Epoch#asOfMillis}. Each site tells the others the times of its own last epoch,
- * and they adopt a site's time once they have all that the sender had of that site. A sender first
- * subtracts as much as its clock may be ahead of the recipient's, so a fast clock claims no later
- * write.
+ * and they adopt a site's time once they have all that the sender had of that site. A sender also
+ * converts each time to the recipient's clock, and the earlier one counts, so a fast clock claims
+ * no later write.
  */
 final class AsOfPlanner {
   /** Beyond this many claims of one sender about one site, the newest replaces its predecessor. */
@@ -26,16 +27,22 @@ final class AsOfPlanner {
 
   private record ClaimSource(int senderSite, int site) {}
 
-  /** The {@code epochs} of one site hold all writes that it acknowledged before {@code millis}. */
-  private record Claim(int senderActor, VersionVector epochs, long millis) {}
+  /**
+   * The {@code epochs} of one site hold all writes that it acknowledged before {@code millis}, and
+   * before {@code monotonicMillis} of the local clock.
+   */
+  private record Claim(int senderActor, VersionVector epochs, long millis, long monotonicMillis) {}
 
   private final Environment environment;
   private final ControlState state;
   private final List<SiteLink> links;
   private final Map<ClaimSource, Deque<Claim>> pendingClaims = new HashMap<>();
 
-  /** By epoch number, the wall clock minus the monotonic one when this term planned the epoch. */
-  private final Map<Long, Long> clockOffsetMillisByEpoch = new HashMap<>();
+  /** By site, the latest {@link Claim#monotonicMillis} that this term has adopted. */
+  private final Map<Integer, Long> adoptedMonotonicMillis = new HashMap<>();
+
+  /** By the number of an epoch that this term has planned, its times by the monotonic clock. */
+  private final Map<Long, List<Long>> monotonicMillisByEpoch = new HashMap<>();
 
   AsOfPlanner(Environment environment, ControlState state, List<SiteLink> links) {
     this.environment = environment;
@@ -43,25 +50,41 @@ final class AsOfPlanner {
     this.links = links;
   }
 
-  /** Returns {@link PeerUpdate#asOfMillis} for the site of {@code link}. */
-  List<Long> listClaimedMillis(SiteLink link) {
+  /** Returns {@link PeerUpdate#asOf} for the site of {@code link}. */
+  PeerUpdate.AsOf createClaims(SiteLink link) {
     Epoch epoch = state.getEpoch();
-    Long localOffsetMillis = clockOffsetMillisByEpoch.get(epoch.number());
+    List<Integer> completeActors =
+        IntStream.range(0, epoch.vector().size())
+            .mapToObj(epoch.vector()::getActor)
+            .filter(state::isComplete)
+            .toList();
+    List<Long> monotonicMillis = monotonicMillisByEpoch.get(epoch.number());
     Long peerOffsetMillis = link.findMinClockOffsetMillis();
-    if (localOffsetMillis == null || peerOffsetMillis == null) {
-      return List.of();
+    if (monotonicMillis == null || peerOffsetMillis == null) {
+      return new PeerUpdate.AsOf(List.of(), List.of(), completeActors);
     }
-    long maxSkewMillis = Math.max(0, localOffsetMillis - peerOffsetMillis);
-    return epoch.asOfMillis().stream().map(millis -> Math.max(0, millis - maxSkewMillis)).toList();
+    return new PeerUpdate.AsOf(
+        epoch.asOfMillis(),
+        monotonicMillis.stream().map(millis -> Math.max(0, millis + peerOffsetMillis)).toList(),
+        completeActors);
   }
 
   /** Keeps the times of {@code update} until the epochs that they describe are admitted. */
   void recordClaims(PeerUpdate update) {
     // An epoch holds every write acknowledged before the origin proposed its successor.
     VersionVector vector = update.vector().with(update.actor(), update.getEpoch() - 1);
-    for (int site = 0; site < update.asOfMillis().size(); site++) {
+    PeerUpdate.AsOf asOf = update.asOf();
+    long wallMillis = environment.clock().getWallMillis();
+    for (int site = 0;
+        site < Math.min(asOf.millis().size(), asOf.recipientMillis().size());
+        site++) {
+      long localMillis = asOf.recipientMillis().get(site);
       var claim =
-          new Claim(update.actor(), selectSite(vector, site), update.asOfMillis().get(site));
+          new Claim(
+              update.actor(),
+              selectSite(vector, site),
+              Math.min(asOf.millis().get(site), localMillis),
+              convertToMonotonicMillis(localMillis, wallMillis));
       Deque<Claim> claims =
           pendingClaims.computeIfAbsent(
               new ClaimSource(update.getSite(), site), _ -> new ArrayDeque<>());
@@ -78,10 +101,7 @@ final class AsOfPlanner {
 
   /** Returns the times of the next epoch, which has {@code vector}. */
   List<Long> planAsOfMillis(long number, VersionVector vector, long wallMillis) {
-    clockOffsetMillisByEpoch.remove(number - 2);
-    clockOffsetMillisByEpoch.put(
-        number,
-        wallMillis - TimeUnit.NANOSECONDS.toMillis(environment.clock().getMonotonicNanos()));
+
     Epoch current = state.findEpoch();
     List<Long> asOfMillis = new ArrayList<>(current == null ? List.of() : current.asOfMillis());
     // While a site is being added, the vector may name it before this node's configuration does.
@@ -102,20 +122,45 @@ final class AsOfPlanner {
             if (isComplete && source.site() < asOfMillis.size()) {
               asOfMillis.set(
                   source.site(), Math.max(asOfMillis.get(source.site()), claim.millis()));
+              adoptedMonotonicMillis.merge(source.site(), claim.monotonicMillis(), Math::max);
             }
           }
         });
     asOfMillis.set(environment.address().site(), wallMillis);
+    monotonicMillisByEpoch.remove(number - 2);
+    monotonicMillisByEpoch.put(
+        number,
+        IntStream.range(0, asOfMillis.size())
+            .mapToObj(
+                site ->
+                    Math.max(
+                        convertToMonotonicMillis(asOfMillis.get(site), wallMillis),
+                        adoptedMonotonicMillis.getOrDefault(site, Long.MIN_VALUE)))
+            .toList());
     return asOfMillis.stream().map(millis -> Math.min(millis, wallMillis)).toList();
+  }
+
+  /** A time after {@code wallMillis}, the present one, counts as the present. */
+  private long convertToMonotonicMillis(long millis, long wallMillis) {
+    return TimeUnit.NANOSECONDS.toMillis(environment.clock().getMonotonicNanos())
+        - Math.max(0, wallMillis - millis);
   }
 
   /** Returns the running actors for which a {@link ControlCommand.MarkComplete} is due. */
   List<Integer> listNewlyCompleteActors() {
-    return links.stream()
-        .map(SiteLink::findMergeableUpdate)
-        .filter(Objects::nonNull)
-        .map(PeerUpdate::actor)
-        .filter(actor -> !state.isComplete(actor) && hasFormerWrites(actor))
+    List<PeerUpdate> updates =
+        links.stream().map(SiteLink::findMergeableUpdate).filter(Objects::nonNull).toList();
+    int localActor = state.getLayout().actor();
+    return Stream.concat(Stream.of(localActor), updates.stream().map(PeerUpdate::actor))
+        .filter(actor -> !state.isComplete(actor))
+        .filter(
+            actor ->
+                updates.stream()
+                        .anyMatch(
+                            update ->
+                                update.asOf().completeActors().contains(actor)
+                                    && coversFormerWrites(actor, update))
+                    || (actor != localActor && hasFormerWrites(actor)))
         .toList();
   }
 
@@ -138,15 +183,17 @@ final class AsOfPlanner {
       PeerUpdate update = link.findLastUpdate();
       // Only an update that names the actor is certain to postdate its predecessors.
       boolean isCovered =
-          update != null
-              && update.vector().get(actor) > 0
-              && listOtherIncarnations(actor, update.vector())
-                  .allMatch(other -> update.vector().get(other) <= vector.get(other));
+          update != null && update.vector().get(actor) > 0 && coversFormerWrites(actor, update);
       if (!isCovered && !state.getLayout().isRetired(link.getSite())) {
         return false;
       }
     }
     return true;
+  }
+
+  private boolean coversFormerWrites(int actor, PeerUpdate update) {
+    return listOtherIncarnations(actor, update.vector())
+        .allMatch(other -> update.vector().get(other) <= state.getEpoch().vector().get(other));
   }
 
   private static IntStream listOtherIncarnations(int actor, VersionVector vector) {

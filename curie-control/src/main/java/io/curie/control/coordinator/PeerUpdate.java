@@ -29,8 +29,6 @@ import org.jspecify.annotations.Nullable;
  * @param nodes the sender's nodes, or empty if the recipient knows them
  * @param downNodeIds the sender's nodes that are down and not drained; only the status uses them
  * @param wallMillis the sender's wall time
- * @param asOfMillis per site index, the time up to which {@code vector} has its writes, by the
- *     slower of the sender's and the recipient's clocks; empty if the sender cannot compare those
  */
 @Tag(11)
 public record PeerUpdate(
@@ -51,7 +49,7 @@ public record PeerUpdate(
     List<Node> nodes,
     List<Integer> downNodeIds,
     long wallMillis,
-    List<Long> asOfMillis)
+    AsOf asOf)
     implements ControlMessage {
 
   /**
@@ -98,6 +96,17 @@ public record PeerUpdate(
               .isEmpty();
     }
   }
+
+  /**
+   * Per site index, the time up to which the sender's vector has that site's writes. The lists of
+   * times are empty if the sender cannot compare its clock with the recipient's.
+   *
+   * @param millis by the slowest clock that has passed the time on
+   * @param recipientMillis a lower bound by the recipient's clock
+   * @param completeActors the actors of whose predecessors the vector has all writes that remain
+   */
+  public record AsOf(
+      List<Long> millis, List<Long> recipientMillis, List<@Signed Integer> completeActors) {}
 
   int getSite() {
     return Actor.getSite(actor);

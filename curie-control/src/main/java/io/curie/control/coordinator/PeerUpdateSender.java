@@ -100,7 +100,7 @@ final class PeerUpdateSender {
               knowsNodes ? List.of() : layout.nodes(),
               downNodeIds,
               Math.max(0, environment.clock().getWallMillis()),
-              asOfPlanner.listClaimedMillis(link));
+              asOfPlanner.createClaims(link));
       link.send(update, directory.getNodeIds(site));
     }
   }

@@ -144,7 +144,7 @@ final class InSyncSitesTest implements Clock {
         List.of(),
         List.of(),
         0,
-        List.of());
+        null);
   }
 
   private static VersionVector createVector(long local, long replayed, long current) {

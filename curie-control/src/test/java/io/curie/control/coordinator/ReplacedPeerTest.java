@@ -95,7 +95,7 @@ final class ReplacedPeerTest implements Clock {
             List.of(),
             List.of(),
             0,
-            List.of()),
+            null),
         false);
   }
 
