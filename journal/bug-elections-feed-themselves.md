@@ -16,3 +16,4 @@
   cores could not carry still lost 97,000 in 8 minutes, 45,000 of them by timeouts. It was stopped, and not repeated.
 - **Cost:** after its second stall within 15 s, a shard that fails silently is replaced after 0.8 to 1.6 s instead of 0.4. A cold node may skip its ramp while another is down.
 - **Tests:** `ElectionStormTest`, `WeightControllerTest.majorityReturnsToFullWeightAfterAllShardsWereSilent`. None measures the two quadratic costs.
+- **Follow-up:** [four more causes](bug-saturated-nodes-lose-leaderships.md).

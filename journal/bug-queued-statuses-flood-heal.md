@@ -5,7 +5,6 @@
 - **Cause:** each leader sent five statuses a second into every cut link. They compress to a few bytes, so a connection that outlived the cut delivered
   all of them, beside the current ones. Each outdated status changed a subscription, which sent its deltas again.
 - **Fix:** a shard that has been silent for 2 s gets only pings, and a status that a newer one has overtaken is ignored.
-- **Result:** 4.2 times instead of 8. Deltas were 1.9 times the changes, and the rest was statuses. About a third of the deltas still arrived twice, probably because
-  statuses on saturated nodes miss the link timeout of 700 ms. `SlowLinkTest.briefLossOfStatusesRepeatsNoDelta` shows that mechanism, and is expected to fail.
+- **Result:** 4.2 times instead of 8. Deltas were 1.9 times the changes, and the rest was statuses. About a third of the deltas still arrived twice; that had [other causes](bug-heal-repeats-deltas.md).
 - **Cost:** streams resume up to a ping's period and round trip later. A status has one more field.
 - **Tests:** `PartialCutTest.noStatusesQueueUpBehindACut`, `SlowLinkTest.overtakenStatusesRestartNoStream`.

@@ -7,13 +7,13 @@ import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
-import java.lang.management.CompilationMXBean;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 
@@ -47,6 +47,9 @@ final class BackgroundThreads {
   private final MethodHandle setPriority = findFunction("setpriority", 3);
   private final Set<String> classifiedThreadIds = new HashSet<>();
 
+  /** Includes the compiler threads that have exited. */
+  private final Map<String, Long> compilerNanosByThreadId = new HashMap<>();
+
   /** Starts a daemon thread that scans periodically. It does nothing on other systems. */
   static void startScanning() {
     if (Files.isDirectory(THREAD_DIRECTORY)) {
@@ -58,12 +61,12 @@ final class BackgroundThreads {
   }
 
   private void scanUntilInterrupted() {
-    CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
+
+    boolean isWarm = false;
     try {
       while (true) {
-        lowerPriorities(
-            compiler != null
-                && compiler.getTotalCompilationTime() > WARM_UP_COMPILATION_TIME.toMillis());
+        isWarm = isWarm || measureCompilerTime().compareTo(WARM_UP_COMPILATION_TIME) > 0;
+        lowerPriorities(isWarm);
         Thread.sleep(SCAN_PERIOD);
       }
     } catch (InterruptedException _) {
@@ -71,13 +74,31 @@ final class BackgroundThreads {
     }
   }
 
+  /**
+   * Returns the CPU time of the compilers. The JVM's own figure includes their waits for a core, so
+   * it would end the warm-up of a saturated node first.
+   */
+  Duration measureCompilerTime() {
+    for (String threadId : listThreadIds()) {
+      String statistics =
+          COMPILER_NAME.matcher(readFile(threadId, "comm")).lookingAt()
+              ? readFile(threadId, "schedstat")
+              : "";
+      if (!statistics.isEmpty()) {
+        compilerNanosByThreadId.put(
+            threadId, Long.parseLong(statistics.substring(0, statistics.indexOf(' '))));
+      }
+    }
+    return Duration.ofNanos(
+        compilerNanosByThreadId.values().stream().mapToLong(nanos -> nanos).sum());
+  }
+
   /** Lowers the priority of the background threads that have started since the last call. */
   void lowerPriorities(boolean includesCompilers) {
-    String[] listing = new File(THREAD_DIRECTORY.toString()).list();
-    List<String> threadIds = listing == null ? List.of() : List.of(listing);
+    List<String> threadIds = listThreadIds();
     classifiedThreadIds.retainAll(threadIds);
     for (String threadId : threadIds) {
-      String name = classifiedThreadIds.contains(threadId) ? "" : readName(threadId);
+      String name = classifiedThreadIds.contains(threadId) ? "" : readFile(threadId, "comm");
       boolean isCompiler = COMPILER_NAME.matcher(name).lookingAt();
       if (isCompiler ? includesCompilers : BACKGROUND_NAME.matcher(name).lookingAt()) {
         lowerPriority(Integer.parseInt(threadId));
@@ -88,10 +109,15 @@ final class BackgroundThreads {
     }
   }
 
+  private static List<String> listThreadIds() {
+    String[] listing = new File(THREAD_DIRECTORY.toString()).list();
+    return listing == null ? List.of() : List.of(listing);
+  }
+
   /** Returns an empty string if the thread has exited. */
-  private static String readName(String threadId) {
+  private static String readFile(String threadId, String fileName) {
     try {
-      return Files.readString(THREAD_DIRECTORY.resolve(threadId).resolve("comm"));
+      return Files.readString(THREAD_DIRECTORY.resolve(threadId).resolve(fileName));
     } catch (IOException _) {
       return "";
     }

@@ -3,8 +3,11 @@ package io.curie.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
@@ -38,6 +41,27 @@ class BackgroundThreadsTest {
       assertThat(readNice(shard)).isEqualTo(normalNice);
       assertThat(readNice(writer)).isEqualTo(normalNice);
     }
+  }
+
+  @Test
+  void warmUpCountsTheCpuTimeOfCompilersThatHaveExited() throws Exception {
+    var threads = new BackgroundThreads();
+    ThreadMXBean clock = ManagementFactory.getThreadMXBean();
+    Duration cpuTime = Duration.ofMillis(100);
+    Duration before = threads.measureCompilerTime();
+    try (ExecutorService compiler = startThread("C2 CompilerThread8")) {
+      compiler
+          .submit(
+              () -> {
+                while (clock.getCurrentThreadCpuTime() < cpuTime.toNanos()) {
+                  Thread.onSpinWait();
+                }
+              })
+          .get();
+      threads.measureCompilerTime();
+    }
+
+    assertThat(threads.measureCompilerTime()).isGreaterThanOrEqualTo(before.plus(cpuTime));
   }
 
   private static ExecutorService startThread(String name) throws Exception {

@@ -35,6 +35,13 @@ final class WeightController {
   private static final int SLOW_FACTOR = 2;
 
   private static final int SLOW_ROUND_COUNT = 4;
+
+  /**
+   * A shard with many replicas must be slow for one round per this many. Moving hundreds of
+   * leaderships away and back costs a busy site more than a burst of delay does.
+   */
+  private static final int REPLICAS_PER_SLOW_ROUND = 24;
+
   private static final int MAX_SILENT_ROUND_COUNT = 4;
   private static final int PERCENT_PER_ROUND = 3;
   private static final int MIN_HOLD_ROUND_COUNT = 4;
@@ -46,6 +53,7 @@ final class WeightController {
     /** The other replicas of each of its partitions, which would take its load. */
     final List<Shard> peers = new ArrayList<>();
 
+    int replicaCount;
     int percent;
     boolean isSlow;
     long delayMicros;
@@ -89,6 +97,11 @@ final class WeightController {
               .toArray();
       double medianMicros = delays.length == 0 ? delayMicros : delays[delays.length / 2];
       return Math.max((double) NORMAL_DELAY_FLOOR_MICROS, MAX_NORMAL_RATIO * medianMicros);
+    }
+
+    boolean hasStayedSlow() {
+      return consecutiveSlowRoundCount
+          >= Math.max(SLOW_ROUND_COUNT, isSlow ? 0 : replicaCount / REPLICAS_PER_SLOW_ROUND);
     }
 
     void recordNormalRound() {
@@ -181,7 +194,7 @@ final class WeightController {
       shard.holdRoundCount = 0; // A restart may have removed the cause.
     } else if (excess <= 1) {
       shard.recordNormalRound();
-    } else if (shard.consecutiveSlowRoundCount >= SLOW_ROUND_COUNT && mayLowerWeight(shard)) {
+    } else if (shard.hasStayedSlow() && mayLowerWeight(shard)) {
       shard.lowerWeight(1 / excess);
     }
   }
@@ -208,12 +221,16 @@ final class WeightController {
   }
 
   private void indexLayout(SiteLayout layout) {
-    shards.values().forEach(shard -> shard.peers.clear());
+    for (Shard shard : shards.values()) {
+      shard.peers.clear();
+      shard.replicaCount = 0;
+    }
     for (int partition = 0; partition < cluster.partitionCount(); partition++) {
       int shardIndex = cluster.getShardIndex(partition);
       List<Shard> replicas =
           layout.getReplicas(partition).stream().map(node -> getShard(node, shardIndex)).toList();
       for (Shard shard : replicas) {
+        shard.replicaCount++;
         replicas.stream().filter(peer -> peer != shard).forEach(shard.peers::add);
       }
     }

@@ -47,6 +47,18 @@ final class WeightControllerTest {
   }
 
   @Test
+  void shardWithHundredsOfLeadershipsKeepsThemThroughABurstOfDelay() {
+    var cluster = new ClusterConfig(CLUSTER.sites(), 1024, 1, new byte[32]);
+    layout = Placement.createLayout(cluster, 0);
+    controller = new WeightController(cluster, 0, List.of());
+    runRounds(20, 40, 40, 500, 40, 40);
+    assertThat(controller.listReducedWeights()).isEmpty();
+
+    runRounds(10, 40, 40, 500, 40, 40);
+    assertThat(controller.listReducedWeights()).map(ShardWeight::node).containsExactly(2);
+  }
+
+  @Test
   void lowersAWeightInProportionAndKeepsItBetweenTheLimits() {
     runRounds(5, 1, 1, 20, 1, 1);
     runRounds(100, 1, 1, 8, 1, 1);

@@ -22,9 +22,16 @@ final class AdmissionWindow {
   /** An admission holds its deltas in memory, so it ends with the epoch that reaches this size. */
   private static final int MAX_ADMISSION_BYTES = 1 << 20;
 
+  /**
+   * Queries wait while a shard merges an admission, so its leaders divide this many deltas. Each
+   * one's part also ends with the epoch that reaches it.
+   */
+  private static final int MAX_SHARD_DELTA_COUNT = 4096;
+
   private final Clock clock;
   private final int actor;
   private final DeltaLogView deltas;
+  private final int maxDeltaCount;
 
   /** The last delta in the window. */
   private long endSequence;
@@ -42,10 +49,11 @@ final class AdmissionWindow {
 
   private boolean isAwaitingCredit;
 
-  AdmissionWindow(Clock clock, int actor, DeltaLogView deltas) {
+  AdmissionWindow(Clock clock, int actor, DeltaLogView deltas, int leadersPerShard) {
     this.clock = clock;
     this.actor = actor;
     this.deltas = deltas;
+    maxDeltaCount = Math.ceilDiv(MAX_SHARD_DELTA_COUNT, leadersPerShard);
   }
 
   /** Returns the last epoch that the coordinator may admit, at most {@code newSealedEpoch}. */
@@ -65,10 +73,15 @@ final class AdmissionWindow {
             return extend(deltaCount);
           });
     }
-    long byteLimitSequence = deltas.findUnappliedEnd(actor, MAX_ADMISSION_BYTES);
-    return byteLimitSequence > Math.min(endSequence, deltas.getStagedSequence(actor))
+    long limitSequence = findLimitSequence();
+    return limitSequence > Math.min(endSequence, deltas.getStagedSequence(actor))
         ? endEpoch
-        : Math.min(endEpoch, deltas.getEpoch(actor, byteLimitSequence));
+        : Math.min(endEpoch, deltas.getEpoch(actor, limitSequence));
+  }
+
+  private long findLimitSequence() {
+    return Math.min(
+        deltas.findUnappliedEnd(actor, MAX_ADMISSION_BYTES), getAppliedSequence() + maxDeltaCount);
   }
 
   /** Returns how many of the deltas of {@code epochCount} newly sealed epochs are no backlog. */
@@ -108,6 +121,6 @@ final class AdmissionWindow {
     long epochCount = endEpoch - deltas.getEpoch(actor, appliedSequence + 1) + 1;
     return (epochCount >= sizeFactor * PartitionProgress.WINDOW_EPOCH_COUNT
             && deltaCount >= sizeFactor * SMALL_ADMISSION_DELTA_COUNT)
-        || (epochCount > 0 && endSequence >= deltas.findUnappliedEnd(actor, MAX_ADMISSION_BYTES));
+        || (epochCount > 0 && endSequence >= findLimitSequence());
   }
 }

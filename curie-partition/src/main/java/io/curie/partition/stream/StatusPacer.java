@@ -7,9 +7,9 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * Bounds the periodic statuses of a shard's leaders, which would otherwise take half of the time of
- * a shard with hundreds of them. The leaders take turns, and the others share one {@link KeepAlive}
- * per destination.
+ * Bounds the periodic statuses of a shard's leaders, which would otherwise take a third of the time
+ * of a shard with hundreds of them. The leaders take turns, and the others share one {@link
+ * KeepAlive} per destination.
  */
 public final class StatusPacer {
   /** Bounds the time in which a lost status is repeated. */

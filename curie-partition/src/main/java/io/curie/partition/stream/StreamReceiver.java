@@ -4,6 +4,7 @@ import io.curie.partition.stream.StreamMessage.Batch;
 import io.curie.partition.stream.StreamMessage.Status;
 import io.curie.partition.stream.StreamMessage.Unavailable;
 import io.curie.protocol.ByteReader;
+import io.curie.runtime.ClusterConfig;
 import io.curie.runtime.Environment;
 import java.time.Duration;
 import java.util.List;
@@ -54,7 +55,12 @@ final class StreamReceiver {
     this.actor = actor;
     this.deltas = deltas;
     this.stager = stager;
-    window = new AdmissionWindow(environment.clock(), actor, deltas);
+    ClusterConfig cluster = environment.cluster();
+    int shardCount =
+        cluster.sites().get(environment.address().site()).nodes().size() * cluster.shardCount();
+    window =
+        new AdmissionWindow(
+            environment.clock(), actor, deltas, Math.ceilDiv(cluster.partitionCount(), shardCount));
     // A random start keeps the generations of successive leaders apart.
     generation = environment.random().nextInt(1 << 20);
   }

@@ -25,7 +25,7 @@ final class AdmissionWindowTest implements Clock {
   private final ReplayCredit credit = new ReplayCredit(work, () -> {});
   private final DeltaLog deltas =
       new DeltaLog(new MemoryStorage().openStore(Runnable::run), 0, 4096, null);
-  private final AdmissionWindow window = new AdmissionWindow(this, ACTOR, deltas);
+  private AdmissionWindow window = new AdmissionWindow(this, ACTOR, deltas, 4);
   private long nowNanos;
   private long sealedEpoch;
 
@@ -79,6 +79,16 @@ final class AdmissionWindowTest implements Clock {
     }
 
     assertThat(admitEpochs()).isEqualTo(16);
+  }
+
+  @Test
+  void leadersOfALargeShardDivideOneAdmission() {
+    window = new AdmissionWindow(this, ACTOR, deltas, 341);
+    isCreditWithheld = false;
+    stageEpochs(500);
+    runEpoch();
+
+    assertThat(admitEpochs()).isEqualTo(1);
   }
 
   @Override
