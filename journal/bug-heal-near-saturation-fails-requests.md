@@ -3,8 +3,13 @@
 - **Found by** the developers' [load tests](background-disturbances.md).
 - **Symptom:** in the simulator, with records on disk, the first 6 s of a catch-up refuse 6,570 requests as `overloaded` at 80% of the capacity, and 11,575 at 90%.
   At 90%, none fails without the heal, or in a heal without changes.
-- **Cause:** background work keeps at least 10% of a shard's time. That alone does not explain the failures at 80%, so a part of a row's cost is probably not charged.
+- **Cause:** requests themselves cost more during a catch-up. With a quarter of the keys transferred, the site's store operations per half second rose from 8,900 to 11,600,
+  and only 1,000 of them staged rows. A write to a transferred key also changes its hidden version (750), and reads on the shards' threads rose from 400 to 1,800.
+  Background work takes at least another 10% of a shard's time.
 - **Failed attempts:**
   - Keeping a slowly arriving backlog from counting as live writes changed nothing. Despite its name, the test's heal is a catch-up.
-  - A least share of 2% left no failure at 80%, but 3,666 at 90%. It was not kept, because it would also slow a loaded site's heals and refills up to five times.
+  - A least share of 2% left no failure in the first 6 s at 80%, but 3,666 at 90%. It would also slow a loaded site's heals and refills up to five times.
+  - Suspending background work for up to 2 s while most requests wait over 50 ms moved the first failure at 80% from 6 s to 8. Both runs had then transferred
+    about 2,600 of 5,600 rows, so pacing only postpones the failures.
+- **Left to try:** [joining on each read](prepared-records.md#options) would spare writes the second version, but moves its cost to the reads after the admission.
 - **Test:** `OverloadTest.replayNearSaturationFailsNoRequest`, which is expected to fail.

@@ -1,10 +1,13 @@
-# A partial heal hides a neighbor's new writes (open)
+# A partial heal hid a neighbor's new writes
 
 - **Found by** the developers; an independent tester measured 26 s on real processes.
-- **Symptom:** if only one of two neighbors reaches the other side again, the second sees none of the first's new writes during its own catch-up.
-- **Cause:** the second can get the rows only from the first, which can pin them only once it has admitted them. Its later writes depend on that admission.
-- **Designs**, neither built:
-  - Delaying the admission cannot help, since the second site's transfer starts after it.
-  - The first site could relay all messages between the other two during its catch-up, so that both neighbors transfer in lockstep. Relays would then name senders of
-    other sites, and a cut link would appear to be up, also to the retirement of a site.
-- **Test:** `HealingTest.connectedSitesSeeEachOtherInAPartialHeal`, which is expected to fail.
+- **Symptom:** if only one of two neighbors reached the other side again, the second saw none of the first's new writes during its own catch-up.
+- **Cause:** the second could get the rows only from the first, which can pin them only once it has admitted them. Its later writes depend on that admission.
+- **Fix:** the first site offers itself as a relay to the other two (`CatchUpRelays`), and waits up to 10 s for its neighbor to request a pin. The usual lockstep follows.
+  Only `RelayNetwork` knows the route, so the checks for rollbacks run between the two ends as over any link. The relay ends 4 s after the last admission.
+- **The end of the relay** looks like a new cut. So the first site admits no more than its neighbor has staged for another 4 s, and a coordinator asks another site for
+  summaries after 0.6 s of silence instead of 2.
+- **Not chosen:** forwarding only the rows needs its own comparison of branches. A permanent relay would send all of the source's writes twice over one link, and hide the cut.
+- **Cost:** the working link carries both catch-ups, so the first site's heal takes up to twice as long. Meanwhile the cut link is shown as `up` and relayed. Two peer messages have a new field.
+- **Limit:** a relay has one hop. A site that reaches neither the source nor one of its receivers still transfers after its neighbor.
+- **Tests:** `PartialHealTest`, `HealingTest.connectedSitesSeeEachOtherInAPartialHeal`.

@@ -33,6 +33,7 @@ final class SimulatedNode {
   private List<ShardDisk> disks = List.of();
   private long clockOffsetMillis;
   private long syncNanos;
+  private long logDelayNanos;
   private int cpuSlowdown = 1;
   private boolean isPaused;
   private boolean isDiskFailing;
@@ -224,6 +225,19 @@ final class SimulatedNode {
     return syncNanos;
   }
 
+  /** Delays each operation of the log, but none of the store. */
+  void setLogDelayNanos(long nanos) {
+    logDelayNanos = nanos;
+  }
+
+  private void completeLogOperation(ShardProcess process, Runnable completion) {
+    if (logDelayNanos == 0) {
+      process.completeDiskOperation(completion);
+    } else {
+      cluster.getEvents().schedule(logDelayNanos, () -> process.completeDiskOperation(completion));
+    }
+  }
+
   void setSyncNanos(long nanos) {
     syncNanos = nanos;
   }
@@ -273,7 +287,7 @@ final class SimulatedNode {
 
   private ShardDisk createDisk(int shard) {
     return new ShardDisk(
-        new MemoryDisk(completion -> processes.get(shard).completeDiskOperation(completion)),
+        new MemoryDisk(completion -> completeLogOperation(processes.get(shard), completion)),
         new MemoryStorage());
   }
 }

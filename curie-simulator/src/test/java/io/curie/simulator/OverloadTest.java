@@ -60,7 +60,7 @@ final class OverloadTest {
   }
 
   @Test
-  @ExpectedToFail("the least share of a catch-up takes capacity that requests need")
+  @ExpectedToFail("during a catch-up, a write to a transferred key changes two versions")
   void replayNearSaturationFailsNoRequest() {
     isDataCached = false;
     startCluster(2);
