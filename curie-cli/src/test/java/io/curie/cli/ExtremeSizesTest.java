@@ -49,7 +49,7 @@ final class ExtremeSizesTest {
   private static final String PROBE_TABLE = "probes";
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
 
-  /** An update at the limits is applied in one step; see journal/open-problems.md. */
+  /** An update at the limits still delays the probes of its own partition. */
   private static final Duration LARGEST_UPDATE_PROBE_TIMEOUT = Duration.ofSeconds(5);
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
