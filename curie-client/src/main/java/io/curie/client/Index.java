@@ -83,7 +83,8 @@ public final class Index {
         client,
         cursor ->
             queryAsync(where, order, pageSize, cursor, null)
-                .thenApply(page -> new Pages.Page<>(page.keys(), page.cursor())));
+                .thenApply(page -> new Pages.Page<>(page.keys(), page.cursor(), page.indexing())),
+        key -> key);
   }
 
   /** Returns {@code fields} of the records that match {@code where}, {@code pageSize} at a time. */
@@ -97,7 +98,9 @@ public final class Index {
                     page ->
                         new Pages.Page<>(
                             table.wrapRecords(Objects.requireNonNull(page.records())),
-                            page.cursor())));
+                            page.cursor(),
+                            page.indexing())),
+        CurieRecord::getKey);
   }
 
   /** Fetches one page, with its freshness, and with records if {@code fields} is not null. */

@@ -1,17 +1,36 @@
 package io.curie.client;
 
 import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The result of a paged call. Each iterator starts over and fetches pages as it needs them. */
 public final class Pages<T> implements Iterable<T> {
-  /** Some items, and the cursor of the following page, which is null after the last one. */
-  public record Page<T>(List<T> items, byte @Nullable [] cursor) {}
+  /** Bounds the keys that the iterator of a query remembers. */
+  private static final long MAX_REMEMBERED_BYTES = 8 << 20;
+
+  private static final int KEY_OVERHEAD_BYTES = 80;
+  private static final int MAX_RESTART_COUNT = 2;
+
+  /**
+   * Some items, and the cursor of the following page, which is null after the last one.
+   *
+   * @param indexing see {@link io.curie.protocol.Response.QueryPage}
+   */
+  public record Page<T>(List<T> items, byte @Nullable [] cursor, boolean indexing) {
+    public Page(List<T> items, byte @Nullable [] cursor) {
+      this(items, cursor, false);
+    }
+  }
 
   interface Fetcher<T> {
     CompletableFuture<Page<T>> fetchPage(byte @Nullable [] cursor);
@@ -19,10 +38,17 @@ public final class Pages<T> implements Iterable<T> {
 
   private final CurieClient client;
   private final Fetcher<T> fetcher;
+  private final @Nullable Function<T, String> keyGetter;
 
   Pages(CurieClient client, Fetcher<T> fetcher) {
+    this(client, fetcher, null);
+  }
+
+  /** {@code keyGetter} is null if no page reports {@link Page#indexing}. */
+  Pages(CurieClient client, Fetcher<T> fetcher, @Nullable Function<T, String> keyGetter) {
     this.client = client;
     this.fetcher = fetcher;
+    this.keyGetter = keyGetter;
   }
 
   /** Fetches the page at {@code cursor}, or the first page if that is null. */
@@ -34,32 +60,73 @@ public final class Pages<T> implements Iterable<T> {
     return fetcher.fetchPage(cursor);
   }
 
-  /** Returns an iterator that can continue after it has thrown a {@link CurieException}. */
+  /**
+   * Returns an iterator that can continue after it has thrown a {@link CurieException}. If a page
+   * reports {@link Page#indexing}, it repeats the query and skips the keys that it has returned. If
+   * those are too many, it goes on, and throws {@code cursor_expired} once after the last item.
+   */
   @Override
   public Iterator<T> iterator() {
-    return new Iterator<>() {
-      private Iterator<T> items = Collections.emptyIterator();
-      private byte @Nullable [] cursor;
-      private boolean hasNextPage = true;
+    return new PageIterator();
+  }
 
-      @Override
-      public boolean hasNext() {
-        while (!items.hasNext() && hasNextPage) {
-          Page<T> page = fetchPage(cursor);
-          items = page.items().iterator();
-          cursor = page.cursor();
-          hasNextPage = cursor != null;
-        }
-        return items.hasNext();
-      }
+  private final class PageIterator implements Iterator<T> {
+    private Iterator<T> items = Collections.emptyIterator();
+    private byte @Nullable [] cursor;
+    private boolean hasNextPage = true;
+    private final Set<String> returnedKeys = new HashSet<>();
+    private long returnedKeyBytes;
+    private int restartCount;
+    private boolean isExact = true;
 
-      @Override
-      public T next() {
-        if (!hasNext()) {
-          throw new NoSuchElementException();
+    @Override
+    public boolean hasNext() {
+      while (!items.hasNext() && hasNextPage) {
+        Page<T> page = fetchPage(cursor);
+        if (page.indexing() && hasAllKeys() && restartCount < MAX_RESTART_COUNT) {
+          restartCount++;
+          cursor = null;
+          continue;
         }
-        return items.next();
+        isExact &= !page.indexing();
+        items = selectNewItems(page.items()).iterator();
+        cursor = page.cursor();
+        hasNextPage = cursor != null;
       }
-    };
+      if (!items.hasNext() && !isExact) {
+        isExact = true;
+        throw new CurieException(
+            ErrorCode.CURSOR_EXPIRED,
+            "a key whose indexed values changed during the query may be missing or repeated");
+      }
+      return items.hasNext();
+    }
+
+    @Override
+    public T next() {
+      if (!hasNext()) {
+        throw new NoSuchElementException();
+      }
+      return items.next();
+    }
+
+    private List<T> selectNewItems(List<T> pageItems) {
+      if (keyGetter == null) {
+        return pageItems;
+      }
+      List<T> newItems = new ArrayList<>();
+      for (T item : pageItems) {
+        String key = keyGetter.apply(item);
+        if (hasAllKeys() ? returnedKeys.add(key) : !returnedKeys.contains(key)) {
+          returnedKeyBytes += KEY_OVERHEAD_BYTES + key.length();
+          newItems.add(item);
+        }
+      }
+      return newItems;
+    }
+
+    private boolean hasAllKeys() {
+      return returnedKeyBytes < MAX_REMEMBERED_BYTES;
+    }
   }
 }

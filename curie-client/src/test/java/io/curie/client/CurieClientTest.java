@@ -19,11 +19,13 @@ import io.curie.protocol.Value;
 import io.curie.protocol.Where;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -275,6 +277,35 @@ final class CurieClientTest {
     assertThat(index.queryRecords(where, Order.ANY, 1, List.of("status")))
         .map(CurieRecord::getKey)
         .containsExactly("a", "b");
+  }
+
+  @Test
+  void iteratorRepeatsQueryThatMayHaveMissedAKey() {
+    Queue<Response> pages =
+        new ArrayDeque<>(
+            List.of(
+                new Response.QueryPage(List.of("a"), null, new byte[] {1}, false, Map.of()),
+                new Response.QueryPage(List.of("c"), null, null, true, Map.of()),
+                new Response.QueryPage(List.of("b", "a", "c"), null, null, false, Map.of())));
+    site.handler = exchange -> exchange.respond(pages.remove());
+
+    List<String> keys = new ArrayList<>();
+    table.getIndex("i").queryKeys(Where.ALL, Order.ANY, 3).forEach(keys::add);
+
+    assertThat(keys).containsExactly("a", "b", "c");
+    assertThat(((Request.Query) site.getRequests().get(2)).cursor()).isNull();
+  }
+
+  @Test
+  void iteratorReportsInexactQueryAfterItsLastKey() {
+    site.handler =
+        exchange ->
+            exchange.respond(new Response.QueryPage(List.of("a"), null, null, true, Map.of()));
+    Iterator<String> keys = table.getIndex("i").queryKeys(Where.ALL, Order.ANY, 3).iterator();
+
+    assertThat(keys.next()).isEqualTo("a");
+    ClientAssertions.assertFails(ErrorCode.CURSOR_EXPIRED, keys::hasNext);
+    assertThat(keys.hasNext()).isFalse();
   }
 
   @Test

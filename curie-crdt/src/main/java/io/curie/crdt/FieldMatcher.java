@@ -31,16 +31,20 @@ record FieldMatcher(byte[] path, List<TermRange> ranges) {
             ? FieldTerms.listConcurrent(reader, path, span, Integer.MAX_VALUE)
             : FieldTerms.list(reader, path, span, Integer.MAX_VALUE);
     if (ranges.size() > 1) {
-      // Only an "in" has several ranges, each of which starts at its one value.
-      values.removeIf(
-          value ->
-              Collections.binarySearch(
-                      ranges,
-                      new TermRange(value, value),
-                      (left, right) -> Arrays.compareUnsigned(left.from(), right.from()))
-                  < 0);
+      values.removeIf(value -> !containsValue(value));
     }
     return values;
+  }
+
+  boolean containsValue(byte[] value) {
+    // Only an "in" has several ranges, each of which starts at its one value.
+    return ranges.size() == 1
+        ? ranges.getFirst().contains(value)
+        : Collections.binarySearch(
+                ranges,
+                new TermRange(value, value),
+                (left, right) -> Arrays.compareUnsigned(left.from(), right.from()))
+            >= 0;
   }
 
   private static List<TermRange> createRanges(Condition condition) {

@@ -1,10 +1,12 @@
 package io.curie.crdt;
 
 import com.google.common.collect.Lists;
+import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.Condition;
 import io.curie.protocol.Where;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +55,19 @@ public final class TermQuery {
     }
     factors.add(matchers.getLast().ranges());
     return Lists.transform(Lists.cartesianProduct(factors), TermQuery::concatenateRanges);
+  }
+
+  /** Returns whether {@link #getRanges} contain {@code term}, which any bytes may follow. */
+  public boolean containsTerm(byte[] term) {
+    var reader = new ByteReader(term);
+    for (FieldMatcher matcher : matchers) {
+      int start = reader.position();
+      TermCodec.skip(reader);
+      if (!matcher.containsValue(Arrays.copyOfRange(term, start, reader.position()))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Returns the start of all matching terms. The first {@code fieldCount} fields need equality. */

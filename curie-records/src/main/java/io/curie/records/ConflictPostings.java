@@ -39,8 +39,7 @@ final class ConflictPostings {
   /** Opens a cursor whose postings and boundaries, like {@code range}, have no prefix. */
   static PostingCursor openCursor(
       PostingView view, TermRange range, boolean reverse, StepBudget budget) {
-    var storedRange = new TermRange(addPrefix(range.from()), addPrefix(range.toExclusive()));
-    return new UnprefixedCursor(PostingCursor.open(view, storedRange, reverse, budget));
+    return new UnprefixedCursor(PostingCursor.open(view, addPrefix(range), reverse, budget));
   }
 
   /** Returns {@code posting} itself unless it is a conflict posting. */
@@ -52,6 +51,10 @@ final class ConflictPostings {
             posting.termLength() - PREFIX.length,
             posting.flags())
         : posting;
+  }
+
+  static TermRange addPrefix(TermRange range) {
+    return new TermRange(addPrefix(range.from()), addPrefix(range.toExclusive()));
   }
 
   private static byte[] addPrefix(byte[] key) {

@@ -2,6 +2,7 @@ package io.curie.records;
 
 import io.curie.crdt.CrdtRecord;
 import io.curie.storage.Store;
+import io.curie.storage.StoreKeys;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,6 +16,57 @@ record DerivedData(IndexStore indexes, RecordList conflicts, RecordList orphanFl
         indexes,
         new RecordList(store, CONFLICT_LIST_ID, CrdtRecord::hasConflicts),
         new RecordList(store, ORPHAN_FLOOR_LIST_ID, CrdtRecord::hasOrphanFloors));
+  }
+
+  /**
+   * Like {@link #update}, for a write or merge of a live partition, which its {@link TermHistory}
+   * records.
+   */
+  DerivedChange updateWithHistory(byte[] storeKey, RecordVersions before, RecordVersions after) {
+    DerivedChange change = update(storeKey, before, after);
+    recordHistory(storeKey, before, after, change);
+    return change;
+  }
+
+  /** Adds {@code change}, which has been applied, to the partition's {@link TermHistory}. */
+  void recordHistory(
+      byte[] storeKey, RecordVersions before, RecordVersions after, DerivedChange change) {
+    TermHistory history = indexes.findHistory(StoreKeys.readPartition(storeKey, 0));
+    if (history == null) {
+      return;
+    }
+    if (after.current().isErased() || after.prepared().isErased()) {
+      history.deleteRecord(storeKey, after.current().isPresent());
+      return;
+    }
+    for (int index = 0; index < change.layouts().size(); index++) {
+      IndexLayout layout = change.layouts().get(index);
+      history.recordPreparedChanges(layout, storeKey, change.postings().get(index));
+      if (before.current().isPresent() && after.current().isPresent()) {
+        history.recordVisibleChanges(layout, storeKey, change.postings().get(index));
+      } else if (after.current().isPresent() && before.prepared().isPresent()) {
+        // The join that has created the prepared version recorded nothing.
+        RecordVersions absent = RecordVersions.of(CrdtRecord.EMPTY);
+        history.recordPreparedChanges(
+            layout, storeKey, PostingChanges.compute(layout, storeKey, absent, after));
+      }
+    }
+  }
+
+  /** Like {@link #updateWithHistory}, for the {@code change} of {@code plan}. */
+  void applyJoin(byte[] storeKey, JoinPlan plan, DerivedChange change) {
+    applyChange(storeKey, change);
+    TermHistory history = indexes.findHistory(StoreKeys.readPartition(storeKey, 0));
+    if (history != null && plan.isErased()) {
+      history.deleteRecord(storeKey, /* isVisible= */ plan.newRecord() == null);
+    }
+    if (history == null || plan.isErased() || plan.newRecord() != null) {
+      return;
+    }
+    for (int index = 0; index < change.layouts().size(); index++) {
+      history.recordPreparedChanges(
+          change.layouts().get(index), storeKey, change.postings().get(index));
+    }
   }
 
   /** Follows a change of a record that has one version. */

@@ -2,9 +2,11 @@ package io.curie.records;
 
 import static io.curie.storage.StoreKeys.concatenate;
 
+import com.google.common.hash.Hashing;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.IndexTerms;
 import io.curie.crdt.RecordKey;
+import io.curie.protocol.ByteWriter;
 import io.curie.storage.StoreKeys;
 import io.curie.storage.StoreReader;
 import java.util.ArrayList;
@@ -18,6 +20,7 @@ final class IndexLayout {
 
   private final IndexDefinition definition;
   private final int id;
+  private final long fingerprint;
   private final byte[] tablePrefix;
   private final IndexTerms terms;
   private final int maxRepeatedKeyBytes;
@@ -30,6 +33,9 @@ final class IndexLayout {
     this.maxRepeatedKeyBytes = maxRepeatedKeyBytes;
     this.definition = definition;
     this.id = id;
+    var encoded = new ByteWriter();
+    IndexDefinitionCodec.encode(definition, encoded);
+    fingerprint = Hashing.farmHashFingerprint64().hashBytes(encoded.toByteArray()).asLong();
     tablePrefix = RecordKey.of(definition.table(), "").toBytes();
     terms = new IndexTerms(definition.fields());
   }
@@ -50,6 +56,11 @@ final class IndexLayout {
 
   int getId() {
     return id;
+  }
+
+  /** Identifies the definition on all nodes, unlike {@link #getId}. */
+  long getFingerprint() {
+    return fingerprint;
   }
 
   IndexTerms getTerms() {

@@ -4,11 +4,15 @@ import static io.curie.storage.StoreKeys.concatenate;
 import static java.util.Objects.requireNonNull;
 
 import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.IndexTerms;
+import io.curie.crdt.RecordKey;
 import io.curie.crdt.TermRange;
 import io.curie.storage.StoreKeys;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +30,12 @@ public final class IndexPage implements IndexTask {
   private final HitOrder order;
   private final boolean reverse;
   private final @Nullable IndexHit after;
+  private final @Nullable MovedKeys movedKeys;
+  private final boolean hasMovedKeys;
+
+  /** A moved key can have both a posting and removals under the term that lists it. */
+  private final Set<RecordKey> listedMovedKeys = new HashSet<>();
+
   private final RangeQueue remainingRanges;
   private final RangeQueue remainingConflictRanges;
   private final List<IndexHit> hits = new ArrayList<>();
@@ -41,7 +51,12 @@ public final class IndexPage implements IndexTask {
   /** The term of the previous hit, which the hits of one term share. */
   private byte[] term = {};
 
-  IndexPage(IndexReader reader, HitOrder order, @Nullable IndexHit after, int limit) {
+  IndexPage(
+      IndexReader reader,
+      HitOrder order,
+      @Nullable IndexHit after,
+      int limit,
+      @Nullable MovedKeys movedKeys) {
     this.reader = reader;
     this.order = order;
     this.after = after;
@@ -49,6 +64,15 @@ public final class IndexPage implements IndexTask {
     reverse = order == HitOrder.DESCENDING;
     remainingRanges = reader.listRanges(reverse);
     remainingConflictRanges = reader.listConflictRanges(reverse);
+    this.movedKeys = movedKeys;
+    hasMovedKeys = movedKeys != null && !movedKeys.isEmpty();
+    if (movedKeys != null && movedKeys.readsSegments()) {
+      movedKeys.openRemovals(
+          partition ->
+              after == null
+                  ? null
+                  : getEnd(after, order == HitOrder.UNORDERED ? after.partition() : partition));
+    }
   }
 
   @Override
@@ -60,8 +84,21 @@ public final class IndexPage implements IndexTask {
     while (!remainingConflictRanges.isEmpty() && !budget.isExhausted()) {
       readRange(remainingConflictRanges, /* isConflictRange= */ true, budget);
     }
+    if (movedKeys != null) {
+      // Either source may fill the page and so end the other, so each has a budget in each step.
+      var removalBudget = new StepBudget();
+      movedKeys.visitRemovals(
+          posting ->
+              cutoff == null
+                  || posting.hasTerm(IndexTerms.OVERFLOW_TERM)
+                  || order.compare(createHit(posting.copyTerm(), posting), cutoff) <= 0,
+          posting -> addIfMoved(posting, removalBudget),
+          removalBudget);
+    }
     selectBestHits();
-    return remainingRanges.isEmpty() && remainingConflictRanges.isEmpty();
+    return remainingRanges.isEmpty()
+        && remainingConflictRanges.isEmpty()
+        && (movedKeys == null || !movedKeys.hasRemovals());
   }
 
   /** Returns the hits of the complete page, in order. Large ones may not reach the limit. */
@@ -76,7 +113,7 @@ public final class IndexPage implements IndexTask {
 
   @Override
   public long getHeldBytes() {
-    return hitBytes + reader.getHeldBytes();
+    return hitBytes + reader.getHeldBytes() + (movedKeys == null ? 0 : movedKeys.getHeldBytes());
   }
 
   @Override
@@ -104,8 +141,8 @@ public final class IndexPage implements IndexTask {
         skipPartition(cursor, posting);
       } else if (isOverflow) {
         testOverflowRecord(posting, isConflictRange, budget);
-      } else if (isConflictRange
-          ? !visitConflictPosting(cursor, posting, budget)
+      } else if ((isConflictRange || hasMovedKeys)
+          ? !visitUnsortedPosting(cursor, posting, isConflictRange, budget)
           : !visitPosting(cursor, posting, budget)) {
         return;
       }
@@ -148,25 +185,46 @@ public final class IndexPage implements IndexTask {
   }
 
   /** Like {@link #visitPosting}, but the page may already be full of later hits. */
-  private boolean visitConflictPosting(PostingCursor cursor, Posting posting, StepBudget budget) {
+  private boolean visitUnsortedPosting(
+      PostingCursor cursor, Posting posting, boolean isConflictPosting, StepBudget budget) {
     IndexHit hit = createHit(posting.copyTerm(), posting);
     if (after != null && order.compare(hit, after) <= 0) {
       cursor.skipTo(getEnd(after, hit.partition()));
     } else if (cutoff != null && order.compare(hit, cutoff) > 0) {
       skipPartition(cursor, posting);
       return order != HitOrder.UNORDERED && posting.hasTerm(cutoff.term());
-    } else if (Arrays.equals(
-        hit.term(), findFirstTerm(posting, /* isConflictPosting= */ true, budget))) {
+    } else if (!addIfMoved(posting, budget)
+        && (isConflictPosting
+            ? Arrays.equals(hit.term(), findFirstTerm(posting, isConflictPosting, budget))
+            : reader.isFirstMatch(posting, reverse, 0, budget))) {
       addUnsortedHit(hit);
     }
     return true;
   }
 
   private void testOverflowRecord(Posting posting, boolean isConflictPosting, StepBudget budget) {
-    byte[] firstTerm = findFirstTerm(posting, isConflictPosting, budget);
+    byte[] firstTerm =
+        addIfMoved(posting, budget) ? null : findFirstTerm(posting, isConflictPosting, budget);
     if (firstTerm != null) {
-      addUnsortedHit(createHit(firstTerm, posting));
+      byte[] hitTerm =
+          movedKeys == null
+              ? firstTerm
+              : movedKeys.getOverflowTerm(posting.getPartition(), firstTerm);
+      addUnsortedHit(createHit(hitTerm, posting));
     }
+  }
+
+  /** Returns whether the key has moved, and adds it if it is listed under the posting's term. */
+  private boolean addIfMoved(Posting posting, StepBudget budget) {
+    MovedKeys.Placement placement =
+        movedKeys == null ? MovedKeys.Placement.UNMOVED : movedKeys.findPlacement(posting, budget);
+    if (placement.term() != null && posting.hasTerm(placement.term())) {
+      IndexHit hit = createHit(placement.term(), posting);
+      if (listedMovedKeys.add(hit.key())) {
+        addUnsortedHit(hit);
+      }
+    }
+    return placement.isMoved();
   }
 
   private byte @Nullable [] findFirstTerm(

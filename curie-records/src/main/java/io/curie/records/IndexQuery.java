@@ -3,17 +3,25 @@ package io.curie.records;
 import io.curie.crdt.TermGroups;
 import io.curie.crdt.TermQuery;
 import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Grouping;
+import io.curie.protocol.Response;
 import io.curie.protocol.Where;
 import io.curie.storage.NonBlockingReader;
 import io.curie.storage.StoreTable;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A filter on one index, restricted to a set of the shard's partitions. It starts one task. */
 public final class IndexQuery {
+  /** This replica cannot tell under which terms earlier pages have listed the keys. */
+  public static final Response.Failure HISTORY_MISSING =
+      new Response.Failure(ErrorCode.CURSOR_EXPIRED, "the term history does not cover the cursor");
+
   private static final long MAX_FILTERED_COUNT = 1_000_000;
 
   private static final int MAX_PRELOADED_RANGE_COUNT = 32;
@@ -23,8 +31,16 @@ public final class IndexQuery {
 
   private final PostingTree tree;
   private final IndexReader reader;
+  private final IntFunction<@Nullable TermHistory> histories;
+  private final List<TermBaseline> baselines = new ArrayList<>();
 
-  IndexQuery(IndexLayout layout, PostingTree tree, Where where, BitSet partitions) {
+  IndexQuery(
+      IndexLayout layout,
+      PostingTree tree,
+      Where where,
+      BitSet partitions,
+      IntFunction<@Nullable TermHistory> histories) {
+    this.histories = histories;
     this.tree = tree;
     reader = new IndexReader(layout, tree.getView(), where, partitions);
   }
@@ -67,10 +83,34 @@ public final class IndexQuery {
    * @throws CurieException if {@code after} is a position in another table
    */
   public IndexPage startPage(HitOrder order, @Nullable IndexHit after, int limit) {
+    return startPage(order, after, limit, null);
+  }
+
+  /**
+   * Like the other overload, but lists the {@link MovedKeys} under their former terms.
+   *
+   * @param cursorBaselines one for each partition in ascending order, none for the current ones, or
+   *     null to list each key under its current term
+   * @throws CurieException also for {@link #HISTORY_MISSING}, as may each step
+   */
+  public IndexPage startPage(
+      HitOrder order,
+      @Nullable IndexHit after,
+      int limit,
+      @Nullable List<TermBaseline> cursorBaselines) {
     if (after != null && !reader.getLayout().isInTable(RecordKeys.encode(0, after.key()))) {
       throw CurieException.invalidRequest("cursor belongs to another table");
     }
-    return start(new IndexPage(reader, order, after, limit));
+    MovedKeys movedKeys = cursorBaselines == null ? null : openMovedKeys(order, cursorBaselines);
+    if (movedKeys != null && movedKeys.readsSegments() && !hasSnapshot()) {
+      switchToSnapshot();
+    }
+    return start(new IndexPage(reader, order, after, limit, movedKeys));
+  }
+
+  /** Returns the baselines of the started page. */
+  public List<TermBaseline> getBaselines() {
+    return baselines;
   }
 
   /**
@@ -85,6 +125,29 @@ public final class IndexQuery {
   IndexCount startCount(List<Grouping> groupings, long maxFilteredCount) {
     var termGroups = new TermGroups(reader.getLayout().getDefinition().fields(), groupings);
     return start(new IndexCount(reader, termGroups, maxFilteredCount));
+  }
+
+  private MovedKeys openMovedKeys(HitOrder order, List<TermBaseline> cursorBaselines) {
+    if (!cursorBaselines.isEmpty()
+        && cursorBaselines.size() != reader.getPartitions().cardinality()) {
+      reader.close();
+      throw CurieException.invalidRequest("cursor has baselines of other partitions");
+    }
+    var movedKeys = new MovedKeys(reader, order);
+    for (int partition : reader.getPartitions().stream().toArray()) {
+      TermHistory history = Objects.requireNonNull(histories.apply(partition));
+      TermBaseline baseline =
+          cursorBaselines.isEmpty()
+              ? history.createBaseline()
+              : cursorBaselines.get(baselines.size());
+      if (!history.covers(reader.getLayout().getFingerprint(), baseline)) {
+        reader.close();
+        throw HISTORY_MISSING.toException();
+      }
+      baselines.add(baseline);
+      movedKeys.addPartition(partition, history, baseline);
+    }
+    return movedKeys;
   }
 
   private <T extends IndexTask> T start(T task) {

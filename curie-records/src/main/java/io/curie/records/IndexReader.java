@@ -78,6 +78,10 @@ final class IndexReader implements AutoCloseable {
     return whereFieldCount;
   }
 
+  boolean includesConflicts() {
+    return includesConflicts;
+  }
+
   TermQuery getQuery() {
     return query;
   }

@@ -9,9 +9,15 @@ import io.curie.storage.StoreTable;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +56,7 @@ public final class IndexStore {
   private final BlockCache blockCache;
   private final TermLog termLog;
   private final List<IndexWriter> writers = new ArrayList<>();
+  private final Map<Integer, TermHistory> histories = new HashMap<>();
   private int nextIndexId = FIRST_INDEX_ID;
 
   IndexStore(Store store, BlockCache blockCache, long bufferBytes, TagStates tagStates) {
@@ -99,6 +106,25 @@ public final class IndexStore {
     }
     divideBuffer();
     saveState();
+    trackReadyIndexes(histories);
+  }
+
+  /**
+   * Opens the history of a complete replica of {@code partition}, until that is cleared.
+   *
+   * @param feedPosition returns the last position of the partition's change feed
+   * @param hasUnmergedKeys returns whether the last {@link TermHistory#startAdmission} is
+   *     unfinished
+   */
+  public TermHistory openHistory(
+      int partition,
+      TermHistory.Bounds bounds,
+      LongSupplier feedPosition,
+      BooleanSupplier hasUnmergedKeys) {
+    var history = new TermHistory(store, partition, bounds, feedPosition, hasUnmergedKeys);
+    histories.put(partition, history);
+    trackReadyIndexes(Map.of(partition, history));
+    return history;
   }
 
   /** Returns whether the index is defined and completely built. */
@@ -117,6 +143,9 @@ public final class IndexStore {
     if (writer != null) {
       writer.buildStep();
       saveState();
+      if (writer.getBuildPosition() == null) {
+        trackReadyIndexes(histories);
+      }
     }
     return findBuildingWriter() == null;
   }
@@ -149,7 +178,8 @@ public final class IndexStore {
    */
   public IndexQuery createQuery(IndexDefinition definition, Where where, BitSet partitions) {
     IndexWriter writer = getReadyWriter(definition);
-    return new IndexQuery(writer.getLayout(), writer.getTree(), where, partitions);
+    return new IndexQuery(
+        writer.getLayout(), writer.getTree(), where, partitions, this::findHistory);
   }
 
   public Store getStore() {
@@ -218,6 +248,14 @@ public final class IndexStore {
     setDefinitions(definitions);
   }
 
+  @Nullable TermHistory findHistory(int partition) {
+    return histories.get(partition);
+  }
+
+  void closeHistory(int partition) {
+    histories.remove(partition);
+  }
+
   List<IndexWriter> getWriters() {
     return writers;
   }
@@ -257,6 +295,16 @@ public final class IndexStore {
     return writers.stream()
         .map(writer -> writer.getTree().getView())
         .anyMatch(view -> IntStream.range(0, view.leaves().size()).anyMatch(view::hasEndedTags));
+  }
+
+  private void trackReadyIndexes(Map<Integer, TermHistory> historiesByPartition) {
+    Set<Long> fingerprints =
+        writers.stream()
+            .filter(writer -> writer.getBuildPosition() == null)
+            .map(writer -> writer.getLayout().getFingerprint())
+            .collect(Collectors.toSet());
+    historiesByPartition.forEach(
+        (partition, history) -> history.trackIndexes(fingerprints, !tagStates.hasEnded(partition)));
   }
 
   private void continueFlush(Consumer<Runnable> executor, int stepIndex, Runnable onFlushed) {

@@ -50,6 +50,10 @@ record Posting(byte[] key, int termLength, int flags) implements Comparable<Post
     return Arrays.equals(key, 0, termLength, term, 0, term.length);
   }
 
+  boolean isRemoval() {
+    return (flags & REMOVAL) != 0;
+  }
+
   boolean hasTag() {
     return (flags & TAGS) != 0;
   }

@@ -12,9 +12,11 @@ import java.util.function.Consumer;
  * What a change of one record does to one index. Any thread may compute it.
  *
  * @param changes the removals, then the additions
+ * @param mayChangeOverflow whether the visible record's overflowing terms may change, which no
+ *     posting shows
  */
-record PostingChanges(List<Posting> changes) {
-  private static final PostingChanges NONE = new PostingChanges(List.of());
+record PostingChanges(List<Posting> changes, boolean mayChangeOverflow) {
+  private static final PostingChanges NONE = new PostingChanges(List.of(), false);
 
   static PostingChanges compute(
       IndexLayout layout, byte[] storeKey, RecordVersions before, RecordVersions after) {
@@ -31,7 +33,18 @@ record PostingChanges(List<Posting> changes) {
             : currentBefore;
     List<Posting> stored = addPendingChanges(layout, storeKey, before, currentBefore);
     List<Posting> next = addPendingChanges(layout, storeKey, after, currentAfter);
-    return between(stored, next);
+    boolean mayChangeOverflow = terms.mayDiffer(base, after.current()) && overflows(currentAfter);
+    return new PostingChanges(between(stored, next).changes(), mayChangeOverflow);
+  }
+
+  boolean isEmpty() {
+    return changes.isEmpty() && !mayChangeOverflow;
+  }
+
+  /** An overflow posting, displayed or conflicting, is the last of a record's {@code postings}. */
+  private static boolean overflows(List<Posting> postings) {
+    return !postings.isEmpty()
+        && ConflictPostings.removePrefix(postings.getLast()).hasTerm(IndexTerms.OVERFLOW_TERM);
   }
 
   /** Returns the changes that turn {@code stored} into {@code next}. Both are sorted. */
@@ -39,7 +52,7 @@ record PostingChanges(List<Posting> changes) {
     List<Posting> changes = new ArrayList<>();
     forEachMissing(stored, next, posting -> changes.add(posting.toRemoval()));
     forEachMissing(next, stored, changes::add);
-    return new PostingChanges(changes);
+    return new PostingChanges(changes, false);
   }
 
   /** Writes the terms and flags, without the record's key. */
@@ -55,7 +68,8 @@ record PostingChanges(List<Posting> changes) {
             input -> {
               byte[] term = input.readBytes();
               return new Posting(layout.encodeKey(term, storeKey), term.length, input.readVarInt());
-            }));
+            }),
+        false);
   }
 
   /** Returns, in order, the {@code current} postings and the tagged ones of {@code versions}. */

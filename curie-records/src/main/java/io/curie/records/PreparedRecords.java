@@ -83,7 +83,7 @@ public final class PreparedRecords {
           store.insert(StoreTable.RECORDS, storeKey, DeltaChain.encodeRow(versions, generation));
         }
         cache.markPrepared(join.key());
-        derived.applyChange(storeKey, change);
+        derived.applyJoin(storeKey, plan, change);
         putWriteBackEntry(storeKey, change, plan.needsRewrite());
       }
       results.add(new JoinResult(change != null, plan.isErased()));
@@ -99,7 +99,9 @@ public final class PreparedRecords {
     CrdtRecord after = before.apply(delta);
     if (!after.equals(before)) {
       RecordVersions versions = getVersions(partition, key, before);
-      replace(partition, key, versions, new RecordVersions(after, versions.prepared()));
+      var next = new RecordVersions(after, versions.prepared());
+      byte[] storeKey = replace(partition, key, before, next);
+      putWriteBackEntry(storeKey, derived.updateWithHistory(storeKey, versions, next), true);
     }
     return after;
   }
@@ -117,6 +119,10 @@ public final class PreparedRecords {
   /** Leaves the prepared versions hidden for good, in constant time. */
   public void discard(int partition) {
     endGeneration(partition, Phase.DISCARDED);
+    TermHistory history = derived.indexes().findHistory(partition);
+    if (history != null) {
+      history.discardPrepared();
+    }
   }
 
   /** Returns whether {@code key} has a prepared version that may still be published. */
@@ -142,10 +148,9 @@ public final class PreparedRecords {
       replaceRow(partition, key, current, after);
     }
     cache.putPrepared(key, after.prepared());
+    DerivedChange change = derived.updateWithHistory(storeKey, before, after);
     if (!after.prepared().isPresent() || derived.changesLists(before, after)) {
-      updateDerivedData(storeKey, before, after, true);
-    } else {
-      derived.update(storeKey, before, after);
+      putWriteBackEntry(storeKey, change, true);
     }
     return after.current();
   }
@@ -154,7 +159,7 @@ public final class PreparedRecords {
       int partition, RecordKey key, CrdtRecord current, UnaryOperator<CrdtRecord> function) {
     RecordVersions before = getVersions(partition, key, current);
     var after = new RecordVersions(function.apply(current), function.apply(before.prepared()));
-    replace(partition, key, before, after);
+    updateDerivedData(replace(partition, key, current, after), before, after, true);
   }
 
   /** Derives the entries of a {@code row} with two versions that was copied from a replica. */
@@ -182,10 +187,11 @@ public final class PreparedRecords {
     return new RecordVersions(current, prepared);
   }
 
-  private void replace(int partition, RecordKey key, RecordVersions before, RecordVersions after) {
-    replaceRow(partition, key, before.current(), after);
+  /** Returns the store key. */
+  private byte[] replace(int partition, RecordKey key, CrdtRecord before, RecordVersions after) {
+    replaceRow(partition, key, before, after);
     cache.putPrepared(key, after.prepared());
-    updateDerivedData(RecordKeys.encode(partition, key), before, after, true);
+    return RecordKeys.encode(partition, key);
   }
 
   private void replaceRow(int partition, RecordKey key, CrdtRecord before, RecordVersions after) {

@@ -169,8 +169,10 @@ public final class RecordStore {
     }
     if (plan != null && plan.derivedChange.layouts().equals(getIndexes().listLayouts(storeKey))) {
       derived.applyChange(storeKey, plan.derivedChange);
+      derived.recordHistory(
+          storeKey, RecordVersions.of(before), RecordVersions.of(after), plan.derivedChange);
     } else {
-      derived.update(storeKey, before, after);
+      derived.updateWithHistory(storeKey, RecordVersions.of(before), RecordVersions.of(after));
     }
     return after;
   }
@@ -183,13 +185,17 @@ public final class RecordStore {
     return deltas -> new PlannedChange(derived, layouts, storeKey, before, deltas);
   }
 
-  /** Replaces the record, and its prepared version, with their results of {@code function}. */
+  /**
+   * Replaces the record, and its prepared version, with their results of {@code function}, which
+   * must not change any term.
+   */
   public void transform(int partition, RecordKey key, UnaryOperator<CrdtRecord> function) {
     CrdtRecord before = get(partition, key);
     if (prepared.contains(partition, key)) {
       prepared.transformBoth(partition, key, before, function);
     } else {
-      put(partition, key, before, function.apply(before));
+      CrdtRecord after = function.apply(before);
+      derived.update(replaceRow(partition, key, before, after), before, after);
     }
   }
 
@@ -198,10 +204,16 @@ public final class RecordStore {
    * record must have no prepared version.
    */
   public void put(int partition, RecordKey key, CrdtRecord before, CrdtRecord after) {
+    byte[] storeKey = replaceRow(partition, key, before, after);
+    derived.updateWithHistory(storeKey, RecordVersions.of(before), RecordVersions.of(after));
+  }
+
+  /** Returns the store key. */
+  private byte[] replaceRow(int partition, RecordKey key, CrdtRecord before, CrdtRecord after) {
     byte[] storeKey = RecordKeys.encode(partition, key);
     writeBack.prepareChange(partition, storeKey, before, after);
     rows.replace(storeKey, key, before, after);
-    derived.update(storeKey, before, after);
+    return storeKey;
   }
 
   /** Returns up to {@code limit} records of a {@link RecordCursor}. */
@@ -282,6 +294,7 @@ public final class RecordStore {
    */
   public boolean clearPartitionStep(int partition) {
     StepBudget budget = StepBudget.createForWrites(store);
+    getIndexes().closeHistory(partition);
     prepared.discard(partition);
     if (writeBack.isPending(partition)) {
       writeBack.writeNext(partition, CLEAR_STEP_KEY_COUNT, () -> !budget.isExhausted());

@@ -16,12 +16,15 @@ import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.records.RecordBatch;
 import io.curie.records.RecordStore;
+import io.curie.records.TermHistory;
 import io.curie.storage.StoreReader;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** A partition without consensus: a write changes every replica's real store in one step. */
@@ -34,6 +37,7 @@ final class FakeGroup {
   final List<RecordKey> changes = new ArrayList<>();
   private final Map<List<?>, Outcome> outcomes = new HashMap<>();
 
+  private final Set<Integer> nodesWithHistory = new HashSet<>();
   private final WriteHolds writeHolds;
   long oldestChangePosition;
 
@@ -86,6 +90,12 @@ final class FakeGroup {
 
     Replica(int node) {
       this.node = node;
+      if (nodesWithHistory.add(node)) {
+        // The small cache makes queries read both it and the segments.
+        getRecords(node)
+            .getIndexes()
+            .openHistory(id, new TermHistory.Bounds(1 << 20, 4 << 10), changes::size, () -> false);
+      }
     }
 
     @Override

@@ -25,9 +25,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,19 +54,14 @@ final class QueryModelTest {
 
   private final Map<String, RecordBody> records = new TreeMap<>();
   private final ListMultimap<String, FieldEdit.Put> unreplacedWrites = ArrayListMultimap.create();
+  private boolean hasOverflow = true;
   private Random random;
   private FakeSite site;
 
   @ParameterizedTest(name = "seed={0}")
   @ValueSource(ints = {1, 2, 3, 4, 5, 6})
   void resultsEqualTheModel(int seed) {
-    random = new Random(seed);
-    site = new FakeSite(seed % 2 == 0 ? 3 : 9, 1, 16, seed);
-    INDEXES.forEach(fields -> site.putIndex(fields.getFirst(), fields.toArray(String[]::new)));
-    for (int step = 0; step < 900; step++) {
-      writeRandomly("case-" + random.nextInt(150));
-    }
-    site.runFor(Duration.ofSeconds(1));
+    createRecords(seed);
 
     int matchCount = 0;
     for (int step = 0; step < 250; step++) {
@@ -73,6 +70,61 @@ final class QueryModelTest {
     assertThat(matchCount).isGreaterThan(1000);
     FieldPath.parseAll(List.of("a", "c", "c.d", "c.e", "c.e.f", "z"))
         .forEach(this::verifyConflictList);
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(ints = {1, 2})
+  void keyThatMatchesThroughoutIsListedOnce(int seed) {
+    hasOverflow = seed % 3 == 1;
+    createRecords(seed);
+
+    int matchCount = 0;
+    for (int step = 0; step < 25; step++) {
+      matchCount += verifyQueryDuringWrites(pick(INDEXES));
+    }
+    assertThat(matchCount).isGreaterThan(100);
+  }
+
+  /** Returns the number of records that matched throughout. */
+  private int verifyQueryDuringWrites(List<String> fields) {
+    Where where = createQuery(fields.subList(0, 2));
+    Order order = pick(List.of(Order.values()));
+    var model = new QueryModel(FieldPath.parseAll(fields), where);
+    Set<String> matching = Maps.filterValues(records, model::matches).keySet();
+    Set<String> expected = new HashSet<>(matching);
+    List<String> keys = new ArrayList<>();
+    byte[] cursor = null;
+    do {
+      int limit = 1 + random.nextInt(30);
+      var request = new Request.Query(TABLE, fields.getFirst(), where, order, limit, cursor, null);
+      var page = site.execute(request, Response.QueryPage.class);
+      if (page.indexing()) {
+        assertThat(hasOverflow && order != Order.ANY).as("%s reports indexing", request).isTrue();
+        return 0;
+      }
+      assertThat(page.keys()).allMatch(matching::contains);
+      keys.addAll(page.keys());
+      cursor = page.cursor();
+      for (int count = random.nextInt(30); count > 0; count--) {
+        String key = "case-" + random.nextInt(150);
+        writeRandomly(key);
+        if (!matching.contains(key)) {
+          expected.remove(key);
+        }
+      }
+    } while (cursor != null);
+    assertThat(keys).as("%s order=%s", where, order).doesNotHaveDuplicates().containsAll(expected);
+    return expected.size();
+  }
+
+  private void createRecords(int seed) {
+    random = new Random(seed);
+    site = new FakeSite(seed % 2 == 0 ? 3 : 9, 1, 16, seed);
+    INDEXES.forEach(fields -> site.putIndex(fields.getFirst(), fields.toArray(String[]::new)));
+    for (int step = 0; step < 900; step++) {
+      writeRandomly("case-" + random.nextInt(150));
+    }
+    site.runFor(Duration.ofSeconds(1));
   }
 
   private void writeRandomly(String key) {
@@ -131,22 +183,24 @@ final class QueryModelTest {
 
   private Object createLeaf() {
     return switch (random.nextInt(20)) {
-      case 0 -> List.of(pickScalar(), "x".repeat(9000));
+      case 0 -> List.of(pickScalar(), "x".repeat(hasOverflow ? 9000 : 1));
       case 1 -> Arrays.asList(null, pickScalar());
       case 2, 3, 4, 5, 6, 7 -> List.of(pickScalar(), pickScalar(), pickScalar());
       default -> pickScalar();
     };
   }
 
-  /** Returns the number of matching records. */
-  private int verifyRandomQuery(List<String> fields) {
+  private Where createQuery(List<String> fields) {
     Where where = createWhere(fields.subList(0, random.nextInt(fields.size() + 1)));
     if (random.nextInt(3) == 0) {
       where = where.andFilter(createWhere(List.of(pick(FIELDS))));
     }
-    if (random.nextBoolean()) {
-      where = where.includeConflicts();
-    }
+    return random.nextBoolean() ? where.includeConflicts() : where;
+  }
+
+  /** Returns the number of matching records. */
+  private int verifyRandomQuery(List<String> fields) {
+    Where where = createQuery(fields);
     List<Grouping> groupings =
         random
             .ints(random.nextInt(3), 0, fields.size())

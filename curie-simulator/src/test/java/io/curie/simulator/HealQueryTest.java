@@ -2,7 +2,6 @@ package io.curie.simulator;
 
 import static io.curie.simulator.ScriptedCluster.INDEX;
 import static io.curie.simulator.ScriptedCluster.TABLE;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
@@ -17,11 +16,8 @@ import io.curie.protocol.Value;
 import io.curie.protocol.Where;
 import io.curie.runtime.Tuning;
 import io.curie.simulator.SimulatedNetwork.LinkFault;
-import io.curie.storage.Store;
-import io.curie.storage.StoreCursor;
 import io.curie.storage.StoreTable;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -250,21 +246,8 @@ final class HealQueryTest {
     }
   }
 
-  /** Returns the keys and values that the nodes of site 0 hold in {@code table}. */
   private List<String> listRows(StoreTable table) {
-    List<String> rows = new ArrayList<>();
-    for (SimulatedNode node : sites.cluster.getNodes(0)) {
-      for (Store store : node.getStores()) {
-        try (StoreCursor cursor = store.openCursor(table, new byte[0], null, false)) {
-          while (cursor.next()) {
-            rows.add(
-                new String(cursor.getKey(), ISO_8859_1)
-                    + new String(cursor.getValue(), ISO_8859_1));
-          }
-        }
-      }
-    }
-    return rows;
+    return sites.listRows(0, table);
   }
 
   private List<String> lookUp(String status) {

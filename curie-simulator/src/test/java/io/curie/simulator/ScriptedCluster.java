@@ -1,5 +1,6 @@
 package io.curie.simulator;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.protocol.ErrorCode;
@@ -15,6 +16,9 @@ import io.curie.protocol.Value;
 import io.curie.protocol.Where;
 import io.curie.runtime.Message;
 import io.curie.runtime.Tuning;
+import io.curie.storage.Store;
+import io.curie.storage.StoreCursor;
+import io.curie.storage.StoreTable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,9 +75,13 @@ final class ScriptedCluster {
   }
 
   Response call(int site, Request request) {
+    return call(
+        cluster.getNodes(site).stream().filter(SimulatedNode::isRunning).findFirst().orElseThrow(),
+        request);
+  }
+
+  Response call(SimulatedNode node, Request request) {
     List<Response> responses = new ArrayList<>();
-    SimulatedNode node =
-        cluster.getNodes(site).stream().filter(SimulatedNode::isRunning).findFirst().orElseThrow();
     node.submit(request, responses::add);
     assertThat(cluster.getEvents().runUntil(() -> !responses.isEmpty(), Duration.ofSeconds(30)))
         .isTrue();
@@ -89,6 +97,23 @@ final class ScriptedCluster {
   List<Integer> listLeaders(int site) {
     var topology = (Topology) call(site, new Request.GetTopology());
     return IntStream.of(topology.leaderNodeIds()).boxed().toList();
+  }
+
+  /** Returns the keys and values that the nodes of {@code site} hold in {@code table}. */
+  List<String> listRows(int site, StoreTable table) {
+    List<String> rows = new ArrayList<>();
+    for (SimulatedNode node : cluster.getNodes(site)) {
+      for (Store store : node.getStores()) {
+        try (StoreCursor cursor = store.openCursor(table, new byte[0], null, false)) {
+          while (cursor.next()) {
+            rows.add(
+                new String(cursor.getKey(), ISO_8859_1)
+                    + new String(cursor.getValue(), ISO_8859_1));
+          }
+        }
+      }
+    }
+    return rows;
   }
 
   String findKey(int partition) {

@@ -29,6 +29,7 @@ import io.curie.protocol.ByteWriter;
 import io.curie.records.PlannedChange;
 import io.curie.records.RecordBatch;
 import io.curie.records.RecordStore;
+import io.curie.records.TermHistory;
 import io.curie.runtime.Tuning;
 import io.curie.storage.Store;
 import io.curie.storage.StoreReader;
@@ -83,6 +84,7 @@ public final class PartitionState implements PartitionView {
   private final LocalWrites writes;
   private final ChangeFeed feed;
   private final FeedLineage feedLineage;
+  private final TermHistory termHistory;
   private final AppliedBranches branches;
   private final AdmittedDeltas admittedDeltas;
 
@@ -137,6 +139,15 @@ public final class PartitionState implements PartitionView {
     writes =
         new LocalWrites(this, deltas, admittedDeltas, rows, idempotency, branches, feed, purges);
     writes.loadFields(lastWriteEpoch, restartSequence);
+    var historyBounds =
+        new TermHistory.Bounds(
+            tuning.changeFeedBytes(),
+            tuning.getMemory().getTermHistoryCacheBytes() / partitionCount);
+    termHistory =
+        records
+            .getIndexes()
+            .openHistory(
+                partition, historyBounds, feed::getPosition, () -> !admittedDeltas.isEmpty());
     if (saved != null && saved.hasRemaining()) {
       writes.loadRestarts(saved);
       saved.readList(BranchTipCodec::decode).forEach(deltas::putTipBeyondGap);
@@ -163,6 +174,7 @@ public final class PartitionState implements PartitionView {
     writer.writeNullable(epoch, EpochCodec::encode);
     feed.save(writer);
     writes.saveRestarts(writer);
+    termHistory.save();
     writer.writeList(deltas.listTipsBeyondGap(), BranchTipCodec::encode);
     admittedDeltas.save(writer.writeBoolean(isVersion1Admission));
     writer.writeNullable(pendingAdvance, PendingAdvance::encode);
@@ -539,6 +551,7 @@ public final class PartitionState implements PartitionView {
     // A pin has every delta of its epochs, so any others are of a rolled-back site's other branch.
     dropUnapplied(deltas.listActorsStagedWithin(admitted.vectorAfter()));
     feed.publish();
+    termHistory.publishPrepared();
   }
 
   private void startTransfer(@Nullable CatchUp listed) {
@@ -594,12 +607,21 @@ public final class PartitionState implements PartitionView {
     // The change feed of format version 1 depends on the order of the merges.
     admittedDeltas.addAll(entries, isVersion1Admission ? Long.MAX_VALUE : maxLoadedBytes);
     entries.forEach(entry -> rows.recordDelta(entry.key(), entry.dot()));
-    if (!isVersion1Admission) {
+    if (!isVersion1Admission && !entries.isEmpty()) {
       entries.stream().map(StreamEntry.Header::key).distinct().forEach(feed::append);
+      termHistory.startAdmission();
     }
   }
 
   private void mergeDeltas(RecordKey key, List<Delta> keyDeltas) {
+    if (isVersion1Admission) {
+      applyAdmittedDeltas(key, keyDeltas);
+    } else {
+      termHistory.runMerge(() -> applyAdmittedDeltas(key, keyDeltas));
+    }
+  }
+
+  private void applyAdmittedDeltas(RecordKey key, List<Delta> keyDeltas) {
     MergePlan plan = planner.takeMergePlan(key, keyDeltas);
     if (plan != null) {
       applyDeltas(key, rows.readForUpdate(key, plan.before()), plan.deltas(), plan.change());

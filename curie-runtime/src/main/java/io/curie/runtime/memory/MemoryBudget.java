@@ -51,6 +51,11 @@ public record MemoryBudget(long heapBytes) {
     return heapBytes / 16;
   }
 
+  /** Returns the size of the latest changes of terms, which spare short queries the disk. */
+  public long getTermHistoryCacheBytes() {
+    return getShare(128, 0, 16 * MIB);
+  }
+
   /** Returns the size of the log records that may wait for a slow or stalled disk. */
   public long getMaxUnsyncedLogBytes() {
     return getShare(12, 24 * MIB, 64 * MIB);

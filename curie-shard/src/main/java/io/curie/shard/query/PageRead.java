@@ -5,6 +5,7 @@ import io.curie.protocol.FieldPath;
 import io.curie.protocol.Response.Failure;
 import io.curie.records.HitOrder;
 import io.curie.records.IndexHit;
+import io.curie.records.IndexQuery;
 import io.curie.shard.rpc.PageSource;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaReply.Row;
@@ -55,8 +56,18 @@ final class PageRead {
    *
    * @param cursor null if no row follows
    * @param fanOut for an unordered first page, how many shards would very likely fill it
+   * @param baselines those of {@code cursor}'s group; see {@link #trackTerms}
+   * @param isExact false if a key whose terms have changed may be missed or repeated
    */
-  record Result(List<Row> rows, @Nullable PageCursor cursor, int fanOut) {}
+  record Result(
+      List<Row> rows,
+      @Nullable PageCursor cursor,
+      int fanOut,
+      @Nullable GroupBaselines baselines,
+      boolean isExact) {}
+
+  /** After this many, a page lists the keys under their current terms. */
+  private static final int MAX_BASELINE_LOSS_COUNT = 3;
 
   /** Bounds the records that each shard tests for one page of a source with a filter. */
   private static final int MAX_FILTER_ROUND_COUNT = 16;
@@ -74,6 +85,10 @@ final class PageRead {
   private final BitSet unvisited;
   private BitSet current;
   private @Nullable IndexHit position;
+  private @Nullable GroupBaselines baselines;
+  private boolean tracksTerms;
+  private boolean isExact = true;
+  private int baselineLossCount;
   private long sizeBytes;
   private int visitedShardCount;
   private long receivedRowCount;
@@ -104,10 +119,22 @@ final class PageRead {
     position = cursor.position();
   }
 
+  /**
+   * Keeps each key under one term, for a query in which a key can change its term and still match.
+   *
+   * @param cursorBaselines null if the cursor's group, if any, was started without baselines
+   */
+  void trackTerms(@Nullable GroupBaselines cursorBaselines) {
+    tracksTerms = true;
+    baselines = cursorBaselines;
+    isExact = baselines != null || current.isEmpty();
+  }
+
   void startRound() {
     if (current.isEmpty()) {
       current = selectGroup();
       unvisited.andNot(current);
+      baselines = tracksTerms ? GroupBaselines.PENDING : null;
     } else if (position != null && !(parameters.source() instanceof PageSource.Matches)) {
       narrowGroup(position.partition());
     }
@@ -127,9 +154,36 @@ final class PageRead {
                 getPartRowCount(rowCount, subset),
                 parameters.includesRecords(),
                 parameters.fields(),
-                parameters.minEpoch()),
-        this::mergeParts,
-        onFailure);
+                parameters.minEpoch(),
+                baselines == null ? null : baselines.selectBaselines(current, subset)),
+        this::verifyParts,
+        failure -> {
+          if (failure.equals(IndexQuery.HISTORY_MISSING)) {
+            replaceBaselines();
+          } else {
+            onFailure.accept(failure);
+          }
+        });
+  }
+
+  private void verifyParts(List<Part<ReplicaReply.Page>> parts) {
+    int site = siteClient.environment().address().site();
+    if (baselines != null && baselines.isPending()) {
+      baselines = GroupBaselines.fromParts(parts, site);
+    }
+    if (baselines != null && baselines.digest() != GroupBaselines.computeDigest(parts, site)) {
+      replaceBaselines();
+    } else {
+      mergeParts(parts);
+    }
+  }
+
+  /** Repeats the round. The keys whose terms have not changed are still listed exactly once. */
+  private void replaceBaselines() {
+    baselines = ++baselineLossCount < MAX_BASELINE_LOSS_COUNT ? GroupBaselines.PENDING : null;
+    isExact &= position == null && baselines != null;
+    reservation.shrinkTo(sizeBytes);
+    startRound();
   }
 
   /**
@@ -189,7 +243,8 @@ final class PageRead {
   }
 
   private void finishPage(@Nullable PageCursor cursor) {
-    onSuccess.accept(new Result(rows, cursor, estimateFanOut(parameters.limit() + 1)));
+    onSuccess.accept(
+        new Result(rows, cursor, estimateFanOut(parameters.limit() + 1), baselines, isExact));
   }
 
   private void mergeParts(List<Part<ReplicaReply.Page>> parts) {

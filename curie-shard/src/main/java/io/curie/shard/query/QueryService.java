@@ -3,11 +3,13 @@ package io.curie.shard.query;
 import io.curie.control.api.EpochService;
 import io.curie.crdt.IndexTerms;
 import io.curie.crdt.TermGroups;
+import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
+import io.curie.protocol.Where;
 import io.curie.records.HitOrder;
 import io.curie.records.IndexDefinition;
 import io.curie.runtime.ClusterConfig;
@@ -112,7 +114,8 @@ public final class QueryService {
     readPage(
         new PageRead.Parameters(
             source, request.limit(), includesRecords, request.fields(), bound.minEpoch(), fanOut),
-        openCursor(source, request.cursor(), partitions),
+        request.cursor(),
+        partitions,
         callback,
         (page, cursor) -> {
           if (cursor != null && page.rows().size() < request.limit() && !source.hasFilter()) {
@@ -130,7 +133,7 @@ public final class QueryService {
               getKeys(page),
               includesRecords ? getRecords(page) : null,
               cursor,
-              /* indexing= */ false,
+              /* indexing= */ !page.isExact(),
               nameSites(bound.asOfMillis()));
         });
   }
@@ -143,7 +146,8 @@ public final class QueryService {
         .forEach(partitions::set);
     readPage(
         new PageRead.Parameters(source, request.limit(), true, request.fields()),
-        openCursor(source, request.cursor(), partitions),
+        request.cursor(),
+        partitions,
         callback,
         (page, cursor) -> new Response.RecordPage(getRecords(page), cursor));
   }
@@ -152,7 +156,8 @@ public final class QueryService {
     var source = new PageSource.Conflicts(request.table(), request.field());
     readPage(
         new PageRead.Parameters(source, request.limit(), false, null),
-        openCursor(source, request.cursor(), siteClient.getAllPartitions()),
+        request.cursor(),
+        siteClient.getAllPartitions(),
         callback,
         (page, cursor) -> new Response.KeyPage(getKeys(page), cursor));
   }
@@ -205,35 +210,49 @@ public final class QueryService {
     return siteClient.selector().getNodeCount() >= MIN_ROUTING_NODE_COUNT;
   }
 
+  /**
+   * Continues at {@code token}, or if that is null, starts to read {@code partitions}.
+   *
+   * <pre>token payload = PageCursor [GroupBaselines]</pre>
+   */
   private void readPage(
       PageRead.Parameters parameters,
-      PageCursor cursor,
+      byte @Nullable [] token,
+      BitSet partitions,
       Consumer<Response> callback,
       ResponseFactory responseFactory) {
     PageSource source = parameters.source();
+    PageCursor cursor = PageCursor.createInitial(partitions);
+    GroupBaselines baselines = null;
+    if (token != null) {
+      ByteReader payload =
+          tokens.verify(getScope(source), token, "cursor is malformed or belongs to another query");
+      cursor = PageCursorCodec.decode(payload);
+      baselines = payload.hasRemaining() ? GroupBaselinesCodec.decode(payload) : null;
+    }
     Reservation reservation = siteClient.replies().createReservation();
     Consumer<Response> respond = reservation.releaseBefore(callback);
     Consumer<PageRead.Result> onPage =
-        page -> respond.accept(responseFactory.create(page, signCursor(source, page.cursor())));
-    new PageRead(siteClient, reservation, /* heldBytes= */ 0, parameters, cursor, onPage, respond)
-        .startRound();
+        page -> respond.accept(responseFactory.create(page, signCursor(source, page)));
+    var read =
+        new PageRead(
+            siteClient, reservation, /* heldBytes= */ 0, parameters, cursor, onPage, respond);
+    if (source instanceof PageSource.Matches(IndexDefinition index, Where where, _)
+        && where.countFixedFields(index.fields()) < index.fields().size()) {
+      read.trackTerms(baselines);
+    }
+    read.startRound();
   }
 
-  /** Continues at {@code token}, or if that is null, starts to read {@code partitions}. */
-  private PageCursor openCursor(PageSource source, byte @Nullable [] token, BitSet partitions) {
-    return token == null
-        ? PageCursor.createInitial(partitions)
-        : PageCursorCodec.decode(
-            tokens.verify(
-                getScope(source), token, "cursor is malformed or belongs to another query"));
-  }
-
-  private byte @Nullable [] signCursor(PageSource source, @Nullable PageCursor cursor) {
-    if (cursor == null) {
+  private byte @Nullable [] signCursor(PageSource source, PageRead.Result page) {
+    if (page.cursor() == null) {
       return null;
     }
     var payload = new ByteWriter(128);
-    PageCursorCodec.encode(cursor, payload);
+    PageCursorCodec.encode(page.cursor(), payload);
+    if (page.baselines() != null) {
+      GroupBaselinesCodec.encode(page.baselines(), payload);
+    }
     return tokens.sign(getScope(source), payload);
   }
 

@@ -12,6 +12,7 @@ import io.curie.records.IndexQuery;
 import io.curie.records.KeyedRecord;
 import io.curie.records.RecordBatch;
 import io.curie.records.RecordStore;
+import io.curie.records.TermBaseline;
 import io.curie.runtime.Scheduler;
 import io.curie.runtime.work.WorkClass;
 import io.curie.runtime.work.WorkScheduler;
@@ -136,6 +137,8 @@ public final class QueryExecutor {
     final @Nullable Projection projection;
     final List<Row> rows = new ArrayList<>();
     long remainingBytes;
+    List<TermBaseline> baselines = List.of();
+    long branchDigest;
 
     Slice(ReadPage request) {
       this.request = request;
@@ -162,7 +165,7 @@ public final class QueryExecutor {
     }
 
     ReplicaReply finish(@Nullable IndexHit end) {
-      return new ReplicaReply.Page(rows, end);
+      return new ReplicaReply.Page(rows, end, baselines, branchDigest);
     }
   }
 
@@ -254,10 +257,30 @@ public final class QueryExecutor {
       int limit = source.hasFilter() ? maxLimit : Math.min(request.limit(), maxLimit);
       indexTasks.runTask(
           new Selection(source.index(), source.where(), request.partitions(), minEpoch),
-          query -> query.startPage(source.order(), request.after(), limit),
-          callback,
-          result ->
-              verifyHits(result.query(), result.task(), result.replicas(), result.isDelayed()));
+          query -> query.startPage(source.order(), request.after(), limit, request.baselines()),
+          reply -> {
+            // This replica may not have merged all changes of the baselines yet.
+            if (minEpoch != Partition.CURRENT_EPOCH
+                && reply.equals(new ReplicaReply.Failed(IndexQuery.HISTORY_MISSING))) {
+              start(Partition.CURRENT_EPOCH);
+            } else {
+              callback.accept(reply);
+            }
+          },
+          result -> {
+            setBaselines(result.query().getBaselines(), result.replicas());
+            verifyHits(result.query(), result.task(), result.replicas(), result.isDelayed());
+          });
+    }
+
+    private void setBaselines(List<TermBaseline> pageBaselines, Replicas replicas) {
+      baselines = pageBaselines;
+      branchDigest = 0;
+      int partition = -1;
+      for (TermBaseline baseline : baselines) {
+        partition = request.partitions().nextSetBit(partition + 1);
+        branchDigest += replicas.get(partition).getFeedBranchId(baseline.position());
+      }
     }
 
     /** A hit with a pending change is checked against its record, which is read as by a get. */

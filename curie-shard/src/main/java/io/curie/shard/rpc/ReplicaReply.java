@@ -17,6 +17,7 @@ import io.curie.protocol.Response.Failure;
 import io.curie.protocol.Value;
 import io.curie.records.IndexDefinition;
 import io.curie.records.IndexHit;
+import io.curie.records.TermBaseline;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -127,9 +128,16 @@ public interface ReplicaReply {
    * All hits up to and including {@code end}, in order. There may be fewer than the limit.
    *
    * @param end null if no hit follows {@code rows}
+   * @param baselines one for each partition, if the request's are not null
+   * @param branchDigest the sum of the change feed's branch ids at {@code baselines}
    */
   @Tag(10)
-  record Page(List<Row> rows, @Nullable IndexHit end) implements ReplicaReply {
+  record Page(
+      List<Row> rows,
+      @Nullable IndexHit end,
+      List<TermBaseline> baselines,
+      @Fixed long branchDigest)
+      implements ReplicaReply {
     @Override
     public long getSizeBytes() {
       long sizeBytes = 0;

@@ -11,6 +11,7 @@ import io.curie.protocol.Encoded.Tag;
 import io.curie.protocol.FieldPath;
 import io.curie.records.IndexHit;
 import io.curie.records.IndexPrefix;
+import io.curie.records.TermBaseline;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +64,7 @@ public sealed interface ReplicaRequest {
    * Lists up to {@code limit} hits that follow {@code after}; {@link ReplicaReply.Page}.
    *
    * @param minEpoch see {@link io.curie.partition.Partition#awaitEpoch}
+   * @param baselines see {@link io.curie.records.IndexQuery#startPage}
    */
   @Tag(4)
   record ReadPage(
@@ -72,7 +74,8 @@ public sealed interface ReplicaRequest {
       int limit,
       boolean includesRecords,
       @Nullable List<FieldPath> fields,
-      long minEpoch)
+      long minEpoch,
+      @Nullable List<TermBaseline> baselines)
       implements ReplicaRequest {}
 
   /** Counts in {@code partitions}; {@link ReplicaReply.Counts}. */

@@ -2,6 +2,7 @@ package io.curie.shard.rpc;
 
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Response.Failure;
+import io.curie.records.IndexQuery;
 import io.curie.runtime.Address;
 import io.curie.shard.rpc.ReplicaSelector.Assignment;
 import io.curie.shard.rpc.ReplyBudget.Reservation;
@@ -9,8 +10,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +49,7 @@ public final class Scatter<R extends ReplicaReply> {
   private final BitSet unanswered;
   private final Map<Address, BitSet> excluded;
   private final Map<Address, BitSet> buildingByShard = new HashMap<>();
+  private final Set<Address> shardsWithoutHistory = new HashSet<>();
   private final BitSet refusedForNow = new BitSet();
   private int retryCount;
   private boolean hasFailed;
@@ -193,7 +197,16 @@ public final class Scatter<R extends ReplicaReply> {
     }
     deadline.recordReply(reply);
     switch (reply) {
-      case ReplicaReply.Failed(Failure failure) -> fail(failure);
+      case ReplicaReply.Failed(Failure failure) -> {
+        // Another replica may have built the index earlier. If none has, this one is asked again.
+        if (failure.equals(IndexQuery.HISTORY_MISSING)
+            && shardsWithoutHistory.add(assignment.shard())
+            && !deadline.hasPassed()) {
+          reassign(assignment, assignment.partitions());
+        } else {
+          fail(failure);
+        }
+      }
       case ReplicaReply.Unreadable(BitSet refused) -> onRefusal(assignment, refused);
       case ReplicaReply.TimedOut(BitSet refused) -> onRefusal(assignment, refused);
       case ReplicaReply.Unknown _, ReplicaReply.NotSent _ ->
