@@ -13,3 +13,6 @@
 
 The list is empty if the last replicated write of each partition is still in both copies. Otherwise no merge is always exact: if the cluster has a total of 100 in
 a run that starts at its last dot, and the salvage 105 in a run of the same name, the site added 5, or was rolled back and added 105.
+
+Nor can a restore decide. Let the site hold `status=open` under the dot 2, and a trimmed backup only `status=closed` under the dot 200. Either the backup's site replaced the first value, or it was rolled back
+to the dot 1 and never saw it. Both histories leave the same records and the same last 128 branches, but one needs a single value and the other a conflict. So the restore refuses.

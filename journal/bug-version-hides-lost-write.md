@@ -8,6 +8,9 @@
 - **Cost:** About 6 bytes per incarnation in a version. Announcements carry the last terms, and all of them twice a second, which a restarted node may wait for. Not measured.
 - **Test:** `UndetectedRollbackTest.versionThatSawALostWriteOfAnotherPartitionIsRefused`; expected to fail: `versionFromTheEpochOfTheImageIsRefused`
 
-Two cases remain. A read in the image's own epoch, which lasts up to a second, involves only its partition, so its version has the same bytes whether or not another
+A term that the site had dropped, after 64 later ones, at first counted as a match. The control group now archives those terms, at about 25 bytes each, and a shard asks its members once
+about such a version (`versionsOfDroppedTermsAreStillToldApart`).
+
+One case remains. A read in the image's own epoch, which lasts up to a second, involves only its partition, so its version has the same bytes whether or not another
 partition had a write after the image. The restored site has the same bytes as one that lost power at that moment, which must accept the version. Only a read of all partitions for
-each version could separate them. And a term that the site has dropped, after 64 later ones, counts as a match, or every old version would be refused.
+each version could separate them, and then no partition would serve while another lacks its majority.

@@ -20,6 +20,8 @@ import io.curie.control.coordinator.CoordinatorMessage.AdminReply;
 import io.curie.control.coordinator.CoordinatorMessage.AdminRetry;
 import io.curie.control.coordinator.CoordinatorMessage.Announcement;
 import io.curie.control.coordinator.CoordinatorMessage.ForwardedTerms;
+import io.curie.control.coordinator.CoordinatorMessage.TermReply;
+import io.curie.control.coordinator.CoordinatorMessage.TermRequest;
 import io.curie.control.coordinator.GrantTimer;
 import io.curie.control.coordinator.PeerUpdate;
 import io.curie.control.layout.Bootstrap;
@@ -187,7 +189,15 @@ public final class ControlPlane implements EpochService {
 
   @Override
   public TermMark.Match matchTermMark(TermMark mark) {
-    return terms.matchMark(mark);
+    return terms.matchMark(mark, () -> requestTerm(mark));
+  }
+
+  private void requestTerm(TermMark mark) {
+    for (int nodeId : directory.getLayout().controlMembers()) {
+      environment
+          .network()
+          .send(new Address(environment.address().site(), nodeId, 0), new TermRequest(mark));
+    }
   }
 
   @Override
@@ -238,6 +248,13 @@ public final class ControlPlane implements EpochService {
       case RegisterResponse response -> registerClient.receive(source, response);
       case Announcement announcement -> receiveAnnouncement(source, announcement);
       case LayoutMessage layoutMessage -> receiveLayoutMessage(source, layoutMessage);
+      case TermRequest(TermMark mark) -> {
+        TermReply reply = controlReplica == null ? null : controlReplica.matchMark(mark);
+        if (reply != null) {
+          environment.network().send(source, reply);
+        }
+      }
+      case TermReply reply -> terms.recordReply(reply);
       case ForwardedTerms forwarded -> terms.recordTerms(forwarded);
       case AdminReply reply -> adminClient.receive(reply);
       case AdminRetry retry -> adminClient.receive(retry);

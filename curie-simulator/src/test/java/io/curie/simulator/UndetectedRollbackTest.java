@@ -58,6 +58,21 @@ final class UndetectedRollbackTest {
   }
 
   @Test
+  void versionsOfDroppedTermsAreStillToldApart() {
+    byte[] kept = ((Response.Written) setStatus(key, "kept")).version();
+    byte[] lost = verifyVersionIsRefused(/* delaySeconds= */ 3);
+    for (int round = 0; round < 70; round++) {
+      cluster.getNodes(0).forEach(SimulatedNode::crash);
+      assertThat(cluster.startNodes()).isTrue();
+      sites.runSeconds(0.2);
+    }
+
+    verifyRestartedSiteRefuses(lost);
+    assertThat(sites.call(0, new Request.After(List.of(kept), new Request.Get(TABLE, key, null))))
+        .isInstanceOf(Response.Found.class);
+  }
+
+  @Test
   void versionSurvivesARestartOfItsSite() {
     setStatus(key, "kept");
     byte[] version =
@@ -73,7 +88,7 @@ final class UndetectedRollbackTest {
     }
   }
 
-  private void verifyVersionIsRefused(int delaySeconds) {
+  private byte[] verifyVersionIsRefused(int delaySeconds) {
     String otherKey = sites.findKey(2);
     setStatus(otherKey, "old");
     var image = cluster.copySite(0);
@@ -87,6 +102,7 @@ final class UndetectedRollbackTest {
             .version();
     cluster.restoreSite(0, image);
     verifyRestartedSiteRefuses(version);
+    return version;
   }
 
   private void verifyRestartedSiteRefuses(byte[] version) {

@@ -6,8 +6,10 @@ import io.curie.control.coordinator.CoordinatorMessage.Announcement;
 import io.curie.control.coordinator.CoordinatorMessage.ForwardedTerms;
 import io.curie.crdt.VersionVector;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /** What the coordinator has told one shard of the site's {@link TermHistory}. */
@@ -18,6 +20,9 @@ public final class AnnouncedTerms {
     }
   }
 
+  private static final int MAX_REPLY_COUNT = 4096;
+
+  private final SequencedMap<TermMark, Match> repliedMatches = new LinkedHashMap<>();
   private View latest = new View(VersionVector.EMPTY, TermHistory.EMPTY);
   private View complete = latest;
 
@@ -65,16 +70,27 @@ public final class AnnouncedTerms {
     return cachedMarks;
   }
 
-  /** A term that the site has dropped, or did not get with a backup, counts as the same. */
-  public Match matchMark(TermMark mark) {
+  public void recordReply(CoordinatorMessage.TermReply reply) {
+    repliedMatches.put(
+        reply.mark(), reply.isOtherBranch() ? Match.OTHER_BRANCH : Match.SAME_BRANCH);
+    if (repliedMatches.size() > MAX_REPLY_COUNT) {
+      repliedMatches.pollFirstEntry();
+    }
+  }
+
+  /** Runs {@code sendRequest} if only the control group can tell. */
+  public Match matchMark(TermMark mark, Runnable sendRequest) {
     int termId = getTermId(mark.actor(), mark.epoch());
     if (termId != TermHistory.UNKNOWN) {
       return termId == mark.termId() ? Match.SAME_BRANCH : Match.OTHER_BRANCH;
     }
-    return mark.epoch() <= complete.vector().get(mark.actor())
-            || latest.terms().getTermId(mark.actor(), mark.epoch()) == mark.termId()
-        ? Match.SAME_BRANCH
-        : Match.UNDECIDED;
+    if (latest.terms().getTermId(mark.actor(), mark.epoch()) == mark.termId()) {
+      return Match.SAME_BRANCH;
+    }
+    if (mark.epoch() <= complete.vector().get(mark.actor()) && !repliedMatches.containsKey(mark)) {
+      sendRequest.run();
+    }
+    return repliedMatches.getOrDefault(mark, Match.UNDECIDED);
   }
 
   private int getTermId(int actor, long epoch) {

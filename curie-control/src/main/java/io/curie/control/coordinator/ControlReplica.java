@@ -3,6 +3,7 @@ package io.curie.control.coordinator;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.SiteDirectory;
 import io.curie.control.api.SiteLayout;
+import io.curie.control.api.TermMark;
 import io.curie.control.register.RegisterClient;
 import io.curie.control.register.RegisterMember;
 import io.curie.multiraft.BarrierListener;
@@ -85,6 +86,14 @@ public final class ControlReplica implements StateMachine<Boolean> {
   @Override
   public void saveState() {
     state.save();
+  }
+
+  /** Returns null unless this replica has applied the epoch of {@code mark}. */
+  public CoordinatorMessage.@Nullable TermReply matchMark(TermMark mark) {
+    Epoch epoch = group.hasState() ? state.findEpoch() : null;
+    return epoch == null || epoch.vector().get(mark.actor()) < mark.epoch()
+        ? null
+        : new CoordinatorMessage.TermReply(mark, state.isOtherBranch(mark));
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.curie.control.api.ControlCodecs;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.EpochCodec;
 import io.curie.control.api.SiteLayout;
+import io.curie.control.api.TermMark;
 import io.curie.control.coordinator.ControlCommand.MarkRolledBack;
 import io.curie.control.coordinator.ControlCommand.SetIdleTimes;
 import io.curie.control.coordinator.ControlCommand.SetLayout;
@@ -22,7 +23,6 @@ import io.curie.storage.StoreTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
@@ -137,6 +137,14 @@ final class ControlState {
     return idleTimes;
   }
 
+  boolean isOtherBranch(TermMark mark) {
+    int termId = terms.getTermId(mark.actor(), mark.epoch());
+    if (terms.getTerms(mark.actor()).stream().allMatch(term -> term.firstEpoch() > mark.epoch())) {
+      termId = new TermArchive(store).getTermId(mark.actor(), mark.epoch());
+    }
+    return termId != TermHistory.UNKNOWN && termId != mark.termId();
+  }
+
   TermHistory getTerms() {
     return terms;
   }
@@ -177,7 +185,10 @@ final class ControlState {
               .formatted(command.epoch().number(), expectedNumber));
     }
     epoch = command.epoch();
-    terms = Objects.requireNonNullElse(command.terms(), terms);
+    if (command.terms() != null) {
+      new TermArchive(store).addDroppedTerms(terms, command.terms());
+      terms = command.terms();
+    }
     for (HistorySegment segment : command.segments()) {
       long number = segment.firstEpoch();
       for (byte[] summary : segment.summaries()) {

@@ -5,6 +5,7 @@ import io.curie.control.api.Epoch;
 import io.curie.control.api.PartitionProgress;
 import io.curie.control.api.ScrubStatus;
 import io.curie.control.api.ShardWeight;
+import io.curie.control.api.TermMark;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.CurieException;
@@ -87,6 +88,13 @@ public sealed interface CoordinatorMessage extends ControlMessage {
   @Tag(13)
   record ForwardedTerms(VersionVector vector, TermHistory terms, boolean hasAllTerms)
       implements CoordinatorMessage {}
+
+  /** Asks a member of the control group about a mark that is older than the announced terms. */
+  @Tag(20)
+  record TermRequest(TermMark mark) implements CoordinatorMessage {}
+
+  @Tag(21)
+  record TermReply(TermMark mark, boolean isOtherBranch) implements CoordinatorMessage {}
 
   /** Asks the sender of the {@link AdminRequest} {@code id} to repeat it with {@code nonce}. */
   @Tag(12)

@@ -129,7 +129,7 @@ public record TermHistory(SortedMap<@Fixed Integer, List<Term>> termsByActor) {
     return UNKNOWN;
   }
 
-  private List<Term> getTerms(int actor) {
+  List<Term> getTerms(int actor) {
     return termsByActor.getOrDefault(actor, List.of());
   }
 }
