@@ -40,6 +40,9 @@ public interface Group<R> {
   /** Returns the index of the last applied entry; during {@code apply}, of the current one. */
   long getAppliedIndex();
 
+  /** Returns the last time at which this shard's committed entries waited for a checkpoint. */
+  long getStoreStallNanos();
+
   /**
    * Returns whether a client's entry of {@code entryBytes} fits the bounds on unapplied entries, of
    * this replica and of its shard.

@@ -301,6 +301,11 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
         || unappliedLimit.admits(unappliedBytes, shardUnappliedBytes.getAsLong(), entryBytes);
   }
 
+  @Override
+  public long getStoreStallNanos() {
+    return log.getStoreStallNanos();
+  }
+
   long getUnappliedBytes() {
     RaftLog raftLog = raft.getLog();
     return raftLog.getSizeBytes(getAppliedIndex(), raftLog.getLastIndex());

@@ -78,7 +78,9 @@ final class ReplicaDriver {
   private void runProgressStage() {
     updateReplicas();
     // A congested store is retried at the next tick, or when its checkpoint ends.
-    if (!applyQueue.isEmpty() && !isNextSliceScheduled && !log.isStoreCongested()) {
+    if (!applyQueue.isEmpty() && log.isStoreCongested()) {
+      log.recordStoreStall();
+    } else if (!applyQueue.isEmpty() && !isNextSliceScheduled) {
       runApplySlice();
       updateReplicas();
     }

@@ -51,6 +51,7 @@ final class ShardLog {
   private long structurePosition;
   private long durableCheckpointPosition;
   private long checkpointNanos;
+  private long storeStallNanos = Long.MIN_VALUE;
   private boolean isCheckpointRunning;
   private boolean hadSpace = true;
 
@@ -230,6 +231,15 @@ final class ShardLog {
   /** Returns whether writes to the store should wait for a checkpoint to finish. */
   boolean isStoreCongested() {
     return areBuffersFull() || store.getBufferCount() > BUFFER_BUDGET_FACTOR * TARGET_BUFFER_COUNT;
+  }
+
+  /** Notes that committed entries wait because the store {@link #isStoreCongested}. */
+  void recordStoreStall() {
+    storeStallNanos = environment.clock().getMonotonicNanos();
+  }
+
+  long getStoreStallNanos() {
+    return storeStallNanos;
   }
 
   boolean areBuffersFull() {

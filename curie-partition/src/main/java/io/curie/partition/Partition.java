@@ -44,6 +44,11 @@ public interface Partition {
     return isIntact();
   }
 
+  /** Returns whether this leader's writes wait for a slow store, but none has waited too long. */
+  default boolean isAbsorbingBurst() {
+    return false;
+  }
+
   /** Replicates and applies {@code command} if this replica is the leader. */
   void write(EncodedWrite command, Consumer<ApplyResult> callback);
 

@@ -369,6 +369,11 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
     group.awaitElection(() -> writeIfLeader(command, callback));
   }
 
+  @Override
+  public boolean isAbsorbingBurst() {
+    return leader != null && leader.isAbsorbingBurst();
+  }
+
   private void writeIfLeader(EncodedWrite command, Consumer<ApplyResult> callback) {
     if (group.isBlockedByFullDisk()) {
       callback.accept(

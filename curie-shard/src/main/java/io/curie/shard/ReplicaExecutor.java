@@ -39,6 +39,7 @@ record ReplicaExecutor(
       case ReplicaRequest.ReadTerms read -> terms.readTerms(read, callback);
       case ReplicaRequest.ReadChanges read -> changes.readChanges(read, callback);
       case ReplicaRequest.ReadCatalog read -> catalog.readCatalog(read, callback);
+      case ReplicaRequest.ListStoredTables list -> catalog.listStoredTables(list, callback);
       case ReplicaRequest.SyncCatalog sync -> catalog.syncCatalog(sync, callback);
       case ReplicaRequest.ReadCatalogCopy read -> callback.accept(catalog.readCopy(read));
       case ReplicaRequest.StoreCatalogCopy store -> catalog.storeCopy(store, callback);

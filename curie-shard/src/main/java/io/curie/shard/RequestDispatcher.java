@@ -67,7 +67,7 @@ final class RequestDispatcher {
     writes = new WriteService(siteClient, renderer.contextAuthenticator());
     queries = new QueryService(siteClient, epochs, tokens, localExecutor.counter());
     catalogService = new CatalogService(siteClient, catalogs, gets, new CatalogWriter(writes));
-    drops = new TableDropService(catalogService, queries, barrier);
+    drops = new TableDropService(siteClient, catalogService, queries, barrier);
     credentials =
         new CredentialService(catalogService, directory, siteClient.environment().clock());
     maintenance = new MaintenanceService(siteClient, directory);

@@ -130,7 +130,8 @@ public final class RequestRouter {
             environment,
             calls,
             new ReplicaSelector(environment, directory, partitions, calls),
-            new ReplyBudget(limits, memory.getGatewayReadLimit()));
+            new ReplyBudget(limits, memory.getGatewayReadLimit()),
+            admission);
     versionWaiter = new VersionWaiter(siteClient, epochs);
     firstSyncGate = new FirstSyncGate(siteClient, directory, controlHandler);
     indexBuilder = new IndexBuilder(scheduler, work, records.getIndexes());
@@ -154,7 +155,7 @@ public final class RequestRouter {
             new TermDirectory(siteClient, epochs),
             new TermExecutor(environment, epochs, readBatcher, records.getIndexes()),
             new ChangeExecutor(readBatcher, records, renderer, limits, environment.random()),
-            new CatalogExecutor(readBatcher, siteNames, catalogs, indexBuilder),
+            new CatalogExecutor(readBatcher, store, siteNames, catalogs, indexBuilder),
             new ShardVerifier(work, readBatcher, store, records.getIndexes()),
             new MaintenanceExecutor(
                 maintenance, readBatcher, new ChunkUploads(environment, partitions, maintenance)));

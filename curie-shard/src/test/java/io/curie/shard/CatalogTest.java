@@ -92,6 +92,25 @@ final class CatalogTest {
   }
 
   @Test
+  void listOfTablesScansOnlyTheDroppedOnesWithRows() {
+    IntStream.range(0, 40).forEach(number -> createAndDropTable("import-" + number));
+    site.stoppedNodes.add(4);
+    site.submit(0, createAdmin("table.drop", Map.of("table", TABLE)));
+    site.runUntil(() -> site.getRouter(0).getCatalog().findTable(TABLE) == null);
+    site.stoppedNodes.clear();
+    Update update = Update.builder().set("a", 1).build();
+    site.execute(4, new Request.UpdateRecord(TABLE, findKey(7), update, null));
+    int startCount = site.callCount;
+
+    Response tables = site.execute(0, new Request.ListTables());
+
+    assertThat(((Response.Tables) tables).tables())
+        .map(Response.TableInfo::name)
+        .containsExactly(TABLE);
+    assertThat(site.callCount - startCount).isLessThan(40);
+  }
+
+  @Test
   @ExpectedToFail("the marker of a dropped table is never removed")
   void droppedTableIsForgotten() {
     createAndDropTable("import");

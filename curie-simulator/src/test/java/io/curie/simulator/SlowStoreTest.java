@@ -3,6 +3,7 @@ package io.curie.simulator;
 import static io.curie.simulator.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
@@ -10,11 +11,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class SlowStoreTest {
   @Test
-  @ExpectedToFail("in this schedule, the gateway refuses some of the writes as overloaded")
   void writeBacklogFailsNoRequest() {
     verifyBacklog(1400, 2.8);
   }
@@ -29,14 +28,14 @@ final class SlowStoreTest {
   @Test
   void backlogThatShedsWritesRefusesNoRead() {
     ScriptedCluster sites = createSlowSite();
-    List<Response> responses = scheduleWrites(sites, 2000);
+    List<Response> responses = scheduleWrites(sites, 8000, Duration.ofMillis(1));
     assertThat(
             sites
                 .cluster
                 .getEvents()
                 .runUntil(
-                    () -> !responses.isEmpty() && responses.getLast() instanceof Response.Failure,
-                    Duration.ofSeconds(4)))
+                    () -> !responses.isEmpty() && isShedByGateway(responses.getLast()),
+                    Duration.ofSeconds(8)))
         .isTrue();
 
     List<Response> reads = new ArrayList<>();
@@ -49,9 +48,29 @@ final class SlowStoreTest {
   }
 
   @Test
-  @ExpectedToFail("after almost 4 s of backlog, the gateway refuses writes as overloaded")
   void longerWriteBacklogFailsNoRequest() {
     verifyBacklog(2000, 3.5);
+  }
+
+  @Test
+  void burstBeyondTheDeadlineLeavesNoOutcomeUnknown() {
+    ScriptedCluster sites = createSlowSite();
+    List<Response> responses = scheduleWrites(sites, 3500, Duration.ofNanos(100_000));
+    sites.runSeconds(1);
+    sites.cluster.awaitResponses();
+
+    List<Response.Failure> failures =
+        responses.stream()
+            .filter(Response.Failure.class::isInstance)
+            .map(Response.Failure.class::cast)
+            .toList();
+    assertThat(failures.stream().map(Response.Failure::code).distinct())
+        .containsExactly(ErrorCode.OVERLOADED);
+    assertThat(sites.scan(0).size()).isEqualTo(1 + responses.size() - failures.size());
+  }
+
+  private static boolean isShedByGateway(Response response) {
+    return response instanceof Response.Failure failure && failure.message().contains("in flight");
   }
 
   private static ScriptedCluster createSlowSite() {
@@ -64,13 +83,18 @@ final class SlowStoreTest {
 
   /** The log commits a write every 2 ms, which is faster than checkpoints can store them. */
   private static List<Response> scheduleWrites(ScriptedCluster sites, int writeCount) {
+    return scheduleWrites(sites, writeCount, Duration.ofMillis(2));
+  }
+
+  private static List<Response> scheduleWrites(
+      ScriptedCluster sites, int writeCount, Duration interval) {
     EventQueue events = sites.cluster.getEvents();
     Update update = Update.builder().set("note", "x".repeat(1500)).build();
     List<Response> responses = new ArrayList<>();
     for (int index = 0; index < writeCount; index++) {
       var request = new Request.UpdateRecord(TABLE, "case-" + index, update, null);
       events.schedule(
-          Duration.ofMillis(2L * index), () -> sites.cluster.submit(0, request, responses::add));
+          interval.multipliedBy(index), () -> sites.cluster.submit(0, request, responses::add));
     }
     return responses;
   }

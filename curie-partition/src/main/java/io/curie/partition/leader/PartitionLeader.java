@@ -143,6 +143,10 @@ public final class PartitionLeader implements ChunkProposer.Host {
     }
   }
 
+  public boolean isAbsorbingBurst() {
+    return backpressure.isAbsorbingBurst();
+  }
+
   public WriteHolds getWriteHolds() {
     return writeHolds;
   }
@@ -276,15 +280,19 @@ public final class PartitionLeader implements ChunkProposer.Host {
       if (group.hasLogCapacity(backpressure.getDeferredBytes() + entry.length)) {
         submitWrite(entry, callback);
       } else {
-        callback.accept(
-            ApplyResult.reject(
-                ErrorCode.OVERLOADED, "the shard's log has too many pending writes"));
+        refuseAsOverloaded(callback);
       }
     }
   }
 
   private void submitWrite(byte[] entry, Consumer<ApplyResult> callback) {
-    backpressure.submitWrite(entry.length, () -> appendWrite(entry, callback));
+    backpressure.submitWrite(
+        entry.length, () -> appendWrite(entry, callback), () -> refuseAsOverloaded(callback));
+  }
+
+  private static void refuseAsOverloaded(Consumer<ApplyResult> callback) {
+    callback.accept(
+        ApplyResult.reject(ErrorCode.OVERLOADED, "the shard's log has too many pending writes"));
   }
 
   private void appendWrite(byte[] entry, Consumer<ApplyResult> callback) {

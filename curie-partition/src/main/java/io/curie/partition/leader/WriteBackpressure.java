@@ -16,7 +16,11 @@ final class WriteBackpressure {
 
   private static final int MIN_WINDOW_ENTRY_COUNT = 64;
 
-  private record DeferredWrite(int sizeBytes, Runnable proposal) {}
+  /** A gateway waits for 6 s, so a write that is proposed later may get an unknown outcome. */
+  private static final long MAX_WAIT_NANOS = Duration.ofSeconds(4).toNanos();
+
+  private record DeferredWrite(
+      int sizeBytes, long deadlineNanos, Runnable proposal, Runnable refusal) {}
 
   private final Clock clock;
   private final Group<?> group;
@@ -28,6 +32,10 @@ final class WriteBackpressure {
   private long windowEntryCount = MIN_WINDOW_ENTRY_COUNT;
 
   private boolean isClosed;
+
+  /** Whether a write has expired since the store last had no stall for {@link #MAX_WAIT_NANOS}. */
+  private boolean hasExpiredWrite;
+
   private long deferredBytes;
   private long sampledCommitIndex;
   private long sampleNanos;
@@ -41,12 +49,22 @@ final class WriteBackpressure {
     return deferredBytes;
   }
 
-  /** Runs {@code proposal} after the earlier ones; during this call if the log has room. */
-  void submitWrite(int sizeBytes, Runnable proposal) {
+  /** Returns whether writes wait for a slow store, but all have been proposed in time. */
+  boolean isAbsorbingBurst() {
+    return hasRecentStoreStall() && !hasExpiredWrite;
+  }
+
+  /**
+   * Runs {@code proposal} after the earlier ones; during this call if the log has room. If that
+   * takes too long, it runs {@code refusal} instead.
+   */
+  void submitWrite(int sizeBytes, Runnable proposal, Runnable refusal) {
     if (deferredWrites.isEmpty() && mayPropose()) {
       proposal.run();
     } else {
-      deferredWrites.add(new DeferredWrite(sizeBytes, proposal));
+      deferredWrites.add(
+          new DeferredWrite(
+              sizeBytes, clock.getMonotonicNanos() + MAX_WAIT_NANOS, proposal, refusal));
       deferredBytes += sizeBytes;
     }
   }
@@ -56,10 +74,14 @@ final class WriteBackpressure {
     if (!deferredWrites.isEmpty()) {
       windowEntryCount = isApplyLagging() ? MIN_WINDOW_ENTRY_COUNT : windowEntryCount + 1;
     }
+    hasExpiredWrite = hasExpiredWrite && hasRecentStoreStall();
+    while (!deferredWrites.isEmpty()
+        && deferredWrites.element().deadlineNanos() <= clock.getMonotonicNanos()) {
+      hasExpiredWrite = true;
+      removeWrite().refusal().run();
+    }
     while (!deferredWrites.isEmpty() && mayPropose()) {
-      DeferredWrite write = deferredWrites.remove();
-      deferredBytes -= write.sizeBytes();
-      write.proposal().run();
+      removeWrite().proposal().run();
     }
   }
 
@@ -67,6 +89,16 @@ final class WriteBackpressure {
   void close() {
     isClosed = true;
     releaseWrites();
+  }
+
+  private DeferredWrite removeWrite() {
+    DeferredWrite write = deferredWrites.remove();
+    deferredBytes -= write.sizeBytes();
+    return write;
+  }
+
+  private boolean hasRecentStoreStall() {
+    return group.getStoreStallNanos() > clock.getMonotonicNanos() - MAX_WAIT_NANOS;
   }
 
   private boolean mayPropose() {

@@ -8,9 +8,16 @@ import io.curie.protocol.Response.Failure;
 import io.curie.protocol.Value;
 import io.curie.shard.catalog.Catalog;
 import io.curie.shard.query.QueryService;
+import io.curie.shard.rpc.ReplicaReply;
+import io.curie.shard.rpc.ReplicaRequest;
+import io.curie.shard.rpc.Scatter;
+import io.curie.shard.rpc.SiteClient;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +27,10 @@ import org.jspecify.annotations.Nullable;
  * write that the drop did not see, in any site, brings the table back with its indexes.
  */
 public record TableDropService(
-    CatalogService catalogService, QueryService queries, SiteBarrier barrier) {
+    SiteClient siteClient,
+    CatalogService catalogService,
+    QueryService queries,
+    SiteBarrier barrier) {
   private static final int CONCURRENT_SCAN_COUNT = 64;
 
   /** Drops a table through {@code requestService}, which has the request's idempotency key. */
@@ -62,13 +72,41 @@ public record TableDropService(
           if (dropped.isEmpty()) {
             action.accept(catalog);
           } else {
-            resolveDrops(
-                dropped, callback, () -> catalogService.withCurrentCatalog(callback, action));
+            Runnable finish = () -> catalogService.withCurrentCatalog(callback, action);
+            findCandidates(
+                dropped, callback, candidates -> resolveDrops(candidates, callback, finish));
           }
         });
   }
 
+  /** Omits the {@code tables} without a row, at a cost that does not depend on their number. */
+  private void findCandidates(
+      List<String> tables, Consumer<Response> onFailure, Consumer<List<String>> onSuccess) {
+    if (tables.size() == 1) {
+      onSuccess.accept(tables);
+      return;
+    }
+    var partitions = new BitSet();
+    partitions.set(0, siteClient.environment().cluster().partitionCount());
+    Scatter.start(
+        siteClient,
+        /* reservation= */ null,
+        partitions,
+        ReplicaReply.Tables.class,
+        ReplicaRequest.ListStoredTables::new,
+        parts -> {
+          Set<String> stored = new HashSet<>();
+          parts.forEach(part -> stored.addAll(part.reply().names()));
+          onSuccess.accept(tables.stream().filter(stored::contains).toList());
+        },
+        onFailure);
+  }
+
   private void resolveDrops(List<String> tables, Consumer<Response> onFailure, Runnable onSuccess) {
+    if (tables.isEmpty()) {
+      onSuccess.run();
+      return;
+    }
     List<String> batch = tables.subList(0, Math.min(tables.size(), CONCURRENT_SCAN_COUNT));
     List<Response> results = new ArrayList<>();
     Consumer<Response> onResult =
@@ -80,8 +118,7 @@ public record TableDropService(
           results.removeIf(Response.Done.class::isInstance);
           if (!results.isEmpty()) {
             onFailure.accept(results.getFirst());
-          } else if (batch.size() == tables.size()) {
-            onSuccess.run();
+
           } else {
             resolveDrops(tables.subList(batch.size(), tables.size()), onFailure, onSuccess);
           }

@@ -53,6 +53,11 @@ public final class AdmissionControl {
     bytes -= requestBytes;
   }
 
+  /** Notes a write whose latency shows no overload, because its leader bounds the queue itself. */
+  public void discountSample() {
+    sampleCount--;
+  }
+
   /** Records the latency of a successful request whose work does not depend on its arguments. */
   public void recordLatency(long startNanos, long endNanos) {
     if (endNanos >= intervalEndNanos) {

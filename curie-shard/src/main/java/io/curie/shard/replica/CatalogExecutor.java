@@ -7,11 +7,14 @@ import io.curie.protocol.RecordBody;
 import io.curie.protocol.Value;
 import io.curie.records.KeyedRecord;
 import io.curie.records.RecordBatch;
+import io.curie.records.StoredTables;
 import io.curie.shard.catalog.Catalog;
 import io.curie.shard.catalog.cache.CatalogCache;
 import io.curie.shard.catalog.cache.IndexBuilder;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest;
+import io.curie.storage.Store;
+import io.curie.storage.StoreKeys;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -29,6 +32,7 @@ public final class CatalogExecutor {
   private record Snapshot(Partition source, Value definitions, long digest) {}
 
   private final ReadBatcher readBatcher;
+  private final Store store;
   private final List<String> siteNames;
   private final CatalogCache catalogs;
   private final IndexBuilder indexBuilder;
@@ -39,10 +43,12 @@ public final class CatalogExecutor {
 
   public CatalogExecutor(
       ReadBatcher readBatcher,
+      Store store,
       List<String> siteNames,
       CatalogCache catalogs,
       IndexBuilder indexBuilder) {
     this.readBatcher = readBatcher;
+    this.store = store;
     this.siteNames = siteNames;
     this.catalogs = catalogs;
     this.indexBuilder = indexBuilder;
@@ -60,6 +66,20 @@ public final class CatalogExecutor {
           return new ReplicaReply.Definitions(
               checkedPosition, isKnown ? null : current.definitions());
         });
+  }
+
+  public void listStoredTables(
+      ReplicaRequest.ListStoredTables request, Consumer<ReplicaReply> callback) {
+    readBatcher.read(
+        request.partitions(),
+        callback,
+        _ ->
+            new ReplicaReply.Tables(
+                request.partitions().stream()
+                    .mapToObj(StoreKeys::getPartitionPrefix)
+                    .flatMap(prefix -> StoredTables.listTables(store, prefix).stream())
+                    .distinct()
+                    .toList()));
   }
 
   /** Every shard of the site polls, so the table is read again only after it has changed. */

@@ -62,7 +62,8 @@ public final class RecordExecutor {
   private ReplicaReply toReply(Partition replica, ApplyResult result) {
     return switch (result) {
       case ApplyResult.Applied applied ->
-          new ReplicaReply.Written(renderer.signVersion(replica, applied.version()));
+          new ReplicaReply.Written(
+              renderer.signVersion(replica, applied.version()), replica.isAbsorbingBurst());
       case ApplyResult.Rejected(CurieException error) -> new ReplicaReply.Failed(Failure.of(error));
       case ApplyResult.NotLeader _, ApplyResult.NoQuorum _ ->
           new ReplicaReply.NotLeader(replica.getLeaderNode());

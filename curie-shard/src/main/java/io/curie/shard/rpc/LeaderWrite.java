@@ -56,7 +56,12 @@ public final class LeaderWrite {
 
   private void onReply(EncodedWrite command, Address leader, ReplicaReply reply) {
     switch (reply) {
-      case ReplicaReply.Written(byte[] version) -> callback.accept(new Response.Written(version));
+      case ReplicaReply.Written(byte[] version, boolean isInBurst) -> {
+        if (isInBurst) {
+          siteClient.admission().discountSample();
+        }
+        callback.accept(new Response.Written(version));
+      }
       case ReplicaReply.Failed(Failure failure) -> fail(failure);
       default -> {
         mayBeApplied |= reply instanceof ReplicaReply.Unknown;

@@ -80,9 +80,16 @@ public interface ReplicaReply {
   @Tag(5)
   record IndexBuilding() implements ReplicaReply {}
 
-  /** The write is durable, and {@code version} is for the client. */
+  /**
+   * The write is durable, and {@code version} is for the client.
+   *
+   * @param isInBurst see {@link io.curie.partition.Partition#isAbsorbingBurst}
+   */
   @Tag(6)
-  record Written(byte[] version) implements ReplicaReply {}
+  record Written(byte[] version, boolean isInBurst) implements ReplicaReply {}
+
+  @Tag(70)
+  record Tables(List<String> names) implements ReplicaReply {}
 
   /** A present record. */
   @Tag(7)

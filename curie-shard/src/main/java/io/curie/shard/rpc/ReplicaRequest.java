@@ -174,6 +174,10 @@ public sealed interface ReplicaRequest {
   @Tag(26)
   record ReadTips(int partition, VersionVector sequences) implements ReplicaRequest {}
 
+  /** Lists the tables that may have records in {@code partitions}; {@link ReplicaReply.Tables}. */
+  @Tag(70)
+  record ListStoredTables(BitSet partitions) implements ReplicaRequest {}
+
   /** Gives the leader a part of an encoded {@link RowChunk}; {@link ReplicaReply.PartReceived}. */
   @Tag(27)
   record UploadChunkPart(

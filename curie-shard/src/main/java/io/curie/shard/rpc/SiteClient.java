@@ -4,6 +4,7 @@ import io.curie.crdt.RecordKey;
 import io.curie.protocol.Partitioner;
 import io.curie.runtime.Address;
 import io.curie.runtime.Environment;
+import io.curie.shard.admission.AdmissionControl;
 import io.curie.shard.rpc.ReplicaRequest.PartitionKey;
 import java.time.Duration;
 import java.util.BitSet;
@@ -16,7 +17,11 @@ import java.util.function.Function;
 
 /** The means of calling the shards of the local site, which the operations of a gateway share. */
 public record SiteClient(
-    Environment environment, CallClient calls, ReplicaSelector selector, ReplyBudget replies) {
+    Environment environment,
+    CallClient calls,
+    ReplicaSelector selector,
+    ReplyBudget replies,
+    AdmissionControl admission) {
   /** How long an operation retries. It spans several elections. */
   static final Duration RETRY_TIMEOUT = Duration.ofSeconds(4);
 
