@@ -1,11 +1,13 @@
 package io.curie.crdt;
 
 import io.curie.protocol.FieldEdit;
+import io.curie.protocol.FieldPath;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Estimates how many bytes of a segmented record a change decodes, without decoding them. No result
- * depends on the estimates.
+ * Estimates how many bytes of a segmented record a change or a read decodes, without decoding them.
+ * No result depends on the estimates.
  */
 public final class ChangeCost {
   private ChangeCost() {}
@@ -38,6 +40,13 @@ public final class ChangeCost {
         + (isRewritten
             ? record.getSizeBytes()
             : sumSegmentBytes(record, delta.getClearedPrefixes()));
+  }
+
+  /** Estimates rendering {@code fields}, or all if that is null. */
+  public static long estimateReadBytes(CrdtRecord record, @Nullable List<FieldPath> fields) {
+    return fields == null || !record.isSegmented()
+        ? record.getSizeBytes()
+        : sumSegmentBytes(record, fields.stream().map(EntryKey::encodePath).toList());
   }
 
   /** Segments refer to actors by their index in the frontier. */

@@ -64,7 +64,8 @@ public final class ReadCache {
     return result;
   }
 
-  private Result computeResult(
+  /** Like {@link #read}, without the cache. Thread-safe. */
+  public Result computeResult(
       CrdtRecord record, VersionVector sequences, @Nullable Projection fields) {
     return new Result(record.render(fields, siteNames), record.getContext(sequences, fields));
   }

@@ -15,14 +15,14 @@ public final class Worker {
   /** Such an input takes up to tens of milliseconds. */
   public static final long LARGE_INPUT_BYTES = 256 << 10;
 
-  /** New requests wait for at most this many computations of accepted ones. */
+  /** Reads and new requests wait for at most this many computations of accepted writes. */
   private static final int MAX_OVERTAKING_COUNT = 8;
 
   private final long largeInputBytes;
   private final Executor taskExecutor;
   private final Executor shardExecutor;
   private final Queue<Runnable> computations = new ArrayDeque<>();
-  private final Queue<Runnable> decodings = new ArrayDeque<>();
+  private final Queue<Runnable> requestTasks = new ArrayDeque<>();
   private int overtakingCount;
   private boolean isRunning;
 
@@ -55,6 +55,12 @@ public final class Worker {
     startNextTask();
   }
 
+  /** Like {@link #submitTask}, with a lower priority. */
+  public <T> void submitRead(Supplier<Supplier<T>> taskFactory, Consumer<T> callback) {
+    requestTasks.add(() -> startTask(taskFactory.get(), result -> callback.accept(result.get())));
+    startNextTask();
+  }
+
   /**
    * Like {@link #computeResult}, with a lower priority. {@code callback} gets a supplier that
    * returns or throws what {@code decoder} did.
@@ -62,7 +68,7 @@ public final class Worker {
   public <T> void decodeRequest(
       long inputBytes, Supplier<T> decoder, Consumer<Supplier<T>> callback) {
     if (isLarge(inputBytes)) {
-      decodings.add(() -> startTask(decoder, callback));
+      requestTasks.add(() -> startTask(decoder, callback));
       startNextTask();
     } else {
       callback.accept(decoder);
@@ -70,18 +76,18 @@ public final class Worker {
   }
 
   private void startNextTask() {
-    if (isRunning || (computations.isEmpty() && decodings.isEmpty())) {
+    if (isRunning || (computations.isEmpty() && requestTasks.isEmpty())) {
       return;
     }
     isRunning = true;
-    if (decodings.isEmpty()) {
+    if (requestTasks.isEmpty()) {
       computations.remove().run();
     } else if (!computations.isEmpty() && overtakingCount < MAX_OVERTAKING_COUNT) {
       overtakingCount++;
       computations.remove().run();
     } else {
       overtakingCount = 0;
-      decodings.remove().run();
+      requestTasks.remove().run();
     }
   }
 

@@ -149,7 +149,7 @@ public final class RequestRouter {
     var readBatcher = new ReadBatcher(environment, monitor);
     executor =
         new ReplicaExecutor(
-            new RecordExecutor(partitions, monitor, readBatcher, renderer, limits),
+            new RecordExecutor(environment, partitions, monitor, readBatcher, renderer, limits),
             new QueryExecutor(scheduler, work, readBatcher, renderer, records, catalogs, limits),
             new SiteCounter(siteClient, epochs),
             new TermDirectory(siteClient, epochs),

@@ -33,20 +33,38 @@ final class LargeUpdateStepTest {
     List<Response> responses = new ArrayList<>();
     sites.cluster.submit(
         0, new Request.UpdateRecord(Schema.TABLE, "case", update, null), responses::add);
-    allocatedBytes = threads.getCurrentThreadAllocatedBytes();
+    measureSteps(sites, responses, 1);
 
+    assertThat(responses).singleElement().isInstanceOf(Response.Written.class);
+    assertThat(maxStepBytes).isLessThan(16 << 20);
+  }
+
+  @Test
+  void concurrentGetsOfALargeRecordAreRenderedInSteps() {
+    var sites = new ScriptedCluster(1, 1, Tuning.DEFAULT);
+    sites.update(0, "case", Update.builder().set("note", "x".repeat(300_000)));
+    List<Response> responses = new ArrayList<>();
+    for (int index = 0; index < 200; index++) {
+      sites.cluster.submit(0, new Request.Get(Schema.TABLE, "case", null), responses::add);
+    }
+
+    measureSteps(sites, responses, 200);
+
+    assertThat(responses).hasSize(200).hasOnlyElementsOfType(Response.Found.class);
+    assertThat(maxStepBytes).isLessThan(16 << 20);
+  }
+
+  private void measureSteps(ScriptedCluster sites, List<Response> responses, int responseCount) {
+    allocatedBytes = threads.getCurrentThreadAllocatedBytes();
     sites
         .cluster
         .getEvents()
         .runUntil(
             () -> {
               recordStep();
-              return !responses.isEmpty();
+              return responses.size() == responseCount;
             },
             Duration.ofSeconds(30));
-
-    assertThat(responses).singleElement().isInstanceOf(Response.Written.class);
-    assertThat(maxStepBytes).isLessThan(16 << 20);
   }
 
   private void recordStep() {

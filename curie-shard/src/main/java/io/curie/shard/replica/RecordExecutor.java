@@ -1,5 +1,8 @@
 package io.curie.shard.replica;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.curie.crdt.ChangeCost;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Projection;
 import io.curie.crdt.RecordKey;
@@ -13,6 +16,8 @@ import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Limits;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Response.Failure;
+import io.curie.runtime.Environment;
+import io.curie.runtime.Worker;
 import io.curie.shard.rpc.RecordStamp;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaReply.StampedRecord;
@@ -31,18 +36,22 @@ public final class RecordExecutor {
   public static final Failure NOT_FOUND =
       new Failure(ErrorCode.NOT_FOUND, "the record does not exist");
 
+  private final Environment environment;
   private final Partitions partitions;
   private final ReplicaMonitor monitor;
   private final ReadBatcher readBatcher;
   private final RecordRenderer renderer;
   private final ReplyLimits limits;
+  private final Multiset<ReplicaRequest.GetRecord> queuedGets = HashMultiset.create();
 
   public RecordExecutor(
+      Environment environment,
       Partitions partitions,
       ReplicaMonitor monitor,
       ReadBatcher readBatcher,
       RecordRenderer renderer,
       ReplyLimits limits) {
+    this.environment = environment;
     this.monitor = monitor;
     this.partitions = partitions;
     this.readBatcher = readBatcher;
@@ -81,12 +90,35 @@ public final class RecordExecutor {
             callback.accept(createUnreadable(request.key()));
             return;
           }
-          RecordData data =
-              renderer.render(
-                  replica, key, replica.getRecord(key), Projection.of(request.fields()));
+          // The cache may not hold a large record, so even measuring it can take long.
+          CrdtRecord record = queuedGets.contains(request) ? null : replica.getRecord(key);
+          if (record == null || isLargeRead(record, request)) {
+            startLargeGet(replica, request, callback);
+            return;
+          }
+          RecordData data = renderer.render(replica, key, record, Projection.of(request.fields()));
           callback.accept(
               data == null ? new ReplicaReply.Failed(NOT_FOUND) : new ReplicaReply.Found(data));
         });
+  }
+
+  private boolean isLargeRead(CrdtRecord record, ReplicaRequest.GetRecord request) {
+    Worker worker = environment.worker();
+    return worker.isLarge(record.getSizeBytes())
+        && worker.isLarge(ChangeCost.estimateReadBytes(record, request.fields()));
+  }
+
+  private void startLargeGet(
+      Partition replica, ReplicaRequest.GetRecord request, Consumer<ReplicaReply> callback) {
+    queuedGets.add(request);
+    environment
+        .worker()
+        .submitRead(
+            new LargeGet(environment.clock(), renderer, replica, request)::createTask,
+            reply -> {
+              queuedGets.remove(request);
+              callback.accept(reply.get());
+            });
   }
 
   public ReplicaReply holdWrites(ReplicaRequest.HoldWrites request) {
@@ -195,7 +227,7 @@ public final class RecordExecutor {
     return partitions;
   }
 
-  private static ReplicaReply createUnreadable(PartitionKey key) {
+  static ReplicaReply createUnreadable(PartitionKey key) {
     return new ReplicaReply.Unreadable(getPartitions(List.of(key)));
   }
 }

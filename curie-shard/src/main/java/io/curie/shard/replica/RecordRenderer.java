@@ -29,7 +29,12 @@ public record RecordRenderer(
     if (!record.isPresent()) {
       return null;
     }
-    ReadCache.Result result = readCache.read(key, record, partition.getSequences(), projection);
+    return signResult(
+        partition, key, record, readCache.read(key, record, partition.getSequences(), projection));
+  }
+
+  RecordData signResult(
+      Partition partition, RecordKey key, CrdtRecord record, ReadCache.Result result) {
     return new RecordData(
         key.getKey(),
         result.body(),
