@@ -49,7 +49,15 @@ public interface Partition {
     return false;
   }
 
-  /** Replicates and applies {@code command} if this replica is the leader. */
+  /**
+   * Replicates and applies {@code command} if this replica is the leader. It refuses a write that a
+   * backlog keeps out of the log for {@code maxQueueNanos}.
+   */
+  default void write(EncodedWrite command, long maxQueueNanos, Consumer<ApplyResult> callback) {
+    write(command, callback);
+  }
+
+  /** As above, without that bound. */
   void write(EncodedWrite command, Consumer<ApplyResult> callback);
 
   /**

@@ -366,7 +366,13 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
 
   @Override
   public void write(EncodedWrite command, Consumer<ApplyResult> callback) {
-    group.awaitElection(() -> writeIfLeader(command, callback));
+    write(command, Long.MAX_VALUE / 2, callback);
+  }
+
+  @Override
+  public void write(EncodedWrite command, long maxQueueNanos, Consumer<ApplyResult> callback) {
+    long deadlineNanos = getNowNanos() + maxQueueNanos;
+    group.awaitElection(() -> writeIfLeader(command, deadlineNanos, callback));
   }
 
   @Override
@@ -374,7 +380,8 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
     return leader != null && leader.isAbsorbingBurst();
   }
 
-  private void writeIfLeader(EncodedWrite command, Consumer<ApplyResult> callback) {
+  private void writeIfLeader(
+      EncodedWrite command, long deadlineNanos, Consumer<ApplyResult> callback) {
     if (group.isBlockedByFullDisk()) {
       callback.accept(
           ApplyResult.reject(
@@ -383,7 +390,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
     } else if (leader == null) {
       callback.accept(new ApplyResult.NotLeader());
     } else {
-      leader.write(command, measureDelay(callback));
+      leader.write(command, deadlineNanos, measureDelay(callback));
     }
   }
 

@@ -96,7 +96,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
         new FloorArchive(
             services.environment(),
             group.getId(),
-            (command, callback) -> write(EncodedWrite.of(command), callback));
+            (command, callback) -> write(EncodedWrite.of(command), Long.MAX_VALUE, callback));
     floorPruner = new FloorPruner(services, group, state, floorArchive);
     branchMatcher =
         new BranchMatcher(
@@ -129,7 +129,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
     writeHolds.releaseAll();
   }
 
-  public void write(EncodedWrite command, Consumer<ApplyResult> callback) {
+  public void write(EncodedWrite command, long deadlineNanos, Consumer<ApplyResult> callback) {
     if (!group.hasDiskSpace()) {
       callback.accept(
           ApplyResult.reject(
@@ -139,7 +139,9 @@ public final class PartitionLeader implements ChunkProposer.Host {
       // With the current epoch, the write follows its causes and every seal of an earlier leader.
       writeHolds.runAfterHolds(
           command.readKey(),
-          () -> grant.awaitCurrentEpoch(epoch -> proposeWrite(epoch, command, callback)));
+          () ->
+              grant.awaitCurrentEpoch(
+                  epoch -> proposeWrite(epoch, command, deadlineNanos, callback)));
     }
   }
 
@@ -270,7 +272,10 @@ public final class PartitionLeader implements ChunkProposer.Host {
   }
 
   private void proposeWrite(
-      @Nullable Epoch epoch, EncodedWrite command, Consumer<ApplyResult> callback) {
+      @Nullable Epoch epoch,
+      EncodedWrite command,
+      long deadlineNanos,
+      Consumer<ApplyResult> callback) {
     if (isClosed) {
       callback.accept(new ApplyResult.NotLeader());
     } else if (epoch == null) {
@@ -278,16 +283,19 @@ public final class PartitionLeader implements ChunkProposer.Host {
     } else {
       byte[] entry = command.toLogEntry(services.environment().clock().getWallMillis());
       if (group.hasLogCapacity(backpressure.getDeferredBytes() + entry.length)) {
-        submitWrite(entry, callback);
+        submitWrite(entry, deadlineNanos, callback);
       } else {
         refuseAsOverloaded(callback);
       }
     }
   }
 
-  private void submitWrite(byte[] entry, Consumer<ApplyResult> callback) {
+  private void submitWrite(byte[] entry, long deadlineNanos, Consumer<ApplyResult> callback) {
     backpressure.submitWrite(
-        entry.length, () -> appendWrite(entry, callback), () -> refuseAsOverloaded(callback));
+        entry.length,
+        deadlineNanos,
+        () -> appendWrite(entry, deadlineNanos, callback),
+        () -> refuseAsOverloaded(callback));
   }
 
   private static void refuseAsOverloaded(Consumer<ApplyResult> callback) {
@@ -295,7 +303,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
         ApplyResult.reject(ErrorCode.OVERLOADED, "the shard's log has too many pending writes"));
   }
 
-  private void appendWrite(byte[] entry, Consumer<ApplyResult> callback) {
+  private void appendWrite(byte[] entry, long deadlineNanos, Consumer<ApplyResult> callback) {
     if (isClosed) {
       callback.accept(new ApplyResult.NotLeader());
       return;
@@ -307,7 +315,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
           result -> callback.accept(result.orElseThrow()),
           () -> callback.accept(new ApplyResult.Unknown()));
     } else {
-      branchStarter.deferWrite(() -> submitWrite(entry, callback));
+      branchStarter.deferWrite(() -> submitWrite(entry, deadlineNanos, callback));
     }
   }
 

@@ -16,8 +16,8 @@ final class WriteBackpressure {
 
   private static final int MIN_WINDOW_ENTRY_COUNT = 64;
 
-  /** A gateway waits for 6 s, so a write that is proposed later may get an unknown outcome. */
-  private static final long MAX_WAIT_NANOS = Duration.ofSeconds(4).toNanos();
+  /** A burst ends once the store has had no stall for this long. */
+  private static final long BURST_END_NANOS = Duration.ofSeconds(4).toNanos();
 
   private record DeferredWrite(
       int sizeBytes, long deadlineNanos, Runnable proposal, Runnable refusal) {}
@@ -33,7 +33,7 @@ final class WriteBackpressure {
 
   private boolean isClosed;
 
-  /** Whether a write has expired since the store last had no stall for {@link #MAX_WAIT_NANOS}. */
+  /** Whether a write has expired in the present burst. */
   private boolean hasExpiredWrite;
 
   private long deferredBytes;
@@ -55,16 +55,14 @@ final class WriteBackpressure {
   }
 
   /**
-   * Runs {@code proposal} after the earlier ones; during this call if the log has room. If that
-   * takes too long, it runs {@code refusal} instead.
+   * Runs {@code proposal} after the earlier ones; during this call if the log has room. At {@code
+   * deadlineNanos}, it runs {@code refusal} instead.
    */
-  void submitWrite(int sizeBytes, Runnable proposal, Runnable refusal) {
+  void submitWrite(int sizeBytes, long deadlineNanos, Runnable proposal, Runnable refusal) {
     if (deferredWrites.isEmpty() && mayPropose()) {
       proposal.run();
     } else {
-      deferredWrites.add(
-          new DeferredWrite(
-              sizeBytes, clock.getMonotonicNanos() + MAX_WAIT_NANOS, proposal, refusal));
+      deferredWrites.add(new DeferredWrite(sizeBytes, deadlineNanos, proposal, refusal));
       deferredBytes += sizeBytes;
     }
   }
@@ -98,7 +96,7 @@ final class WriteBackpressure {
   }
 
   private boolean hasRecentStoreStall() {
-    return group.getStoreStallNanos() > clock.getMonotonicNanos() - MAX_WAIT_NANOS;
+    return group.getStoreStallNanos() > clock.getMonotonicNanos() - BURST_END_NANOS;
   }
 
   private boolean mayPropose() {

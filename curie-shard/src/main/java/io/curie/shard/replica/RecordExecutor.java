@@ -64,7 +64,10 @@ public final class RecordExecutor {
     if (replica == null) {
       callback.accept(new ReplicaReply.NotLeader(-1));
     } else {
-      replica.write(request.command(), result -> callback.accept(toReply(replica, result)));
+      replica.write(
+          request.command(),
+          request.maxQueueNanos(),
+          result -> callback.accept(toReply(replica, result)));
     }
   }
 

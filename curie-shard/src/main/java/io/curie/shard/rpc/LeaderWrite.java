@@ -5,6 +5,7 @@ import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Response;
 import io.curie.protocol.Response.Failure;
 import io.curie.runtime.Address;
+import java.time.Duration;
 import java.util.function.Consumer;
 
 /**
@@ -48,7 +49,10 @@ public final class LeaderWrite {
     attemptCount++;
     Address leader = siteClient.selector().selectLeader(partition);
 
-    var request = new ReplicaRequest.WriteRecord(partition, command);
+    long remainingNanos = callDeadlineNanos - siteClient.getDeadlineNanos(Duration.ZERO);
+    // The last third is for the commit. A later proposal would likely get an unknown outcome.
+    var request =
+        new ReplicaRequest.WriteRecord(partition, command, Math.max(0, remainingNanos * 2 / 3));
     siteClient
         .calls()
         .call(leader, request, callDeadlineNanos, reply -> onReply(command, leader, reply));

@@ -28,7 +28,8 @@ public sealed interface ReplicaRequest {
 
   /** Asks the leader to apply a write; {@link ReplicaReply.Written}. */
   @Tag(0)
-  record WriteRecord(int partition, EncodedWrite command) implements ReplicaRequest {}
+  record WriteRecord(int partition, EncodedWrite command, long maxQueueNanos)
+      implements ReplicaRequest {}
 
   /** Reads one record; {@link ReplicaReply.Found}, or {@code not_found}. */
   @Tag(1)
