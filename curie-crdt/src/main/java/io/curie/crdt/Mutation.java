@@ -103,6 +103,12 @@ public sealed interface Mutation {
     return new Edit(update.edits(), update.keep(), update.require(), protection);
   }
 
+  /** Returns whether {@code mutation} is an edit or delete that format version 1 or 2 logged. */
+  static boolean isLegacy(Mutation mutation) {
+    return (mutation instanceof Edit edit && edit.rules().isLegacy())
+        || (mutation instanceof Delete delete && delete.rules().isLegacy());
+  }
+
   /** Returns whether {@code edit} has a value to compare with what its context read. */
   static boolean isAssignment(FieldEdit edit) {
     return edit instanceof FieldEdit.SetValue

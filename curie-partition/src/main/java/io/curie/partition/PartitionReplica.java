@@ -15,6 +15,7 @@ import io.curie.partition.catchup.PinnedState;
 import io.curie.partition.leader.BranchIndex;
 import io.curie.partition.leader.PartitionLeader;
 import io.curie.partition.leader.RestartDetector;
+import io.curie.partition.leader.Version2RetryFilter;
 import io.curie.partition.leader.WriteHolds;
 import io.curie.partition.scrub.ReplicaScrub;
 import io.curie.partition.state.ApplyResult;
@@ -63,6 +64,10 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
   private final DetachedWrites detachedWrites = new DetachedWrites();
   private ReadGate readGate;
   private @Nullable PartitionLeader leader;
+
+  /** Is null exactly if {@link #leader} is. */
+  private @Nullable Version2RetryFilter retryFilter;
+
   private boolean isCleared;
 
   /** Whether the salvage of a stopped group has reached entries that cannot have been committed. */
@@ -372,7 +377,15 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
   @Override
   public void write(EncodedWrite command, long maxQueueNanos, Consumer<ApplyResult> callback) {
     long deadlineNanos = getNowNanos() + maxQueueNanos;
-    group.awaitElection(() -> writeIfLeader(command, deadlineNanos, callback));
+    Runnable write = () -> writeIfLeader(command, deadlineNanos, callback);
+    group.awaitElection(
+        () -> {
+          if (retryFilter == null) {
+            write.run();
+          } else {
+            retryFilter.checkWrite(command, write, callback);
+          }
+        });
   }
 
   @Override
@@ -521,6 +534,11 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
               branches,
               epoch);
       leader = started;
+      retryFilter =
+          new Version2RetryFilter(
+              services.environment().clock(),
+              services.environment().scheduler(),
+              state.openVersion2Outcomes());
       started.propose(new Command.StartFeedBranch(services.environment().random().nextLong()));
       started.learnEpoch(epoch);
       started.sendHeartbeats();
@@ -531,6 +549,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
     scrub.cancelStep();
     PartitionLeader stopped = leader;
     leader = null;
+    retryFilter = null;
     if (stopped != null) {
       stopped.close();
     }

@@ -4,14 +4,23 @@ import io.curie.crdt.RecordKey;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.Encoded;
+import org.jspecify.annotations.Nullable;
 
-/** A {@link WriteCommand} on its way to the log, which the leader need not decode. */
+/**
+ * A {@link WriteCommand} on its way to the log, which the leader need not decode.
+ *
+ * @param namedId its id, if that has a {@link WriteId#namedKey}
+ */
 @Encoded
-public record EncodedWrite(byte[] bytes) {
+public record EncodedWrite(byte[] bytes, @Nullable WriteId namedId) {
   public static EncodedWrite of(WriteCommand command) {
     var writer = new ByteWriter(256);
-    WriteCommandCodec.encode(command, writer);
-    return new EncodedWrite(writer.toByteArray());
+    WriteId id = command.id();
+    WriteCommandCodec.encode(
+        new WriteCommand(
+            command.key(), command.mutation(), command.context(), id.withoutNamedKey()),
+        writer);
+    return new EncodedWrite(writer.toByteArray(), id.namedKey() == null ? null : id);
   }
 
   public RecordKey readKey() {

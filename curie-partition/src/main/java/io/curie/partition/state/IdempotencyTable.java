@@ -6,11 +6,14 @@ import io.curie.protocol.ByteWriter;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Response.Failure;
 import io.curie.storage.Store;
+import io.curie.storage.StoreCursor;
+import io.curie.storage.StoreKeys;
 import io.curie.storage.StoreTable;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +43,12 @@ final class IdempotencyTable {
   private boolean hasCurrentRecords;
   private boolean hasPreviousRecords;
 
+  /**
+   * The first generation in which the outcomes of format versions 1 and 2 have expired. It affects
+   * no command's result, and may differ between replicas.
+   */
+  private long version2EndGeneration;
+
   IdempotencyTable(Store store, int partition, @Nullable ByteReader saved) {
     this.store = store;
     this.partition = partition;
@@ -47,7 +56,26 @@ final class IdempotencyTable {
       generation = saved.readVarLong();
       hasCurrentRecords = saved.readBoolean();
       hasPreviousRecords = saved.readBoolean();
+      markVersion2Outcomes();
     }
+  }
+
+  /** Reads the part of the saved state that format version 3 added. */
+  void loadVersion2End(ByteReader saved) {
+    version2EndGeneration = saved.readVarLong();
+  }
+
+  void saveVersion2End(ByteWriter writer) {
+    writer.writeVarLong(version2EndGeneration);
+  }
+
+  /** Records that the current generation may have outcomes of format version 1 or 2. */
+  void markVersion2Outcomes() {
+    version2EndGeneration = generation + 2;
+  }
+
+  boolean mayHaveVersion2Outcomes() {
+    return generation < version2EndGeneration;
   }
 
   void save(ByteWriter writer) {
@@ -69,14 +97,57 @@ final class IdempotencyTable {
     OutcomeGroup outcomes = openGroups.get(group);
     if (outcomes == null) {
       closeGroups(MAX_OPEN_GROUP_COUNT - 1);
-      byte[] row = store.get(StoreTable.IDEMPOTENCY, getRowKey(generation, group));
-      if (row == null && hasPreviousRecords) {
-        row = store.get(StoreTable.IDEMPOTENCY, getRowKey(generation - 1, group));
-      }
-      outcomes = row == null ? new OutcomeGroup() : OutcomeGroup.fromBytes(row);
+      outcomes = readGroup(group);
       openGroups.put(group, outcomes);
     }
     return outcomes;
+  }
+
+  /** Returns the outcomes of {@code group} for reading, without extending their lifetime. */
+  OutcomeGroup readGroup(WriteId.Group group) {
+    OutcomeGroup outcomes = openGroups.get(group);
+    if (outcomes != null) {
+      return outcomes;
+    }
+    byte[] row = store.get(StoreTable.IDEMPOTENCY, getRowKey(generation, group));
+    if (row == null && hasPreviousRecords) {
+      row = store.get(StoreTable.IDEMPOTENCY, getRowKey(generation - 1, group));
+    }
+    return row == null ? new OutcomeGroup() : OutcomeGroup.fromBytes(row);
+  }
+
+  /** Returns the groups of named keys that may have no row yet. */
+  List<WriteId.Group> listOpenNamedGroups() {
+    return openGroups.entrySet().stream()
+        .filter(entry -> entry.getValue().hasOtherDigest(0))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /**
+   * Visits the groups of named keys among the {@code rowCount} rows after {@code lastRowKey}, or
+   * the first if that is null. Returns the last of these rows' keys, or null at the end of the
+   * table.
+   */
+  byte @Nullable [] visitStoredNamedGroups(
+      byte @Nullable [] lastRowKey, int rowCount, Consumer<WriteId.Group> visitor) {
+    byte[] prefix = StoreKeys.getPartitionPrefix(partition);
+    byte[] rowKey = lastRowKey == null ? prefix : StoreKeys.getSuccessor(lastRowKey);
+    try (StoreCursor rows =
+        store.openCursor(StoreTable.IDEMPOTENCY, rowKey, StoreKeys.getPrefixEnd(prefix), false)) {
+      for (int count = 0; count < rowCount; count++) {
+        if (!rows.next()) {
+          return null;
+        }
+        rowKey = rows.getKey();
+        if (OutcomeGroup.fromBytes(rows.getValue()).hasOtherDigest(0)) {
+          var reader = new ByteReader(rowKey, prefix.length, rowKey.length - prefix.length);
+          reader.readVarLong();
+          visitor.accept(WriteId.Group.decode(reader));
+        }
+      }
+    }
+    return rowKey;
   }
 
   /**

@@ -147,6 +147,9 @@ final class LocalWrites {
                   timestampMillis,
                   plan == null ? Evaluation.NONE : plan.evaluation()));
       idempotency.openGroup(id.group()).add(id.slot(), outcome);
+      if (Mutation.isLegacy(write.mutation())) {
+        idempotency.markVersion2Outcomes();
+      }
       if (id.isNamed() && outcome.failure() == null) {
         var version = new WriteVersion(state.getVersion(), state.findLocalTip());
         idempotency.openGroup(id.group()).addVersion(id.slot(), version);

@@ -157,6 +157,7 @@ public final class PartitionState implements PartitionView {
       admittedDeltas.load(saved);
       pendingAdvance = saved.readNullable(PendingAdvance::decode);
       rows.loadUnfinishedStep(saved);
+      idempotency.loadVersion2End(saved);
     }
   }
 
@@ -179,6 +180,7 @@ public final class PartitionState implements PartitionView {
     admittedDeltas.save(writer.writeBoolean(isVersion1Admission));
     writer.writeNullable(pendingAdvance, PendingAdvance::encode);
     rows.saveUnfinishedStep(writer);
+    idempotency.saveVersion2End(writer);
     store.put(StoreTable.METADATA, getMetadataKey(partition), writer.toByteArray());
   }
 
@@ -363,6 +365,11 @@ public final class PartitionState implements PartitionView {
 
   boolean hasOutcome(WriteId id) {
     return idempotency.findOutcome(id) != null;
+  }
+
+  /** Call it only after all entries of earlier releases are applied. */
+  public Version2Outcomes openVersion2Outcomes() {
+    return new Version2Outcomes(idempotency);
   }
 
   public boolean hasIdempotencyRecords() {

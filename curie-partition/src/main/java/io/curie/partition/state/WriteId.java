@@ -1,10 +1,13 @@
 package io.curie.partition.state;
 
-import com.google.common.hash.Hashing;
 import io.curie.crdt.RecordKey;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.IdempotencyKey;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,20 +17,31 @@ import org.jspecify.annotations.Nullable;
  * @param bodyDigest tells a retry from another write that reuses a named key; equal within a group
  * @param version2Id the id under which format versions 1 and 2 stored the outcome, if it differs. A
  *     bulk that an upgrade interrupted is retried after it.
+ * @param namedKey the client's key, for the leader's {@link Version2Outcomes}. It is not logged.
  */
-public record WriteId(Group group, int slot, long bodyDigest, @Nullable WriteId version2Id) {
+public record WriteId(
+    Group group,
+    int slot,
+    long bodyDigest,
+    @Nullable WriteId version2Id,
+    IdempotencyKey.@Nullable Named namedKey) {
   private static final int SLOT_BITS = 14;
   private static final int SLOT_MASK = (1 << SLOT_BITS) - 1;
   private static final int HAS_VERSION_2_ID = 1 << SLOT_BITS;
+  private static final int HAS_NAMED_KEY = 2 << SLOT_BITS;
 
   public WriteId(Group group, int slot, long bodyDigest) {
-    this(group, slot, bodyDigest, null);
+    this(group, slot, bodyDigest, null, null);
   }
 
   /** The source of serial keys and the high bits of their numbers, or the hash of a named key. */
   public record Group(long high, long low, long block) {
     void encode(ByteWriter writer) {
       writer.writeLong(high).writeLong(low).writeVarLong(block);
+    }
+
+    static Group decode(ByteReader reader) {
+      return new Group(reader.readLong(), reader.readLong(), reader.readVarLong());
     }
   }
 
@@ -52,14 +66,18 @@ public record WriteId(Group group, int slot, long bodyDigest, @Nullable WriteId 
    */
   public static WriteId of(
       IdempotencyKey.Named key, int ordinal, RecordKey recordKey, long bodyDigest) {
-    return new WriteId(hashKey(key, 0, recordKey), ordinal, bodyDigest);
+    return new WriteId(hashKey(key, 0, recordKey), ordinal, bodyDigest, null, key);
   }
 
   /** Adds the {@link #version2Id} of the operation at {@code operationIndex} in a bulk. */
   public WriteId withVersion2Id(
       IdempotencyKey.Named key, int operationIndex, RecordKey recordKey, long bulkDigest) {
     var storedId = new WriteId(hashKey(key, operationIndex, recordKey), 0, bulkDigest);
-    return new WriteId(group, slot, bodyDigest, storedId);
+    return new WriteId(group, slot, bodyDigest, storedId, namedKey);
+  }
+
+  public WriteId withoutNamedKey() {
+    return new WriteId(group, slot, bodyDigest, version2Id, null);
   }
 
   /** Returns whether the key is the application's. A serial key has no digest. */
@@ -68,25 +86,48 @@ public record WriteId(Group group, int slot, long bodyDigest, @Nullable WriteId 
   }
 
   private static Group hashKey(IdempotencyKey.Named key, int operationIndex, RecordKey recordKey) {
-    var input = new ByteWriter(128).writeString(key.text()).writeVarInt(operationIndex);
-    recordKey.encode(input);
-    var hash = new ByteReader(Hashing.sha256().hashBytes(input.array(), 0, input.size()).asBytes());
-    return new Group(hash.readLong(), hash.readLong(), 0);
+    return createKeyHasher(key, recordKey).apply(operationIndex);
+  }
+
+  /** Returns a function from an operation's index to its group. It is not thread-safe. */
+  static IntFunction<Group> createKeyHasher(IdempotencyKey.Named key, RecordKey recordKey) {
+    MessageDigest digest;
+    try {
+      digest = MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JVM provides SHA-256", e);
+    }
+    var input = new ByteWriter(128).writeString(key.text());
+    int prefixLength = input.size();
+    return operationIndex -> {
+      input.truncate(prefixLength);
+      recordKey.encode(input.writeVarInt(operationIndex));
+      digest.update(input.array(), 0, input.size());
+      var hash = ByteBuffer.wrap(digest.digest());
+      return new Group(hash.getLong(), hash.getLong(), 0);
+    };
   }
 
   void encode(ByteWriter writer) {
     group.encode(writer);
-    writer.writeShort(version2Id == null ? slot : slot | HAS_VERSION_2_ID).writeVarLong(bodyDigest);
+    int flags =
+        (version2Id == null ? 0 : HAS_VERSION_2_ID) | (namedKey == null ? 0 : HAS_NAMED_KEY);
+    writer.writeShort(slot | flags).writeVarLong(bodyDigest);
     if (version2Id != null) {
       version2Id.encode(writer);
+    }
+    if (namedKey != null) {
+      writer.writeString(namedKey.text());
     }
   }
 
   static WriteId decode(ByteReader reader) {
-    var group = new Group(reader.readLong(), reader.readLong(), reader.readVarLong());
+    Group group = Group.decode(reader);
     int flaggedSlot = reader.readShort();
     long bodyDigest = reader.readVarLong();
     WriteId version2Id = (flaggedSlot & HAS_VERSION_2_ID) == 0 ? null : decode(reader);
-    return new WriteId(group, flaggedSlot & SLOT_MASK, bodyDigest, version2Id);
+    var namedKey =
+        (flaggedSlot & HAS_NAMED_KEY) == 0 ? null : new IdempotencyKey.Named(reader.readString());
+    return new WriteId(group, flaggedSlot & SLOT_MASK, bodyDigest, version2Id, namedKey);
   }
 }

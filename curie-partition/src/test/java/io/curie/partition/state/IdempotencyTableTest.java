@@ -19,7 +19,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class IdempotencyTableTest {
   private static final Outcome APPLIED = Outcome.of(0, null);
@@ -91,18 +90,6 @@ final class IdempotencyTableTest {
     table.openGroup(secondId.group()).add(0, Outcome.of(77, null));
 
     assertThat(table.findOutcome(secondId)).isNull();
-  }
-
-  @Test
-  @ExpectedToFail("earlier releases stored an outcome under a hash of its position in the bulk")
-  void partOfABulkRetriedAfterUpgradeFindsItsVersion2Outcome() {
-    var key = new IdempotencyKey.Named("bulk");
-    var recordKey = RecordKey.of("cases", "case");
-    WriteId id = WriteId.of(key, 0, recordKey, 1);
-    WriteId firstId = id.withVersion2Id(key, 5, recordKey, 77);
-    table.openGroup(firstId.version2Id().group()).add(0, Outcome.of(77, null));
-
-    assertThat(table.findOutcome(id.withVersion2Id(key, 0, recordKey, 78))).isNotNull();
   }
 
   @Test
