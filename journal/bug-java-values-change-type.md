@@ -3,7 +3,7 @@
 - **Found by** an independent tester of the clients.
 - **Symptoms:** A Jackson text node was stored as `[]`, and a `Set` inside a form's map as a register.
 - **Cause:** Every `JsonNode` is an `Iterable`, and only a whole input has a type.
-- **Fix:** An iterable of its own type is refused; refusing all but collections broke working programs. `setAll` saves a map with a new set member by
-  member; where that could differ from the map, it is refused.
-- **Cost:** `Update.Builder.form` cannot tell whether a nested set exists, so programs must give it by a dotted name or as a `List`.
-- **Test:** `CurieClientTest.refusesTreeNodeButNoOtherIterable`, `CurieClientTest.setInsideMapOfFormNeverBecomesRegister`.
+- **Fix:** An iterable of its own type is refused; refusing all but collections broke working programs. A form's input lists the paths of its nested sets.
+- **Failed attempt:** The client alone cannot tell whether a nested set exists, so it refused some. A tester showed that this broke programs for the release.
+- **Cost:** Such an input has a new tag, which a site of an earlier release refuses.
+- **Test:** `CurieClientTest.refusesTreeNodeButNoOtherIterable`, `setInsideMapOfFormNeverBecomesRegister`, `ProtectedWriteScenarioTest.setInsideAnObjectOfAFormIsASet`.

@@ -5,6 +5,7 @@ import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Frames;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
@@ -13,6 +14,10 @@ final class Call {
   private static final AtomicLong LAST_REQUEST_ID = new AtomicLong();
   private static final int INITIAL_FRAME_CAPACITY = 128;
 
+  /** Just below the time for which a site remembers an idempotency key. */
+  private static final long MAX_WRITE_AGE_MILLIS = Duration.ofMinutes(9).toMillis();
+
+  private final long startMillis = System.currentTimeMillis();
   private final long requestId = LAST_REQUEST_ID.incrementAndGet();
   private final Request request;
   private final long deadlineNanos;
@@ -47,7 +52,13 @@ final class Call {
   }
 
   boolean isExpired(long nowNanos) {
-    return nowNanos - deadlineNanos >= 0;
+    return isExpired(nowNanos, System.currentTimeMillis());
+  }
+
+  /** Only the wall time {@code nowMillis} advances while the machine is suspended. */
+  boolean isExpired(long nowNanos, long nowMillis) {
+    return nowNanos - deadlineNanos >= 0
+        || (request instanceof Request.Write && nowMillis - startMillis > MAX_WRITE_AGE_MILLIS);
   }
 
   long getSentAtNanos() {

@@ -162,7 +162,10 @@ public final class CurieClient implements AutoCloseable {
     Request operation = request.unwrap();
     boolean isDefinition =
         Request.Keyed.acceptsRequest(operation) && !(operation instanceof Request.Admin);
-    if (isDefinition
+    boolean hasCallerKey =
+        (request instanceof Request.After after ? after.request() : request)
+            instanceof Request.Keyed;
+    if ((isDefinition && !hasCallerKey)
         || (operation instanceof Request.Write write && write.idempotencyKey() == null)) {
       dispatcher.submit(idempotencyKeys.assignKey(request), timeoutNanos, false, callback);
       return;
@@ -174,7 +177,7 @@ public final class CurieClient implements AutoCloseable {
     // A caller's own key may belong to an earlier write, which only the site that got it can
     // detect.
     boolean isBoundToFirstSite =
-        operation instanceof Request.Write || operation instanceof Request.Admin;
+        hasCallerKey || operation instanceof Request.Write || operation instanceof Request.Admin;
     dispatcher.submit(request, timeoutNanos + waitNanos, isBoundToFirstSite, callback);
   }
 }

@@ -1,10 +1,8 @@
 package io.curie.client;
 
-import io.curie.protocol.CurieException;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.Requirement;
-import io.curie.protocol.TypedValue;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import java.util.ArrayList;
@@ -13,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +59,7 @@ public final class RecordEditor {
                 original.getField(input.getKey()).equals(Optional.of(Value.from(input.getValue())))
                     && !isEdited(FieldPath.parse(input.getKey())));
     changed.keySet().forEach(this::markEdited);
-    changed.forEach((path, input) -> addInput(FieldPath.parse(path), input));
+    builder.form(changed);
     return this;
   }
 
@@ -138,38 +135,6 @@ public final class RecordEditor {
       return CompletableFuture.completedFuture(original.getVersion());
     }
     return table.updateAsync(original.getKey(), update);
-  }
-
-  /** Only a whole input has a type, so a map with a new set is saved member by member. */
-  private void addInput(FieldPath path, @Nullable Object input) {
-    Value read = original.getFields().get(path);
-    if (input instanceof Set<?> || !hasNewSet(path, input)) {
-      var type = input instanceof Set<?> ? TypedValue.Type.SET : TypedValue.Type.PLAIN;
-      builder.formInput(path, new TypedValue(type, Value.from(input)));
-    } else if (input instanceof Map<?, ?> map
-        && (read == null
-            || (read instanceof Value.ObjectValue object
-                && map.keySet().containsAll(object.members().keySet())))) {
-      map.forEach((name, member) -> addInput(appendName(path, name), member));
-    } else {
-      throw CurieException.invalidRequest(
-          "input "
-              + path
-              + " both creates a set and removes a value; give its members their own dotted names");
-    }
-  }
-
-  private boolean hasNewSet(FieldPath path, @Nullable Object input) {
-    return input instanceof Map<?, ?> map
-        ? map.entrySet().stream()
-            .anyMatch(member -> hasNewSet(appendName(path, member.getKey()), member.getValue()))
-        : input instanceof Set<?> set && !set.isEmpty() && original.getFields().get(path) == null;
-  }
-
-  private static FieldPath appendName(FieldPath path, Object name) {
-    List<String> segments = new ArrayList<>(path.segments());
-    segments.add(Value.from(name).asString());
-    return new FieldPath(segments);
   }
 
   private void markEdited(String path) {

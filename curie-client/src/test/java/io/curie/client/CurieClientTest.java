@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.ErrorCode;
+import io.curie.protocol.FieldEdit;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Order;
 import io.curie.protocol.Partitioner;
@@ -14,6 +15,7 @@ import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
 import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
+import io.curie.protocol.TypedValue;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.protocol.Where;
@@ -198,9 +200,11 @@ final class CurieClientTest {
     record.edit().setAll(inputs).save();
 
     assertThat(((Request.UpdateRecord) site.getRequests().get(1)).update().edits())
-        .isEqualTo(
-            Update.builder().form(Map.of("lab.tests", Set.of("pcr"), "lab.id", 1)).build().edits());
-    ClientAssertions.assertFails(ErrorCode.INVALID_REQUEST, () -> Update.builder().form(inputs));
+        .containsExactly(
+            new FieldEdit.FormInput(
+                FieldPath.of("lab"),
+                TypedValue.plain(Value.from(inputs.get("lab"))),
+                List.of(FieldPath.of("lab", "tests"))));
   }
 
   @Test
@@ -306,6 +310,15 @@ final class CurieClientTest {
     assertThat(keys.next()).isEqualTo("a");
     ClientAssertions.assertFails(ErrorCode.CURSOR_EXPIRED, keys::hasNext);
     assertThat(keys.hasNext()).isFalse();
+  }
+
+  @Test
+  void writeExpiresDuringASuspensionOfTheMachine() {
+    var call = new Call(new Request.UpdateRecord("cases", "a", UPDATE, null), 1, response -> {});
+    long nowMillis = System.currentTimeMillis();
+
+    assertThat(call.isExpired(0, nowMillis)).isFalse();
+    assertThat(call.isExpired(0, nowMillis + Duration.ofMinutes(10).toMillis())).isTrue();
   }
 
   @Test

@@ -225,6 +225,18 @@ final class FailoverTest {
   }
 
   @Test
+  void definitionWithCallerKeyStaysInFirstSite() {
+    firstSite.handler = exchange -> exchange.fail(ErrorCode.NO_QUORUM);
+    table.update("a", UPDATE);
+    firstSite.handler = exchange -> exchange.fail(ErrorCode.FORBIDDEN);
+
+    assertThat(client.execute(new Request.Keyed("caller-key", new Request.DropIndex("cases", "i"))))
+        .isInstanceOfSatisfying(
+            Response.Failure.class,
+            failure -> assertThat(failure.code()).isEqualTo(ErrorCode.FORBIDDEN));
+  }
+
+  @Test
   void leavesSiteThatRefusesEveryWriteAsFull() throws InterruptedException {
     firstSite.handler = exchange -> exchange.fail(ErrorCode.DISK_FULL);
     assertRepeatedWriteSucceeds();

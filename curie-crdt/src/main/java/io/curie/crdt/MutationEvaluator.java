@@ -185,6 +185,7 @@ final class MutationEvaluator {
   /** An input that writes nothing is valid under an ancestor of any type. */
   private void saveInput(ValueAssigner assigner, FieldEdit.FormInput input) {
     int addedCount = delta.getAddedCount();
+    input.setPaths().forEach(path -> assigner.declareSet(EntryKey.encodePath(path)));
     assigner.saveInput(
         isLegacy ? resolvePath(input) : EntryKey.encodePath(input.path()), input.value());
     if (delta.getAddedCount() > addedCount) {

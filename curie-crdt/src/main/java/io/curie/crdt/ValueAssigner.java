@@ -12,6 +12,8 @@ import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /**
@@ -37,6 +39,7 @@ final class ValueAssigner {
   private final DeltaBuilder delta;
   private final boolean followsRead;
   private final boolean isLegacy;
+  private final NavigableSet<byte[]> setPaths = new TreeSet<>(Arrays::compareUnsigned);
   private long expandedPathBytes;
   private long elementCount;
 
@@ -77,6 +80,17 @@ final class ValueAssigner {
           .members()
           .forEach((name, member) -> checkIsComparable(EntryKey.appendName(path, name), member));
     }
+  }
+
+  /** Makes {@link #saveInput} create a set from an array at {@code path}, inside an object. */
+  void declareSet(byte[] path) {
+    setPaths.add(path);
+  }
+
+  private boolean hasDeclaredSet(byte[] objectPath) {
+    byte[] prefix = EntryKey.appendKind(objectPath, EntryKey.CHILD);
+    byte[] next = setPaths.higher(prefix);
+    return next != null && Arrays.mismatch(prefix, next) == prefix.length;
   }
 
   /** Writes the leaves in which {@code input} differs from the value that the read displayed. */
@@ -144,7 +158,13 @@ final class ValueAssigner {
           throw new CurieException(
               ErrorCode.PRECONDITION_FAILED,
               "update assigns a counter that the context's read did not select");
-      default -> delta.addTypedValue(path, input);
+      default -> {
+        if (hasDeclaredSet(path)) {
+          saveMembers(path, value);
+        } else {
+          delta.addTypedValue(path, input);
+        }
+      }
     }
   }
 
@@ -412,6 +432,9 @@ final class ValueAssigner {
               && newer.getKindAt(path.length) != EntryKey.COUNTER)) {
         return newer.getKindAt(path.length);
       }
+    }
+    if (setPaths.contains(path) && canHold(EntryKey.ELEMENT, value)) {
+      return EntryKey.ELEMENT;
     }
     return switch (typed.type()) {
       case SET -> EntryKey.ELEMENT;

@@ -79,6 +79,30 @@ final class ProtectedWriteScenarioTest {
     assertThat(siteA.record.hasConflicts()).isFalse();
   }
 
+  @ParameterizedTest(name = "lab={0}")
+  @ValueSource(strings = {"absent", "null", "set", "other member", "concurrent text"})
+  void setInsideAnObjectOfAFormIsASet(String lab) {
+    siteA.update(
+        switch (lab) {
+          case "null" -> builder().set("lab", null);
+          case "set" -> builder().add("lab.pcr.tags", "a", "old");
+          case "other member" -> builder().set("lab.note", "x");
+          default -> builder().set("name", "Ana");
+        });
+    ReadContext context = siteA.getContext();
+    if (lab.equals("concurrent text")) {
+      siteA.update(builder().set("lab", "pending"));
+    }
+
+    Map<String, ?> object = Map.of("pcr", Map.of("tags", Set.of("a")), "flags", Set.of(true));
+    siteA.save(builder().form(Map.of("lab", object)), context);
+    siteA.save(builder().add("lab.pcr.tags", "b"), null);
+
+    assertThat(siteA.readFields().asMap().get("lab"))
+        .isEqualTo(
+            Value.from(Map.of("pcr", Map.of("tags", List.of("a", "b")), "flags", List.of(true))));
+  }
+
   @Test
   void formIgnoresTrailingZerosThatAJsonLibraryDropped() {
     siteA.update(

@@ -112,14 +112,40 @@ public sealed interface FieldEdit {
    * changed members of an object, the added and removed elements of a set, a counter's increment.
    *
    * @param value its type applies only if the field is absent
+   * @param setPaths the arrays inside {@code value} that become sets if they are absent
    */
-  @Tag(6)
-  record FormInput(FieldPath path, TypedValue value) implements FieldEdit {
+  @Tag({6, 9})
+  record FormInput(FieldPath path, TypedValue value, List<FieldPath> setPaths)
+      implements FieldEdit {
 
     public FormInput {
+      setPaths = List.copyOf(setPaths);
       if (value.type() == TypedValue.Type.PLAIN) {
         SetValue.checkDepth(value.value(), path.segments().size());
       }
+    }
+
+    public FormInput(FieldPath path, TypedValue value) {
+      this(path, value, List.of());
+    }
+
+    int getTag() {
+      return setPaths.isEmpty() ? 6 : 9;
+    }
+
+    void encodeFields(ByteWriter writer) {
+      FieldPathCodec.encode(path, writer);
+      TypedValueCodec.encode(value, writer);
+      if (!setPaths.isEmpty()) {
+        writer.writeList(setPaths, FieldPathCodec::encode);
+      }
+    }
+
+    static FormInput decodeFields(ByteReader reader, int tag) {
+      return new FormInput(
+          FieldPathCodec.decode(reader),
+          TypedValueCodec.decode(reader),
+          tag == 6 ? List.of() : reader.readList(FieldPathCodec::decode));
     }
 
     /** Returns whether {@code value} is how a form shows an absent field. */

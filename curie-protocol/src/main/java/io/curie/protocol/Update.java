@@ -118,7 +118,7 @@ public record Update(
         continue;
       }
       if (edit instanceof FieldEdit.FormInput input) {
-        entryCount += countEntries(input.value());
+        entryCount += Math.max(countEntries(input.value()), input.setPaths().size());
       } else if (edit instanceof FieldEdit.Put put) {
         entryCount += countEntries(put.value());
       } else if (edit instanceof FieldEdit.Discard discard) {
@@ -248,28 +248,42 @@ public record Update(
 
     /**
      * Adds the inputs of a form, of which only the differences from the {@link #context}'s read are
-     * written. A {@link Set} creates a set if its field is absent, and so needs an input of its
-     * own.
+     * written. A {@link Set} creates a set if its field is absent, also inside a {@link Map}.
      */
     public Builder form(Map<String, ?> inputsByPath) {
       inputsByPath.forEach(
-          (path, input) -> {
-            if (hasNestedSet(input)) {
-              throw CurieException.invalidRequest(
-                  "input "
-                      + path
-                      + " has a Set inside a Map; give the set its own dotted name, or pass an existing one as a List");
-            }
+          (name, input) -> {
+            FieldPath path = FieldPath.parse(name);
             var type = input instanceof Set<?> ? TypedValue.Type.SET : TypedValue.Type.PLAIN;
-            formInput(FieldPath.parse(path), new TypedValue(type, Value.from(input)));
+            var value = new TypedValue(type, Value.from(input));
+            List<FieldPath> setPaths = new ArrayList<>();
+            collectSetPaths(path.segments(), input, setPaths);
+            // A retry must have the same bytes, whatever the order of its maps.
+            setPaths.sort(null);
+            edits.add(new FieldEdit.FormInput(path, value, setPaths));
           });
       return this;
     }
 
-    private static boolean hasNestedSet(@Nullable Object input) {
-      return input instanceof Map<?, ?> map
-          && map.values().stream()
-              .anyMatch(member -> member instanceof Set<?> || hasNestedSet(member));
+    /** A {@link Set} with other elements than strings and numbers can only be an array. */
+    private static void collectSetPaths(
+        List<String> path, @Nullable Object input, List<FieldPath> setPaths) {
+      if (!(input instanceof Map<?, ?> map)) {
+        return;
+      }
+      for (Map.Entry<?, ?> member : map.entrySet()) {
+        List<String> memberPath = new ArrayList<>(path);
+        memberPath.add(Value.from(member.getKey()).asString());
+        collectSetPaths(memberPath, member.getValue(), setPaths);
+        if (member.getValue() instanceof Set<?> set
+            && set.stream()
+                .map(Value::from)
+                .allMatch(
+                    each ->
+                        each instanceof Value.StringValue || each instanceof Value.NumberValue)) {
+          setPaths.add(new FieldPath(memberPath));
+        }
+      }
     }
 
     public Builder formInput(FieldPath path, TypedValue value) {

@@ -123,7 +123,10 @@ public final class RequestSize {
     switch (edit) {
       case FieldEdit.SetValue set -> addField(pathBytes, set.value());
       case FieldEdit.Put put -> addTypedField(pathBytes, put.value());
-      case FieldEdit.FormInput input -> addTypedField(pathBytes, input.value());
+      case FieldEdit.FormInput input -> {
+        addTypedField(pathBytes, input.value());
+        input.setPaths().forEach(this::addPath);
+      }
       case FieldEdit.EditElements elements -> {
         addElements(pathBytes, elements.added());
         addElements(pathBytes, elements.removed());
