@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.ScopeType;
 
 /** The entry point of the {@code curie} command. */
@@ -94,8 +95,20 @@ public final class Main {
         throw new CommandLine.ParameterException(
             command, "unknown option; put -- before a key that starts with a hyphen");
       }
+      checkLists(command);
     }
     return new CommandLine.RunLast().execute(result);
+  }
+
+  /** A list of empty shell variables would select an option's default, such as all tables. */
+  private static void checkLists(CommandLine command) {
+    for (OptionSpec option : command.getParseResult().matchedOptions()) {
+      if (!option.splitRegex().isEmpty()
+          && option.originalStringValues().stream().anyMatch(text -> text.matches(",+"))) {
+        throw new CommandLine.ParameterException(
+            command, option.longestName() + " has only commas");
+      }
+    }
   }
 
   /** Building the model of every subcommand would take longer than running most of them. */

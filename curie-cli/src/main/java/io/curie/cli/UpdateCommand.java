@@ -75,12 +75,26 @@ final class UpdateCommand extends RecordCommands.WriteCommand {
       new Assignment(increment.field(), Json.parse(increment.value().asText()))
           .addTo(update.withObjectProperty("increment"));
     }
+    if (form != null) {
+      ObjectNode inputs = update.withObjectProperty("form");
+      JsonArguments.parseObject("--form", form)
+          .forEachEntry((field, value) -> new Assignment(field, value).addTo(inputs));
+    }
+    addMember(update, "context", context);
+    addMember(update, "require", requirement);
     return ApiRequest.updateRecord(table, key, update)
-        .withParameter("form", form == null ? null : JsonArguments.parseObject("--form", form))
-        .withParameter("context", context)
         .withParameter("overwrite", overwrite ? true : null)
-        .withParameter("require", requirement)
         .withParameter("keep", keep ? true : null);
+  }
+
+  private static void addMember(ObjectNode update, String name, @Nullable String value) {
+    if (value == null) {
+      return;
+    }
+    if (update.hasNonNull(name) && !update.get(name).asText().equals(value)) {
+      throw new IllegalArgumentException("--" + name + " differs from that member of the JSON");
+    }
+    update.put(name, value);
   }
 
   private static void addElement(ObjectNode elementsByField, String text) {

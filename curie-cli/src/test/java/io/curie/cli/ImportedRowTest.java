@@ -3,6 +3,7 @@ package io.curie.cli;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import io.curie.cli.api.ClusterFile;
@@ -11,6 +12,8 @@ import io.curie.client.CurieRecord;
 import io.curie.client.Table;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordContent;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import java.io.ByteArrayInputStream;
@@ -26,6 +29,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -172,6 +176,42 @@ final class ImportedRowTest extends TransferFixture {
     execute("import both " + file).assertFailure(2, "the counter visits changed both");
     replaceInFile(file, "\"phone\":\"111\",", "");
     execute("import both --skip visits " + file).assertFailure(2, "phone was cleared in the file");
+  }
+
+  @Test
+  void resolutionOfAConflictThatHasGrownIsRejected() throws IOException {
+    Table table = createTable("grown");
+    table.update("k", Update.builder().set("result", "pending").build());
+    CurieRecord read = table.get("k").orElseThrow();
+    read.edit().set("result", "negative").save();
+    read.edit().set("result", "positive").save();
+    var row = (ObjectNode) execute("export grown - --format jsonl").parseJson();
+    row.remove("conflicts");
+    read.edit().set("result", "invalid").save();
+
+    execute("import grown " + Files.writeString(directory.resolve("grown.jsonl"), row.toString()))
+        .assertFailure(2, "conflict result changed both");
+  }
+
+  @Test
+  void recreationBetweenReadAndWriteRejectsTheRow() throws IOException {
+    Table table = createTable("raced");
+    Path file = exportCase("raced", "jsonl");
+    replaceInFile(file, "\"open\"", "\"deceased\"");
+    Function<Request, Response> handler =
+        request -> {
+          if (request.unwrap() instanceof Request.Bulk) {
+            table.forceDelete("k");
+            table.update("k", Update.builder().set("name", "Bob").build());
+          }
+          return client.execute(request);
+        };
+
+    try (var node = new ScriptedNode(handler)) {
+      node.execute("import raced " + file, directory).assertFailure(2, "deleted since the export");
+    }
+
+    assertThat(table.get("k").orElseThrow().getField("status")).isEmpty();
   }
 
   @Test

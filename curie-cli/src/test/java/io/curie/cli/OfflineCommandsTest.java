@@ -56,6 +56,10 @@ final class OfflineCommandsTest {
           erase -d D cases k                        | 2 | confirm it with --yes
           erase --yes -d D cases -hQ12              | 2 | put -- before
           delete -d D cases -V7k                    | 2 | put -- before
+          token create -d D x --role read --table , | 2 | --table has only commas
+          update -d D cases k --set a:="\\ud83e"    | 2 | unpaired surrogate
+          update -d D cases k {"form":{"a":1}} --form {"a":2}       | 2 | a is given twice
+          update -d D cases k {"require":"absent"} --require exists | 2 | require differs
           server --config D/missing.yaml            | 2 | missing.yaml
           init -d D/new --site a                    | 2 | --site must be NAME=NODE
           init -d D/new --site a=x,y,z --no-tls     | 2 | --no-tls needs loopback hosts

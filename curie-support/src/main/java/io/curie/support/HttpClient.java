@@ -90,6 +90,9 @@ public final class HttpClient implements AutoCloseable {
   /** Returns a request for {@code target}, an encoded path and query. */
   public static FullHttpRequest createRequest(
       String method, String target, Map<String, String> headers, String body) {
+    if (!UTF_8.newEncoder().canEncode(body)) {
+      throw new IllegalArgumentException("the request has an unpaired surrogate");
+    }
     var request =
         new DefaultFullHttpRequest(
             HttpVersion.HTTP_1_1,

@@ -98,6 +98,7 @@ public final class ContentWriter {
     byte @Nullable [] context;
     Outcome outcome = Outcome.of(Status.CREATED);
     boolean needsRead;
+    int readCount;
     boolean hasWritten;
 
     Task(KeyedContent record, boolean mayBeWritten) {
@@ -425,6 +426,7 @@ public final class ContentWriter {
         (task, stored) -> {
           RecordContent simulated = simulatedRecords.get(task.record.key());
           task.needsRead = false;
+          task.readCount++;
           if (stored == null || simulated != null) {
             planMerge(task, simulated, null);
           } else {
@@ -457,7 +459,7 @@ public final class ContentWriter {
       task.steps.addAll(plan.steps());
       task.keep = plan.keep();
       task.context = context;
-      task.requirement = stored == null ? Requirement.ABSENT : chooseRequirement(plan);
+      task.requirement = stored == null ? Requirement.ABSENT : chooseRequirement(task, plan);
     }
   }
 
@@ -525,7 +527,12 @@ public final class ContentWriter {
   }
 
   /** Concurrent writes of a register become a conflict, but those of a counter would add up. */
-  private static Requirement chooseRequirement(RowMerge.Plan plan) {
+  private Requirement chooseRequirement(Task task, RowMerge.Plan plan) {
+    // The exported record may be replaced after the read. One that changes all the time is not
+    // rejected for that.
+    if (findAncestor(task.record) != null && task.readCount < MAX_READ_COUNT / 2) {
+      return Requirement.UNCHANGED;
+    }
     boolean writesCounter =
         plan.steps().stream()
             .flatMap(List::stream)

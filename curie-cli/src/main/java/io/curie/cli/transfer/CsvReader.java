@@ -1,6 +1,5 @@
 package io.curie.cli.transfer;
 
-import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -27,6 +26,8 @@ final class CsvReader implements RowReader {
   /** The most cells beyond the header that an option can skip. */
   private static final int MAX_SURPLUS_CELL_COUNT = 1000;
 
+  private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
+
   private record SplitRow(
       long lineNumber, List<String> cells, String rawText, SummaryRows.@Nullable Kind summaryKind) {
     SplitRow withKind(SummaryRows.@Nullable Kind kind) {
@@ -43,6 +44,7 @@ final class CsvReader implements RowReader {
   private final CSVParser parser;
   private final Iterator<CSVRecord> records;
   private final List<String> normalizedTitles;
+  private final String firstTitle;
   private final CsvHeader header;
   private final CsvRowParser rowParser;
   private long rowCount;
@@ -62,6 +64,12 @@ final class CsvReader implements RowReader {
     hasQuotedHeader = headerRow.rawText().startsWith("\"");
     List<String> headerCells = headerRow.cells();
     normalizedTitles = headerCells.stream().map(CsvReader::normalizeTitle).toList();
+    firstTitle =
+        headerCells.stream()
+            .map(CsvReader::stripQuotes)
+            .filter(title -> !title.isEmpty())
+            .findFirst()
+            .orElse("");
     List<String> titles = new ArrayList<>(headerCells);
     for (int index = 0; index < headerCells.size() + MAX_SURPLUS_CELL_COUNT; index++) {
       String name = ColumnNames.UNTITLED_PREFIX + (index + 1);
@@ -151,22 +159,34 @@ final class CsvReader implements RowReader {
 
   /** Throws for the header of a concatenated file whose columns differ. */
   private boolean isRepeatedHeader(List<String> cells, long lineNumber) {
-    String firstTitle =
-        normalizedTitles.stream().filter(title -> !title.isEmpty()).findFirst().orElse("");
-    if (cells.stream().noneMatch(cell -> stripQuotes(cell).equalsIgnoreCase(firstTitle))) {
+    // Normalizing each cell of each row would be slow.
+    boolean hasDigit = cells.stream().anyMatch(DIGITS::matchesAnyOf);
+    if (hasDigit
+        && cells.stream().noneMatch(cell -> stripQuotes(cell).equalsIgnoreCase(firstTitle))) {
       return false;
     }
     List<String> texts = cells.stream().map(CsvReader::normalizeTitle).toList();
-    if (String.join("\n", texts)
-        .stripTrailing()
-        .equals(String.join("\n", normalizedTitles).stripTrailing())) {
-      return true;
-    }
     Set<String> commonTitles = new HashSet<>(texts);
     commonTitles.remove("");
     int filledCount = commonTitles.size();
+    if (filledCount > 0
+        && String.join("\n", texts)
+            .stripTrailing()
+            .equals(String.join("\n", normalizedTitles).stripTrailing())) {
+      return true;
+    }
     commonTitles.retainAll(new HashSet<>(normalizedTitles));
-    if (commonTitles.size() > 1 && 2 * commonTitles.size() > filledCount) {
+    boolean hasKeyTitle =
+        header.mayHaveNonRecords()
+            && filledCount > 1
+            && header.getKeyColumns().stream()
+                .anyMatch(
+                    column -> {
+                      String title = normalizedTitles.get(column.index());
+                      return commonTitles.contains(title)
+                          && (!hasDigit || texts.indexOf(title) == column.index());
+                    });
+    if (hasKeyTitle || (commonTitles.size() > 1 && 2 * commonTitles.size() > filledCount)) {
       throw new IllegalArgumentException(
           "line %d is a header with other columns than the first; split the file there, and import both parts"
               .formatted(lineNumber));
@@ -175,7 +195,7 @@ final class CsvReader implements RowReader {
   }
 
   private static String normalizeTitle(String cell) {
-    return Ascii.toLowerCase(stripQuotes(cell));
+    return ColumnNames.getMatchKey(stripQuotes(cell));
   }
 
   /** After the byte order mark of a concatenated file, a cell's quotes are read as text. */

@@ -52,7 +52,7 @@ final class JsonLinesReader implements RowReader {
             "line 1 is not a whole JSON object; JSON Lines has one object per line. Convert an"
                 + " array with jq -c '.[]', and indented objects with jq -c .");
       }
-      if (line.startsWith(ERROR_PREFIX)) {
+      if (isErrorLine(line)) {
         errorLine = line;
       } else if (!line.isBlank()) {
         String generatedKey = rules.getKeyNames().isEmpty() ? generateKey() : null;
@@ -85,6 +85,17 @@ final class JsonLinesReader implements RowReader {
       members.put(ColumnRules.GENERATED_KEY_NAME, row.generatedKey());
     }
     return RecordJson.formatValue(Value.from(members)) + "\n" + row.source().getFirst() + "\n";
+  }
+
+  /** Returns whether {@link #formatRejectedRow} has written {@code line} above a row. */
+  private static boolean isErrorLine(String line) {
+    try {
+      return line.startsWith(ERROR_PREFIX)
+          && Set.of(ERROR_NAME, ColumnRules.GENERATED_KEY_NAME)
+              .containsAll(RecordJson.parseValue(line).asMap().keySet());
+    } catch (CurieException _) {
+      return false; // It is rejected as a row.
+    }
   }
 
   private String generateKey() {

@@ -3,6 +3,7 @@ package io.curie.cli.transfer;
 import static io.curie.cli.transfer.FieldPaths.getSubtree;
 import static io.curie.cli.transfer.FieldPaths.listPrefixes;
 
+import com.google.common.collect.Sets;
 import io.curie.cli.transfer.ContentWriter.Status;
 import io.curie.cli.transfer.KeyedContent.Absence;
 import io.curie.cli.transfer.WritePolicy.EmptyCells;
@@ -16,6 +17,7 @@ import io.curie.protocol.Value;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -39,6 +41,8 @@ final class RowMerge {
 
   private static final List<TypedValue> EMPTY_OBJECT =
       List.of(TypedValue.plain(new Value.ObjectValue(Map.of())));
+
+  private static final int MAX_COMPARED_VALUE_COUNT = 8;
 
   private final KeyedContent row;
   private final SortedMap<FieldPath, List<TypedValue>> rowFields;
@@ -364,7 +368,9 @@ final class RowMerge {
 
   private void addConflict(FieldPath path, SortedMap<FieldPath, List<TypedValue>> field) {
     Value value = findOnlyValue(field, path, TypedValue.Type.PLAIN);
-    if (value == null) {
+    List<TypedValue> stored = storedFields.getOrDefault(path, List.of());
+    if (value == null
+        || (stored.contains(TypedValue.plain(value)) && hasExportedConflict(path, stored))) {
       // Adding the difference to a counter would count twice if the import were repeated.
       boolean isCounter = findOnlyValue(field, path, TypedValue.Type.COUNTER) != null;
       throw CurieException.invalidRequest(
@@ -372,10 +378,20 @@ final class RowMerge {
                   + " edit a new export, or set --skip %2$s to import the other fields")
               .formatted(isCounter ? "counter" : "set or conflict", path));
     }
-    if (!storedFields.getOrDefault(path, List.of()).contains(TypedValue.plain(value))) {
+    if (stored.contains(TypedValue.plain(value))) {
+      isOutdated = true;
+    } else {
       edits.add(new FieldEdit.Put(path, TypedValue.plain(value), /* isConcurrent= */ true));
       addsConflict = true;
     }
+  }
+
+  /** The export has one digest of all values of a conflict, so this tries each subset. */
+  private boolean hasExportedConflict(FieldPath path, List<TypedValue> stored) {
+    return stored.size() <= MAX_COMPARED_VALUE_COUNT
+        && Sets.powerSet(new LinkedHashSet<>(stored)).stream()
+            .anyMatch(
+                values -> values.size() > 1 && isInAncestor(Map.of(path, List.copyOf(values))));
   }
 
   private void mergeElements(FieldPath path, List<Value> rowElements, List<Value> storedElements) {

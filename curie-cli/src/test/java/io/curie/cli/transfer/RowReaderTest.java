@@ -426,6 +426,28 @@ final class RowReaderTest {
         .contains("row of totals");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"case_id,age,result", "Case ID,Last Name,First Name", "age,Case ID,result"})
+  void secondHeaderWithOtherColumnsEndsTheFile(String header) {
+    byte[] bytes =
+        ("case_id,first_name,last_name\nc1,Ann,Lee\n" + header + "\nc2,4,x").getBytes(UTF_8);
+    assertThatThrownBy(() -> readRows(Format.CSV, bytes, "--key", "case_id"))
+        .hasMessageContaining("line 3 is a header");
+  }
+
+  @Test
+  void respelledHeaderIsSkippedAndTitleAsValueIsNot() throws IOException {
+    byte[] bytes = "id,home_state\nc1,ID\nID,Home State\nc2,WA".getBytes(UTF_8);
+    assertThat(readRows(Format.CSV, bytes, "--key", "id")).hasSize(2);
+  }
+
+  @Test
+  void recordWithAMemberNamedErrorIsNotSkipped() throws IOException {
+    byte[] bytes = "{\"_error\":\"line busy\",\"key\":\"k\"}".getBytes(UTF_8);
+    assertThat(readRows(Format.JSONL, bytes)).hasSize(1);
+  }
+
   @Test
   void untitledColumnIsNamedByItsNumber() throws IOException {
     byte[] bytes = ",id:string,sex\n7,k,f".getBytes(UTF_8);

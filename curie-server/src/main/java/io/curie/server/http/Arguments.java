@@ -49,7 +49,9 @@ final class Arguments {
     Request request = route.parser().apply(this);
     // Ignoring a body that the route did not consume, such as a delete's context, could lose data.
     JsonRequests.checkEmpty(parseOptionalBody());
-    if (request instanceof Request.Bulk || request instanceof Request.EraseRecord) {
+    if (request instanceof Request.Bulk
+        || request instanceof Request.EraseRecord
+        || (Request.Keyed.acceptsRequest(request) && !(request instanceof Request.Admin))) {
       conditionalHeaders.checkAbsent();
     }
     if (Request.Keyed.acceptsRequest(request)
