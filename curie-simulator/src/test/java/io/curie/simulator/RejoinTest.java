@@ -195,6 +195,7 @@ final class RejoinTest {
     Backups.Salvage second = backups.createSalvage(2);
     rebuildAllSites();
     backups.restore(0, beforeRejoin);
+    assertThat(backups.findDivergedSites(2, first)).isEmpty();
 
     backups.rejoin(2, second);
     backups.rejoin(2, first);
