@@ -20,3 +20,6 @@ A second tester lost all sites, and with them the closed actors. A salvage actor
 A third tester found that the check missed a retirement that waits for a stopped site, went on after a site refused the token, and let a `rolled_back` site veto a
 valid backup: `RejoinTest.checkReportsARetirementThatWaitsForAnotherSite`. The command's part of the last two has no test.
 That tester also saw that the check passed if the backup from before the rejoin was restored first: `SiteRestoreTest.siteWithWritesFromBeforeTheBackupsRejoinStopsTheRestore`.
+
+A fourth tester saw in the code that epochs miss a rejoin whose writes came with another site's salvage, or whose cluster had no epoch of the old incarnation. A restore now also compares each partition's dots
+(`SiteRestoreTest.writesUnderTheirOldAndNewDotsAreAFork`). Nodes refuse the rejoin of an older command, which would drop what it cannot read (`RejoinTest.commandOfAnEarlierReleaseCannotRejoin`).

@@ -54,16 +54,21 @@ public final class Actor {
    * rejoined in {@code other}. The rejoin gave the writes of those epochs other dots.
    */
   public static boolean isAheadOfRejoin(VersionVector vector, VersionVector other) {
-    return listRejoinedActors(other).stream()
-        .anyMatch(actor -> vector.get(actor) > other.get(actor));
+    return IntStream.range(0, vector.size())
+        .map(vector::getActor)
+        .anyMatch(actor -> hasRejoined(actor, other) && vector.get(actor) > other.get(actor));
   }
 
   /** Returns the incarnations of {@code vector} that have rejoined, in ascending order. */
   public static List<Integer> listRejoinedActors(VersionVector vector) {
     return IntStream.range(0, vector.size())
         .mapToObj(vector::getActor)
-        .filter(actor -> !isSalvageActor(actor) && vector.get(getSalvageActor(actor)) > 0)
+        .filter(actor -> hasRejoined(actor, vector))
         .toList();
+  }
+
+  private static boolean hasRejoined(int actor, VersionVector vector) {
+    return !isSalvageActor(actor) && vector.get(getSalvageActor(actor)) > 0;
   }
 
   /** Returns the counters of the salvage actors in {@code vector}. */
@@ -75,6 +80,11 @@ public final class Actor {
       }
     }
     return selected;
+  }
+
+  /** Returns {@code actor}, or the incarnation whose first salvage actor it is. */
+  public static int getOriginalActor(int actor) {
+    return actor & ~1;
   }
 
   public static boolean isSalvageActor(int actor) {

@@ -236,7 +236,9 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
         "actor",
         salvage.actor(),
         "vector",
-        salvage.image().vector());
+        salvage.image().vector(),
+        "format_version",
+        3);
   }
 
   /** Fences the salvaged incarnation, and returns all fenced actors. */

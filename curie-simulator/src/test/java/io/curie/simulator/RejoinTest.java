@@ -273,20 +273,9 @@ final class RejoinTest {
   @ParameterizedTest(name = "isRetired={0}")
   @ValueSource(booleans = {false, true})
   void salvagedKeepDoesNotHideAConcurrentDelete(boolean isRetired) {
-    increment(0, "case", 1);
-    sites.awaitQuiescence();
+    markRecord();
     sites.isolate(2);
-    sites.delete(0, "case");
-    sites.update(2, "case", Update.builder().set("status", "open"));
-    sites.heal();
-    sites.awaitQuiescence();
-    sites.isolate(2);
-    var found =
-        (Response.Found) sites.call(2, new Request.Get(ScriptedCluster.TABLE, "case", null));
-    sites.update(
-        2,
-        "case",
-        Update.builder().keep(true).set("phone", "555").context(found.record().context()));
+    keepRecord();
     sites.delete(0, "case");
     Backups.Salvage salvage = backups.createSalvage(2);
     if (isRetired) {
@@ -299,6 +288,46 @@ final class RejoinTest {
     backups.rejoin(2, salvage);
 
     assertThat(sites.awaitQuiescence().get("case").deletedConcurrently()).isTrue();
+  }
+
+  @Test
+  void commandOfAnEarlierReleaseCannotRejoin() {
+    Backups.Salvage salvage = backups.createSalvage(2);
+    rebuildSites(2);
+    sites.runSeconds(5);
+
+    assertThat(
+            new SiteOperator(sites, 2)
+                .call(
+                    "site.fence",
+                    Map.of(
+                        "cluster",
+                        cluster.getConfig().getFingerprint(),
+                        "actor",
+                        salvage.actor(),
+                        "vector",
+                        salvage.image().vector())))
+        .isInstanceOfSatisfying(
+            Response.Failure.class, failure -> assertThat(failure.message()).contains("0.2.0"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a backup can be older than the pruning of a delete's tombstone",
+      withExceptions = AssertionError.class)
+  void keepInARestoredSiteDoesNotHideAnEarlierDelete() {
+    markRecord();
+    Backups.Image backup = backups.createBackup(2);
+    sites.delete(0, "case");
+    sites.runSeconds(20);
+    sites.isolate(2);
+    cluster.wipeSite(2);
+    cluster.getNodes(2).forEach(SimulatedNode::start);
+    backups.restore(2, backup);
+    keepRecord();
+    sites.heal();
+
+    assertThat(sites.awaitQuiescence().get("case").deletedConcurrently()).as("the mark").isTrue();
   }
 
   @Test
@@ -451,6 +480,25 @@ final class RejoinTest {
     Backups.Salvage salvage = backups.createSalvage(site);
     rebuildSites(site);
     backups.rejoin(site, salvage);
+  }
+
+  private void markRecord() {
+    increment(0, "case", 1);
+    sites.awaitQuiescence();
+    sites.isolate(2);
+    sites.delete(0, "case");
+    sites.update(2, "case", Update.builder().set("status", "open"));
+    sites.heal();
+    sites.awaitQuiescence();
+  }
+
+  private void keepRecord() {
+    var found =
+        (Response.Found) sites.call(2, new Request.Get(ScriptedCluster.TABLE, "case", null));
+    sites.update(
+        2,
+        "case",
+        Update.builder().keep(true).set("phone", "555").context(found.record().context()));
   }
 
   private void rebuildAllSites() {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.curie.cli.api.ApiClient;
 import io.curie.cli.api.ApiRequest;
 import io.curie.control.api.AdminArguments;
+import io.curie.crdt.Actor;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.state.PartitionMetadata;
 import io.curie.partition.stream.BranchTip;
@@ -12,6 +13,7 @@ import io.curie.protocol.AdminOperation;
 import io.curie.support.Parallel;
 import java.io.IOException;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -60,17 +62,11 @@ record BackupComparison(ApiClient site, Map<Integer, PartitionMetadata> partitio
 
   private Relation comparePartition(int partition) throws IOException {
     PartitionMetadata backup = Objects.requireNonNull(partitions.get(partition));
-    Map<String, ?> arguments =
-        Map.of(
-            "partition",
-            partition,
-            "sequences",
-            AdminArguments.encode(backup.getSequences()::encode));
-    JsonNode response = site.send(ApiRequest.administer(AdminOperation.BACKUP_COMPARE, arguments));
+    if (spansRejoin(partition, backup.getSequences())) {
+      return Relation.FORKED;
+    }
     VersionVector sharedSequences = VersionVector.EMPTY;
-    for (BranchTip tip :
-        AdminArguments.openEncoded(response.path("tips").asText())
-            .readList(BranchTipCodec::decode)) {
+    for (BranchTip tip : readTips(partition, backup.getSequences())) {
       if (!backup.containsTip(tip)) {
         return Relation.FORKED;
       }
@@ -79,8 +75,37 @@ record BackupComparison(ApiClient site, Map<Integer, PartitionMetadata> partitio
     return sharedSequences.covers(backup.getSequences()) ? Relation.CONTAINED : Relation.AHEAD;
   }
 
+  /**
+   * Returns whether one side has writes to which a rejoin in the other gave new dots. The epochs
+   * may not show that, because a salvage brings other incarnations' writes without theirs.
+   */
+  private boolean spansRejoin(int partition, VersionVector backupSequences) throws IOException {
+    VersionVector limits = VersionVector.EMPTY;
+    for (int index = 0; index < backupSequences.size(); index++) {
+      int actor = backupSequences.getActor(index);
+      for (int related : List.of(Actor.getOriginalActor(actor), Actor.getSalvageActor(actor))) {
+        limits = limits.with(related, backupSequences.get(related) + 1);
+      }
+    }
+    VersionVector siteSequences = VersionVector.EMPTY;
+    for (BranchTip tip : readTips(partition, limits)) {
+      siteSequences = siteSequences.with(tip.actor(), tip.sequence());
+    }
+    return Actor.isAheadOfRejoin(backupSequences, siteSequences)
+        || Actor.isAheadOfRejoin(siteSequences, backupSequences);
+  }
+
+  /** Returns the site's last delta of each actor, up to {@code limits}. */
+  private List<BranchTip> readTips(int partition, VersionVector limits) throws IOException {
+    Map<String, ?> arguments =
+        Map.of("partition", partition, "sequences", AdminArguments.encode(limits::encode));
+    JsonNode response = site.send(ApiRequest.administer(AdminOperation.BACKUP_COMPARE, arguments));
+    return AdminArguments.openEncoded(response.path("tips").asText())
+        .readList(BranchTipCodec::decode);
+  }
+
   private static IOException createForkError() {
     return new IOException(
-        "the backup holds another branch of a rolled-back site, whose writes cannot be restored; copy them with `curie backup restore-table`");
+        "the backup holds another branch of a rolled-back site, or writes that a rejoin has renamed; merge them with `curie site rejoin --id`, or copy them with `curie backup restore-table`");
   }
 }

@@ -278,7 +278,14 @@ public final class SiteRejoin {
               ApiRequest.administer(
                   AdminOperation.SITE_FENCE,
                   Map.of(
-                      "cluster", salvage.cluster(), "actor", actor, "vector", salvage.vector())));
+                      "cluster",
+                      salvage.cluster(),
+                      "actor",
+                      actor,
+                      "vector",
+                      salvage.vector(),
+                      "format_version",
+                      Manifest.FORMAT_VERSION)));
       checkDivergence(fence.path("diverged_sites"));
       if (fence.path("pending_sites").isEmpty()) {
         finalActors = fence.path("fenced_actors").valueStream().map(JsonNode::asInt).toList();

@@ -8,6 +8,13 @@ import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import io.curie.cli.api.ApiClient;
+import io.curie.cli.api.Json;
+import io.curie.control.api.AdminArguments;
+import io.curie.crdt.Actor;
+import io.curie.crdt.VersionVector;
+import io.curie.partition.state.PartitionMetadata;
+import io.curie.partition.stream.BranchTip;
+import io.curie.partition.stream.BranchTipCodec;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -15,9 +22,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a restore concludes from the answers of a mock site named west. */
 final class SiteRestoreTest {
@@ -58,6 +68,34 @@ final class SiteRestoreTest {
         .withMessageContaining("from after and before a rejoin");
   }
 
+  @ParameterizedTest(name = "isBackupRejoined={0}")
+  @ValueSource(booleans = {false, true})
+  void writesUnderTheirOldAndNewDotsAreAFork(boolean isBackupRejoined) throws IOException {
+    int actor = 2;
+    int salvageActor = Actor.getSalvageActor(actor);
+    var tip = new BranchTip(isBackupRejoined ? actor : salvageActor, 1, BranchTip.UNKNOWN_BRANCH);
+    ApiClient site =
+        connect(
+            startNode(
+                request -> {
+                  VersionVector limits =
+                      VersionVector.decode(
+                          AdminArguments.openEncoded(
+                              Json.parse(request).path("sequences").asText()));
+                  List<BranchTip> tips = limits.get(tip.actor()) > 0 ? List.of(tip) : List.of();
+                  return "{'tips': '%s'}"
+                      .formatted(
+                          AdminArguments.encode(
+                              writer -> writer.writeList(tips, BranchTipCodec::encode)));
+                }));
+    var backup =
+        new PartitionMetadata(
+            0, 1, VersionVector.EMPTY.with(isBackupRejoined ? salvageActor : actor, 1));
+
+    assertThat(new BackupComparison(site, Map.of(0, backup)).compareBranches())
+        .isEqualTo(BackupComparison.Relation.FORKED);
+  }
+
   private void checkOtherSite(String link, String... urls) throws IOException {
     ApiClient site = connect(startNode("{'peers': [{'site': 'west', 'link': '" + link + "'}]}"));
     new SiteRestore(site, new BackupDirectory(Path.of("unused")))
@@ -90,11 +128,19 @@ final class SiteRestoreTest {
   }
 
   private String startNode(String response) throws IOException {
-    byte[] body = response.replace('\'', '"').getBytes(UTF_8);
+    return startNode(_ -> response);
+  }
+
+  private String startNode(Function<byte[], String> responder) throws IOException {
     var server = HttpServer.create(ADDRESS, 0);
     server.createContext(
         "/",
         exchange -> {
+          byte[] body =
+              responder
+                  .apply(exchange.getRequestBody().readAllBytes())
+                  .replace('\'', '"')
+                  .getBytes(UTF_8);
           exchange.sendResponseHeaders(200, body.length);
           exchange.getResponseBody().write(body);
           exchange.close();
