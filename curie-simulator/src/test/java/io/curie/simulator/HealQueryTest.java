@@ -71,8 +71,11 @@ final class HealQueryTest {
     assertThat(probe.verify()).doesNotContainKey("created-0");
 
     runUntilAdmission();
+    // The probe takes up to 0.6 s, and must end before the write-back does.
+    sites.cluster.getNodes(0).forEach(node -> node.setSyncNanos(2 * SLOW_SYNC_NANOS));
     assertThat(probe.verify()).containsKey("created-0");
     assertThat(listRows(StoreTable.STAGING)).as("records to write back").isNotEmpty();
+    sites.cluster.getNodes(0).forEach(node -> node.setSyncNanos(SLOW_SYNC_NANOS));
 
     runEvent(event, 1);
     probe.verify();
