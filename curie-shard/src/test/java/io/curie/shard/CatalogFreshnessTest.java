@@ -126,6 +126,17 @@ final class CatalogFreshnessTest {
   }
 
   @Test
+  void partlyAppliedRotationHasAnUnknownOutcome() {
+    site.runFor(Duration.ofSeconds(3));
+    site.maxProposalCount = site.proposalCount + 1;
+    assertThat(site.execute(site.groups.getFirst().getLeaderNode(), createRotation("next", 3600)))
+        .isInstanceOfSatisfying(
+            Response.Failure.class,
+            failure -> assertThat(failure.code()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN));
+    assertThat(site.getRouter(0).getCatalog().getCredentials().getAll()).hasSize(2);
+  }
+
+  @Test
   void retriedRevocationGetsItsFirstResult() {
     var request = new Request.Keyed("revocation", REVOCATION);
     Response first = site.execute(request, Response.Admin.class);

@@ -117,7 +117,7 @@ final class FakeGroup {
     public void write(EncodedWrite encoded, Consumer<ApplyResult> callback) {
       WriteCommand command = ((Command.Write) Command.fromBytes(encoded.toLogEntry(0))).write();
       site.proposalCount++;
-      if (!isLeader()) {
+      if (!isLeader() || site.proposalCount > site.maxProposalCount) {
         callback.accept(new ApplyResult.NotLeader());
         return;
       }

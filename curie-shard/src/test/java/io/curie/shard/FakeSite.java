@@ -78,6 +78,7 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
 
   int holdAccessCount;
   int proposalCount;
+  int maxProposalCount = Integer.MAX_VALUE;
 
   private final SiteLayout layout;
   private final Map<Address, RequestRouter> routers = new HashMap<>();

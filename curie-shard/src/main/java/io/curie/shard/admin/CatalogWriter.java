@@ -114,6 +114,18 @@ public final class CatalogWriter {
     writeFrom(0, changes, digest.hash().asLong(), onSuccess, onFailure);
   }
 
+  /** Returns the request's failure, given that of its change at {@code index}. */
+  private static Failure convertFailure(int index, Failure failure) {
+    if (failure.code() == ErrorCode.IDEMPOTENCY_KEY_REUSED) {
+      return SUPERSEDED;
+    }
+    return index > 0 && isTransient(failure)
+        ? new Failure(
+            ErrorCode.OUTCOME_UNKNOWN,
+            "the request is applied in part; repeat it: " + failure.message())
+        : failure;
+  }
+
   private void writeFrom(
       int index,
       List<CatalogChange> changes,
@@ -130,17 +142,13 @@ public final class CatalogWriter {
         result -> {
           if (result instanceof Failure failure
               && !(change.isOptional() && failure.code() == ErrorCode.PRECONDITION_FAILED)) {
-            onFailure.accept(
-                failure.code() == ErrorCode.IDEMPOTENCY_KEY_REUSED ? SUPERSEDED : failure);
+            onFailure.accept(convertFailure(index, failure));
           } else {
             writeFrom(index + 1, changes, digest, onSuccess, onFailure);
           }
         };
     if (isExpired.getAsBoolean()) {
-      onFailure.accept(
-          index == 0
-              ? CallServer.EXPIRED
-              : new Failure(ErrorCode.OUTCOME_UNKNOWN, CallServer.EXPIRED.message()));
+      onFailure.accept(convertFailure(index, CallServer.EXPIRED));
     } else if (group == null || isCompleting) {
       writes.write(SYSTEM_TABLE, change.toRequest(), onResult);
     } else {
