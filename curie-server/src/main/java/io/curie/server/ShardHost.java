@@ -100,6 +100,11 @@ final class ShardHost implements Backend {
   }
 
   @Override
+  public boolean hasCatalogExpired() {
+    return shard.hasCatalogExpired();
+  }
+
+  @Override
   public void refreshCatalog(Consumer<Boolean> callback) {
     shard.refreshCatalog(callback);
   }

@@ -307,6 +307,21 @@ final class ServerTest {
   }
 
   @Test
+  void auditsUnroutedAndOversizedRequests() throws Exception {
+    send(0, "write", "PUT", "/v1/tables/cases/records/case-1", "{}");
+    send(0, "write", "GET", "/v1/tables/cases/records/case/1", "");
+    send(0, "write", "PATCH", "/v1/tables/cases/records/case-1", " ".repeat(17 << 20));
+    Path auditDirectory = getConfig(0).dataDirectory().resolve("audit");
+    for (String result : List.of("invalid_request", "not_found", "too_large")) {
+      String event =
+          "\"write\",\"client\":\"127.0.0.1\",\"operation\":\"unparsed\",\"result\":\"" + result;
+      waitUntil(
+          result + " is audited",
+          () -> AuditLogTest.readLines(auditDirectory).toString().contains(event));
+    }
+  }
+
+  @Test
   void exportsEveryMetricThatTheAlertsAndTheDashboardUse() throws Exception {
     waitUntil(
         "the lag is known",

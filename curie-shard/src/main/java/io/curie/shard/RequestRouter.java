@@ -198,6 +198,10 @@ public final class RequestRouter {
     return catalogs.isFresh();
   }
 
+  public boolean hasCatalogExpired() {
+    return catalogs.hasExpired();
+  }
+
   /** Brings {@link #getCatalog} up to date, and tells {@code callback} whether that succeeded. */
   public void refreshCatalog(Consumer<Boolean> callback) {
     catalogs.refresh(callback);

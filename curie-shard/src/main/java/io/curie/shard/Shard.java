@@ -195,6 +195,10 @@ public final class Shard {
     return router.isCatalogFresh();
   }
 
+  public boolean hasCatalogExpired() {
+    return router.hasCatalogExpired();
+  }
+
   /** Reads the catalog again, and tells {@code callback} whether that succeeded. */
   public void refreshCatalog(Consumer<Boolean> callback) {
     router.refreshCatalog(callback);

@@ -17,6 +17,13 @@ public interface Backend {
   /** Returns whether the catalog is recent enough to authorize a request. */
   boolean isCatalogFresh();
 
+  /**
+   * Returns whether the catalog is stale because its refreshes fail, and not just until the next.
+   */
+  default boolean hasCatalogExpired() {
+    return !isCatalogFresh();
+  }
+
   /** Fetches the site's latest catalog, and tells {@code callback} whether that succeeded. */
   void refreshCatalog(Consumer<Boolean> callback);
 

@@ -132,7 +132,7 @@ public final class Gateway {
     if (refusal != null) {
       call.accept(refusal);
     } else {
-      if (audit != null && call.request instanceof Request.Bulk) {
+      if (audit != null && !call.isReadOnly()) {
         audit.startWrite(call, () -> call.createEvents(null));
       }
       loop.runGuarded(() -> backend.submit(request, new ClientCallback(call, session::isClosed)));
@@ -174,7 +174,7 @@ public final class Gateway {
   }
 
   public boolean isReady() {
-    return !isStopping && backend.isReady() && backend.isCatalogFresh() && !backend.isSlow();
+    return !isStopping && backend.isReady() && !backend.hasCatalogExpired() && !backend.isSlow();
   }
 
   /** Refuses further requests, and returns whether all earlier ones have their response. */
@@ -266,7 +266,7 @@ public final class Gateway {
       activeRequestCount--;
       metrics.recordDuration(operation, loop.getMonotonicNanos() - startNanos);
       if (audit != null) {
-        if (request instanceof Request.Bulk) {
+        if (!isReadOnly()) {
           audit.endWrite(this);
         }
         if (isAudited(response)) {

@@ -287,6 +287,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
       if (HttpUtil.is100ContinueExpected(head)) {
         Failure refusal = body.getRefusal();
         if (refusal != null) {
+          auditRefusal(refusal.code());
           sendAndClose(createReply(refusal));
           return;
         }
@@ -320,9 +321,17 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
             .serve(head.method(), target.path())
             .whenCompleteAsync(this::sendPage, channel.eventLoop());
       } else if (refusal != null || caller == null) {
-        respond(refusal == null ? NO_TOKEN : refusal);
+        Failure failure = refusal == null ? NO_TOKEN : refusal;
+        auditRefusal(failure.code());
+        respond(failure);
       } else {
         serve(caller);
+      }
+    }
+
+    private void auditRefusal(ErrorCode error) {
+      if (caller != null && error != ErrorCode.OVERLOADED) {
+        gateway.auditInvalidRequest(caller, error);
       }
     }
 
@@ -330,7 +339,9 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
       List<String> path = target.splitPath();
       Route route = Routes.findRoute(head.method(), path);
       if (route == null) {
-        send(HttpReplies.createUnrouted(Routes.getAllowedMethods(path)));
+        List<String> allowedMethods = Routes.getAllowedMethods(path);
+        auditRefusal(allowedMethods.isEmpty() ? ErrorCode.NOT_FOUND : ErrorCode.INVALID_REQUEST);
+        send(HttpReplies.createUnrouted(allowedMethods));
         return;
       }
       // From here the memory stays reserved until the response, even if the client disconnects.
@@ -367,7 +378,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
             parsed.request(),
             response -> respond(arguments.completeResponse(response)));
       } catch (CurieException e) {
-        gateway.auditInvalidRequest(authenticatedCaller, e.getCode());
+        auditRefusal(e.getCode());
         respond(Failure.of(e));
       }
     }

@@ -42,6 +42,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class GatewayTest implements Backend {
   private static final Response PAGE = new Response.KeyPage(List.of("case-17"), null);
@@ -265,11 +266,12 @@ final class GatewayTest implements Backend {
         .contains("case-17", returnedKey);
   }
 
-  @Test
-  void auditsWriteThatIsStillRunning() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void auditsWriteThatIsStillRunning(boolean isBulk) throws IOException {
     var write =
         new Request.UpdateRecord("cases", "case-17", Update.builder().set("a", 1).build(), null);
-    startRequest(new Request.Bulk("cases", List.of(write), null));
+    startRequest(isBulk ? new Request.Bulk("cases", List.of(write), null) : write);
     assertThat(readAuditLog())
         .singleElement()
         .asString()

@@ -199,7 +199,10 @@ public final class CatalogService {
    * shard of the site uses them, and no other serves with a copy without them.
    */
   void applyChanges(List<CatalogChange> changes, Consumer<Response> callback) {
-    writer.writeChanges(changes, () -> syncAndRespond(callback), callback);
+    boolean restrictsOtherSites =
+        siteClient.environment().cluster().sites().size() > 1
+            && changes.stream().anyMatch(change -> change.restricts(catalogs.get()));
+    writer.writeChanges(changes, () -> syncAndRespond(restrictsOtherSites, callback), callback);
   }
 
   /** Applies the {@code changes} of an administrative operation that returns {@code result}. */
@@ -223,10 +226,16 @@ public final class CatalogService {
   }
 
   private void syncAndRespond(Consumer<Response> callback) {
-    syncAllShards(/* awaitsBuild= */ true, (_, isComplete) -> publishCatalog(isComplete, callback));
+    syncAndRespond(/* restrictsOtherSites= */ false, callback);
   }
 
-  /** Unless {@code isSynced}, it also waits until the silent shards' copies have expired. */
+  private void syncAndRespond(boolean restrictsOtherSites, Consumer<Response> callback) {
+    syncAllShards(
+        /* awaitsBuild= */ true,
+        (_, isComplete) -> publishCatalog(isComplete && !restrictsOtherSites, callback));
+  }
+
+  /** Unless {@code isSynced}, it also waits until the other shards' copies have expired. */
   private void publishCatalog(boolean isSynced, Consumer<Response> callback) {
     catalogs.refresh(
         isCurrent -> {

@@ -26,8 +26,8 @@ import java.util.function.Consumer;
  * the first log entry on.
  *
  * <p>Requests may use the copy only while it is fresh. A read of the system table makes it fresh
- * for {@link #MAX_AGE}. A shard that cannot read that table takes the newest copy of the {@link
- * CatalogQuorum} instead, which has every acknowledged change.
+ * for {@link #MAX_AGE}, within a {@link RemoteWriteWindow}. A shard that cannot read that table
+ * takes the newest copy of the {@link CatalogQuorum} instead, which has every acknowledged change.
  */
 public final class CatalogCache {
   public static final int SYSTEM_PARTITION = 0;
@@ -53,6 +53,7 @@ public final class CatalogCache {
   private final Store store;
   private final IndexBuilder indexBuilder;
   private final CatalogQuorum quorum;
+  private final RemoteWriteWindow remoteWindow;
   private final Consumer<Runnable> checkpointRequester;
 
   private Catalog catalog;
@@ -79,6 +80,7 @@ public final class CatalogCache {
       Consumer<Runnable> checkpointRequester,
       IndexBuilder indexBuilder) {
     quorum = new CatalogQuorum(siteClient, directory, epochs);
+    remoteWindow = new RemoteWriteWindow(epochs);
     this.checkpointRequester = checkpointRequester;
     this.siteClient = siteClient;
     this.directory = directory;
@@ -112,7 +114,12 @@ public final class CatalogCache {
 
   /** Returns whether requests may use {@link #get} without a {@link #refresh}. */
   public boolean isFresh() {
-    return !siteClient.hasPassed(expiryNanos);
+    return !hasExpired() && !remoteWindow.isExceeded();
+  }
+
+  /** Returns whether no refresh has succeeded for {@link #MAX_AGE}. */
+  public boolean hasExpired() {
+    return siteClient.hasPassed(expiryNanos);
   }
 
   private void extendIfOverdue() {
@@ -123,12 +130,14 @@ public final class CatalogCache {
     }
     isReadingQuorum = true;
     long newExpiryNanos = siteClient.getDeadlineNanos(MAX_AGE);
+    Runnable advanceWindow = remoteWindow.prepareAdvance();
     quorum.readCopies(
         checkedVersion,
         this::installIfNewer,
         hasMajority -> {
           isReadingQuorum = false;
           if (hasMajority) {
+            advanceWindow.run();
             expiryNanos = Math.max(expiryNanos, newExpiryNanos);
           }
         });
@@ -194,6 +203,7 @@ public final class CatalogCache {
     List<Consumer<Boolean>> batch = waiters;
     waiters = new ArrayList<>();
     long newExpiryNanos = siteClient.getDeadlineNanos(MAX_AGE);
+    Runnable advanceWindow = remoteWindow.prepareAdvance();
     CatalogCopy known = stored;
     Scatter.start(
         siteClient,
@@ -208,6 +218,7 @@ public final class CatalogCache {
             updateCopy(new CatalogCopy(reply.version(), definitions));
           }
           expiryNanos = Math.max(expiryNanos, newExpiryNanos);
+          advanceWindow.run();
           finishRefresh(batch, true);
         },
         _ -> finishRefresh(batch, false));

@@ -1,0 +1,68 @@
+package io.curie.shard.catalog.cache;
+
+import io.curie.control.api.Epoch;
+import io.curie.control.api.EpochService;
+import io.curie.crdt.Actor;
+import io.curie.crdt.VersionVector;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the writes of other sites that a shard may show with one copy of the catalog. An origin
+ * acknowledges a restriction only after {@link CatalogCache#MAX_AGE}, so later writes are outside
+ * the window of each copy that lacks it.
+ */
+final class RemoteWriteWindow {
+  /** Between the refresh period and {@link CatalogCache#MAX_AGE}. */
+  private static final long WINDOW_MILLIS = 1500;
+
+  private final EpochService epochs;
+
+  /** The copy has the definitions of this epoch. */
+  private @Nullable Epoch checkedEpoch;
+
+  /** The number of the epoch that {@link #isExceeded} describes. */
+  private long comparedNumber;
+
+  private boolean isExceeded;
+
+  RemoteWriteWindow(EpochService epochs) {
+    this.epochs = epochs;
+  }
+
+  boolean isExceeded() {
+    Epoch latest = epochs.getLatestEpoch();
+    if (latest != null && latest.number() != comparedNumber) {
+      compareEpoch(latest);
+    }
+    return isExceeded;
+  }
+
+  /** Returns the task to run if the read of the catalog that starts now succeeds. */
+  Runnable prepareAdvance() {
+    Epoch startEpoch = epochs.getLatestEpoch();
+    return () -> {
+      checkedEpoch = startEpoch;
+      comparedNumber = 0;
+    };
+  }
+
+  private void compareEpoch(Epoch epoch) {
+    comparedNumber = epoch.number();
+    VersionVector vector = epoch.vector();
+    VersionVector checked = checkedEpoch == null ? VersionVector.EMPTY : checkedEpoch.vector();
+    isExceeded = false;
+    for (int index = 0; index < vector.size(); index++) {
+      int actor = vector.getActor(index);
+      if (actor != epoch.actor() && vector.getCounter(index) > checked.get(actor)) {
+        long spanMillis = getAsOfMillis(epoch, actor) - getAsOfMillis(checkedEpoch, actor);
+        // If the time stands still, the span of the new writes is unknown.
+        isExceeded |= spanMillis <= 0 || spanMillis > WINDOW_MILLIS;
+      }
+    }
+  }
+
+  private static long getAsOfMillis(@Nullable Epoch epoch, int actor) {
+    int site = Actor.getSite(actor);
+    return epoch == null || site >= epoch.asOfMillis().size() ? 0 : epoch.asOfMillis().get(site);
+  }
+}
