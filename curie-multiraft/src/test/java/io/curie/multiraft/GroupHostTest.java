@@ -355,7 +355,18 @@ final class GroupHostTest {
 
   /** The first node talks to one process of the second, and the third node to the other. */
   @ParameterizedTest(name = "connectedMillis={0} clockOffsetMillis={1}")
-  @CsvSource({"0, -50", "0, 50", "1500, -50", "1500, 50", "7000, -50", "7000, 50"})
+  @CsvSource({
+    "0, -50",
+    "0, 50",
+    "20, -50",
+    "20, 50",
+    "200, -50",
+    "200, 50",
+    "1500, -50",
+    "1500, 50",
+    "7000, -50",
+    "7000, 50"
+  })
   void twoProcessesOfOneNodeFormOneMajority(int connectedMillis, int clockOffsetMillis) {
     first.runNow(() -> first.getGroup(GROUP).transferLeadership(third.id));
     cluster.runUntil(100, third.getGroup(GROUP)::isLeader);
