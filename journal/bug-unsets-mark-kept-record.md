@@ -4,8 +4,10 @@
 - **Symptom:** Two sites each unset one of a kept record's two fields. After the merge it was `deleted_concurrently`, although nobody had deleted it again.
 - **Cause:** A kept record without fields counts as deleted, because a [first delete](bug-keep-hides-concurrent-delete.md) leaves no other trace. Only an edit
   that removed the last field in its own site said otherwise.
-- **Fix:** An edit of a marked or kept record that only removes values leaves a tombstone of its own kind, which replaces its predecessors. With one, an empty
-  record stays unmarked. It is invisible, and is pruned with the record.
+- **Fix:** A `keep` stores the hashes of the entries that it leaves. So does an edit of a marked or kept record that only removes values, in an invisible tombstone
+  that replaces its predecessors. An empty record is marked only if all of them left a common entry, which a delete must then have removed.
+- **Failed attempt:** In commit 2c600c56, any such tombstone left an empty record unmarked. An independent tester showed that an `unset` then hid a delete.
 - **Rejected:** A new confirmation with each such edit would survive a concurrent delete as an empty record.
-- **Cost:** About 25 bytes per such record, in format version 3. After such an edit, a second first delete that takes the remaining fields no longer marks the record.
-- **Tests:** `KeepTest.concurrentUnsetsOfAKeptRecordDoNotMarkIt`, `unsetOfAMarkedRecordDoesNotVoidAConcurrentKeep`, and `LiveValuesModel.checkMark`.
+- **Cost:** 8 bytes per entry for the `keep` and for the last such edit, in format version 3. Each stores at most 64 hashes, so concurrent removals from a larger record can
+  still hide a second first delete.
+- **Tests:** `KeepTest.concurrentUnsetsOfAKeptRecordDoNotMarkIt`, `secondFirstDeleteMarksAKeptRecordThatItEmptiesAfterAnUnset`, `unsetOfAMarkedRecordDoesNotVoidAConcurrentKeep`, and `LiveValuesModel.checkMark`.

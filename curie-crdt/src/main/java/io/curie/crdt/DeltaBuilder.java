@@ -11,6 +11,7 @@ import io.curie.protocol.Value;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -324,7 +325,7 @@ final class DeltaBuilder {
   /** Adds a tombstone that replaces the record's present ones. */
   void addTombstone() {
     clearTombstones(record.getFrontier());
-    addFloor(Existence.createTombstone(stamp, /* isFromDelete= */ true));
+    addFloor(Existence.createTombstone(stamp, /* remaining= */ null));
   }
 
   /** Returns whether this edit and concurrent ones may together leave a kept record no field. */
@@ -345,7 +346,31 @@ final class DeltaBuilder {
         clearedPrefixes.add(tombstone.copyPrefix(tombstone.keyLength()));
       }
     }
-    addFloor(Existence.createTombstone(stamp, /* isFromDelete= */ false));
+    addFloor(Existence.createTombstone(stamp, listRemainingEntries()));
+  }
+
+  /**
+   * Returns the first {@link Existence#MAX_HASH_COUNT} values that no edit so far removes or
+   * discards.
+   */
+  List<Entry> listRemainingEntries() {
+    Set<EntryId> removedIds =
+        removed.stream().map(EntryId::of).collect(Collectors.toCollection(HashSet::new));
+    for (Entry resolution : Entries.filter(added, Entry::isResolution)) {
+      Resolution.of(resolution)
+          .selectDiscarded(reader.list(resolution.copyPrefix(resolution.pathLength())))
+          .forEach(entry -> removedIds.add(EntryId.of(entry)));
+    }
+    List<Entry> remaining = new ArrayList<>();
+    reader.scan(
+        EntryKey.ROOT_PATH,
+        entry -> {
+          if (entry.getDataSize() > 0 && !removedIds.contains(EntryId.of(entry))) {
+            remaining.add(entry);
+          }
+          return remaining.size() < Existence.MAX_HASH_COUNT;
+        });
+    return remaining;
   }
 
   /** Removes the observed resolutions of a field that is replaced, with what they suppress. */

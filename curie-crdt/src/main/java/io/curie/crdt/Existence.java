@@ -1,9 +1,12 @@
 package io.curie.crdt;
 
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The kinds of a record's existence entries, which with its tombstones decide whether it is marked
@@ -15,16 +18,16 @@ import java.util.Set;
  * confirmations until a {@code keep} removes it. A tombstone is stored as an orphan floor of the
  * root, which no read or digest includes.
  *
- * <p>An edit of such a record that only removes values leaves a tombstone too, with another amount.
- * It voids nothing, and shows that the record may have lost its last field without a delete.
+ * <p>A first delete shows only in that a kept record has lost all its fields, which edits can do
+ * too. So a keep, and each edit of such a record that only removes values, stores the hashes of the
+ * entries that it leaves. The edit does so in a tombstone that voids nothing. An entry that all of
+ * them left was deleted.
  */
 enum Existence {
   /** Before format version 3, also written by some keeps. */
   CREATION,
 
-  /**
-   * Void while the record has no field and no tombstone of an edit, which reveals a first delete.
-   */
+  /** Void while the record has no field, unless edits have removed them. */
   FIELD_CONFIRMATION,
 
   CONFIRMATION,
@@ -33,6 +36,9 @@ enum Existence {
   PRESENCE;
 
   static final byte[] TOMBSTONE_PREFIX = {EntryKey.COUNTER};
+
+  /** A keep or an edit stores the hashes of this many entries at most, the first in key order. */
+  static final int MAX_HASH_COUNT = 64;
 
   private static final Existence[] VALUES = values();
 
@@ -44,6 +50,25 @@ enum Existence {
   @SuppressWarnings("EnumOrdinal") // The ordinal is the stored value.
   byte[] toValue() {
     return this == CREATION ? DeltaBuilder.NO_VALUE : new byte[] {(byte) ordinal()};
+  }
+
+  /** Returns the value of a {@link #FIELD_CONFIRMATION}. Without hashes, it confirms any entry. */
+  static byte[] confirmEntries(List<Entry> remaining) {
+    byte[] value = FIELD_CONFIRMATION.toValue();
+    return remaining.size() < MAX_HASH_COUNT ? appendHashes(value, remaining) : value;
+  }
+
+  /** A hash omits the actor, which a rejoin can change, and the stamp of a total. */
+  private static byte[] appendHashes(byte[] prefix, List<Entry> entries) {
+    var writer = new ByteWriter().writeRaw(prefix).writeVarInt(entries.size());
+    for (Entry entry : entries) {
+      long stampHash = Summary.mixBits(entry.stamp().timestampMillis()) + entry.getDot().sequence();
+      writer.writeLong(
+          entry.isTotal()
+              ? ContentDigest.hashBytes(entry.bytes(), entry.offset(), entry.keyLength())
+              : Summary.hashId(Actor.getSite(entry.getDot().actor()), stampHash, entry.ordinal()));
+    }
+    return writer.toByteArray();
   }
 
   static Set<Existence> listKinds(EntryReader entries) {
@@ -62,10 +87,34 @@ enum Existence {
     boolean isConfirmed =
         kinds.contains(CONFIRMATION)
             || (kinds.contains(FIELD_CONFIRMATION)
-                && (!tombstones.isEmpty()
-                    || entries.scan(EntryKey.EXISTENCE_KEY, entry -> entry.pathLength() == 0)
-                        != null));
+                && (entries.scan(EntryKey.EXISTENCE_KEY, entry -> entry.pathLength() == 0) != null
+                    || entries.list(EntryKey.EXISTENCE_KEY).stream()
+                        .anyMatch(
+                            entry ->
+                                of(entry) == FIELD_CONFIRMATION
+                                    && isEmptiedByEdits(entry, tombstones))));
     return !isConfirmed || tombstones.stream().anyMatch(Existence::isFromDelete);
+  }
+
+  /** Returns whether no entry remained after both {@code confirmation} and all edits. */
+  private static boolean isEmptiedByEdits(Entry confirmation, List<Entry> tombstones) {
+    List<List<Long>> hashLists = new ArrayList<>();
+    for (Entry tombstone : Entries.filter(tombstones, each -> !isFromDelete(each))) {
+      hashLists.add(readHashes(new ByteReader(Counters.getAmount(tombstone).toByteArray())));
+    }
+    if (hashLists.isEmpty()) {
+      return false;
+    }
+    if (confirmation.valueLength() > 1) {
+      hashLists.add(readHashes(confirmation.readValue()));
+    }
+    return hashLists.getFirst().stream()
+        .noneMatch(hash -> hashLists.stream().allMatch(hashes -> hashes.contains(hash)));
+  }
+
+  private static List<Long> readHashes(ByteReader value) {
+    value.skip(1);
+    return value.readList(ByteReader::readLong);
   }
 
   /** Returns whether a tombstone can matter to a present record, or to a {@code keep} of it. */
@@ -80,10 +129,13 @@ enum Existence {
     return Counters.getAmount(tombstone).signum() == 0;
   }
 
-  static Entry createTombstone(Stamp stamp, boolean isFromDelete) {
+  /**
+   * Returns the tombstone of an edit that leaves {@code remaining}, or of a delete if that is null.
+   */
+  static Entry createTombstone(Stamp stamp, @Nullable List<Entry> remaining) {
     byte[] totalKey = Counters.createTotalKey(EntryKey.ROOT_PATH, stamp.dot());
-    return Counters.createFloor(
-        Entry.of(totalKey, new byte[] {(byte) (isFromDelete ? 0 : 1)}, stamp));
+    byte[] amount = remaining == null ? new byte[] {0} : appendHashes(new byte[] {1}, remaining);
+    return Counters.createFloor(Entry.of(totalKey, amount, stamp));
   }
 
   static List<Entry> listTombstones(EntryReader entries) {

@@ -216,8 +216,12 @@ final class MutationEvaluator {
     if (isMarked && keep) {
       delta.clearTombstones(sequences);
       boolean confirmsFields = protection != Protection.NONE && delta.getResultDataSize() > 0;
-      writeExistenceEntry(
-          confirmsFields ? Existence.FIELD_CONFIRMATION : Existence.CONFIRMATION, kinds);
+      delta.clearExistence(kinds);
+      delta.add(
+          EntryKey.EXISTENCE_KEY,
+          confirmsFields
+              ? Existence.confirmEntries(delta.listRemainingEntries())
+              : Existence.CONFIRMATION.toValue());
     } else if (isMarked) {
       if (needsFields && delta.getAddedCount() > 0 && delta.getResultDataSize() > 0) {
         // A new field must not make a void confirmation valid again.

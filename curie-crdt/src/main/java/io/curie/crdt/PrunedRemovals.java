@@ -30,7 +30,7 @@ public record PrunedRemovals(RecordDiff diff, CrdtRecord existing, Dot dot) {
     if (existing.isEmpty()
         && diff.getNewEntries().stream()
             .anyMatch(entry -> isConfirmation(entry) && isFromRetiredSite.test(entry.getDot()))) {
-      added.add(Existence.createTombstone(new Stamp(dot, 0), /* isFromDelete= */ true));
+      added.add(Existence.createTombstone(new Stamp(dot, 0), /* remaining= */ null));
     }
     if (added.isEmpty()) {
       return diff;

@@ -5,9 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.curie.crdt.Mutation.Protection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A keep lifts the mark only of the deletes that its read saw. */
@@ -129,6 +135,63 @@ final class KeepTest {
     other.save(builder().unset("phone"), other.getContext());
     site.join(other);
     assertThat(site.read().deletedConcurrently()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1000})
+  void secondFirstDeleteMarksAKeptRecordThatItEmptiesAfterAnUnset(int elementCount) {
+    site.update(builder());
+    ReadContext context = site.getContext();
+    site.update(
+        builder()
+            .set("name", "Ann")
+            .add("symptoms", IntStream.range(0, elementCount).boxed().toArray()));
+    var other = new Replica(1);
+    other.join(site);
+    other.write(Mutation.DELETE, null);
+    site.write(Mutation.DELETE, context);
+    site.save(builder().keep(true), site.getContext());
+
+    for (String name : List.of("name", "symptoms")) {
+      Replica edited = site.copy();
+      edited.save(builder().unset(name), edited.getContext());
+      edited.join(other);
+      assertThat(edited.read().deletedConcurrently()).isTrue();
+    }
+  }
+
+  @Test
+  void emptyKeptRecordIsMarkedExactlyIfEditsLeftAFieldToADelete() {
+    Seeds.runEach(
+        300,
+        seed -> {
+          var random = new Random(seed * 0x9E3779B97F4A7C15L);
+          Replica[] sites = {new Replica(0), new Replica(1), new Replica(2)};
+          sites[0].update(builder());
+          ReadContext creation = sites[0].getContext();
+          sites[0].update(builder().set("f0", 0).add("f1", 1).increment("f2", 2));
+          var deleter = new Replica(3);
+          deleter.join(sites[0]);
+          deleter.write(Mutation.DELETE, null);
+          sites[0].write(Mutation.DELETE, creation);
+          Replica.converge(sites);
+          Set<String> unsetNames = new HashSet<>();
+          int keepStep = random.nextInt(3);
+          for (int step = 0; step < 4; step++) {
+            if (step == keepStep) {
+              sites[0].save(builder().keep(true), sites[0].getContext());
+            }
+            Replica editor = sites[random.nextInt(sites.length)];
+            editor.join(sites[random.nextInt(sites.length)]);
+            String name = "f" + random.nextInt(3);
+            unsetNames.add(name);
+            editor.update(builder().unset(name));
+          }
+
+          Replica.converge(sites[0], sites[1], sites[2], deleter);
+
+          assertThat(deleter.read().deletedConcurrently()).isEqualTo(unsetNames.size() < 3);
+        });
   }
 
   @Test
