@@ -53,12 +53,7 @@ public interface Partition {
    * Replicates and applies {@code command} if this replica is the leader. It refuses a write that a
    * backlog keeps out of the log for {@code maxQueueNanos}.
    */
-  default void write(EncodedWrite command, long maxQueueNanos, Consumer<ApplyResult> callback) {
-    write(command, callback);
-  }
-
-  /** As above, without that bound. */
-  void write(EncodedWrite command, Consumer<ApplyResult> callback);
+  void write(EncodedWrite command, long maxQueueNanos, Consumer<ApplyResult> callback);
 
   /**
    * Waits until this replica, leader or follower, holds every change to {@code key} that was

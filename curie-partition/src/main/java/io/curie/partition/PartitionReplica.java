@@ -9,6 +9,7 @@ import io.curie.crdt.VersionVector;
 import io.curie.multiraft.Group;
 import io.curie.multiraft.SnapshotSource;
 import io.curie.multiraft.StateMachine;
+import io.curie.partition.catchup.BackupPage;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.catchup.CatchUpSource;
 import io.curie.partition.catchup.PinnedState;
@@ -20,6 +21,7 @@ import io.curie.partition.leader.WriteHolds;
 import io.curie.partition.scrub.ReplicaScrub;
 import io.curie.partition.state.ApplyResult;
 import io.curie.partition.state.Command;
+import io.curie.partition.state.DeferredMerges;
 import io.curie.partition.state.DetachedWrites;
 import io.curie.partition.state.EncodedWrite;
 import io.curie.partition.state.PartitionSnapshot;
@@ -62,6 +64,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
   private PartitionState state;
   private final SalvagedRemovals salvagedRemovals = new SalvagedRemovals();
   private final DetachedWrites detachedWrites = new DetachedWrites();
+  private final DeferredMerges deferredMerges = new DeferredMerges();
   private ReadGate readGate;
   private @Nullable PartitionLeader leader;
 
@@ -106,6 +109,17 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
 
   DetachedWrites getDetachedWrites() {
     return detachedWrites;
+  }
+
+  /** A later pin or catch-up would need all merges. On a full disk, they would never end. */
+  boolean shouldMergeBeforeStop() {
+    return isIntact()
+        && state.hasUnloadedDeltas()
+        && (group.hasDiskSpace() || state.isBetweenEpochs());
+  }
+
+  BackupPage readSalvagePage(@Nullable RecordKey after) {
+    return deferredMerges.readPage(state, after);
   }
 
   ReplicaScrub getScrub() {
@@ -196,6 +210,9 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
     if (isInReplacedSuffix) {
       return Optional.empty();
     }
+    if (!group.hasState()) {
+      DeferredMerges.prepareCommand(state, command);
+    }
     ApplyResult result = null;
     switch (command) {
       case Command.Advance _ -> {
@@ -249,7 +266,11 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
 
   @Override
   public void continueCommand(BooleanSupplier hasTime) {
-    runPart(() -> state.continueCommand(hasTime));
+    if (group.hasState()) {
+      runPart(() -> state.continueCommand(hasTime));
+    } else {
+      DeferredMerges.finishCommand(state);
+    }
   }
 
   @Override
@@ -261,7 +282,11 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
   /** Runs {@code part}, which returns the number of deltas that it has merged. */
   private void runPart(IntSupplier part) {
     long startNanos = getNowNanos();
+    boolean wasListing = state.isListingKeys();
     int deltaCount = part.getAsInt();
+    if (wasListing && !state.isListingKeys()) {
+      releaseReads.run();
+    }
     if (leader != null && deltaCount > 0) {
       leader.recordMerge(deltaCount, getNowNanos() - startNanos);
     }
@@ -366,12 +391,10 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
 
   @Override
   public boolean isScannable() {
-    return isIntact() && !state.getRows().hasUnjoinedRows() && !state.hasPartlyMergedKey();
-  }
-
-  @Override
-  public void write(EncodedWrite command, Consumer<ApplyResult> callback) {
-    write(command, Long.MAX_VALUE / 2, callback);
+    return isIntact()
+        && !state.getRows().hasUnjoinedRows()
+        && !state.hasPartlyMergedKey()
+        && !state.isListingKeys();
   }
 
   @Override

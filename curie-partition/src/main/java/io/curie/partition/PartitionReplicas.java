@@ -152,8 +152,7 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
 
   @Override
   public boolean isMergingLargeAdmission() {
-    return replicas.values().stream()
-        .anyMatch(replica -> replica.isIntact() && replica.getState().hasUnloadedDeltas());
+    return replicas.values().stream().anyMatch(PartitionReplica::shouldMergeBeforeStop);
   }
 
   @Override
@@ -183,10 +182,7 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
     }
     return isDetached
         ? replica.getDetachedWrites().readPage(after)
-        : BackupPage.readVisible(
-            replica.getState().getRows(),
-            replica.getState().getDeltas().getAppliedSequences(),
-            after);
+        : replica.readSalvagePage(after);
   }
 
   @Override

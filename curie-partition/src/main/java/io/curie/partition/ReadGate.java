@@ -91,6 +91,7 @@ final class ReadGate {
    */
   private boolean includesEpoch(long minEpoch) {
     if (minEpoch >= Partition.CURRENT_RECORDS
+        || state.isListingKeys()
         || state.getRows().getPhase() == StagedRows.Phase.STAGED) {
       return false;
     }
@@ -217,6 +218,7 @@ final class ReadGate {
     /** A read of records merges their keys itself, if the order of merges is free. */
     private boolean isBehind() {
       return lacksAdmission()
+          || state.isListingKeys()
           || (state.hasUnfinishedCommand()
               && (requiredEpochNumber > previousEpochNumber || state.isBetweenEpochs())
               && (readsPostings()

@@ -114,7 +114,7 @@ final class FakeGroup {
     }
 
     @Override
-    public void write(EncodedWrite encoded, Consumer<ApplyResult> callback) {
+    public void write(EncodedWrite encoded, long maxQueueNanos, Consumer<ApplyResult> callback) {
       WriteCommand command = ((Command.Write) Command.fromBytes(encoded.toLogEntry(0))).write();
       site.proposalCount++;
       if (!isLeader() || site.proposalCount > site.maxProposalCount) {

@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class LargeAdmissionTest {
   private static final int KEY_COUNT = 3000;
@@ -49,7 +48,6 @@ final class LargeAdmissionTest {
   }
 
   @Test
-  @ExpectedToFail("a stopped replica merges the admissions that it had not started in memory")
   void salvageKeepsAnUnappliedAdmissionOutOfTheHeap() {
     verifySalvageOnceMerging(1);
   }

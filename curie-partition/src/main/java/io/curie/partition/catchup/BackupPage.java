@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,16 +43,18 @@ public record BackupPage(
     return record.getDigest() ^ Arrays.hashCode(key.toBytes());
   }
 
-  /** Reads the records that follow {@code after}, joined with any admitted {@code stagedRows}. */
+  /**
+   * Reads the records of the next {@code keys}: all of them, or at least {@link #MAX_ROW_COUNT}.
+   */
   public static BackupPage readVisible(
-      StagedRowsView stagedRows, VersionVector sequences, @Nullable RecordKey after) {
-    Iterator<RecordKey> remainingKeys = stagedRows.listKeys(after, MAX_ROW_COUNT).iterator();
+      List<RecordKey> keys, Function<RecordKey, CrdtRecord> reader, VersionVector sequences) {
+    Iterator<RecordKey> remainingKeys = keys.iterator();
     return read(
         sequences,
         VersionVector.EMPTY,
         () -> {
           RecordKey key = remainingKeys.hasNext() ? remainingKeys.next() : null;
-          return key == null ? null : new KeyedRecord(key, stagedRows.read(key));
+          return key == null ? null : new KeyedRecord(key, reader.apply(key));
         });
   }
 

@@ -28,6 +28,9 @@ public final class ChangeIndex {
   /** The backlog for connected sites, as a multiple of the bound for sites that are cut off. */
   private static final int CONNECTED_BACKLOG_FACTOR = 128;
 
+  /** One pruning indexes at most this many deltas of an actor; the next ones continue. */
+  private static final int MAX_PRUNED_DELTA_COUNT = 16_384;
+
   /**
    * Bounds the scan for one chunk of a catch-up, which occupies a thread that clients' reads need.
    */
@@ -102,15 +105,17 @@ public final class ChangeIndex {
    */
   public void prune(VersionVector acknowledged, VersionVector delivered) {
     raiseHorizon(acknowledged);
-    VersionVector overflow = deltas.findBacklogBoundary(tuning.backlogBytes());
+    VersionVector limit = findIndexingLimit();
+    VersionVector overflow = deltas.findBacklogBoundary(tuning.backlogBytes()).min(limit);
     indexBacklog(overflow);
     VersionVector connectedOverflow =
         deltas.findBacklogBoundary(CONNECTED_BACKLOG_FACTOR * tuning.backlogBytes());
-    VersionVector truncation = overflow.min(delivered).max(connectedOverflow).max(acknowledged);
+    VersionVector truncation =
+        overflow.min(delivered).max(connectedOverflow).min(limit).max(acknowledged);
     if (!acknowledged.covers(truncation)) {
       // A catch-up will follow. Its pin would otherwise index the backlog of all partitions at
       // once.
-      indexWholeBacklog();
+      indexBacklog(limit);
     }
     deltas.truncate(truncation);
     isDropped &= !acknowledged.covers(horizon);
@@ -118,6 +123,14 @@ public final class ChangeIndex {
       isDropped = true;
       raiseHorizon(newestChange);
     }
+  }
+
+  private VersionVector findIndexingLimit() {
+    VersionVector limit = indexedSequences.max(horizon);
+    for (int actor : deltas.getActors()) {
+      limit = limit.with(actor, limit.get(actor) + MAX_PRUNED_DELTA_COUNT);
+    }
+    return limit.min(deltas.getAppliedSequences());
   }
 
   /** Drops the backlog that {@code sequences} covers, and keeps only its keys. */

@@ -1,9 +1,11 @@
 package io.curie.partition.state;
 
 import com.google.common.collect.Iterators;
+import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Delta;
 import io.curie.crdt.Dot;
 import io.curie.crdt.RecordKey;
+import io.curie.crdt.VersionVector;
 import io.curie.partition.stream.DeltaLog;
 import io.curie.partition.stream.StreamEntry.Header;
 import io.curie.protocol.ByteReader;
@@ -22,7 +24,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,36 +47,100 @@ final class AdmittedDeltas {
   private final Map<Integer, UnloadedDeltas> unloadedByActor = new TreeMap<>();
   private final DeltaLog log;
 
+  private final long partBytes;
+  private final Supplier<KeyListing.Listener> listener;
+  private @Nullable KeyListing listing;
   private @Nullable Runnable deferredPruning;
 
-  AdmittedDeltas(DeltaLog log, BiConsumer<RecordKey, List<Delta>> merger) {
+  AdmittedDeltas(
+      DeltaLog log,
+      long partBytes,
+      Supplier<KeyListing.Listener> listener,
+      BiConsumer<RecordKey, List<Delta>> merger) {
     this.log = log;
+    this.partBytes = partBytes;
+    this.listener = listener;
     this.merger = merger;
   }
 
   /**
-   * Adds {@code entries}, which are in causal order, and loads them if they have at most {@code
-   * maxLoadedBytes}.
+   * Admits the staged deltas that {@code epochs} covers. If they have at most {@code
+   * maxLoadedBytes}, it lists and loads them all. Otherwise it lists their first part.
    */
-  void addAll(List<Header> entries, long maxLoadedBytes) {
-    if (entries.stream().mapToLong(Header::sizeBytes).sum() <= maxLoadedBytes) {
+  void admitDeltas(VersionVector epochs, long maxLoadedBytes) {
+    VersionVector after = log.getAppliedSequences();
+    log.admit(epochs);
+    VersionVector through = log.getAppliedSequences();
+    if (after.covers(through)) {
+      return;
+    }
+    Iterator<Header> headers = log.readHeaders(after, through);
+    List<Header> entries = new ArrayList<>();
+    long sizeBytes = 0;
+    while (sizeBytes <= maxLoadedBytes && headers.hasNext()) {
+      entries.add(headers.next());
+      sizeBytes += entries.getLast().sizeBytes();
+    }
+    listing = new KeyListing(after, through, Iterators.concat(entries.iterator(), headers));
+    if (sizeBytes <= maxLoadedBytes && !hasUnloadedDeltas()) {
       for (Header entry : entries) {
         deltasByKey
             .computeIfAbsent(entry.key(), _ -> new ArrayList<>(1))
             .add(log.readDelta(entry.dot()));
       }
-      return;
+      listPart(Long.MAX_VALUE);
+    } else {
+      log.getActors().forEach(actor -> addUnloaded(actor, after.get(actor), through.get(actor)));
+      listPart(partBytes);
     }
+  }
 
-    entries.stream()
-        .map(Header::dot)
-        .collect(Collectors.groupingBy(Dot::actor, Collectors.summarizingLong(Dot::sequence)))
-        .forEach(
-            (actor, sequences) ->
-                unloadedByActor.put(
-                    actor,
-                    new UnloadedDeltas(
-                        log, new Dot(actor, sequences.getMin()), (int) sequences.getCount())));
+  private void addUnloaded(int actor, long previousSequence, long lastSequence) {
+    int deltaCount = Math.toIntExact(lastSequence - previousSequence);
+    if (deltaCount > 0) {
+      unloadedByActor.compute(
+          actor,
+          (_, earlier) ->
+              earlier == null
+                  ? new UnloadedDeltas(log, new Dot(actor, previousSequence + 1), deltaCount)
+                  : earlier.withDeltas(previousSequence + 1, deltaCount));
+    }
+  }
+
+  /** Returns whether some keys are unknown yet, so that any merge would first read them all. */
+  boolean isListingKeys() {
+    return listing != null
+        || (hasUnloadedDeltas()
+            && !unloadedByActor.values().stream().allMatch(UnloadedDeltas::isIndexed));
+  }
+
+  private void listPart(long maxBytes) {
+    if (listing != null && listing.listPart(maxBytes, listener.get())) {
+      listing = null;
+      listener.get().onListingEnded();
+    }
+    unloadedByActor.values().forEach(unloaded -> unloaded.indexPart(maxBytes));
+  }
+
+  void finishListing() {
+    if (isListingKeys()) {
+      listPart(Long.MAX_VALUE);
+    }
+  }
+
+  Stream<RecordKey> listKeys() {
+    return Stream.concat(
+        deltasByKey.keySet().stream(),
+        unloadedByActor.values().stream().flatMap(UnloadedDeltas::readAll).map(Header::key));
+  }
+
+  /** Returns what merging {@code key} would make of its {@code stored} record. */
+  CrdtRecord readMerged(RecordKey key, CrdtRecord stored) {
+    CrdtRecord record = stored.applyAll(deltasByKey.getOrDefault(key, List.of()));
+    for (Iterator<Header> headers = findUnloaded(key); headers.hasNext(); ) {
+      record = record.apply(log.readDelta(headers.next().dot()));
+    }
+    return record;
   }
 
   /** Returns whether the admission still needs entries of the {@link DeltaLog}. */
@@ -103,6 +169,9 @@ final class AdmittedDeltas {
           writer.writeList(deltas, (delta, output) -> output.writeBytes(delta.toBytes()));
         });
     writer.writeList(unloadedByActor.values(), UnloadedDeltas::encode);
+    if (hasUnloadedDeltas()) {
+      writer.writeNullable(listing, KeyListing::encode);
+    }
   }
 
   void load(ByteReader saved) {
@@ -114,14 +183,19 @@ final class AdmittedDeltas {
     saved
         .readList(input -> UnloadedDeltas.decode(log, input))
         .forEach(unloaded -> unloadedByActor.put(unloaded.getActor(), unloaded));
+    if (hasUnloadedDeltas()) {
+      listing = saved.readNullable(input -> KeyListing.decode(log, input));
+    }
   }
 
   boolean isEmpty() {
     return deltasByKey.isEmpty() && !hasUnloadedDeltas();
   }
 
+  /** Returns true for any key while {@link #isListingKeys}. */
   boolean contains(RecordKey key) {
-    return !isEmpty() && (deltasByKey.containsKey(key) || findUnloaded(key).hasNext());
+    return !isEmpty()
+        && (isListingKeys() || deltasByKey.containsKey(key) || findUnloaded(key).hasNext());
   }
 
   /** Merges one key, and further ones while {@code hasTime}; returns the number of deltas. */
@@ -131,9 +205,12 @@ final class AdmittedDeltas {
 
   /** Like {@link #merge(BooleanSupplier)}, but stops before deltas that fail {@code isReady}. */
   int merge(BooleanSupplier hasTime, BiPredicate<RecordKey, List<Delta>> isReady) {
+    if (isListingKeys()) {
+      listPart(partBytes);
+    }
     int deltaCount = 0;
     for (boolean isFirst = true;
-        !isEmpty() && (isFirst || hasTime.getAsBoolean());
+        !isEmpty() && !isListingKeys() && (isFirst || hasTime.getAsBoolean());
         isFirst = false) {
       Batch batch =
           readBatch(
@@ -148,6 +225,7 @@ final class AdmittedDeltas {
   }
 
   void mergeKey(RecordKey key) {
+    finishListing();
     while (contains(key)) {
       mergeBatch(readBatch(key));
     }
@@ -158,20 +236,13 @@ final class AdmittedDeltas {
    * any.
    */
   boolean mergeKeys(Predicate<RecordKey> filter, int limit) {
-    List<RecordKey> keys =
-        Stream.concat(
-                deltasByKey.keySet().stream(),
-                unloadedByActor.values().stream().flatMap(UnloadedDeltas::readAll).map(Header::key))
-            .filter(filter)
-            .sorted()
-            .distinct()
-            .limit(limit)
-            .toList();
+    List<RecordKey> keys = listKeys().filter(filter).sorted().distinct().limit(limit).toList();
     keys.forEach(this::mergeKey);
     return !keys.isEmpty();
   }
 
   void mergeAll() {
+    finishListing();
     merge(() -> true);
   }
 

@@ -17,6 +17,9 @@ final class CommandLoader {
   /** Behind this many staged deltas, a loaded record would be evicted before its admission. */
   private static final int MAX_LOADED_DELTA_COUNT = 256;
 
+  /** Bounds the step that loads an admission, for each actor. */
+  private static final int MAX_ADMITTED_KEY_COUNT = 8192;
+
   /** Decoding a larger write for its id takes longer than reading its outcome from the disk. */
   private static final int MAX_DECODED_WRITE_BYTES = 64 << 10;
 
@@ -83,7 +86,8 @@ final class CommandLoader {
     loadedSequences = start;
     for (int actor : deltas.getActors()) {
       long sequence = start.get(actor);
-      long stagedSequence = deltas.getStagedSequence(actor);
+      long stagedSequence =
+          Math.min(deltas.getStagedSequence(actor), sequence + MAX_ADMITTED_KEY_COUNT);
       while (sequence < stagedSequence
           && deltas.getEpoch(actor, sequence + 1) <= epochs.get(actor)) {
         sequence++;

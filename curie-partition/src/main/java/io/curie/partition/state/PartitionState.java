@@ -23,7 +23,6 @@ import io.curie.partition.stream.BranchTipCodec;
 import io.curie.partition.stream.DeltaLog;
 import io.curie.partition.stream.DeltaLogView;
 import io.curie.partition.stream.DeltaRun;
-import io.curie.partition.stream.StreamEntry;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.records.PlannedChange;
@@ -113,7 +112,12 @@ public final class PartitionState implements PartitionView {
     byte[] row = store.get(StoreTable.METADATA, getMetadataKey(partition));
     ByteReader saved = row == null ? null : new ByteReader(row);
     deltas = new DeltaLog(store, partition, tuning.chunkBytes(), saved);
-    admittedDeltas = new AdmittedDeltas(deltas, this::mergeDeltas);
+    admittedDeltas =
+        new AdmittedDeltas(
+            deltas,
+            (long) MAX_LOADED_CHUNK_COUNT * tuning.chunkBytes(),
+            this::createListingEffects,
+            this::mergeDeltas);
     maxLoadedBytes =
         Math.min(
             tuning.getMemory().getAdmittedDeltaBytes() / partitionCount,
@@ -205,6 +209,15 @@ public final class PartitionState implements PartitionView {
     return admittedDeltas.hasUnloadedDeltas();
   }
 
+  @Override
+  public boolean isListingKeys() {
+    return admittedDeltas.isListingKeys();
+  }
+
+  AdmittedDeltas getAdmittedDeltas() {
+    return admittedDeltas;
+  }
+
   public boolean hasPartlyMergedKey() {
     return admittedDeltas.hasPartlyMergedKey();
   }
@@ -263,11 +276,16 @@ public final class PartitionState implements PartitionView {
     return !isVersion1Admission && !rows.hasUnjoinedRows();
   }
 
+  boolean allowsOvertaking() {
+    return mayMergeInAnyOrder()
+        && !isListingKeys()
+        && !isBetweenEpochs()
+        && !rows.hasUnfinishedStep();
+  }
+
   /** Returns whether the encoded {@code command} may precede the rest of the running admission. */
   public boolean mayOvertake(byte[] command) {
-    return mayMergeInAnyOrder()
-        && !isBetweenEpochs()
-        && !rows.hasUnfinishedStep()
+    return allowsOvertaking()
         && (Command.Write.isEncodedIn(command)
             || switch (Command.fromBytes(command)) {
               case Command.StartBranch _, Command.StageDeltas _ -> true;
@@ -610,14 +628,12 @@ public final class PartitionState implements PartitionView {
   }
 
   private void startAdmission(VersionVector epochs) {
-    List<StreamEntry.Header> entries = deltas.admit(epochs);
     // The change feed of format version 1 depends on the order of the merges.
-    admittedDeltas.addAll(entries, isVersion1Admission ? Long.MAX_VALUE : maxLoadedBytes);
-    entries.forEach(entry -> rows.recordDelta(entry.key(), entry.dot()));
-    if (!isVersion1Admission && !entries.isEmpty()) {
-      entries.stream().map(StreamEntry.Header::key).distinct().forEach(feed::append);
-      termHistory.startAdmission();
-    }
+    admittedDeltas.admitDeltas(epochs, isVersion1Admission ? Long.MAX_VALUE : maxLoadedBytes);
+  }
+
+  private KeyListing.Listener createListingEffects() {
+    return new ListingEffects(deltas, rows, feed, termHistory, isVersion1Admission);
   }
 
   private void mergeDeltas(RecordKey key, List<Delta> keyDeltas) {

@@ -7,13 +7,13 @@ import io.curie.partition.stream.DeltaLog;
 import io.curie.partition.stream.StreamEntry.Header;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
-import java.util.Arrays;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * One actor's deltas of a large admission that are only in the {@link DeltaLog}, which must retain
- * them. Each occupies eight bytes of memory.
+ * them. Each occupies 12 bytes of memory.
  */
 final class UnloadedDeltas {
   private final DeltaLog log;
@@ -22,21 +22,36 @@ final class UnloadedDeltas {
   /** The offsets from {@link #first}. */
   private final BitSet remaining;
 
-  /** Each key's hash followed by its offset, sorted. The first search for a key fills it. */
-  private long[] keyIndex = {};
+  // A chained hash table of the keys, in ascending order of offset. A link is 0 or an offset plus
+  // 1.
+  private final int[] firstLinks;
+  private final int[] nextLinks;
+  private final int[] keyHashes;
+
+  /** The highest remaining offset that the hash table lacks, or -1. */
+  private int unindexedOffset;
 
   /** No lower offset remains. */
   private int minOffset;
 
   UnloadedDeltas(DeltaLog log, Dot first, int deltaCount) {
-    this(log, first, new BitSet(deltaCount));
-    remaining.set(0, deltaCount);
+    this(log, first, createOffsets(deltaCount));
   }
 
   private UnloadedDeltas(DeltaLog log, Dot first, BitSet remaining) {
     this.log = log;
     this.first = first;
     this.remaining = remaining;
+    firstLinks = new int[remaining.length()];
+    nextLinks = new int[remaining.length()];
+    keyHashes = new int[remaining.length()];
+    unindexedOffset = remaining.length() - 1;
+  }
+
+  private static BitSet createOffsets(int deltaCount) {
+    var offsets = new BitSet(deltaCount);
+    offsets.set(0, deltaCount);
+    return offsets;
   }
 
   static UnloadedDeltas decode(DeltaLog log, ByteReader reader) {
@@ -68,20 +83,39 @@ final class UnloadedDeltas {
     return remaining.stream().mapToObj(this::readHeader);
   }
 
-  Stream<Header> findDeltas(RecordKey key) {
-    if (keyIndex.length == 0) {
-      keyIndex =
-          remaining.stream()
-              .mapToLong(offset -> createIndexEntry(readHeader(offset).key(), offset))
-              .sorted()
-              .toArray();
+  boolean isIndexed() {
+    return unindexedOffset < 0;
+  }
+
+  /** Indexes the keys of deltas of about {@code partBytes}. */
+  void indexPart(long partBytes) {
+    for (long readBytes = 0; readBytes < partBytes && !isIndexed(); ) {
+      Header header = readHeader(unindexedOffset);
+      readBytes += KeyListing.getReadBytes(header);
+      keyHashes[unindexedOffset] = hashKey(header.key());
+      int bucket = Math.floorMod(keyHashes[unindexedOffset], firstLinks.length);
+      nextLinks[unindexedOffset] = firstLinks[bucket];
+      firstLinks[bucket] = unindexedOffset + 1;
+      unindexedOffset = remaining.previousSetBit(unindexedOffset - 1);
     }
-    long lowerBound = createIndexEntry(key, 0);
-    int position = Arrays.binarySearch(keyIndex, lowerBound);
-    return Arrays.stream(keyIndex, position < 0 ? -position - 1 : position, keyIndex.length)
-        .takeWhile(entry -> entry <= lowerBound + Integer.MAX_VALUE)
-        .mapToInt(entry -> (int) entry)
-        .filter(remaining::get)
+  }
+
+  /**
+   * Returns the remaining deltas, and the {@code deltaCount} later ones from {@code sequence} on.
+   */
+  UnloadedDeltas withDeltas(long sequence, int deltaCount) {
+    var offsets = (BitSet) remaining.clone();
+    int offset = Math.toIntExact(sequence - first.sequence());
+    offsets.set(offset, offset + deltaCount);
+    return new UnloadedDeltas(log, first, offsets);
+  }
+
+  Stream<Header> findDeltas(RecordKey key) {
+    indexPart(Long.MAX_VALUE);
+    int hash = hashKey(key);
+    int firstLink = firstLinks[Math.floorMod(hash, firstLinks.length)];
+    return IntStream.iterate(firstLink - 1, offset -> offset >= 0, offset -> nextLinks[offset] - 1)
+        .filter(offset -> keyHashes[offset] == hash && remaining.get(offset))
         .mapToObj(this::readHeader)
         .filter(header -> header.key().equals(key));
   }
@@ -94,8 +128,7 @@ final class UnloadedDeltas {
     return log.readHeader(new Dot(first.actor(), first.sequence() + offset));
   }
 
-  private static long createIndexEntry(RecordKey key, int offset) {
-    return ((long) Hashing.murmur3_32_fixed().hashBytes(key.toBytes()).asInt() << Integer.SIZE)
-        + offset;
+  private static int hashKey(RecordKey key) {
+    return Hashing.murmur3_32_fixed().hashBytes(key.toBytes()).asInt();
   }
 }

@@ -1,5 +1,6 @@
 package io.curie.partition.stream;
 
+import com.google.common.collect.Iterators;
 import io.curie.crdt.Delta;
 import io.curie.crdt.Dot;
 import io.curie.crdt.RecordKey;
@@ -11,11 +12,13 @@ import io.curie.storage.Store;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -187,29 +190,52 @@ public final class DeltaLog implements DeltaLogView {
   }
 
   /**
-   * Marks the staged entries that {@code epochs} covers as applied; returns them causally sorted.
+   * Marks the staged entries that {@code epochs} covers as applied, without reading them all. Their
+   * keys count as staged until {@link #releaseKey}.
    */
-  public List<StreamEntry.Header> admit(VersionVector epochs) {
-    List<StreamEntry.Header> admitted = new ArrayList<>();
+  public void admit(VersionVector epochs) {
     for (int index = 0; index < epochs.size(); index++) {
       int actor = epochs.getActor(index);
-      SequenceLog log = getLog(actor);
-      long sequence = appliedSequences.get(actor);
-      long stagedSequence = log.getContiguousEnd(sequence);
-      while (sequence < stagedSequence
-          && getEpoch(actor, sequence + 1) <= epochs.getCounter(index)) {
-        StreamEntry.Header entry = readHeader(new Dot(actor, ++sequence));
-        admitted.add(entry);
-        if (sequence > uncounted.get(actor)) {
-          unappliedCounts[getBucket(entry.key())]--;
-          unappliedCount--;
-        }
-      }
-      appliedSequences = appliedSequences.with(actor, sequence);
+      appliedSequences =
+          appliedSequences.with(actor, findEpochEnd(actor, epochs.getCounter(index)));
     }
-    // The sort is stable, so each actor's entries of equal rank stay in sequence.
-    admitted.sort(Comparator.comparingLong(StreamEntry.Header::rank));
-    return admitted;
+  }
+
+  /** An exponential search, because most admissions are small. */
+  private long findEpochEnd(int actor, long epoch) {
+    long stagedSequence = getStagedSequence(actor);
+    long sequence = appliedSequences.get(actor);
+    boolean isGrowing = true;
+    for (long step = 1; step > 0; step = isGrowing ? 2 * step : step / 2) {
+      if (sequence + step <= stagedSequence && getEpoch(actor, sequence + step) <= epoch) {
+        sequence += step;
+      } else {
+        isGrowing = false;
+      }
+    }
+    return sequence;
+  }
+
+  /** Must be called once for each admitted entry. */
+  public void releaseKey(StreamEntry.Header entry) {
+    if (!entry.dot().isCoveredBy(uncounted)) {
+      unappliedCounts[getBucket(entry.key())]--;
+      unappliedCount--;
+    }
+  }
+
+  /** Returns the headers in a causal order that is the same on all replicas. */
+  public Iterator<StreamEntry.Header> readHeaders(VersionVector after, VersionVector through) {
+    return Iterators.mergeSorted(
+        logs.keySet().stream()
+            .map(
+                actor ->
+                    LongStream.rangeClosed(after.get(actor) + 1, through.get(actor))
+                        .mapToObj(sequence -> readHeader(new Dot(actor, sequence)))
+                        .iterator())
+            .toList(),
+        Comparator.comparingLong(StreamEntry.Header::rank)
+            .thenComparingInt(header -> header.dot().actor()));
   }
 
   public StreamEntry.Header readHeader(Dot dot) {

@@ -14,6 +14,7 @@ import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.CatchUpMessage.Position;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.state.Command;
+import io.curie.partition.state.DeferredMerges;
 import io.curie.partition.state.PartitionSnapshot;
 import io.curie.partition.state.PartitionState;
 import io.curie.partition.stream.DeltaRun;
@@ -29,7 +30,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Commands that a replica continues after a restart or an upgrade. */
 final class ResumedCommandTest implements PartitionState.Listener {
@@ -137,7 +137,6 @@ final class ResumedCommandTest implements PartitionState.Listener {
   }
 
   @Test
-  @ExpectedToFail("an admission lists all its keys, and appends them to the feed, in one step")
   void largeEpochListsItsKeysInParts() {
     Mutation mutation = Mutation.of(Update.builder().set("status", "open").build());
     for (int sequence = 1; sequence <= 200_000; sequence++) {
@@ -148,6 +147,45 @@ final class ResumedCommandTest implements PartitionState.Listener {
     advance(1, 1, List.of(), null);
 
     assertThat(state.getChangePosition()).as("the keys of one step").isLessThan(100_000);
+  }
+
+  @Test
+  void listingAcrossARestartGivesEachKeyOnePosition() {
+    for (int sequence = 1; sequence <= 30_000; sequence++) {
+      stageDelta(createSmallDelta(sequence), sequence <= 29_000 ? 1 : 2, getKey(sequence % 28_800));
+    }
+    advance(1, 1, List.of(), null);
+    state.continueCommand(() -> false);
+    restart();
+    assertThat(state.isListingKeys()).isTrue();
+    assertThat(state.mayOvertake(new Command.StartBranch(1, false, false).toBytes())).isFalse();
+
+    assertThat(state.continueCommand(() -> true)).isEqualTo(29_000);
+
+    assertThat(state.readChanges(0, 30_000))
+        .isEqualTo(IntStream.rangeClosed(1, 28_800).mapToObj(id -> getKey(id % 28_800)).toList());
+  }
+
+  @Test
+  void salvageReadsDeferredMergesOfSeveralEpochs() {
+    for (int sequence = 1; sequence <= 400; sequence++) {
+      Delta delta = sequence <= 40 ? createDelta(sequence) : createSmallDelta(sequence);
+      stageDelta(delta, 1 + sequence / 150, getKey(sequence % 300));
+    }
+    restart();
+    for (int epoch = 1; epoch <= 3; epoch++) {
+      advance(epoch, epoch, List.of(), null);
+      DeferredMerges.finishCommand(state);
+      state.getRecord(getKey(epoch));
+    }
+
+    List<BackupPage> pages = readSalvagePages();
+
+    assertThat(store.getBufferedBytes()).isLessThan(1 << 20);
+    assertThat(pages.stream().mapToInt(BackupPage::rowCount).sum()).isEqualTo(300);
+    state.continueCommand(() -> true);
+    assertThat(pages.stream().map(BackupPage::rows))
+        .containsExactlyElementsOf(readSalvagePages().stream().map(BackupPage::rows).toList());
   }
 
   @Test
@@ -229,6 +267,21 @@ final class ResumedCommandTest implements PartitionState.Listener {
   private PartitionState openState() {
     store = storage.openStore(Runnable::run);
     return new PartitionState(new RecordStore(store, 1 << 16), 0, 1, Tuning.DEFAULT, this);
+  }
+
+  private List<BackupPage> readSalvagePages() {
+    var merges = new DeferredMerges();
+    List<BackupPage> pages = new ArrayList<>(List.of(merges.readPage(state, null)));
+    while (pages.getLast().lastKey() != null) {
+      pages.add(merges.readPage(state, pages.getLast().lastKey()));
+    }
+    return pages;
+  }
+
+  private static Delta createSmallDelta(int sequence) {
+    Mutation mutation =
+        Mutation.of(Update.builder().add("visits", sequence + "x".repeat(60)).build());
+    return CrdtRecord.EMPTY.evaluate(mutation, null, new Dot(REMOTE_ACTOR, sequence), 0);
   }
 
   private void restart() {
