@@ -10,22 +10,15 @@ No run of 100,000 seeds has passed yet. The two seeds that [failed](simulation-c
 ## Weak tests
 
 - `curie check` excuses a catch-up's first second in queries, and the heal benchmark waits a second before it checks its cohort. `HealQueryTest` uses cached data.
-- `curie check` does not check a retry's results for a bulk's operations that had already succeeded.
-- `LiveValuesModel` does not check the mark after an unread edit of an empty marked record, lets any ancestor's discard restore a value, and exempts discards that keep `null` or an empty object.
-  `ProtectedWritePropertyTest` fails with seed 1113, where a form spares a hidden object's member that `set` replaces.
+- `LiveValuesModel` does not check the mark in the README's known issue on first deletes. `CounterPropertyTest` asks the record which writes concurrent discards have restored.
 - The simulator limits the time of an event and the number of events, but not a seed's total time.
-- No test covers the sync of the log's end mark on a real file, or `TCP_NOTSENT_LOWAT` on client connections.
 
 ## Suspected from the code
 
 None of these has been reproduced with a control, and none has a test.
 
 - A context's counters have no size limit. Each restart of a whole site adds a run to each counter that is incremented afterwards.
-- A `keep` with a context of format version 2 once got 412 after the upgrade, with no later delete.
 - A recreated table keeps its indexes if one link is cut, although a third site relays.
-- A retried `credential.create` gets 412 once its name was revoked and created again, and a retried revocation returns only the name.
-- Some nodes may miss another site's revocation while partition 0 is down, if it fails within a second of the arrival.
-- A `count` token may subtract two counts that differ only in conditions on its own fields, and so learn that one person has a common value of another field.
 - A disk on which 480df3e4 overwrote a staged row of format version 1 cannot be repaired locally.
 - A salvage ignores the entries after a gap in a log. A full disk during a large admission may make a node refuse a salvage. A full node has fallen to 86 MiB
   during a snapshot, below its reserve of 128 MiB.
@@ -34,9 +27,6 @@ None of these has been reproduced with a control, and none has a test.
 - An in-place restore of files from under 10 s before a crash is not recognized as a copy.
 - After the loss of all sites, backups from before and after a rejoin may both be restored in a split. A failed TLS handshake with another site aborts a restore.
 - A salvage may claim a catch-up round that it lacks, and a renamed backup may sort as the latest. `curie verify` does not compare tokens' hashes and fields.
-- A new or rebuilt site has no `as_of` while any site is down, and a relaying site's fast clock may stop that of third sites.
-- The command line cannot end a drain. `node add` can reuse a removed node's id, and `renew-certificate` drops earlier hosts. Each new coordinator restarts the timeout of an abandoned backup.
-- A site that is configured by hand with one node halts with a division by zero instead of a clear error.
 
 ## Unexplained failures
 
