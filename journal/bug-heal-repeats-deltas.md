@@ -6,6 +6,7 @@
 | Cause | Fix | Test |
 | --- | --- | --- |
 | After 700 ms without a status, a receiver dropped its subscription and the deltas in flight. | The subscription is only suspended, until a relay is chosen or the site has been silent for 3 s. Its deltas are still staged, but its seals are not used. | `SlowLinkTest.briefLossOfStatusesRepeatsNoDelta` |
+| A stall of 700 ms, as from a heal's TLS handshakes, moved streams to a relay and back. That repeated a quarter of the deltas. | A stream with a backlog, or on a link that has just returned, waits for those 3 s. | `SlowLinkTest.relayTakesOverABacklogOnlyAfterSecondsOfSilence` |
 | The first link to return became the relay of all other sites, until their own links followed. | A link relays nothing in its first 2 s after a cut. | `SlowLinkTest.linkThatReturnsFirstRelaysNoDeltas` |
 | Each leader sent five statuses a second to each site. | Beyond 32 leaders, a shard's leaders take turns, and the others share one `KeepAlive`. Acknowledgments, changed subscriptions, relayed streams and links that are down keep the full rate. | `StatusPacingTest` |
 

@@ -115,6 +115,39 @@ final class SlowLinkTest {
     assertThat(sentBytes).isBetween(300_000L, 330_000L);
   }
 
+  @ParameterizedTest(name = "isOneWay={0}")
+  @ValueSource(booleans = {false, true})
+  void relayTakesOverABacklogOnlyAfterSecondsOfSilence(boolean isOneWay) {
+    startSites(3, 1, Tuning.DEFAULT);
+    sites.cluster.getNetwork().limitBandwidth(1);
+    sites
+        .cluster
+        .getNetwork()
+        .addFault(
+            new LinkFault(
+                (from, to) -> from.site() == 0 && to.site() == 1, Batch.class, 1, 0, 0, 0));
+    writeKeys(1, 50_000);
+    sites.runSeconds(8);
+    sites.heal();
+    sites
+        .cluster
+        .getNetwork()
+        .addFault(
+            new LinkFault(
+                (from, to) -> from.site() == 0 && to.site() == 1,
+                isOneWay ? Batch.class : Message.class,
+                1,
+                0,
+                0,
+                0));
+    sites.cluster.getNetwork().cut((from, to) -> from.site() == 1 && to.site() == 0);
+    sites.runSeconds(2.5);
+    assertThat(sentBytes).isLessThan(110_000);
+
+    sites.runSeconds(4);
+    assertThat(sites.get(1, "case-0")).isNotNull();
+  }
+
   @Test
   void catchUpOfManyPartitionsRespectsTheWindowAndSendsEachRowOnce() {
     startSites(48, SMALL_BACKLOG);

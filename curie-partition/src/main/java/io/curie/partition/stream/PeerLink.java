@@ -18,7 +18,7 @@ public final class PeerLink {
   private static final long LINK_TIMEOUT_NANOS = Duration.ofMillis(700).toNanos();
 
   /** Silence after which the site counts as cut off, and its backlog is no longer retained. */
-  private static final long DISCONNECT_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
+  static final long DISCONNECT_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
 
   /** The time in which the links that a cut has affected normally all return. */
   private static final long RECONNECTION_NANOS = Duration.ofSeconds(2).toNanos();

@@ -20,6 +20,9 @@ final class StreamReceiver {
   /** Deltas that stay staged this long wait for something else than a new epoch. */
   private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
 
+  /** A source that is further ahead than this is sending a backlog. */
+  private static final int MAX_LIVE_EPOCH_COUNT = 4;
+
   private final Environment environment;
   private final int actor;
   private final DeltaLogView deltas;
@@ -27,9 +30,10 @@ final class StreamReceiver {
   private final AdmissionWindow window;
   private @Nullable PeerLink source;
 
-  /** The {@link #source}, or the last one while its link is briefly down and no other is found. */
+  /** The {@link #source}, or the last one while its link is briefly down . */
   private @Nullable PeerLink subscribedLink;
 
+  private long lastSourceNanos;
   private long generation;
   private long proposedSequence;
   private long unacknowledgedBytes;
@@ -137,9 +141,12 @@ final class StreamReceiver {
   boolean selectSource(List<PeerLink> links) {
     boolean isFull = isFull();
     PeerLink selected = isFull ? null : findSource(links);
-    // A timeout proves no loss, and a new subscription would repeat the deltas in flight.
-    boolean isSuspended =
-        selected == null && !isFull && subscribedLink != null && !subscribedLink.isDisconnected();
+    boolean isSuspended = !isFull && shouldSuspend(selected);
+    if (isSuspended) {
+      selected = null;
+    } else {
+      lastSourceNanos = environment.clock().getMonotonicNanos();
+    }
     PeerLink subscribed = isSuspended ? subscribedLink : selected;
     boolean hasChanged = !Objects.equals(subscribed, subscribedLink);
     if (!hasChanged && Objects.equals(selected, source)) {
@@ -157,6 +164,21 @@ final class StreamReceiver {
       restart();
     }
     return hasChanged;
+  }
+
+  /**
+   * Returns whether to keep a subscription whose link has timed out. That proves no loss, and a new
+   * one would repeat the deltas in flight. So a relay takes over at once only if those are few.
+   */
+  private boolean shouldSuspend(@Nullable PeerLink replacement) {
+    return subscribedLink != null
+        && !subscribedLink.isUsable()
+        && !subscribedLink.isDisconnected()
+        && environment.clock().getMonotonicNanos() - lastSourceNanos
+            < PeerLink.DISCONNECT_TIMEOUT_NANOS
+        && (replacement == null
+            || subscribedLink.isReconnecting()
+            || subscribedLink.getSealedEpoch(actor) > getSealedEpoch() + MAX_LIVE_EPOCH_COUNT);
   }
 
   /** Requests the stream again from the last delta that is durable here. */
