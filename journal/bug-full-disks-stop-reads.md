@@ -14,4 +14,5 @@
 - **Still open:** a follower with less space cannot help. Reads then stop if the second node fails with an admission pending, or with the third.
   An admission cannot be applied outside the log. The follower could acknowledge entries without storing them, but the loss of the leader's disk would then
   stop the partition for good, where now it loses nothing. Syncing the commit index before each acknowledgment would help only sites without remote writes.
+  A read could merge the staged deltas into its answer, but not while an uncommitted write of its key precedes the admission, and a query has no postings for them. None of these was built.
 - **Tests:** `DiskReserveTest`, `GroupHostTest.snapshotThatStallsOnAFullDiskEnds`.

@@ -253,6 +253,46 @@ final class PromisesTest {
   }
 
   @Test
+  void queriesIncludeACatchUpAsSoonAsAGetShowsIt() throws IOException {
+    int keyCount = 2000;
+    int noteBytes = 400_000;
+    cluster.cutGroups(List.of(List.of(0)));
+    for (int count = 0; count < 4; count++) {
+      update(0, "large", "{'set': {'note': '" + "x".repeat(noteBytes) + "'}}");
+    }
+    // Each later write depends on a dropped delta, so only a catch-up can bring it.
+    Polling.waitUntil(
+        "site 0 drops a part of its backlog",
+        CONVERGENCE_TIMEOUT,
+        () -> {
+          JsonNode partitions = sites.getFirst().send(ApiRequest.getStatus()).path("partitions");
+          long backlogBytes = partitions.path("backlog_bytes").asLong();
+          return partitions.path("available_count").equals(partitions.path("count"))
+              && backlogBytes < 2 * noteBytes
+              && sites
+                  .getFirst()
+                  .send(ApiRequest.getStatus())
+                  .at("/peers/0/link")
+                  .asText()
+                  .equals("down");
+        });
+    setStatus(0, 0, keyCount, "open");
+    update(0, "marker", "{'set': {'value': 1}}");
+    cluster.heal();
+
+    Parallel.runForRange(
+        SITE_COUNT - 1,
+        SITE_COUNT - 1,
+        index -> {
+          int site = index + 1;
+          while (readValue(sites.get(site), "marker") == 0) {
+            // No pause, so that the query follows the admission as closely as possible.
+          }
+          assertThat(queryKeys(site, "open")).as("site=%d", site).hasSize(keyCount);
+        });
+  }
+
+  @Test
   void droppedTableReturnsWithAWriteThatTheDropDidNotSee() throws IOException {
     String target = " -d " + cluster.getDirectory();
     String drop = "table drop --delete-all-records " + table + target;
