@@ -1,4 +1,5 @@
 package io.curie.simulator;
+import org.junit.jupiter.params.provider.ValueSource;
 
 import static io.curie.simulator.ScriptedCluster.INDEX;
 import static io.curie.simulator.ScriptedCluster.TABLE;
@@ -50,13 +51,16 @@ final class HealQueryTest {
   private SiteOperator operator;
   private ExactnessProbe probe;
   private boolean isTransferHeld = true;
-  private boolean dropsChunk;
+  private boolean isDataCached;
+private boolean dropsChunk;
   private boolean hasSeenFullSync;
 
   static Stream<Arguments> listScenarios() {
-    return Arrays.stream(Event.values())
-        .flatMap(event -> Stream.of(Arguments.of(event, false), Arguments.of(event, true)));
-  }
+    return Arrays.stream(Event.values()) .flatMap(event -> Stream.of(Arguments.of(event, false), Arguments.of(event, true))); }
+
+@ParameterizedTest(name = "isFullSync={0}")
+@ValueSource(booleans = {false, true})
+void answersFromCachedDataEqualTheScanThroughout(boolean isFullSync) { isDataCached = true; answersEqualTheScanThroughout(Event.LOCAL_WRITES, isFullSync); }
 
   @ParameterizedTest(name = "event={0} isFullSync={1}")
   @MethodSource("listScenarios")
@@ -72,14 +76,14 @@ final class HealQueryTest {
 
     runUntilAdmission();
     // The probe takes up to 0.6 s, and must end before the write-back does.
-    sites.cluster.getNodes(0).forEach(node -> node.setSyncNanos(2 * SLOW_SYNC_NANOS));
+    sites.cluster.getNodes(0).forEach(node -> node.setLogDelayNanos(2 * SLOW_SYNC_NANOS));
     assertThat(probe.verify()).containsKey("created-0");
     assertThat(listRows(StoreTable.STAGING)).as("records to write back").isNotEmpty();
-    sites.cluster.getNodes(0).forEach(node -> node.setSyncNanos(SLOW_SYNC_NANOS));
+    sites.cluster.getNodes(0).forEach(node -> node.setLogDelayNanos(SLOW_SYNC_NANOS));
 
     runEvent(event, 1);
     probe.verify();
-    sites.cluster.getNodes(0).forEach(node -> node.setSyncNanos(1_000_000));
+    sites.cluster.getNodes(0).forEach(node -> node.setLogDelayNanos(0));
     assertThat(sites.cluster.startNodes()).isTrue();
     assertThat(sites.awaitQuiescence()).isEqualTo(probe.verify());
     assertThat(operator.getStatus("scrub", "replica_mismatch_count").asLong()).isZero();
@@ -175,10 +179,8 @@ final class HealQueryTest {
             2000,
             128 << 20,
             /* scrubPeriod= */ Duration.ofSeconds(2));
-    // The slow disk must delay the write-back, but not the reads that are to overlap it.
-    sites =
-        new ScriptedCluster(
-            1, ClusterSettings.of(2, nodeCount, partitionCount, 1, tuning).withCachedData());
+    ClusterSettings settings = ClusterSettings.of(2, nodeCount, partitionCount, 1, tuning);
+sites = new ScriptedCluster(1, isDataCached ? settings.withCachedData() : settings);
     operator = new SiteOperator(sites, 0);
     probe = new ExactnessProbe(sites, 0);
     for (int number = 0; number < KEY_COUNT; number++) {
@@ -226,9 +228,9 @@ final class HealQueryTest {
     assertThat(listRows(StoreTable.STAGING)).as("prepared records").isNotEmpty();
   }
 
-  /** Slow disks delay the write-back, but no read. */
+  /** Slow logs delay the write-back, but no read. */
   private void runUntilAdmission() {
-    sites.cluster.getNodes(0).forEach(node -> node.setSyncNanos(SLOW_SYNC_NANOS));
+    sites.cluster.getNodes(0).forEach(node -> node.setLogDelayNanos(SLOW_SYNC_NANOS));
     isTransferHeld = false;
     for (int step = 0; step < 20_000 && sites.get(0, "created-0") == null; step++) {
       sites.runSeconds(0.005);
