@@ -1,5 +1,4 @@
 package io.curie.simulator;
-import org.junit.jupiter.params.provider.ValueSource;
 
 import static io.curie.simulator.ScriptedCluster.INDEX;
 import static io.curie.simulator.ScriptedCluster.TABLE;
@@ -28,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Site 0 answers exactly in every phase of a catch-up, whatever else happens to it. */
 final class HealQueryTest {
@@ -52,15 +52,20 @@ final class HealQueryTest {
   private ExactnessProbe probe;
   private boolean isTransferHeld = true;
   private boolean isDataCached;
-private boolean dropsChunk;
+  private boolean dropsChunk;
   private boolean hasSeenFullSync;
 
   static Stream<Arguments> listScenarios() {
-    return Arrays.stream(Event.values()) .flatMap(event -> Stream.of(Arguments.of(event, false), Arguments.of(event, true))); }
+    return Arrays.stream(Event.values())
+        .flatMap(event -> Stream.of(Arguments.of(event, false), Arguments.of(event, true)));
+  }
 
-@ParameterizedTest(name = "isFullSync={0}")
-@ValueSource(booleans = {false, true})
-void answersFromCachedDataEqualTheScanThroughout(boolean isFullSync) { isDataCached = true; answersEqualTheScanThroughout(Event.LOCAL_WRITES, isFullSync); }
+  @ParameterizedTest(name = "isFullSync={0}")
+  @ValueSource(booleans = {false, true})
+  void answersFromCachedDataEqualTheScanThroughout(boolean isFullSync) {
+    isDataCached = true;
+    answersEqualTheScanThroughout(Event.LOCAL_WRITES, isFullSync);
+  }
 
   @ParameterizedTest(name = "event={0} isFullSync={1}")
   @MethodSource("listScenarios")
@@ -180,7 +185,7 @@ void answersFromCachedDataEqualTheScanThroughout(boolean isFullSync) { isDataCac
             128 << 20,
             /* scrubPeriod= */ Duration.ofSeconds(2));
     ClusterSettings settings = ClusterSettings.of(2, nodeCount, partitionCount, 1, tuning);
-sites = new ScriptedCluster(1, isDataCached ? settings.withCachedData() : settings);
+    sites = new ScriptedCluster(1, isDataCached ? settings.withCachedData() : settings);
     operator = new SiteOperator(sites, 0);
     probe = new ExactnessProbe(sites, 0);
     for (int number = 0; number < KEY_COUNT; number++) {

@@ -323,7 +323,8 @@ public final class Coordinator {
   }
 
   private void announceEpoch(@Nullable Epoch published) {
-    if (published == null) {
+    // A deposed coordinator can learn its successor's epochs, but lacks their terms.
+    if (published == null || published.number() > state.getEpoch().number()) {
       return;
     }
     isAnnouncementDue = false;
