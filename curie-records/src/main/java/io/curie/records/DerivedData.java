@@ -36,7 +36,7 @@ record DerivedData(IndexStore indexes, RecordList conflicts, RecordList orphanFl
       return;
     }
     if (after.current().isErased() || after.prepared().isErased()) {
-      history.deleteRecord(storeKey, after.current().isPresent());
+      history.deleteRecord(change.layouts(), storeKey, after.current().isPresent());
       return;
     }
     for (int index = 0; index < change.layouts().size(); index++) {
@@ -58,7 +58,7 @@ record DerivedData(IndexStore indexes, RecordList conflicts, RecordList orphanFl
     applyChange(storeKey, change);
     TermHistory history = indexes.findHistory(StoreKeys.readPartition(storeKey, 0));
     if (history != null && plan.isErased()) {
-      history.deleteRecord(storeKey, /* isVisible= */ plan.newRecord() == null);
+      history.deleteRecord(change.layouts(), storeKey, /* isVisible= */ plan.newRecord() == null);
     }
     if (history == null || plan.isErased() || plan.newRecord() != null) {
       return;

@@ -69,7 +69,7 @@ final class MovedKeys {
   /** Copies what it needs from {@code history}, which must cover {@code baseline}. */
   void addPartition(int partition, TermHistory history, TermBaseline baseline) {
     long position = baseline.getMergedPosition();
-    if (history.getMaxPosition() <= position) {
+    if (!history.hasChangesAbove(indexFingerprint, position)) {
       return;
     }
     List<TermChange> changes = history.findCachedChanges(indexFingerprint, position);

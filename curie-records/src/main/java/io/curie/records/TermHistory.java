@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -40,15 +41,23 @@ public final class TermHistory {
 
   /**
    * @param floorPosition all changes above it are retained
+   * @param lastPosition no change is above it
    * @param lacksPrepared whether some changes of the {@link PreparedRecords} were not recorded
    */
-  record TrackedIndex(@Fixed long fingerprint, long floorPosition, boolean lacksPrepared) {
+  record TrackedIndex(
+      @Fixed long fingerprint, long floorPosition, long lastPosition, boolean lacksPrepared) {
     TrackedIndex raiseFloor(long position) {
-      return new TrackedIndex(fingerprint, Math.max(floorPosition, position), lacksPrepared);
+      long floor = Math.max(floorPosition, Math.min(position, lastPosition));
+      return new TrackedIndex(fingerprint, floor, lastPosition, lacksPrepared);
+    }
+
+    TrackedIndex addChange(long position) {
+      return new TrackedIndex(
+          fingerprint, floorPosition, Math.max(lastPosition, position), lacksPrepared);
     }
 
     TrackedIndex withLacksPrepared(boolean value) {
-      return new TrackedIndex(fingerprint, floorPosition, value);
+      return new TrackedIndex(fingerprint, floorPosition, lastPosition, value);
     }
   }
 
@@ -140,6 +149,7 @@ public final class TermHistory {
   /** Reports that the change feed ends with the keys of published {@link PreparedRecords}. */
   public void publishPrepared() {
     long position = feedPosition.getAsLong();
+    indexes.replaceAll((_, index) -> index.addChange(position));
     indexes.replaceAll(
         (_, index) ->
             index.lacksPrepared() ? index.raiseFloor(position).withLacksPrepared(false) : index);
@@ -167,7 +177,7 @@ public final class TermHistory {
     indexes.keySet().retainAll(fingerprints);
     for (long fingerprint : fingerprints) {
       indexes.putIfAbsent(
-          fingerprint, new TrackedIndex(fingerprint, feedPosition.getAsLong(), isPreparing));
+          fingerprint, new TrackedIndex(fingerprint, feedPosition.getAsLong(), 0, isPreparing));
     }
     // A checkpoint may skip a partition that has applied nothing.
     isDirty = true;
@@ -194,6 +204,7 @@ public final class TermHistory {
     }
     segments.add(segments.removeLast().addChange(store, change));
     isDirty = true;
+    indexes.computeIfPresent(change.indexFingerprint(), (_, index) -> index.addChange(position));
     addToCache(change);
   }
 
@@ -216,13 +227,16 @@ public final class TermHistory {
    *
    * @param isVisible whether only its prepared version is erased, so that queries still return it
    */
-  void deleteRecord(byte[] storeKey, boolean isVisible) {
+  void deleteRecord(List<IndexLayout> layouts, byte[] storeKey, boolean isVisible) {
     for (TermSegment segment : listAllSegments()) {
-      indexes.replaceAll(
-          (fingerprint, index) ->
-              segment.deleteRecord(store, fingerprint, storeKey) && isVisible
-                  ? index.raiseFloor(segment.lastPosition())
-                  : index);
+      for (IndexLayout layout : layouts) {
+        indexes.computeIfPresent(
+            layout.getFingerprint(),
+            (fingerprint, index) ->
+                segment.deleteRecord(store, fingerprint, storeKey) && isVisible
+                    ? index.raiseFloor(segment.lastPosition())
+                    : index);
+      }
       isDirty = true;
     }
   }
@@ -240,7 +254,11 @@ public final class TermHistory {
         && createBaseline().includes(baseline);
   }
 
-  long getMaxPosition() {
+  boolean hasChangesAbove(long indexFingerprint, long position) {
+    return Objects.requireNonNull(indexes.get(indexFingerprint)).lastPosition() > position;
+  }
+
+  private long getMaxPosition() {
     return segments.isEmpty() ? 0 : segments.getLast().lastPosition();
   }
 

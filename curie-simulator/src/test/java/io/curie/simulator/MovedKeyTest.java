@@ -155,6 +155,19 @@ final class MovedKeyTest {
   }
 
   @Test
+  void changesOfAnotherIndexDoNotAffectAnUnchangedOne() {
+    startCluster(1, 1, 1 << 10);
+    sites.call(0, new Request.PutIndex(TABLE, "by_count", List.of(FieldPath.of("count"))));
+    sites.runSeconds(3);
+    List<PagedQuery> queries = startQueries();
+    for (int count = 0; count < 100; count++) {
+      sites.update(0, KEYS.getFirst(), Update.builder().increment("count", 1));
+    }
+
+    verifyOriginalOrder(queries);
+  }
+
+  @Test
   void pageOfAnotherSiteIsReported() {
     startCluster(1, 2, 1 << 20);
     List<PagedQuery> queries = startQueries();
