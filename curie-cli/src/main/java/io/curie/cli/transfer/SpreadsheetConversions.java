@@ -56,7 +56,15 @@ final class SpreadsheetConversions {
 
   /** A spreadsheet carries the excess of such a time into the preceding part. */
   private static final Pattern OVERFLOWING_TIME =
-      Pattern.compile("[T ](2[4-9]|[3-9][0-9]):[0-9]{2}|[0-9]{2}:[6-9][0-9]");
+      Pattern.compile(
+          "[T ](2[4-9]|[3-9][0-9]):[0-9]{2}|[0-9]{2}:[6-9][0-9]"
+              + "|[0-9]:([6-9][0-9]|[0-9]{3,}+):[0-9]|:[0-9]++:([6-9][0-9]|[0-9]{3})|[0-9]{5}:[0-9]");
+
+  /** A year of three digits, or of five or more, which a spreadsheet may pad, shorten or wrap. */
+  private static final Pattern IRREGULAR_YEAR =
+      Pattern.compile(
+          "^\\h*([0-9]{3}|[0-9]{5,}+)([-/. ][0-9]{1,2}){2}(?![0-9])"
+              + "|^\\h*([0-9]{1,2}[-/. ]){2}([0-9]{3}|[0-9]{5,}+)(?![0-9])");
 
   /** Codes and telephone numbers, which no default format of a number or date produces. */
   private static final Pattern CODE =
@@ -87,7 +95,7 @@ final class SpreadsheetConversions {
     List<String> traits = new ArrayList<>();
     if (DIGITS.matchesAnyOf(text) && !SHORT_INTEGER.matcher(text).matches()) {
       traits.add(NUMERIC_TRAIT);
-      if (!OVERFLOWING_TIME.matcher(text).find()) {
+      if (!mayGetOtherDigits(text)) {
         traits.add(getShapeTrait(text));
       }
     }
@@ -151,8 +159,12 @@ final class SpreadsheetConversions {
             || (separators.equals(DIGITS.collapseFrom(exported, '9'))
                 && CharMatcher.anyOf(".,E").matchesNoneOf(separators));
     return !isComparable
-        || OVERFLOWING_TIME.matcher(exported).find()
+        || mayGetOtherDigits(exported)
         || listDateParts(cell).equals(listDateParts(exported));
+  }
+
+  private static boolean mayGetOtherDigits(String text) {
+    return OVERFLOWING_TIME.matcher(text).find() || IRREGULAR_YEAR.matcher(text).find();
   }
 
   /** Returns whether {@code text} may be trimmed, get other line ends, or be read as a boolean. */
