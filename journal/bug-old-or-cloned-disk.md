@@ -18,7 +18,8 @@ at each start and stop and every 10 s. A released format has neither, and is a c
 The change time of `log/owner` was tried first. It missed `rsync`, which skips that file, and a tester's `chown -R` cost a site its majority.
 
 A copy from under 10 s before a crash has the last marker. The marker therefore also describes `log/marker.link`, a symbolic link that `cp -a` and `tar` must recreate. `rsync --inplace` leaves
-an end mark whose change time follows its modification time, while `log/owner` is untouched. A tool that overwrites every file in place and follows links still looks like `chown -R`.
+an end mark whose change time follows its modification time, while `log/owner` is untouched. A tool that overwrites every file in place and follows links still looks like `chown -R`. So does `rsync --inplace` if a `chown -R` follows it: every content, inode and time then equals that of a node
+that crashed when the copy was taken (`ShardDirectoryTest.rewriteInPlaceBeforeARecursiveChmodIsRecognized`, expected to fail).
 
 ## Discovery
 
@@ -31,8 +32,8 @@ raise an alert. A salvage saves each side, and a rejoin merges them. A counter t
 The rule is conservative: it also separates a witness that has no write of its own. It misses an image from the last second before the witness crashed, whose mark was not yet logged.
 Comparing the logs or the partitions' branches instead would miss entries that the witness does not know to be committed.
 
-A lineage from after a refill covers both sides of a fork. In a site of four or more nodes, wiping the restored node before the witness returned therefore hid the fork. A shard now adopts such a lineage
-only after it has compared the old one with all other members of that node's groups; until then it would miss a second rollback of that node. It also stores its diverged peers, and reports a silent
+A lineage from after a refill covers both sides of a fork. In a site of four or more nodes, wiping the restored node before the witness returned therefore hid the fork. A shard now keeps the old lineage
+too, until it has compared it with all other members of that node's groups. Postponing the new one instead hid a later fork, as a tester showed. It also stores its diverged peers, and reports a silent
 one while they share a group (`DivergenceTest`).
 
 A tester lost the witness's writes by starting it after a first salvage had stopped its peers. A salvage now compares the lineages itself:

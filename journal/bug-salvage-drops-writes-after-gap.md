@@ -4,7 +4,9 @@
 - **Symptom:** the only surviving node had one corrupt frame. `salvage` and `rejoin` exited with 0, and the partition's later writes were gone, although they were on that disk.
 - **Cause:** a stopped replica deleted its detached entries, and did not count as damaged.
 - **Fix:** it evaluates those writes apart from its state. `salvage` saves their records as an *estimate*, which `restore-table` copies. `rejoin` lists them and exits with 1.
-- **Cost:** the stopped node holds those records in its heap. The manifest has a new member.
+- **Regressions:** a tester of the fix exhausted the heap with small writes to large records, so each page is now evaluated when it is read. Conditional writes were dropped, because their contexts
+  name the true dots; a context now counts as current unless it provably precedes a write. And a shard now keeps the entries after a gap that no summary covers.
+- **Cost:** the stopped node holds those writes in its heap. The manifest has a new member.
 - **Test:** `SalvageAfterGapTest`, `BackupWriterTest.writesAfterAGapAreSavedAndListedByTheRejoin`.
 
 No merge can be exact. If the lost entry created a record, a later write with `require: absent` was refused; if it wrote another key, that write was acknowledged. The surviving bytes are the same.

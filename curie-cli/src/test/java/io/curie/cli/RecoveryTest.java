@@ -305,6 +305,7 @@ final class RecoveryTest {
     // Only the other sites know that a rejoin has merged the writes of this backup.
     cluster.cutGroups(List.of(List.of(2)));
     execute("delete cases case2 -s 2").assertSuccess();
+    execute("token create lab --role read -s 2").assertSuccess();
     String id = execute("backup create -s 2 " + backups).getLines().getFirst();
     wipeSite(2);
     execute("backup restore -s 2 " + directory.resolve("scheduled"))
@@ -313,6 +314,7 @@ final class RecoveryTest {
     cluster.heal();
     execute("site rejoin -s 2 --id " + id + " " + backups).assertSuccess();
     assertThat(scanFields(0)).hasSize(1);
+    assertThat(listTokenStates()).containsExactly("lab=suspended");
   }
 
   @Test

@@ -57,7 +57,7 @@ final class GapReplay {
     batchBytes = Math.min(windowBytes, MAX_BATCH_BYTES);
   }
 
-  /** Returns false, and changes nothing, if the effect of some lost records is unknown. */
+  /** Returns false, and replays only entries, if the effect of some lost records is unknown. */
   boolean replayRecords() {
     NavigableSet<Long> uncoveredGaps = new TreeSet<>();
     boolean hasEnd =
@@ -68,9 +68,11 @@ final class GapReplay {
                 uncoveredGaps.tailSet(summary.startPosition()).clear();
               }
             });
-    return hasEnd
-        && uncoveredGaps.isEmpty()
-        && log.readRecordsAfterGaps(_ -> {}, reader -> replayRecord(ShardRecord.read(reader)));
+    if (!hasEnd || !uncoveredGaps.isEmpty()) {
+      log.readRecordsAfterGaps(_ -> {}, reader -> replayEntries(ShardRecord.read(reader)));
+      return false;
+    }
+    return log.readRecordsAfterGaps(_ -> {}, reader -> replayRecord(ShardRecord.read(reader)));
   }
 
   /** Returns whether a replica that is not refilled yet has entries that only the log holds. */
@@ -132,6 +134,22 @@ final class GapReplay {
     pendingBytes = 0;
     copiedRecordCount = visitedRecordCount;
     log.refreshSpace();
+  }
+
+  /** The replicas will abstain, but a salvage may need their entries. */
+  private void replayEntries(ShardRecord record) {
+    if (record instanceof ReplicaUpdate(int groupId, LogUpdate update, long previousTerm)
+        && !update.entries().isEmpty()) {
+      ShardState.StoredReplica replica = state.replicas.get(groupId);
+      if (replica != null) {
+        replica.raftState.raiseTerm(update.getLastTerm(previousTerm));
+        replayUpdate(
+            new ReplicaUpdate(
+                groupId,
+                new LogUpdate(null, update.firstIndex(), update.entries(), update.commitIndex()),
+                previousTerm));
+      }
+    }
   }
 
   private void replayRecord(ShardRecord record) {

@@ -16,7 +16,6 @@ import io.curie.runtime.Environment;
 import io.curie.runtime.memory.MemoryLimit;
 import io.curie.runtime.work.WorkScheduler;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -234,10 +233,7 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
         committedSequence,
         raft.hasLostState(),
         peers.lineageExchange.listDivergedNodes(),
-        getLatestMembership().getMembers().stream()
-            .map(node -> log.state.nodeLineages.get(node))
-            .filter(Objects::nonNull)
-            .toList());
+        log.state.listLineages(getLatestMembership().getMembers()));
   }
 
   /** Stops the replica for good. Only its state machine's clearing remains. */

@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -71,7 +70,7 @@ final class LineageExchange {
       return null;
     }
     peer.isExchangeDue = false;
-    return peer.sharedNodes.stream().map(lineages::get).filter(Objects::nonNull).toList();
+    return log.state.listLineages(peer.sharedNodes);
   }
 
   /**
@@ -100,8 +99,8 @@ final class LineageExchange {
       if (divergedNodes.isEmpty()) {
         received.stream()
             .filter(lineage -> lineage.node() != environment.address().node())
-            .filter(lineage -> !mayHideFork(lineage))
             .forEach(this::adoptLineage);
+        log.state.formerLineages.removeIf(former -> isComparedWithAllMembers(former.node()));
       }
     }
     log.state.recordMark(node, batch.senderMark());
@@ -131,20 +130,13 @@ final class LineageExchange {
         && streamGroupMembers(node).findAny().isEmpty();
   }
 
-  /**
-   * A lineage from after a refill covers both sides of a fork, so it replaces the known one only
-   * once that was compared with all other members of the node's groups.
-   */
-  private boolean mayHideFork(NodeLineage lineage) {
-    NodeLineage known = lineages.get(lineage.node());
+  private boolean isComparedWithAllMembers(int node) {
     long nowNanos = environment.clock().getMonotonicNanos();
-    return known != null
-        && known.tip().generation() < lineage.firstCheckedGeneration()
-        && streamGroupMembers(lineage.node())
-            .anyMatch(
-                member ->
-                    member != environment.address().node()
-                        && getPeer(member).comparedUntilNanos < nowNanos);
+    return streamGroupMembers(node)
+        .allMatch(
+            member ->
+                member == environment.address().node()
+                    || getPeer(member).comparedUntilNanos >= nowNanos);
   }
 
   /** Returns the members of the groups that this shard shares with {@code node}, with repeats. */
@@ -156,8 +148,8 @@ final class LineageExchange {
   }
 
   private boolean hasForked(NodeLineage lineage) {
-    NodeLineage known = lineages.get(lineage.node());
-    return known != null && known.hasForkedFrom(lineage);
+    return log.state.listLineages(List.of(lineage.node())).stream()
+        .anyMatch(lineage::hasForkedFrom);
   }
 
   private void adoptLineage(NodeLineage lineage) {
@@ -167,7 +159,7 @@ final class LineageExchange {
     } else if (log.hasSpace()) {
       log.append(new ShardRecord.LineageUpdate(lineage));
     } else {
-      lineages.put(lineage.node(), lineage);
+      log.state.putLineage(lineage);
     }
   }
 

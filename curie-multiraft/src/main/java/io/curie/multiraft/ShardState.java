@@ -12,12 +12,17 @@ import io.curie.protocol.ByteWriter;
 import io.curie.raft.ReplicaState;
 import io.curie.storage.Store;
 import io.curie.storage.StoreTable;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * Everything that a {@link GroupHost} keeps across restarts. A checkpoint saves all of it in the
@@ -43,6 +48,9 @@ final class ShardState {
   final SortedMap<Integer, StoredReplica> replicas = new TreeMap<>();
   final SortedMap<Integer, LogMark> peerMarks = new TreeMap<>();
   final SortedMap<Integer, NodeLineage> nodeLineages = new TreeMap<>();
+
+  /** Lineages from before a refill, which not all peers have compared yet. */
+  final List<NodeLineage> formerLineages = new ArrayList<>();
 
   /** See {@link LineageExchange}. */
   final SortedSet<Integer> divergedNodes = new TreeSet<>();
@@ -80,8 +88,24 @@ final class ShardState {
         peerMarks.put(node, mark);
         recordMark(node, mark);
       }
-      case ShardRecord.LineageUpdate(var updated) -> nodeLineages.put(updated.node(), updated);
+      case ShardRecord.LineageUpdate(var updated) -> putLineage(updated);
     }
+  }
+
+  void putLineage(NodeLineage updated) {
+    NodeLineage former = nodeLineages.put(updated.node(), updated);
+    // A lineage from after a refill covers both sides of a fork.
+    if (former != null && former.tip().generation() < updated.firstCheckedGeneration()) {
+      formerLineages.add(former);
+    }
+  }
+
+  /** Returns the present lineages of {@code nodes}, and then their former ones. */
+  List<NodeLineage> listLineages(Collection<Integer> nodes) {
+    return Stream.concat(
+            nodes.stream().map(nodeLineages::get).filter(Objects::nonNull),
+            formerLineages.stream().filter(former -> nodes.contains(former.node())))
+        .toList();
   }
 
   void recordMark(int node, LogMark mark) {
@@ -106,6 +130,7 @@ final class ShardState {
     writer.writeList(unclearedGroups, (groupId, output) -> output.writeVarInt(groupId));
     writer.writeList(nodeLineages.values(), NodeLineageCodec::encode);
     writer.writeList(divergedNodes, (node, output) -> output.writeVarInt(node));
+    writer.writeList(formerLineages, NodeLineageCodec::encode);
     store.put(StoreTable.METADATA, KEY, writer.toByteArray());
   }
 
@@ -139,6 +164,9 @@ final class ShardState {
     }
     if (reader.hasRemaining()) {
       state.divergedNodes.addAll(reader.readList(ByteReader::readVarInt));
+    }
+    if (reader.hasRemaining()) {
+      state.formerLineages.addAll(reader.readList(NodeLineageCodec::decode));
     }
     return state;
   }

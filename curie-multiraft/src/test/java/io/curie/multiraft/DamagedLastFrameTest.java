@@ -74,6 +74,24 @@ final class DamagedLastFrameTest {
     startAndVerifyConvergence();
   }
 
+  @Test
+  void recoveringReplicaKeepsTheEntriesAfterItsGapForASalvage() {
+    createCluster(1);
+    writeCommands(10);
+    TestNode node = damagedNodes.getFirst();
+    long lastIndex = node.getGroup(GROUP).getLastIndex();
+    cluster.runFor(20);
+    crashAllNodes();
+    assertThat(node.corruptCommand(5)).isTrue();
+    node.disk.resetEndMark(null);
+
+    node.start();
+
+    StoppedReplica stopped = node.host.stop().getFirst();
+    assertThat(stopped.hasLostState()).isTrue();
+    assertThat(stopped.endIndex()).isEqualTo(lastIndex);
+  }
+
   /** The history fails the test if a leader lacks a command, or a replica applies another one. */
   @ParameterizedTest(name = "seed={0}")
   @MethodSource("listSeeds")

@@ -17,9 +17,20 @@ final class DivergenceTest {
   private final TestNode third = cluster.nodes.get(2);
 
   @BeforeEach
-  void forkGroup() {
+  void createGroup() {
     cluster.createGroup(GROUP, List.of(0, 1, 2));
     cluster.runFor(2_000);
+  }
+
+  private void refillNode() {
+    restored.crash();
+    restored.wipeDisk();
+    restored.start();
+    cluster.reconcileReplicas();
+    cluster.runFor(5_000);
+  }
+
+  private void forkGroup() {
     third.crash();
     cluster.runFor(2_000);
     TestNode.DiskImage image = restored.copyDisk();
@@ -37,6 +48,7 @@ final class DivergenceTest {
 
   @Test
   void divergenceOutlastsSilenceAndARestart() {
+    forkGroup();
     witness.start();
     cluster.runFor(2_000);
     witness.crash();
@@ -48,12 +60,24 @@ final class DivergenceTest {
   }
 
   @Test
+  void forkAfterARefillBesideAStoppedNodeIsDiscovered() {
+    cluster.createGroup(2, List.of(0, 1, 4));
+    cluster.runFor(2_000);
+    cluster.nodes.get(4).crash();
+    cluster.runFor(2_000);
+    refillNode();
+    forkGroup();
+
+    witness.start();
+    cluster.runFor(2_000);
+
+    assertThat(third.host.listDivergedNodes()).containsExactly(witness.id);
+  }
+
+  @Test
   void refillOfTheRestoredNodeDoesNotHideTheFork() {
-    restored.crash();
-    restored.wipeDisk();
-    restored.start();
-    cluster.reconcileReplicas();
-    cluster.runFor(5_000);
+    forkGroup();
+    refillNode();
     assertThat(restored.getGroup(OTHER_GROUP).isRecovering()).isFalse();
 
     witness.start();

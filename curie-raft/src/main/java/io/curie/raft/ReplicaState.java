@@ -89,6 +89,13 @@ public final class ReplicaState {
     return log.getLatestMembership();
   }
 
+  /** Adopts the {@code term} of an entry, if the update that started that term is lost. */
+  public void raiseTerm(long term) {
+    if (term > hardState.term()) {
+      hardState = hardState.withVote(term, Raft.NO_NODE);
+    }
+  }
+
   /** Returns the log whose end a candidate must have reached. */
   RaftLog getVotingLog() {
     releaseDetachedLog();

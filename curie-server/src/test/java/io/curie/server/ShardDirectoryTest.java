@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class ShardDirectoryTest {
   @Test
@@ -96,6 +97,22 @@ final class ShardDirectoryTest {
     FileTime copyTime = Files.getLastModifiedTime(Files.writeString(endMark, "copied"));
     Polling.sleep(Duration.ofMillis(150));
     Files.setLastModifiedTime(Files.writeString(endMark, "copied"), copyTime);
+
+    assertThat(startShard(shard)).isNotEqualTo(identity);
+  }
+
+  @Test
+  @ExpectedToFail("a recursive chown or chmod hides which files a restore in place has rewritten")
+  void rewriteInPlaceBeforeARecursiveChmodIsRecognized(@TempDir Path root) throws Exception {
+    ShardDirectory shard = createShard(root);
+    String identity = startShard(shard);
+    Path endMark = Files.writeString(shard.getLogPath().resolve("end0"), "copied");
+    FileTime copyTime = Files.getLastModifiedTime(endMark);
+    Polling.sleep(Duration.ofMillis(150));
+    Files.writeString(endMark, "lost");
+
+    Files.setLastModifiedTime(Files.writeString(endMark, "copied"), copyTime);
+    runCommand(root, "chmod", "-R", "go-rwx", "shard0");
 
     assertThat(startShard(shard)).isNotEqualTo(identity);
   }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.primitives.Bytes;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.Request;
+import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
@@ -37,7 +38,20 @@ final class SalvageAfterGapTest {
     for (String status : List.of("closed", "reopened")) {
       var found = (Response.Found) sites.call(0, new Request.Get(TABLE, "edited", null));
       sites.update(
-          0, "edited", Update.builder().set("status", status).context(found.record().context()));
+          0,
+          "edited",
+          Update.builder()
+              .set("status", status)
+              .context(found.record().context())
+              .require(Requirement.UNCHANGED));
+      Update stale =
+          Update.builder()
+              .set("status", "stale")
+              .context(found.record().context())
+              .require(Requirement.UNCHANGED)
+              .build();
+      assertThat(sites.call(0, new Request.UpdateRecord(TABLE, "edited", stale, null)))
+          .isInstanceOf(Response.Failure.class);
     }
     List<SimulatedNode> nodes = sites.cluster.getNodes(0);
     sites.runSeconds(0.1);

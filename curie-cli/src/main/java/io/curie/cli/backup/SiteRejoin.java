@@ -108,6 +108,9 @@ public final class SiteRejoin {
         Comparator.comparingInt(
             salvage -> -Actor.selectSalvageActors(salvage.decodeVector()).size()));
     for (Manifest salvage : fenced) {
+      if (salvage.actor() != null) {
+        restore.suspendTokens(salvage);
+      }
       RejoinPlan plan = mergeSalvage(salvage, progress);
       waitForAgreement(salvage, progress);
       site.send(

@@ -153,7 +153,7 @@ public record SiteRestore(ApiClient site, BackupDirectory directory) {
   }
 
   /** A token in the backup may have been revoked since, so it must not be valid on admission. */
-  private void suspendTokens(Manifest manifest) throws IOException {
+  void suspendTokens(Manifest manifest) throws IOException {
     List<Credential> credentials =
         BackupCatalog.readCatalog(directory, manifest).getCredentials().getAll();
     for (List<Credential> batch : Lists.partition(credentials, SUSPENSION_BATCH_SIZE)) {

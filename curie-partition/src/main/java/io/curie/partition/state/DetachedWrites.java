@@ -1,15 +1,21 @@
 package io.curie.partition.state;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
 import io.curie.crdt.CrdtRecord;
-import io.curie.crdt.Dot;
+import io.curie.crdt.RecordEstimate;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.BackupPage;
-import io.curie.protocol.CurieException;
+import io.curie.partition.stream.StreamEntry;
+import io.curie.protocol.ByteReader;
 import java.util.HashSet;
-import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,32 +23,46 @@ import org.jspecify.annotations.Nullable;
  * true dots and outcomes depend on the lost entries, so these records must never be merged.
  */
 public final class DetachedWrites {
-  private final NavigableMap<RecordKey, CrdtRecord> records = new TreeMap<>();
-  private final Set<WriteId> appliedIds = new HashSet<>();
-  private VersionVector sequences = VersionVector.EMPTY;
+  /** The log bounds the size of the changes, but not that of their records. */
+  private final ListMultimap<RecordKey, Consumer<RecordEstimate>> changes =
+      ArrayListMultimap.create();
 
-  /** Evaluates {@code command} as if the lost entries had changed nothing in {@code state}. */
+  private final NavigableSet<RecordKey> writtenKeys = new TreeSet<>();
+  private final Set<WriteId> writeIds = new HashSet<>();
+  private @Nullable PartitionState stoppedState;
+
   public void addWrite(PartitionState state, Command.Write command) {
+    stoppedState = state;
     WriteCommand write = command.write();
-    if (state.hasOutcome(write.id()) || !appliedIds.add(write.id())) {
-      return;
-    }
-    CrdtRecord before = records.computeIfAbsent(write.key(), state::getRecord);
-    sequences = sequences.max(state.getDeltas().getAppliedSequences());
-    var dot = new Dot(state.getLocalActor(), sequences.get(state.getLocalActor()) + 1);
-    try {
-      CrdtRecord after =
-          before.apply(
-              before.evaluate(write.mutation(), write.context(), dot, command.timestampMillis()));
-      records.put(write.key(), after);
-      sequences = sequences.with(dot.actor(), dot.sequence()).max(after.getFrontier());
-    } catch (CurieException _) {
-      // The key stays listed, because the write may have succeeded after the lost entries.
+    if (!state.hasOutcome(write.id()) && writeIds.add(write.id())) {
+      writtenKeys.add(write.key());
+      changes.put(
+          write.key(),
+          estimate ->
+              estimate.applyWrite(write.mutation(), write.context(), command.timestampMillis()));
     }
   }
 
-  /** Returns the records that follow {@code after}. A deleted one has an empty row. */
+  public void addDeltas(Command.StageDeltas command) {
+    for (byte[] bytes : command.run().entries()) {
+      StreamEntry entry = StreamEntry.decode(new ByteReader(bytes));
+      changes.put(entry.key(), estimate -> estimate.applyDelta(entry.delta()));
+    }
+  }
+
+  /** Returns the written records that follow {@code after}. An absent one has an empty row. */
   public BackupPage readPage(@Nullable RecordKey after) {
-    return BackupPage.readAll(after == null ? records : records.tailMap(after, false), sequences);
+    return BackupPage.readAll(
+        Maps.asMap(
+            after == null ? writtenKeys : writtenKeys.tailSet(after, false), this::estimateRecord),
+        VersionVector.EMPTY);
+  }
+
+  private CrdtRecord estimateRecord(RecordKey key) {
+    PartitionState state = Objects.requireNonNull(stoppedState);
+    var estimate =
+        new RecordEstimate(state.getRecord(key), state.getLocalActor(), state.getLocalSequence());
+    changes.get(key).forEach(change -> change.accept(estimate));
+    return estimate.getRecord();
   }
 }

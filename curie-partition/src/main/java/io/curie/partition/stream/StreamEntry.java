@@ -30,7 +30,7 @@ public record StreamEntry(long epoch, long rank, RecordKey key, Delta delta) {
     return writer.toByteArray();
   }
 
-  static StreamEntry decode(ByteReader reader) {
+  public static StreamEntry decode(ByteReader reader) {
     return new StreamEntry(
         reader.readVarLong(), reader.readVarLong(), RecordKey.decode(reader), Delta.decode(reader));
   }
