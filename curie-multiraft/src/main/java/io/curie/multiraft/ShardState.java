@@ -103,7 +103,7 @@ final class ShardState {
   /** Returns the present lineages of {@code nodes}, and then their former ones. */
   List<NodeLineage> listLineages(Collection<Integer> nodes) {
     return Stream.concat(
-            nodes.stream().map(nodeLineages::get).filter(Objects::nonNull),
+            nodes.stream().map(node -> nodeLineages.get(node)).filter(Objects::nonNull),
             formerLineages.stream().filter(former -> nodes.contains(former.node())))
         .toList();
   }

@@ -28,10 +28,6 @@ public record StoppedReplica(
   public static final Comparator<StoppedReplica> BY_LOG_POSITION =
       Comparator.comparingLong(StoppedReplica::term).thenComparingLong(StoppedReplica::index);
 
-  /** Orders the replicas of one group by the ends that their logs had without gaps. */
-  public static final Comparator<StoppedReplica> BY_LOG_END =
-      Comparator.comparingLong(StoppedReplica::endTerm).thenComparingLong(StoppedReplica::endIndex);
-
   /**
    * Returns whether this log had entries that are more up to date than the state of {@code other}.
    */

@@ -16,18 +16,19 @@ import io.curie.storage.wal.MemoryDisk;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** The only surviving node has a corrupt frame before acknowledged writes. */
+/** Each surviving node has a corrupt frame before acknowledged writes. */
 final class SalvageAfterGapTest {
   private final ScriptedCluster sites =
       new ScriptedCluster(1, ClusterSettings.of(1, 3, 1, 1, Tuning.DEFAULT));
   private final Backups backups = new Backups(sites.cluster, new AdminCalls(sites.cluster));
 
-  @ParameterizedTest(name = "isDiskFull={0}")
-  @ValueSource(booleans = {false, true})
-  void writesAfterTheGapAreSavedAsEstimates(boolean isDiskFull) {
+  @ParameterizedTest(name = "isDiskFull={0}, survivorCount={1}")
+  @CsvSource({"false, 1", "true, 1", "false, 2"})
+  void writesAfterTheGapAreSavedAsEstimates(boolean isDiskFull, int survivorCount) {
     for (String key : List.of("unchanged", "counted", "deleted")) {
       sites.update(0, key, Update.builder().increment("count", 1));
     }
@@ -56,20 +57,25 @@ final class SalvageAfterGapTest {
     List<SimulatedNode> nodes = sites.cluster.getNodes(0);
     sites.runSeconds(0.1);
     nodes.forEach(SimulatedNode::crash);
-    MemoryDisk log = nodes.getFirst().getLogDisk(0);
-    for (String name : log.listFiles()) {
-      int offset = Bytes.indexOf(log.readFile(name), "damaged".getBytes(UTF_8));
-      if (offset >= 0) {
-        log.corrupt(name, offset);
+    for (SimulatedNode survivor : nodes.subList(0, survivorCount)) {
+      MemoryDisk log = survivor.getLogDisk(0);
+      for (String name : log.listFiles()) {
+        int offset = Bytes.indexOf(log.readFile(name), "damaged".getBytes(UTF_8));
+        if (offset >= 0) {
+          log.corrupt(name, offset);
+        }
       }
+      survivor.setDiskFull(isDiskFull);
+      survivor.start();
     }
-    nodes.getFirst().setDiskFull(isDiskFull);
-    nodes.getFirst().start();
     sites.runSeconds(3);
 
     Map<String, Value> stop = backups.admin().call(0, "salvage.stop", Map.of());
 
-    assertThat(stop).containsEntry("detached_nodes", Value.from(List.of(0)));
+    assertThat(stop)
+        .containsEntry(
+            "detached_nodes",
+            Value.from(IntStream.range(0, survivorCount).mapToObj(List::of).toList()));
     Map<String, Object> estimates = new TreeMap<>();
     backups
         .tryRead(0, "salvage.read", stop, _ -> Map.of("node", 0, "detached", true))

@@ -118,8 +118,7 @@ public record BackupWriter(ApiClient site, BackupDirectory directory, Consumer<S
               .formatted(stop.path("silent_nodes")));
     }
     List<Manifest> salvages = new ArrayList<>();
-    JsonNode detachedNodes = stop.path("detached_nodes");
-    if (detachedNodes.valueStream().anyMatch(node -> node.asInt() >= 0)) {
+    for (JsonNode detachedNodes : stop.path("detached_nodes")) {
       // It precedes the salvages, so that no command selects it as the latest.
       var estimate = new Manifest.Salvage(stop.path("actor").asInt(), null, /* isEstimate= */ true);
       salvages.add(writeDirectory(stop, id -> writeSalvage(id, stop, detachedNodes, estimate)));

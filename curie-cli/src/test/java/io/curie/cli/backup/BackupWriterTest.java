@@ -74,7 +74,7 @@ final class BackupWriterTest {
                 "source_nodes",
                 List.of(-1),
                 "detached_nodes",
-                List.of(0),
+                List.of(List.of(0)),
                 "page",
                 AdminArguments.encode(writer -> BackupPageCodec.encode(page, writer))));
     var directory = new BackupDirectory(root);

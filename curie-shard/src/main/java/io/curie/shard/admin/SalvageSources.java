@@ -28,14 +28,23 @@ final class SalvageSources {
   }
 
   /**
-   * Returns, for each partition, the node with the latest entries after a gap that no source has
-   * passed, or -1.
+   * Returns, for each estimate to create, each partition's node with entries after a gap that no
+   * source has passed, or -1. There are several because two such logs may have different further
+   * gaps.
    */
-  List<Integer> listDetachedNodes() {
-    return sourcesByPartition.stream().map(SalvageSources::findDetachedNode).toList();
+  List<List<Integer>> listDetachedNodes() {
+    List<List<Integer>> nodesByPartition =
+        sourcesByPartition.stream().map(SalvageSources::selectDetachedNodes).toList();
+    return IntStream.range(0, nodesByPartition.stream().mapToInt(List::size).max().orElse(0))
+        .mapToObj(
+            index ->
+                nodesByPartition.stream()
+                    .map(nodes -> index < nodes.size() ? nodes.get(index) : -1)
+                    .toList())
+        .toList();
   }
 
-  private static int findDetachedNode(List<Source> sources) {
+  private static List<Integer> selectDetachedNodes(List<Source> sources) {
     return sources.stream()
         .filter(
             source ->
@@ -44,9 +53,9 @@ final class SalvageSources {
                         other ->
                             source.replica().endsAfterStateOf(other.replica())
                                 || source.replica().hasDivergedFrom(other.node(), other.replica())))
-        .max(Comparator.comparing(Source::replica, StoppedReplica.BY_LOG_END))
         .map(Source::node)
-        .orElse(-1);
+        .sorted()
+        .toList();
   }
 
   /**
