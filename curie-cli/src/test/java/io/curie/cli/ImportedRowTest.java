@@ -310,6 +310,12 @@ final class ImportedRowTest extends TransferFixture {
     execute(command.formatted(shortFile, 21)).assertSuccess();
     execute(command.formatted(longFile, 2)).assertFailure(2, "week211");
     execute(command.formatted(shortFile, 2)).assertSuccess();
+    execute(command.formatted(longFile, 2)).assertFailure(2, "week211");
+    client.getTable("weeks").forceDelete("week110");
+    execute(command.formatted(shortFile, 11)).assertFailure(2, "week111");
+    execute(command.formatted(shortFile, 31)).assertSuccess();
+    client.getTable("weeks").forceDelete("week311");
+    execute(command.formatted(longFile, 3)).assertFailure(2, "week312");
 
     assertThat(readRecord("weeks", "week111")).isEqualTo(readRecord("weeks", "week11"));
     assertThat(readRecord("weeks", "week211")).isEqualTo(readRecord("weeks", "week121"));

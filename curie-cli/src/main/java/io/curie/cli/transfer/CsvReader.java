@@ -159,9 +159,13 @@ final class CsvReader implements RowReader {
 
   /** Throws for the header of a concatenated file whose columns differ. */
   private boolean isRepeatedHeader(List<String> cells, long lineNumber) {
+    boolean hasNumber = cells.stream().anyMatch(cell -> DIGITS.indexIn(cell) == 0);
+    boolean hasKeyTitle =
+        header.getKeyColumns().stream()
+            .anyMatch(column -> hasKeyTitle(cells, column.index(), hasNumber));
     // Normalizing each cell of each row would be slow.
-    boolean hasDigit = cells.stream().anyMatch(DIGITS::matchesAnyOf);
-    if (hasDigit
+    if (!hasKeyTitle
+        && (hasNumber || !header.getKeyColumns().isEmpty())
         && cells.stream().noneMatch(cell -> stripQuotes(cell).equalsIgnoreCase(firstTitle))) {
       return false;
     }
@@ -176,22 +180,23 @@ final class CsvReader implements RowReader {
       return true;
     }
     commonTitles.retainAll(new HashSet<>(normalizedTitles));
-    boolean hasKeyTitle =
-        header.mayHaveNonRecords()
-            && filledCount > 1
-            && header.getKeyColumns().stream()
-                .anyMatch(
-                    column -> {
-                      String title = normalizedTitles.get(column.index());
-                      return commonTitles.contains(title)
-                          && (!hasDigit || texts.indexOf(title) == column.index());
-                    });
-    if (hasKeyTitle || (commonTitles.size() > 1 && 2 * commonTitles.size() > filledCount)) {
+    if ((hasKeyTitle && filledCount > 1 && header.mayHaveNonRecords())
+        || (commonTitles.size() > 1 && 2 * commonTitles.size() > filledCount)) {
       throw new IllegalArgumentException(
           "line %d is a header with other columns than the first; split the file there, and import both parts"
               .formatted(lineNumber));
     }
     return false;
+  }
+
+  /** In another column, the title may be a value, as {@code ID} is a state. */
+  private boolean hasKeyTitle(List<String> cells, int keyIndex, boolean hasNumber) {
+    String keyCell = keyIndex < cells.size() ? cells.get(keyIndex) : "";
+    List<String> candidates =
+        (hasNumber || DIGITS.matchesAnyOf(keyCell)) ? List.of(keyCell) : cells;
+    String title = keyIndex < normalizedTitles.size() ? normalizedTitles.get(keyIndex) : "";
+    return !title.isEmpty()
+        && candidates.stream().map(CsvReader::normalizeTitle).anyMatch(title::equals);
   }
 
   private static String normalizeTitle(String cell) {

@@ -32,6 +32,7 @@ public final class Importer {
   private static final int MAX_BATCH_CHAR_COUNT = 1 << 20;
   private static final int MAX_PRINTED_ERROR_COUNT = 10;
   private static final int PARSER_COUNT = 4;
+  private static final int CHECKED_PIPE_ROW_COUNT = 999;
   private static final int MIN_ROW_BYTES = 16;
   private static final int MAX_FILTER_KEY_COUNT = 400_000_000;
 
@@ -138,12 +139,12 @@ public final class Importer {
     Path file = paths.input() != null && Files.isRegularFile(paths.input()) ? paths.input() : null;
     Set<String> foreignKeys =
         new GeneratedKeys(client, options.table(), prefix)
-            .findForeignKeys(file == null ? Long.MAX_VALUE : Files.size(file) / 2);
+            .findForeignKeys(file == null ? CHECKED_PIPE_ROW_COUNT : countLines(file));
     Consumer<String> checkKey =
         key -> {
           if (foreignKeys.contains(key)) {
             throw new IllegalArgumentException(
-                "--generate-keys %s gives the key %s, which the table has from another prefix; write %1$s-"
+                "--generate-keys %s gives the key %s, which the table may have from another prefix; write %1$s- for new records, or edit an export to change existing ones"
                     .formatted(prefix, key));
           }
         };
@@ -151,6 +152,16 @@ public final class Importer {
       foreignKeys.forEach(checkKey);
     } else if (!foreignKeys.isEmpty()) {
       forEachKey(file, checkKey);
+    }
+  }
+
+  private long countLines(Path file) throws IOException {
+    try (InputStream bytes = Files.newInputStream(file)) {
+      return new TextInput(bytes, options.encoding())
+          .getReader()
+          .lines()
+          .limit(GeneratedKeys.MAX_CHECKED_ROW_NUMBER)
+          .count();
     }
   }
 

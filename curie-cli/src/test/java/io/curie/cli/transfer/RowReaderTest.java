@@ -428,7 +428,13 @@ final class RowReaderTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"case_id,age,result", "Case ID,Last Name,First Name", "age,Case ID,result"})
+      strings = {
+        "case_id,age,result",
+        "Case ID,Last Name,First Name",
+        "age,Case ID,result",
+        "Case ID,Address 1,2026",
+        "age,Case ID,covid19"
+      })
   void secondHeaderWithOtherColumnsEndsTheFile(String header) {
     byte[] bytes =
         ("case_id,first_name,last_name\nc1,Ann,Lee\n" + header + "\nc2,4,x").getBytes(UTF_8);
