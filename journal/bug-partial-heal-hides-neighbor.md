@@ -9,5 +9,6 @@
   summaries after 0.6 s of silence instead of 2.
 - **Not chosen:** forwarding only the rows needs its own comparison of branches. A permanent relay would send all of the source's writes twice over one link, and hide the cut.
 - **Cost:** the working link carries both catch-ups, so the first site's heal takes up to twice as long. Meanwhile the cut link is shown as `up` and relayed. Two peer messages have a new field.
-- **Limit:** a relay has one hop. A site that reaches neither the source nor one of its receivers still transfers after its neighbor.
+- **Still open:** a relay has one hop. A site that reaches neither the source nor one of its receivers still transfers after its neighbor.
+  Longer routes would also need a lockstep that passes from neighbor to neighbor; neither was built. `PartialHealTest.lastSiteOfAChainSeesItsNeighbor` is expected to fail.
 - **Tests:** `PartialHealTest`, `HealingTest.connectedSitesSeeEachOtherInAPartialHeal`.

@@ -8,30 +8,31 @@ import io.curie.runtime.Tuning;
 import io.curie.shard.RelayMessage;
 import io.curie.simulator.SimulatedNetwork.LinkFault;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sites 0 and 1 are on one side of a split, and only site 0 regains its link to site 2. */
 final class PartialHealTest {
   private static final int KEY_COUNT = 200;
 
   /** Chunks of 32 bytes make a catch-up take several seconds. */
-  private final ScriptedCluster sites =
-      new ScriptedCluster(
-          1,
-          3,
-          new Tuning(
-              32 << 20,
-              32 << 20,
-              16 << 10,
-              1 << 20,
-              64 << 10,
-              32,
-              100_000,
-              128 << 20,
-              Duration.ofDays(1)));
+  private static final Tuning TUNING =
+      new Tuning(
+          32 << 20,
+          32 << 20,
+          16 << 10,
+          1 << 20,
+          64 << 10,
+          32,
+          100_000,
+          128 << 20,
+          Duration.ofDays(1));
+
+  private ScriptedCluster sites = new ScriptedCluster(1, 3, TUNING);
 
   private int probeCount;
 
@@ -74,6 +75,19 @@ final class PartialHealTest {
 
     assertThat(sites.get(0, "case-0")).isNotNull();
     assertThat(sites.awaitConvergence()).hasSize(KEY_COUNT);
+  }
+
+  /** The only links are those from site 2 to 3, 3 to 0 and 0 to 1, in both directions. */
+  @Test
+  @ExpectedToFail("a relay has one hop, so site 1 starts its transfer after site 0's admission")
+  void lastSiteOfAChainSeesItsNeighbor() {
+    sites = new ScriptedCluster(1, 4, TUNING);
+    writeInSplit();
+    List<Integer> chain = List.of(2, 3, 0, 1);
+    healExcept((from, to) -> Math.abs(chain.indexOf(from) - chain.indexOf(to)) > 1);
+    new RowObserver(sites, 0).awaitAdmission();
+
+    verifyVisibility(3);
   }
 
   private void writeInSplit() {
