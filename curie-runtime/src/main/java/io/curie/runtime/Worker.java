@@ -5,6 +5,7 @@ import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a shard's long computations on another thread. They run one at a time, which bounds their
@@ -23,6 +24,7 @@ public final class Worker {
   private final Executor shardExecutor;
   private final Queue<Runnable> computations = new ArrayDeque<>();
   private final Queue<Runnable> requestTasks = new ArrayDeque<>();
+  private @Nullable Runnable continuation;
   private int overtakingCount;
   private boolean isRunning;
 
@@ -53,6 +55,11 @@ public final class Worker {
   public <T> void submitTask(Supplier<Supplier<T>> taskFactory, Consumer<T> callback) {
     computations.add(() -> startTask(taskFactory.get(), result -> callback.accept(result.get())));
     startNextTask();
+  }
+
+  /** Runs {@code task} before all waiting ones. Only the callback of a task may call it, once. */
+  public <T> void continueTask(Supplier<T> task, Consumer<T> callback) {
+    continuation = () -> startTask(task, result -> callback.accept(result.get()));
   }
 
   /** Like {@link #submitTask}, with a lower priority. */
@@ -98,10 +105,20 @@ public final class Worker {
           shardExecutor.execute(
               () -> {
                 callback.accept(result);
-                isRunning = false;
-                startNextTask();
+                finishTask();
               });
         });
+  }
+
+  private void finishTask() {
+    Runnable next = continuation;
+    continuation = null;
+    if (next == null) {
+      isRunning = false;
+      startNextTask();
+    } else {
+      next.run();
+    }
   }
 
   private static <T> Supplier<T> runTask(Supplier<T> task) {

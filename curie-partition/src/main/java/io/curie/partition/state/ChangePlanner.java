@@ -11,6 +11,7 @@ import io.curie.records.RecordStore;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -63,11 +64,13 @@ final class ChangePlanner {
 
   private final RecordStore records;
   private final int partition;
+  private final Predicate<WriteId> hasOutcome;
   private final PlanPool.Slot<WritePlan> writeSlot = new PlanPool.Slot<>();
   private final PlanPool.Slot<MergePlan> mergeSlot = new PlanPool.Slot<>();
   private @Nullable RecordKey mergeKey;
 
-  ChangePlanner(RecordStore records, int partition) {
+  ChangePlanner(RecordStore records, int partition, Predicate<WriteId> hasOutcome) {
+    this.hasOutcome = hasOutcome;
     this.records = records;
     this.partition = partition;
   }
@@ -88,7 +91,12 @@ final class ChangePlanner {
         return true;
       }
     }
-    pool.computePlan(writeSlot, entry, () -> createWriteTask(entry, evaluator), onPlanned);
+    pool.computePlan(
+        writeSlot,
+        entry,
+        () -> createDecodingTask(entry),
+        decoded -> createEvaluationTask(decoded, evaluator),
+        onPlanned);
     return false;
   }
 
@@ -117,7 +125,8 @@ final class ChangePlanner {
       mergeSlot.setPlan(id, new MergePlan(before, deltas, null));
       return true;
     }
-    pool.computePlan(mergeSlot, id, () -> createMergeTask(key, deltaReader.apply(key)), onPlanned);
+    pool.computePlan(
+        mergeSlot, id, () -> createMergeTask(key, deltaReader.apply(key)), _ -> null, onPlanned);
     return false;
   }
 
@@ -143,12 +152,24 @@ final class ChangePlanner {
     return false;
   }
 
-  private Supplier<WritePlan> createWriteTask(byte[] entry, WriteEvaluator evaluator) {
-    RecordKey key = Command.Write.readKey(entry);
-    CrdtRecord before = records.getForUpdate(partition, key);
-    Function<List<Delta>, PlannedChange> planner = records.createPlanner(partition, key, before);
+  private Supplier<WritePlan> createDecodingTask(byte[] entry) {
+    CrdtRecord before = records.getForUpdate(partition, Command.Write.readKey(entry));
+    return () ->
+        new WritePlan(
+            (Command.Write) Command.fromBytes(entry), entry.length, before, Evaluation.NONE);
+  }
+
+  /** Returns null for a retry, which only needs its first outcome. */
+  private @Nullable Supplier<WritePlan> createEvaluationTask(
+      WritePlan decoded, WriteEvaluator evaluator) {
+    Command.Write command = decoded.command();
+    if (hasOutcome.test(command.write().id())) {
+      return null;
+    }
+    CrdtRecord before = decoded.before();
+    Function<List<Delta>, PlannedChange> planner =
+        records.createPlanner(partition, command.write().key(), before);
     return () -> {
-      var command = (Command.Write) Command.fromBytes(entry);
       Evaluation evaluation;
       try {
         WriteCommand write = command.write();
@@ -162,7 +183,7 @@ final class ChangePlanner {
         // The context has not been checked yet. If it passes, the evaluation fails again.
         evaluation = Evaluation.NONE;
       }
-      return new WritePlan(command, entry.length, before, evaluation);
+      return new WritePlan(command, decoded.entryBytes(), before, evaluation);
     };
   }
 

@@ -128,7 +128,7 @@ public final class PartitionState implements PartitionView {
             records, partition, tuning.chunkBytes(), deltas, changes, new RowEffects(), saved);
     idempotency = new IdempotencyTable(store, partition, saved);
     loader = new CommandLoader(records, partition, deltas, idempotency);
-    planner = new ChangePlanner(records, partition);
+    planner = new ChangePlanner(records, partition, this::hasOutcome);
     feedLineage = new FeedLineage(store, partition);
     branches = new AppliedBranches(partition, partitionCount, this::getRecord);
     long lastWriteEpoch = saved == null ? 0 : saved.readVarLong();

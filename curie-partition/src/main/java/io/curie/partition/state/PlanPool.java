@@ -5,6 +5,8 @@ import java.util.LinkedHashMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -56,11 +58,15 @@ public final class PlanPool {
     }
 
     void clear() {
+      dropPlan();
+      subject = null;
+    }
+
+    private void dropPlan() {
       if (pool != null) {
         pool.totalBytes -= Objects.requireNonNull(pool.planBytes.remove(this));
       }
       pool = null;
-      subject = null;
       plan = null;
     }
   }
@@ -68,11 +74,25 @@ public final class PlanPool {
   /**
    * Fills {@code slot} through {@link Worker#submitTask}, unless it is cleared meanwhile, and runs
    * {@code onDone} in any case.
+   *
+   * @param nextTaskFactory returns a task that completes the first one's plan, or null
    */
   <P extends Plan> void computePlan(
-      Slot<P> slot, Object change, Supplier<Supplier<P>> taskFactory, Runnable onDone) {
+      Slot<P> slot,
+      Object change,
+      Supplier<Supplier<P>> taskFactory,
+      Function<P, @Nullable Supplier<P>> nextTaskFactory,
+      Runnable onDone) {
     slot.clear();
     slot.subject = change;
+    Consumer<P> onPlan =
+        plan -> {
+          if (slot.isFor(change)) {
+            slot.setPlan(change, plan);
+            addSlot(slot, plan.estimateHeapBytes());
+          }
+          onDone.run();
+        };
     worker.<Optional<P>>submitTask(
         () -> {
           if (!slot.isFor(change)) {
@@ -82,17 +102,19 @@ public final class PlanPool {
           return () -> Optional.of(task.get());
         },
         plan -> {
-          if (plan.isPresent() && slot.isFor(change)) {
-            slot.setPlan(change, plan.get());
-            addSlot(slot, plan.get().estimateHeapBytes());
+          Supplier<P> nextTask =
+              plan.isPresent() && slot.isFor(change) ? nextTaskFactory.apply(plan.get()) : null;
+          if (nextTask == null) {
+            plan.ifPresentOrElse(onPlan, onDone);
+          } else {
+            worker.continueTask(nextTask, onPlan);
           }
-          onDone.run();
         });
   }
 
   private void addSlot(Slot<?> slot, long sizeBytes) {
     while (!planBytes.isEmpty() && totalBytes + sizeBytes > CAPACITY_BYTES) {
-      planBytes.firstEntry().getKey().clear();
+      planBytes.firstEntry().getKey().dropPlan();
     }
     slot.pool = this;
     planBytes.put(slot, sizeBytes);

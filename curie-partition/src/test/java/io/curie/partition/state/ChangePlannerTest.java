@@ -61,6 +61,22 @@ final class ChangePlannerTest implements PartitionState.Listener {
   }
 
   @Test
+  void retryIsDecodedButNotEvaluated() {
+    byte[] entry = createEntry(createLargeUpdate());
+    assertThat(state.planCommand(entry, pool, () -> {})).isFalse();
+    finishWrite(entry);
+    byte[] retry = entry.clone();
+    var planner = new ChangePlanner(records, 0, state::hasOutcome);
+    var evaluator =
+        new WriteEvaluator(new Dot(ACTOR, 2), 0, state.getDeltas().getAppliedSequences());
+
+    assertThat(planner.planWrite(retry, evaluator, pool, () -> {})).isFalse();
+    runWorkerTasks();
+
+    assertThat(planner.takeWritePlan(retry).evaluation()).isEqualTo(ChangePlanner.Evaluation.NONE);
+  }
+
+  @Test
   void plannedRejectionChangesNothing() {
     writeUsesWorker(createLargeUpdate());
     byte[] entry = createEntry(Update.builder().increment("tags", 1).increment("count", 1));
@@ -142,10 +158,14 @@ final class ChangePlannerTest implements PartitionState.Listener {
     return usesWorker;
   }
 
-  private ApplyResult finishWrite(byte[] entry) {
+  private void runWorkerTasks() {
     while (!workerTasks.isEmpty()) {
       workerTasks.remove().run();
     }
+  }
+
+  private ApplyResult finishWrite(byte[] entry) {
+    runWorkerTasks();
     assertThat(state.planCommand(entry, pool, () -> {})).isTrue();
     return state.apply(state.decodeCommand(entry));
   }
