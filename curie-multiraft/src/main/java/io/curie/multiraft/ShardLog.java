@@ -31,6 +31,7 @@ final class ShardLog {
   private static final int BUFFER_BUDGET_FACTOR = 3;
 
   private static final int MIN_BUFFER_DIVISOR = 8;
+  private static final int RESERVE_BUFFER_DIVISOR = 16;
 
   /** This many write buffers start a checkpoint, because each read passes through all of them. */
   private static final int TARGET_BUFFER_COUNT = 64;
@@ -207,6 +208,13 @@ final class ShardLog {
     return log.getEndPosition() - log.getDurablePosition() > maxUnsyncedBytes / 3;
   }
 
+  /** Returns whether the disk is full, and a larger checkpoint could exceed its reserve. */
+  boolean isReserveCheckpointDue() {
+    return !hasSpace()
+        && store.getBufferedBytes()
+            >= environment.tuning().checkpointBytes() / RESERVE_BUFFER_DIVISOR;
+  }
+
   boolean hasReserve() {
     return log.hasReserve() && !store.isOutOfSpace();
   }
@@ -310,6 +318,7 @@ final class ShardLog {
     return !checkpointCallbacks.isEmpty()
         || logBytes >= environment.tuning().checkpointBytes()
         || bufferedBytes >= getTargetBufferBytes()
+        || (isReserveCheckpointDue() && hasReserve())
         || store.getBufferCount() >= TARGET_BUFFER_COUNT
         || (logBytes + bufferedBytes > 0 && ageNanos >= CHECKPOINT_INTERVAL_NANOS);
   }

@@ -95,6 +95,7 @@ final class SnapshotReceiver {
         || (acceptsChunks()
             && pendingChunks.containsKey(nextSequence)
             && hasSpace(log, offer)
+            && !log.isReserveCheckpointDue()
             && replica.applier.getApplicableCount() == 0);
   }
 

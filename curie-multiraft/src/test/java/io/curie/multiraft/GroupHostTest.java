@@ -7,6 +7,7 @@ import io.curie.multiraft.TestNode.DiskImage;
 import io.curie.storage.wal.MemoryDisk;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -464,6 +465,26 @@ final class GroupHostTest {
     follower.setDiskFull(false);
     assertThat(cluster.awaitSuccess(write)).isTrue();
     assertThat(leader.getGroup(GROUP).hasDiskSpace()).isTrue();
+  }
+
+  @Test
+  void snapshotUsesTheReserveInSmallCheckpoints() {
+    third.crash();
+    third.checkpointBytes = 64 << 10;
+    third.start();
+    third.setDiskNearlyFull(true);
+    cluster.runFor(1_000);
+    writeCommands(1_000);
+    var checkpointSizes = new LongSummaryStatistics();
+    third.storage.setCheckpointObserver(checkpointSizes);
+
+    cluster.setIsolated(second.id, true);
+    cluster.runUntil(5_000, () -> third.stateMachines.get(GROUP).installCount > 0);
+    cluster.runFor(100);
+
+    assertThat(checkpointSizes.getMax()).isBetween(1L, third.checkpointBytes / 4);
+    cluster.setIsolated(second.id, false);
+    third.setDiskNearlyFull(false);
   }
 
   @ParameterizedTest(name = "startsInReserve={0}")
