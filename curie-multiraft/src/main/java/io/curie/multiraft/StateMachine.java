@@ -21,8 +21,8 @@ public interface StateMachine<R> {
 
   /**
    * Precedes the {@link #apply} of {@code command}, except in a replay or a salvage. If it returns
-   * false, the state machine has passed work to another thread, and runs {@code onPrepared} after
-   * this call. The call is then repeated.
+   * false, the state machine has work to do first, and runs {@code onPrepared} after this call. The
+   * call is then repeated.
    */
   default boolean prepareCommand(byte[] command, Runnable onPrepared) {
     return true;

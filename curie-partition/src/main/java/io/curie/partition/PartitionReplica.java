@@ -194,6 +194,11 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
 
   @Override
   public boolean prepareCommand(byte[] command, Runnable onPrepared) {
+    if (Command.getWorkClass(command) == WorkClass.CATCH_UP_RECEIVE
+        && !services.records().getPrepared().resolveEarlierTags(partition)) {
+      services.environment().scheduler().schedule(Duration.ZERO, onPrepared);
+      return false;
+    }
     return state.planCommand(command, plans, onPrepared);
   }
 

@@ -26,6 +26,8 @@ public final class PreparedRecords {
   /** Whether a join has changed the prepared version, and whether that is erased. */
   public record JoinResult(boolean isChanged, boolean isErased) {}
 
+  private static final int RESOLUTION_STEP_LEAF_COUNT = 64;
+
   private final Store store;
   private final RecordCache cache;
   private final Generations generations;
@@ -40,6 +42,13 @@ public final class PreparedRecords {
     store = rows.store();
     cache = rows.cache();
     generations = rows.generations();
+  }
+
+  /** Does a part of the sweep that a {@link #join} would finish; returns true if none is left. */
+  public boolean resolveEarlierTags(int partition) {
+    return !sweep.isRunning()
+        || generations.get(partition).phase() != Phase.COMPLETE
+        || derived.indexes().resolveTags(partition, RESOLUTION_STEP_LEAF_COUNT);
   }
 
   /** Starts to plan a later {@link #join} of {@code joins}, on this replica or on any other. */

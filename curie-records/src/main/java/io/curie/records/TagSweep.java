@@ -27,6 +27,10 @@ public final class TagSweep {
     }
   }
 
+  boolean isRunning() {
+    return isRunning;
+  }
+
   /** Starts a sweep, or extends the running one. */
   void start() {
     if (isRunning) {
