@@ -25,6 +25,7 @@ for a field that was absent at the read conflicts with a newer counter instead o
   - Commit 95f9a796 stored the difference with a hash of its base, and counted equal hashes once. Different numbers still added up, and each kind of removal
     needed its own refusal.
   - In commit 55fa0cd4, a `set` of a listed number only discarded the others, so a concurrent removal dropped it. Two discards of one assignment each also left
-    their shared increments as a value. A fourth tester found both.
+    their shared increments as a value. A fourth tester found both. A fifth found that a form missed a listed `7.0`, and any listed number with a
+    context of format version 2, which now gets 412.
 - **Cost:** New forms of counter keys in format version 3. A form that changes a removed or assigned counter must be read again. The time was not measured.
 - **Tests:** `CounterAssignmentTest`, and `CounterPropertyTest`, whose model computes every value.

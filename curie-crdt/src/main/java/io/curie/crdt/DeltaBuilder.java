@@ -330,13 +330,19 @@ final class DeltaBuilder {
 
   /** Returns whether this edit and concurrent ones may together leave a kept record no field. */
   private boolean needsEditTombstone() {
-    return addedSize == 0
-        && !clearsTombstones
-        && !rules.isLegacy()
-        && (removed.stream().anyMatch(entry -> entry.pathLength() > 0)
-            || Entries.containsResolution(added))
-        && Existence.needsTombstones(reader)
-        && record.getSummary().dataSize() > 0;
+    if (addedSize > 0 || rules.isLegacy() || !Existence.needsTombstones(reader)) {
+      return false;
+    }
+    boolean removesValues =
+        removed.stream().anyMatch(entry -> entry.pathLength() > 0)
+            || Entries.containsResolution(added);
+    if (clearsTombstones) {
+      // Unlike a delete, a keep adds an entry. A concurrent keep needs the removals that it knows.
+      return !added.isEmpty()
+          && (removesValues
+              || !Existence.listTombstones(reader).stream().allMatch(Existence::isFromDelete));
+    }
+    return removesValues && record.getSummary().dataSize() > 0;
   }
 
   private void replaceEditTombstones() {
@@ -438,14 +444,14 @@ final class DeltaBuilder {
   }
 
   /**
-   * Assigns {@code value} to a counter whose read had the {@code observed} entries. A value that
-   * the read listed removes no increment, so those of two sites that each keep the counter still
-   * add up.
+   * Assigns {@code value} to a counter whose read had the {@code observed} entries. A resolution
+   * with a listed value removes no increment, so those of two sites that each keep the counter
+   * still add up.
    */
-  void assignCounter(byte[] path, List<Entry> observed, BigInteger value) {
+  void assignCounter(byte[] path, List<Entry> observed, BigInteger value, boolean isResolution) {
     clearResolutions(path);
     List<Entry> includedFloors = List.of();
-    if (Counters.containsValue(observed, value)) {
+    if (isResolution && Counters.containsValue(observed, value)) {
       replace(Counters.createAssignmentPrefix(path));
       includedFloors =
           Counters.selectIncrements(observed).stream()

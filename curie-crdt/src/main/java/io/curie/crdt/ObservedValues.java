@@ -88,18 +88,21 @@ final class ObservedValues {
 
   /** Like {@link #containsRegister}, but it compares numbers by value, also inside an array. */
   boolean containsEquivalentRegister(Entry register) {
+    long hash = hashCanonicalRegister(register);
+    return contains(hash) || contains(Summary.mixBits(hash));
+  }
+
+  private static long hashCanonicalRegister(Entry register) {
     int offset = register.offset();
     byte[] canonical =
         CanonicalNumbers.rewriteRegister(
             register.bytes(), offset, offset + register.keyLength(), offset + register.getLength());
-    long hash =
-        canonical == null ? hashRegister(register) : hashBytes(canonical, 0, canonical.length);
-    return contains(hash) || contains(Summary.mixBits(hash));
+    return canonical == null ? hashRegister(register) : hashBytes(canonical, 0, canonical.length);
   }
 
   /** Returns whether the read listed {@code register} in a conflict that displayed a counter. */
   boolean containsListedRegister(Entry register) {
-    return contains(hashContent(hashRegister(register), CONFLICT));
+    return contains(hashContent(hashCanonicalRegister(register), CONFLICT));
   }
 
   boolean containsElement(Entry element) {
@@ -284,7 +287,7 @@ final class ObservedValues {
           details.writeLong(hashObjects(field));
         } else if (field.getKind() == EntryKey.COUNTER) {
           for (Entry register : field.selectKind(EntryKey.REGISTER)) {
-            fields.writeLong(hashContent(hashRegister(register), CONFLICT));
+            fields.writeLong(hashContent(hashCanonicalRegister(register), CONFLICT));
           }
         }
       }

@@ -56,7 +56,9 @@ final class ValueAssigner {
   void setValue(byte[] path, TypedValue value) {
     if (!followsRead && reader.findFirst(path) == null) {
       delta.addTypedValue(path, value);
-    } else if (!followsRead || !isUnchanged(path, value.value())) {
+    } else if (!followsRead
+        || !isUnchanged(path, value.value())
+        || (isChangedCopy(path, value) && !baseline.listCounterEntries(path).isEmpty())) {
       List<Integer> kinds = baseline.listKinds(path);
       if (kinds.isEmpty() || kinds.stream().anyMatch(kind -> baseline.isDisplayed(path, kind))) {
         baseline.checkIsFullyRead(path);
@@ -222,7 +224,8 @@ final class ValueAssigner {
       }
       case EntryKey.COUNTER -> {
         if (rewrite == Rewrite.ALL || isChangedCopy(path, typed)) {
-          delta.assignCounter(path, baseline.listCounterEntries(path), toInteger(typed));
+          delta.assignCounter(
+              path, baseline.listCounterEntries(path), toInteger(typed), rewrite == Rewrite.ALL);
         } else {
           addDifference(path, toInteger(typed), kinds.isEmpty());
         }
@@ -322,10 +325,22 @@ final class ValueAssigner {
     }
   }
 
+  /** A copy of an equal number must replace increments, which would add to a concurrent copy. */
   private boolean isChangedCopy(byte[] path, TypedValue number) {
     return !isLegacy
         && number.type() == TypedValue.Type.COUNTER
-        && !Counters.containsValue(baseline.listCounterEntries(path), toInteger(number));
+        && (!Counters.containsValue(baseline.listCounterEntries(path), toInteger(number))
+            || (delta.mayReplace()
+                && !Counters.selectIncrements(baseline.listCounterEntries(path)).isEmpty()));
+  }
+
+  /** Returns whether {@code value} is a counter, and the read saw only assignments of it. */
+  boolean isAssigned(byte[] path, TypedValue value) {
+    return !isLegacy
+        && followsRead
+        && value.type() == TypedValue.Type.COUNTER
+        && !isChangedCopy(path, value)
+        && isUnchanged(path, value.value());
   }
 
   private void addDifference(byte[] path, BigInteger value, boolean wasAbsent) {
@@ -342,12 +357,16 @@ final class ValueAssigner {
 
   /** Returns whether the read listed a form's {@code value} after the displayed one. */
   private boolean isConflictChoice(byte[] path, BigInteger value) {
-    return hadConflict(path)
-        && !value.equals(baseline.getCounterValue(path))
-        && (Counters.containsValue(baseline.listCounterEntries(path), value)
-            || baseline
-                .getValues()
-                .containsListedRegister(delta.createRegister(path, Value.from(value))));
+    if (!hadConflict(path) || value.equals(baseline.getCounterValue(path))) {
+      return false;
+    }
+    if (!baseline.hasAllTypes()) {
+      throw Baseline.createScopeError();
+    }
+    return Counters.containsValue(baseline.listCounterEntries(path), value)
+        || baseline
+            .getValues()
+            .containsListedRegister(delta.createRegister(path, Value.from(value)));
   }
 
   private static BigInteger toInteger(TypedValue number) {

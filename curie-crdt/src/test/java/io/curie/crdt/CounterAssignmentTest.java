@@ -11,6 +11,7 @@ import io.curie.protocol.Requirement;
 import io.curie.protocol.TypedValue;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -68,6 +69,27 @@ final class CounterAssignmentTest {
           context);
     }
     assertThat(siteA.read().fields().get(FIELD)).isEqualTo(Value.of(expected));
+  }
+
+  @Test
+  void formChoosesAListedNumberByValue() {
+    siteA.update(builder().increment("count", 2));
+    siteB.update(builder().set("count", new BigDecimal("70.0")));
+    Replica.converge(siteA, siteB);
+
+    for (Replica site : List.of(siteA, siteB)) {
+      site.save(builder().form(Map.of("count", 70)), site.getContext());
+    }
+
+    assertOnlyValue(70);
+  }
+
+  @Test
+  void formWithAContextOfVersion2CannotEditACounterInConflict() {
+    ReadContext context = ReadScopeTest.removeScope(createConflict());
+
+    assertThatThrownBy(() -> siteA.save(builder().form(Map.of("count", 7)), context))
+        .hasMessageContaining("earlier release");
   }
 
   @Test

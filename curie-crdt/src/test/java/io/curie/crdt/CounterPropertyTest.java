@@ -245,13 +245,15 @@ final class CounterPropertyTest {
           .filter(
               write -> write.kind != Kind.INCREMENT && named.contains(computeValue(write, live)))
           .forEach(operation.discarded::add);
-      List<Operation> suppressed = new ArrayList<>(listStoredWrites(site));
-      suppressed.removeAll(listLiveWrites(site));
+      List<Dot> suppressed =
+          site.record.getSuppressedEntries().entries().stream().map(Entry::getDot).toList();
       if (named.stream().anyMatch(value -> value.type() == TypedValue.Type.COUNTER)
           && live.stream()
               .filter(write -> write.kind == Kind.ASSIGNMENT)
               .allMatch(
-                  write -> operation.discarded.contains(write) || suppressed.contains(write))) {
+                  write ->
+                      operation.discarded.contains(write)
+                          || suppressed.contains(write.delta.getDot()))) {
         live.stream()
             .filter(write -> write.kind == Kind.INCREMENT)
             .forEach(operation.discarded::add);

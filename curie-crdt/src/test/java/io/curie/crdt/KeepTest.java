@@ -195,6 +195,21 @@ final class KeepTest {
   }
 
   @Test
+  void concurrentKeepsOfDifferentFieldsDoNotMarkTheRecord() {
+    createRecord(/* isMarked= */ true);
+    site.update(builder().set("phone", "0100"));
+    var other = new Replica(1);
+    other.join(site);
+    site.save(builder().keep(true).unset("name"), site.getContext());
+    other.save(builder().unset("phone"), other.getContext());
+    other.save(builder().keep(true), other.getContext());
+
+    site.join(other);
+
+    assertThat(site.read().deletedConcurrently()).isFalse();
+  }
+
+  @Test
   void unsetOfAMarkedRecordDoesNotVoidAConcurrentKeep() {
     createRecord(/* isMarked= */ true);
     var other = new Replica(1);

@@ -218,6 +218,21 @@ final class RecordCopyTest {
     assertThat(sites[0].record.getSummary().totalCount()).isEqualTo(sites.length);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "VALUES"})
+  void copyOfAnEqualNumberReplacesOnlyIncrements(Mutation.Protection protection) {
+    Replica[] sites = {new Replica(0), new Replica(1)};
+    sites[0].update(builder().increment("count", 10));
+    for (Replica site : sites) {
+      copyCounter(site, 10, protection, Mutation.Rules.CURRENT);
+    }
+
+    Replica.converge(sites);
+
+    assertThat(readCount(sites[0])).isEqualTo(10);
+    assertThat(copyCounter(sites[0], 10, protection, Mutation.Rules.CURRENT).isEmpty()).isTrue();
+  }
+
   @Test
   void idempotentIncrementsCountOnceOnlyIfTheyAreConcurrent() {
     Replica[] sites = {new Replica(0), new Replica(1)};

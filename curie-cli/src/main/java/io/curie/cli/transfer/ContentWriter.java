@@ -492,7 +492,14 @@ public final class ContentWriter {
         export == null ? task.record : EditedCells.interpretRow(task.record, export, stored);
     RowMerge merge = stored == null ? null : new RowMerge(row, stored, policy, ancestor);
     if (!task.mayBeWritten) {
-      return merge == null ? planCreation(row.content()) : merge.createPlan();
+      if (merge == null) {
+        return planCreation(row.content());
+      }
+      boolean isOwnExport =
+          row.baseline() != null && row.baseline().findAncestor(origin, row.key()) != null;
+      return isOwnExport || policy.mode() == WritePolicy.Mode.RESTORE
+          ? merge.createPlan()
+          : merge.createAssigningPlan();
     }
     boolean mayComplete =
         task.loggedEntry == null
