@@ -31,6 +31,8 @@ raise an alert. A salvage saves each side, and a rejoin merges them. A counter t
 
 The rule is conservative: it also separates a witness that has no write of its own. It misses an image from the last second before the witness crashed, whose mark was not yet logged.
 Comparing the logs or the partitions' branches instead would miss entries that the witness does not know to be committed.
+That witness's disk equals one after two crashes before the commit, so only a later acknowledgment can help. A prototype waited until all members held the write, or a majority had logged its holders' marks.
+It discovered the image in the simulator, at the price of a second round of syncs whenever a member lags. It delays every write and was not tried on real processes, so it is not included.
 
 A lineage from after a refill covers both sides of a fork. In a site of four or more nodes, wiping the restored node before the witness returned therefore hid the fork. A shard now keeps the old lineage
 too, until it has compared it with all other members of that node's groups. Postponing the new one instead hid a later fork, as a tester showed. It also stores its diverged peers, and reports a silent

@@ -249,8 +249,10 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
 
   @Override
   public void onCommandDetached(byte[] bytes) {
-    if (Command.fromBytes(bytes) instanceof Command.Write write) {
-      detachedWrites.addWrite(state, write);
+    switch (Command.fromBytes(bytes)) {
+      case Command.Write write -> detachedWrites.addWrite(state, write);
+      case Command.StageDeltas stage -> detachedWrites.addDeltas(stage);
+      default -> {}
     }
   }
 

@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Each surviving node has a corrupt frame before acknowledged writes. */
 final class SalvageAfterGapTest {
   private final ScriptedCluster sites =
-      new ScriptedCluster(1, ClusterSettings.of(1, 3, 1, 1, Tuning.DEFAULT));
+      new ScriptedCluster(1, ClusterSettings.of(2, 3, 1, 1, Tuning.DEFAULT));
   private final Backups backups = new Backups(sites.cluster, new AdminCalls(sites.cluster));
 
   @ParameterizedTest(name = "isDiskFull={0}, survivorCount={1}")
@@ -35,7 +35,9 @@ final class SalvageAfterGapTest {
     sites.update(0, "damaged", Update.builder().set("status", "open"));
     sites.update(0, "counted", Update.builder().increment("count", 20));
     sites.delete(0, "deleted");
-    sites.update(0, "edited", Update.builder().set("status", "open"));
+    sites.update(1, "edited", Update.builder().set("status", "open").set("name", "A"));
+    sites.runSeconds(2);
+    sites.isolate(1);
     for (String status : List.of("closed", "reopened")) {
       var found = (Response.Found) sites.call(0, new Request.Get(TABLE, "edited", null));
       sites.update(
@@ -98,6 +100,6 @@ final class SalvageAfterGapTest {
                     "deleted",
                     "absent",
                     "edited",
-                    Map.of("status", "reopened"))));
+                    Map.of("status", "reopened", "name", "A"))));
   }
 }
