@@ -9,9 +9,10 @@
 | Periodic statuses took about a third of an idle shard's time. | They are [paced](bug-heal-repeats-deltas.md). | `StatusPacingTest` |
 | The compilers' priority fell after 40 s of compilation by the JVM's figure, which includes waits for a core. A saturated node reached that within half of the CPU time, while it was still cold. | Their CPU time counts. | `BackgroundThreadsTest.warmUpCountsTheCpuTimeOfCompilersThatHaveExited` |
 | A delay of six times the peers' for one second moved most of a shard's 341 leaderships. On saturated nodes that happened every few seconds. | The shard must stay slow for a second per 96 replicas. | `WeightControllerTest.shardWithHundredsOfLeadershipsKeepsThemThroughABurstOfDelay` |
-| An admission was bounded per partition, so one could hold seconds of a shard's work. | A shard's leaders divide 4,096 deltas per origin. | `AdmissionWindowTest.leadersOfALargeShardDivideOneAdmission` |
+| An admission was bounded per partition, so one could hold seconds of a shard's work. | A shard's leaders divide 4,096 deltas per origin, in proportion to their backlogs. | `AdmissionWindowTest.leadersOfALargeShardDivideOneAdmission` |
 
 - **Results**, from single runs on shared cores: the start of five sites lost 17,000 leaderships with the first fix, and 7,000 with the first two. With all four, the three sites
   lost none in their load, which took 55 s instead of 90. Their heal lost 194 instead of 1,258, and its slowest query took 1.7 s.
+- **Failed attempt:** equal parts of an admission left a hot partition one epoch at a time, so that it fell behind (`HotKeyTest`). The results above had them.
 - **Cost:** a slow shard with 1,024 replicas keeps its load for 11 s instead of 1.
 - **Unchanged:** a node that is silent for the election timeout loses its leaderships, because its peers cannot tell it from a failed one.

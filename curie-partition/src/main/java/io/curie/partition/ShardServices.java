@@ -6,6 +6,7 @@ import io.curie.partition.catchup.RowWindows;
 import io.curie.partition.leader.LeaderServices;
 import io.curie.partition.purge.PurgeQueue;
 import io.curie.partition.scrub.ScrubFindings;
+import io.curie.partition.stream.AdmissionBudget;
 import io.curie.partition.stream.LargeMessageLimit;
 import io.curie.partition.stream.StatusPacer;
 import io.curie.records.RecordStore;
@@ -23,9 +24,10 @@ public record ShardServices(
     PurgeQueue purges,
     RowWindows rowWindows,
     LargeMessageLimit largeMessages,
-    StatusPacer statusPacer) {
+    StatusPacer statusPacer,
+    AdmissionBudget admissionBudget) {
   LeaderServices toLeaderServices() {
     return new LeaderServices(
-        environment, records, epochs, directory, work, largeMessages, statusPacer);
+        environment, records, epochs, directory, work, largeMessages, statusPacer, admissionBudget);
   }
 }

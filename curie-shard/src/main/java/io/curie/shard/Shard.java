@@ -18,6 +18,7 @@ import io.curie.partition.purge.Purger;
 import io.curie.partition.scrub.ScrubDigest;
 import io.curie.partition.scrub.ScrubFindings;
 import io.curie.partition.scrub.Scrubber;
+import io.curie.partition.stream.AdmissionBudget;
 import io.curie.partition.stream.KeepAlive;
 import io.curie.partition.stream.LargeMessageLimit;
 import io.curie.partition.stream.StatusPacer;
@@ -88,7 +89,8 @@ public final class Shard {
             new PurgeQueue(store),
             new RowWindows(environment),
             new LargeMessageLimit(environment.clock()),
-            statusPacer);
+            statusPacer,
+            new AdmissionBudget());
     replicas = new PartitionReplicas(services, this::stopGroups);
     router =
         new RequestRouter(

@@ -2,6 +2,7 @@ package io.curie.partition.leader;
 
 import io.curie.control.api.EpochService;
 import io.curie.control.api.SiteDirectory;
+import io.curie.partition.stream.AdmissionBudget;
 import io.curie.partition.stream.LargeMessageLimit;
 import io.curie.partition.stream.StatusPacer;
 import io.curie.records.RecordStore;
@@ -16,4 +17,5 @@ public record LeaderServices(
     SiteDirectory directory,
     WorkScheduler work,
     LargeMessageLimit largeMessages,
-    StatusPacer statusPacer) {}
+    StatusPacer statusPacer,
+    AdmissionBudget admissionBudget) {}

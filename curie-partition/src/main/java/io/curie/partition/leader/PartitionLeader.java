@@ -87,7 +87,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
     backpressure = new WriteBackpressure(services.environment().clock(), group);
     grant = new EpochGrant(services.epochs(), latestEpoch, update);
 
-    replayCredit = new ReplayCredit(services.work(), update);
+    replayCredit = new ReplayCredit(services.work(), services.admissionBudget(), update);
     sealer = new Sealer(group, update);
 
     stepProposer = new StepProposer(state.getRows(), this::proposeStep);

@@ -22,16 +22,12 @@ final class AdmissionWindow {
   /** An admission holds its deltas in memory, so it ends with the epoch that reaches this size. */
   private static final int MAX_ADMISSION_BYTES = 1 << 20;
 
-  /**
-   * Queries wait while a shard merges an admission, so its leaders divide this many deltas. Each
-   * one's part also ends with the epoch that reaches it.
-   */
-  private static final int MAX_SHARD_DELTA_COUNT = 4096;
-
   private final Clock clock;
   private final int actor;
   private final DeltaLogView deltas;
-  private final int maxDeltaCount;
+
+  /** An admission also ends with the epoch that reaches this count. */
+  private long maxDeltaCount;
 
   /** The last delta in the window. */
   private long endSequence;
@@ -49,15 +45,16 @@ final class AdmissionWindow {
 
   private boolean isAwaitingCredit;
 
-  AdmissionWindow(Clock clock, int actor, DeltaLogView deltas, int leadersPerShard) {
+  AdmissionWindow(Clock clock, int actor, DeltaLogView deltas) {
     this.clock = clock;
     this.actor = actor;
     this.deltas = deltas;
-    maxDeltaCount = Math.ceilDiv(MAX_SHARD_DELTA_COUNT, leadersPerShard);
   }
 
   /** Returns the last epoch that the coordinator may admit, at most {@code newSealedEpoch}. */
   long pollAdmissibleEpoch(long newSealedEpoch, ReplayCredit credit) {
+    maxDeltaCount =
+        credit.updateBudget(actor, deltas.getStagedSequence(actor) - getAppliedSequence());
     if (newSealedEpoch > sealedEpoch) {
       long liveCount = countLiveDeltas(newSealedEpoch - sealedEpoch);
       sealedEpoch = newSealedEpoch;

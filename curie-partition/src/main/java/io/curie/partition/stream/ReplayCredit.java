@@ -2,6 +2,8 @@ package io.curie.partition.stream;
 
 import io.curie.runtime.work.WorkClass;
 import io.curie.runtime.work.WorkScheduler;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.LongUnaryOperator;
 
 /**
@@ -17,12 +19,15 @@ public final class ReplayCredit {
   private static final long INITIAL_NANOS_PER_DELTA = 20_000;
 
   private final WorkScheduler work;
+  private final AdmissionBudget budget;
   private final Runnable onGranted;
+  private final Map<Integer, Long> stagedCountsByActor = new HashMap<>();
   private long mergedDeltaCount = STEP_DELTA_COUNT;
   private long mergeNanos = STEP_DELTA_COUNT * INITIAL_NANOS_PER_DELTA;
   private boolean isClosed;
 
-  public ReplayCredit(WorkScheduler work, Runnable onGranted) {
+  public ReplayCredit(WorkScheduler work, AdmissionBudget budget, Runnable onGranted) {
+    this.budget = budget;
     this.work = work;
     this.onGranted = onGranted;
   }
@@ -40,6 +45,15 @@ public final class ReplayCredit {
   /** Drops the pending requests, because a former leader's state may be cleared. */
   public void close() {
     isClosed = true;
+    stagedCountsByActor.forEach((actor, count) -> budget.addStagedDeltas(actor, -count));
+    stagedCountsByActor.clear();
+  }
+
+  /** Records the partition's unadmitted deltas, and returns its {@link AdmissionBudget}. */
+  long updateBudget(int actor, long stagedCount) {
+    Long previousCount = stagedCountsByActor.put(actor, stagedCount);
+    budget.addStagedDeltas(actor, stagedCount - (previousCount == null ? 0 : previousCount));
+    return budget.getShare(actor, stagedCount);
   }
 
   double getShare() {

@@ -4,7 +4,6 @@ import io.curie.partition.stream.StreamMessage.Batch;
 import io.curie.partition.stream.StreamMessage.Status;
 import io.curie.partition.stream.StreamMessage.Unavailable;
 import io.curie.protocol.ByteReader;
-import io.curie.runtime.ClusterConfig;
 import io.curie.runtime.Environment;
 import java.time.Duration;
 import java.util.List;
@@ -59,12 +58,7 @@ final class StreamReceiver {
     this.actor = actor;
     this.deltas = deltas;
     this.stager = stager;
-    ClusterConfig cluster = environment.cluster();
-    int shardCount =
-        cluster.sites().get(environment.address().site()).nodes().size() * cluster.shardCount();
-    window =
-        new AdmissionWindow(
-            environment.clock(), actor, deltas, Math.ceilDiv(cluster.partitionCount(), shardCount));
+    window = new AdmissionWindow(environment.clock(), actor, deltas);
     // A random start keeps the generations of successive leaders apart.
     generation = environment.random().nextInt(1 << 20);
   }

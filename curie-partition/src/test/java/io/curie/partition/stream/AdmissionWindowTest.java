@@ -22,10 +22,11 @@ final class AdmissionWindowTest implements Clock {
   private final Scheduler scheduler = new Scheduler(this);
   private boolean isCreditWithheld = true;
   private final WorkScheduler work = new WorkScheduler(this, scheduler, () -> isCreditWithheld);
-  private final ReplayCredit credit = new ReplayCredit(work, () -> {});
+  private final AdmissionBudget budget = new AdmissionBudget();
+  private final ReplayCredit credit = new ReplayCredit(work, budget, () -> {});
   private final DeltaLog deltas =
       new DeltaLog(new MemoryStorage().openStore(Runnable::run), 0, 4096, null);
-  private AdmissionWindow window = new AdmissionWindow(this, ACTOR, deltas, 4);
+  private final AdmissionWindow window = new AdmissionWindow(this, ACTOR, deltas);
   private long nowNanos;
   private long sealedEpoch;
 
@@ -83,12 +84,17 @@ final class AdmissionWindowTest implements Clock {
 
   @Test
   void leadersOfALargeShardDivideOneAdmission() {
-    window = new AdmissionWindow(this, ACTOR, deltas, 341);
+    var otherLeaders = new ReplayCredit(work, budget, () -> {});
+    otherLeaders.updateBudget(ACTOR, 340 * 500 * DELTAS_PER_EPOCH);
     isCreditWithheld = false;
     stageEpochs(500);
     runEpoch();
 
     assertThat(admitEpochs()).isEqualTo(1);
+
+    otherLeaders.close();
+    runEpoch();
+    assertThat(admitEpochs()).isEqualTo(17);
   }
 
   @Override
