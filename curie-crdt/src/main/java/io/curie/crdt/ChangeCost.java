@@ -42,9 +42,9 @@ public final class ChangeCost {
             : sumSegmentBytes(record, delta.getClearedPrefixes()));
   }
 
-  /** Estimates rendering {@code fields}, or all if that is null. */
+  /** Estimates rendering {@code fields}, or all if that is null or empty. */
   public static long estimateReadBytes(CrdtRecord record, @Nullable List<FieldPath> fields) {
-    return fields == null || !record.isSegmented()
+    return fields == null || fields.isEmpty() || !record.isSegmented()
         ? record.getSizeBytes()
         : sumSegmentBytes(record, fields.stream().map(EntryKey::encodePath).toList());
   }

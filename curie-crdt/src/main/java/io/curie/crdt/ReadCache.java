@@ -64,8 +64,7 @@ public final class ReadCache {
     return result;
   }
 
-  /** Like {@link #read}, without the cache. Thread-safe. */
-  public Result computeResult(
+  private Result computeResult(
       CrdtRecord record, VersionVector sequences, @Nullable Projection fields) {
     return new Result(record.render(fields, siteNames), record.getContext(sequences, fields));
   }

@@ -29,7 +29,10 @@ public interface Partition {
    * Like {@link #CURRENT_EPOCH}, for a read of records but not of postings or lists. It need not
    * wait for a running admission, because it merges the keys that it reads.
    */
-  long CURRENT_RECORDS = CURRENT_EPOCH - 1;
+  long CURRENT_RECORDS = CURRENT_EPOCH - 2;
+
+  /** Like {@link #CURRENT_RECORDS}, for a scan of only the system table. */
+  long CURRENT_CATALOG = CURRENT_EPOCH - 1;
 
   boolean isLeader();
 

@@ -206,7 +206,9 @@ final class ReadGate {
     }
 
     private boolean readsPostings() {
-      return key == null && minEpoch != Partition.CURRENT_RECORDS;
+      return key == null
+          && minEpoch != Partition.CURRENT_RECORDS
+          && minEpoch != Partition.CURRENT_CATALOG;
     }
 
     private boolean lacksAdmission() {
@@ -223,7 +225,7 @@ final class ReadGate {
               && (requiredEpochNumber > previousEpochNumber || state.isBetweenEpochs())
               && (readsPostings()
                   || !state.mayMergeInAnyOrder()
-                  || (key == null && state.hasUnloadedDeltas())));
+                  || (minEpoch == Partition.CURRENT_RECORDS && state.hasUnloadedDeltas())));
     }
   }
 }

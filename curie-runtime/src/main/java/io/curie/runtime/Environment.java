@@ -29,7 +29,7 @@ public record Environment(
         scheduler,
         random,
         network,
-        new Worker(Worker.LARGE_INPUT_BYTES, Runnable::run, task -> scheduler.defer(task)));
+        new Worker(clock, Worker.LARGE_INPUT_BYTES, Runnable::run, task -> scheduler.defer(task)));
   }
 
   public Environment withNetwork(Network newNetwork) {

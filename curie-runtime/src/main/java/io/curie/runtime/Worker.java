@@ -1,8 +1,10 @@
 package io.curie.runtime;
 
+import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -16,20 +18,29 @@ public final class Worker {
   /** Such an input takes up to tens of milliseconds. */
   public static final long LARGE_INPUT_BYTES = 256 << 10;
 
-  /** Reads and new requests wait for at most this many computations of accepted writes. */
+  /** New requests wait for at most this many computations of accepted writes. */
   private static final int MAX_OVERTAKING_COUNT = 8;
 
+  /** A client may retry a request elsewhere, so it must not start arbitrarily late. */
+  private static final long MAX_DECODING_DELAY_NANOS = Duration.ofSeconds(10).toNanos();
+
+  private final Clock clock;
   private final long largeInputBytes;
-  private final Executor taskExecutor;
-  private final Executor shardExecutor;
+  private final Consumer<Runnable> taskExecutor;
+  private final Consumer<Runnable> shardExecutor;
   private final Queue<Runnable> computations = new ArrayDeque<>();
   private final Queue<Runnable> requestTasks = new ArrayDeque<>();
   private @Nullable Runnable continuation;
   private int overtakingCount;
   private boolean isRunning;
 
-  public Worker(long largeInputBytes, Executor taskExecutor, Executor shardExecutor) {
+  public Worker(
+      Clock clock,
+      long largeInputBytes,
+      Consumer<Runnable> taskExecutor,
+      Consumer<Runnable> shardExecutor) {
     this.largeInputBytes = largeInputBytes;
+    this.clock = clock;
     this.taskExecutor = taskExecutor;
     this.shardExecutor = shardExecutor;
   }
@@ -62,24 +73,32 @@ public final class Worker {
     continuation = () -> startTask(task, result -> callback.accept(result.get()));
   }
 
-  /** Like {@link #submitTask}, with a lower priority. */
-  public <T> void submitRead(Supplier<Supplier<T>> taskFactory, Consumer<T> callback) {
-    requestTasks.add(() -> startTask(taskFactory.get(), result -> callback.accept(result.get())));
-    startNextTask();
-  }
-
   /**
    * Like {@link #computeResult}, with a lower priority. {@code callback} gets a supplier that
-   * returns or throws what {@code decoder} did.
+   * returns or throws what {@code decoder} did, or throws {@code overloaded} after a long wait.
    */
   public <T> void decodeRequest(
       long inputBytes, Supplier<T> decoder, Consumer<Supplier<T>> callback) {
     if (isLarge(inputBytes)) {
-      requestTasks.add(() -> startTask(decoder, callback));
+      long deadlineNanos = clock.getMonotonicNanos() + MAX_DECODING_DELAY_NANOS;
+      requestTasks.add(() -> startDecoding(deadlineNanos, decoder, callback));
       startNextTask();
     } else {
       callback.accept(decoder);
     }
+  }
+
+  private <T> void startDecoding(
+      long deadlineNanos, Supplier<T> decoder, Consumer<Supplier<T>> callback) {
+    boolean isLate = clock.getMonotonicNanos() >= deadlineNanos;
+    startTask(
+        () -> {
+          if (isLate) {
+            throw new CurieException(ErrorCode.OVERLOADED, "the node has too many large requests");
+          }
+          return decoder.get();
+        },
+        callback);
   }
 
   private void startNextTask() {
@@ -99,10 +118,10 @@ public final class Worker {
   }
 
   private <T> void startTask(Supplier<T> task, Consumer<Supplier<T>> callback) {
-    taskExecutor.execute(
+    taskExecutor.accept(
         () -> {
           Supplier<T> result = runTask(task);
-          shardExecutor.execute(
+          shardExecutor.accept(
               () -> {
                 callback.accept(result);
                 finishTask();

@@ -29,7 +29,6 @@ import java.util.function.Consumer;
 final class ShardProcess implements Clock, Network {
   private static final int SEGMENT_BYTES = 64 * Disk.BLOCK_BYTES;
   private static final long MAX_WAKE_UP_DELAY_NANOS = 50_000;
-  private static final long MAX_WORKER_DELAY_NANOS = 200_000;
 
   private final SimulatedCluster cluster;
   private final SimulatedNode node;
@@ -83,6 +82,7 @@ final class ShardProcess implements Clock, Network {
             random,
             this,
             new Worker(
+                this,
                 cluster.getSettings().largeInputBytes(),
                 ShardProcess::runOnWorkerThread,
                 this::completeWorkerTask));
@@ -154,8 +154,7 @@ final class ShardProcess implements Clock, Network {
   }
 
   private void completeWorkerTask(Runnable completion) {
-    events.schedule(
-        getBusyNanos() + random.nextLong(MAX_WORKER_DELAY_NANOS), () -> execute(completion));
+    events.schedule(getBusyNanos() + node.drawWorkerNanos(random), () -> execute(completion));
   }
 
   @Override

@@ -33,6 +33,7 @@ final class SimulatedNode {
   private List<ShardDisk> disks = List.of();
   private long clockOffsetMillis;
   private long syncNanos;
+  private long minWorkerNanos;
   private long logDelayNanos;
   private int cpuSlowdown = 1;
   private boolean isPaused;
@@ -219,6 +220,15 @@ final class SimulatedNode {
       crash();
     }
     return !isDiskFailing;
+  }
+
+  /** Returns the duration of one task of a shard's worker. */
+  long drawWorkerNanos(RandomSource shardRandom) {
+    return minWorkerNanos + shardRandom.nextLong(200_000);
+  }
+
+  void setMinWorkerNanos(long nanos) {
+    minWorkerNanos = nanos;
   }
 
   long getSyncNanos() {

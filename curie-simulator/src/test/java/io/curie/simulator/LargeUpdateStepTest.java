@@ -54,6 +54,26 @@ final class LargeUpdateStepTest {
     assertThat(maxStepBytes).isLessThan(16 << 20);
   }
 
+  @Test
+  void slowMergeDelaysNeitherTheCatalogNorAnotherLargeGet() {
+    var sites = new ScriptedCluster(1, ClusterSettings.of(2, 3, 1, 1, Tuning.DEFAULT));
+    sites.update(1, "read", Update.builder().set("note", "x".repeat(300_000)));
+    sites
+        .cluster
+        .getNodes(1)
+        .forEach(node -> node.setMinWorkerNanos(Duration.ofMinutes(1).toNanos()));
+    sites.update(0, "case", Update.builder().set("note", "x".repeat(3 << 20)));
+    sites.runSeconds(3);
+    long startNanos = sites.cluster.getEvents().getNowNanos();
+
+    assertThat(sites.call(1, new Request.ListTables())).isInstanceOf(Response.Tables.class);
+    assertThat(sites.get(1, "read")).isNotNull();
+
+    assertThat(Duration.ofNanos(sites.cluster.getEvents().getNowNanos() - startNanos))
+        .isLessThan(Duration.ofMillis(100));
+    assertThat(sites.get(1, "case")).as("the admitted record").isNotNull();
+  }
+
   private void measureSteps(ScriptedCluster sites, List<Response> responses, int responseCount) {
     allocatedBytes = threads.getCurrentThreadAllocatedBytes();
     sites

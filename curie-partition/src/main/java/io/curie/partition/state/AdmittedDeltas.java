@@ -10,6 +10,7 @@ import io.curie.partition.stream.DeltaLog;
 import io.curie.partition.stream.StreamEntry.Header;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Limits;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -232,11 +233,24 @@ final class AdmittedDeltas {
   }
 
   /**
-   * Merges the first {@code limit} keys that match {@code filter}, and returns whether there were
-   * any.
+   * Merges the first {@code limit} keys of {@code table} that match {@code filter}, and returns
+   * whether there were any.
    */
-  boolean mergeKeys(Predicate<RecordKey> filter, int limit) {
-    List<RecordKey> keys = listKeys().filter(filter).sorted().distinct().limit(limit).toList();
+  boolean mergeKeys(String table, Predicate<RecordKey> filter, int limit) {
+    Stream<RecordKey> candidates =
+        table.equals(Limits.SYSTEM_TABLE)
+            ? Stream.concat(
+                deltasByKey.keySet().stream(),
+                unloadedByActor.values().stream().flatMap(UnloadedDeltas::listSystemKeys))
+            : listKeys();
+    List<RecordKey> keys =
+        candidates
+            .filter(key -> key.getTable().equals(table))
+            .filter(filter)
+            .sorted()
+            .distinct()
+            .limit(limit)
+            .toList();
     keys.forEach(this::mergeKey);
     return !keys.isEmpty();
   }

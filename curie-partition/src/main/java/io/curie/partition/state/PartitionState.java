@@ -315,10 +315,9 @@ public final class PartitionState implements PartitionView {
       RecordBatch batch = RecordStore.scan(reader, partition, table, after, limit);
       Predicate<RecordKey> isInRange =
           key ->
-              key.getTable().equals(table)
-                  && (after == null || key.compareTo(after) > 0)
+              (after == null || key.compareTo(after) > 0)
                   && (batch.isLast() || key.compareTo(batch.records().getLast().key()) <= 0);
-      if (!admittedDeltas.mergeKeys(isInRange, limit)) {
+      if (!admittedDeltas.mergeKeys(table, isInRange, limit)) {
         return batch;
       }
     }

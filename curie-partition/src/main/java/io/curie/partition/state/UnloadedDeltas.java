@@ -7,7 +7,10 @@ import io.curie.partition.stream.DeltaLog;
 import io.curie.partition.stream.StreamEntry.Header;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Limits;
 import java.util.BitSet;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -18,6 +21,7 @@ import java.util.stream.Stream;
 final class UnloadedDeltas {
   private final DeltaLog log;
   private final Dot first;
+  private final Set<RecordKey> systemKeys = new TreeSet<>();
 
   /** The offsets from {@link #first}. */
   private final BitSet remaining;
@@ -83,6 +87,12 @@ final class UnloadedDeltas {
     return remaining.stream().mapToObj(this::readHeader);
   }
 
+  /** Returns the remaining keys of the system table, without reading the others. */
+  Stream<RecordKey> listSystemKeys() {
+    indexPart(Long.MAX_VALUE);
+    return systemKeys.stream().filter(key -> findDeltas(key).findAny().isPresent());
+  }
+
   boolean isIndexed() {
     return unindexedOffset < 0;
   }
@@ -92,6 +102,9 @@ final class UnloadedDeltas {
     for (long readBytes = 0; readBytes < partBytes && !isIndexed(); ) {
       Header header = readHeader(unindexedOffset);
       readBytes += KeyListing.getReadBytes(header);
+      if (header.key().getTable().equals(Limits.SYSTEM_TABLE)) {
+        systemKeys.add(header.key());
+      }
       keyHashes[unindexedOffset] = hashKey(header.key());
       int bucket = Math.floorMod(keyHashes[unindexedOffset], firstLinks.length);
       nextLinks[unindexedOffset] = firstLinks[bucket];

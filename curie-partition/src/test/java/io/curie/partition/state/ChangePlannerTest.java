@@ -40,7 +40,7 @@ final class ChangePlannerTest implements PartitionState.Listener {
   private final PartitionState state = new PartitionState(records, 0, 1, Tuning.DEFAULT, this);
   private final Queue<Runnable> workerTasks = new ArrayDeque<>();
   private final PlanPool pool =
-      new PlanPool(new Worker(Worker.LARGE_INPUT_BYTES, workerTasks::add, Runnable::run));
+      new PlanPool(new Worker(null, Worker.LARGE_INPUT_BYTES, workerTasks::add, Runnable::run));
   private int writeCount;
 
   @BeforeEach

@@ -48,7 +48,9 @@ public final class ShardLoop extends SingleThreadIoEventLoop implements Clock {
 
     super(null, new DefaultThreadFactory("shard" + shardIndex), Sockets.createIoHandlerFactory());
     this.fatalErrorHandler = fatalErrorHandler;
-    worker = new Worker(Worker.LARGE_INPUT_BYTES, WORKER_THREADS, getGuardedExecutor());
+    worker =
+        new Worker(
+            this, Worker.LARGE_INPUT_BYTES, WORKER_THREADS::execute, getGuardedExecutor()::execute);
   }
 
   /**

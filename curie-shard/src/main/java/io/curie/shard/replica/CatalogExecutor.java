@@ -57,14 +57,16 @@ public final class CatalogExecutor {
   public void readCatalog(ReplicaRequest.ReadCatalog request, Consumer<ReplicaReply> callback) {
     var partitions = new BitSet();
     partitions.set(CatalogCache.SYSTEM_PARTITION);
-    readBatcher.read(
+    readBatcher.await(
         partitions,
+        Partition.CURRENT_CATALOG,
         callback,
         replicas -> {
           Snapshot current = getSnapshot(replicas.get(CatalogCache.SYSTEM_PARTITION));
           boolean isKnown = current.digest() == request.knownDigest();
-          return new ReplicaReply.Definitions(
-              checkedPosition, isKnown ? null : current.definitions());
+          callback.accept(
+              new ReplicaReply.Definitions(
+                  checkedPosition, isKnown ? null : current.definitions()));
         });
   }
 

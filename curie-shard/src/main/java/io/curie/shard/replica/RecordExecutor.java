@@ -1,7 +1,5 @@
 package io.curie.shard.replica;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import io.curie.crdt.ChangeCost;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Projection;
@@ -36,13 +34,13 @@ public final class RecordExecutor {
   public static final Failure NOT_FOUND =
       new Failure(ErrorCode.NOT_FOUND, "the record does not exist");
 
-  private final Environment environment;
+  private final Worker worker;
   private final Partitions partitions;
   private final ReplicaMonitor monitor;
   private final ReadBatcher readBatcher;
   private final RecordRenderer renderer;
   private final ReplyLimits limits;
-  private final Multiset<ReplicaRequest.GetRecord> queuedGets = HashMultiset.create();
+  private final LargeGetQueue largeGets;
 
   public RecordExecutor(
       Environment environment,
@@ -51,7 +49,8 @@ public final class RecordExecutor {
       ReadBatcher readBatcher,
       RecordRenderer renderer,
       ReplyLimits limits) {
-    this.environment = environment;
+    worker = environment.worker();
+    largeGets = new LargeGetQueue(environment);
     this.monitor = monitor;
     this.partitions = partitions;
     this.readBatcher = readBatcher;
@@ -94,34 +93,35 @@ public final class RecordExecutor {
             return;
           }
           // The cache may not hold a large record, so even measuring it can take long.
-          CrdtRecord record = queuedGets.contains(request) ? null : replica.getRecord(key);
+          CrdtRecord record = largeGets.containsRequest(request) ? null : replica.getRecord(key);
           if (record == null || isLargeRead(record, request)) {
-            startLargeGet(replica, request, callback);
-            return;
+            VersionVector sequences = replica.getSequences();
+            largeGets.addGet(request, () -> readAgain(replica, sequences, request), callback);
+          } else {
+            callback.accept(renderReply(replica, record, request));
           }
-          RecordData data = renderer.render(replica, key, record, Projection.of(request.fields()));
-          callback.accept(
-              data == null ? new ReplicaReply.Failed(NOT_FOUND) : new ReplicaReply.Found(data));
         });
   }
 
-  private boolean isLargeRead(CrdtRecord record, ReplicaRequest.GetRecord request) {
-    Worker worker = environment.worker();
-    return worker.isLarge(record.getSizeBytes())
-        && worker.isLarge(ChangeCost.estimateReadBytes(record, request.fields()));
+  /** A snapshot may have replaced the state since the barrier at {@code sequences}. */
+  private ReplicaReply readAgain(
+      Partition replica, VersionVector sequences, ReplicaRequest.GetRecord request) {
+    return replica.isIntact() && replica.getSequences().covers(sequences)
+        ? renderReply(replica, replica.getRecord(request.key().key()), request)
+        : createUnreadable(request.key());
   }
 
-  private void startLargeGet(
-      Partition replica, ReplicaRequest.GetRecord request, Consumer<ReplicaReply> callback) {
-    queuedGets.add(request);
-    environment
-        .worker()
-        .submitRead(
-            new LargeGet(environment.clock(), renderer, replica, request)::createTask,
-            reply -> {
-              queuedGets.remove(request);
-              callback.accept(reply.get());
-            });
+  private ReplicaReply renderReply(
+      Partition replica, CrdtRecord record, ReplicaRequest.GetRecord request) {
+    RecordData data =
+        renderer.render(replica, request.key().key(), record, Projection.of(request.fields()));
+    return data == null ? new ReplicaReply.Failed(NOT_FOUND) : new ReplicaReply.Found(data);
+  }
+
+  private boolean isLargeRead(CrdtRecord record, ReplicaRequest.GetRecord request) {
+
+    return worker.isLarge(record.getSizeBytes())
+        && worker.isLarge(ChangeCost.estimateReadBytes(record, request.fields()));
   }
 
   public ReplicaReply holdWrites(ReplicaRequest.HoldWrites request) {
@@ -230,7 +230,7 @@ public final class RecordExecutor {
     return partitions;
   }
 
-  static ReplicaReply createUnreadable(PartitionKey key) {
+  private static ReplicaReply createUnreadable(PartitionKey key) {
     return new ReplicaReply.Unreadable(getPartitions(List.of(key)));
   }
 }

@@ -29,12 +29,7 @@ public record RecordRenderer(
     if (!record.isPresent()) {
       return null;
     }
-    return signResult(
-        partition, key, record, readCache.read(key, record, partition.getSequences(), projection));
-  }
-
-  RecordData signResult(
-      Partition partition, RecordKey key, CrdtRecord record, ReadCache.Result result) {
+    ReadCache.Result result = readCache.read(key, record, partition.getSequences(), projection);
     return new RecordData(
         key.getKey(),
         result.body(),
