@@ -17,6 +17,7 @@ import io.curie.support.Polling;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -123,7 +124,10 @@ final class SiteCommandsTest {
         .extracting(site -> site.nodes().size())
         .containsExactly(3, 4, 3);
     execute("node remove 3" + urlOption).assertSuccess();
-    assertThat(ClusterFile.read(directory)).isEqualTo(before);
+    List<ClusterFile.Site> sites = new ArrayList<>(before.sites());
+    sites.set(1, new ClusterFile.Site(sites.get(1).name(), sites.get(1).nodes(), List.of(3)));
+    assertThat(ClusterFile.read(directory))
+        .isEqualTo(new ClusterFile(before.token(), before.caCertificate(), sites));
   }
 
   private List<String> scanKeys(String table) {
