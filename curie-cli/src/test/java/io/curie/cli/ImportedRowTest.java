@@ -310,15 +310,33 @@ final class ImportedRowTest extends TransferFixture {
     execute(command.formatted(shortFile, 21)).assertSuccess();
     execute(command.formatted(longFile, 2)).assertFailure(2, "week211");
     execute(command.formatted(shortFile, 2)).assertSuccess();
-    execute(command.formatted(longFile, 2)).assertFailure(2, "week211");
+    execute(command.formatted(longFile, 2)).assertFailure(2, "line 11: the key has a different");
     client.getTable("weeks").forceDelete("week110");
-    execute(command.formatted(shortFile, 11)).assertFailure(2, "week111");
+    execute(command.formatted(shortFile, 11)).assertFailure(2, "another prefix");
     execute(command.formatted(shortFile, 31)).assertSuccess();
     client.getTable("weeks").forceDelete("week311");
     execute(command.formatted(longFile, 3)).assertFailure(2, "week312");
 
     assertThat(readRecord("weeks", "week111")).isEqualTo(readRecord("weeks", "week11"));
     assertThat(readRecord("weeks", "week211")).isEqualTo(readRecord("weeks", "week121"));
+  }
+
+  @Test
+  void grownFileChangesNoRecordOfAnotherKeyPrefix() throws IOException {
+    createTable("grown-weeks");
+    Path file = Files.writeString(directory.resolve("weeks.jsonl"), "{\"n\": 1}\n".repeat(3));
+    String command = "import grown-weeks " + file + " --overwrite --generate-keys ";
+    List.of("week", "week1", "week11").forEach(prefix -> execute(command + prefix).assertSuccess());
+    RecordContent original = readRecord("grown-weeks", "week1");
+    Files.writeString(file, "{\"n\": 2}\n".repeat(12));
+
+    execute(command + "week").assertFailure(2, "another prefix");
+    execute(command + "week1").assertFailure(2, "another prefix");
+    assertThat(readRecord("grown-weeks", "week11")).isEqualTo(original);
+    assertThat(readRecord("grown-weeks", "week111")).isEqualTo(original);
+
+    execute(command.replace(".jsonl", ".jsonl.rejected.jsonl") + "week1-").assertSuccess();
+    assertThat(readRecord("grown-weeks", "week11")).isNotEqualTo(original);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.curie.cli.transfer;
 
-import com.google.common.base.CharMatcher;
 import com.google.common.collect.Lists;
 import io.curie.client.CurieClient;
 import io.curie.protocol.FieldPath;
@@ -21,50 +20,36 @@ record GeneratedKeys(CurieClient client, String table, String prefix) {
   /** Covers a prefix that continues this one by up to four digits, such as a year. */
   static final long MAX_CHECKED_ROW_NUMBER = 99_999;
 
-  private static final int MAX_SUFFIX_LENGTH = 9;
   private static final int BATCH_KEY_COUNT = 500;
 
-  /** Returns the existing keys up to {@code maxRowNumber} that may be from another prefix. */
-  Set<String> findForeignKeys(long maxRowNumber) throws IOException {
-    Set<String> firstKeys = findExistingKeys(prefix, LongStream.rangeClosed(1, 9));
-    int digitCount =
-        prefix.length() - CharMatcher.inRange('0', '9').trimTrailingFrom(prefix).length();
-    if (!firstKeys.isEmpty() && digitCount == 0) {
-      // In the usual repeated import, a gap is a rejected row or a deleted record.
-      return Set.of();
+  /** Returns whether a shorter prefix can generate all keys of {@code prefix}. */
+  static boolean endsWithDigit(String prefix) {
+    return prefix.matches("(?s).*[0-9]");
+  }
+
+  /** Returns the keys up to {@code maxRowNumber} that may belong to another prefix. */
+  Set<String> findForeignKeys(long maxRowNumber, boolean replacesValues) throws IOException {
+    // No row has the number 0, so a shorter prefix has reached this one's keys.
+    if (endsWithDigit(prefix) && !findExistingKeys(LongStream.of(0)).isEmpty()) {
+      return Set.of(prefix + 1);
     }
-    if (!firstKeys.isEmpty() && hasShorterPrefix(digitCount)) {
-      return firstKeys;
+    if ((endsWithDigit(prefix) || !replacesValues)
+        && !findExistingKeys(LongStream.rangeClosed(1, 9)).isEmpty()) {
+      // A gap in a repeated import is usually a rejected row, and this one replaces no value.
+      return Set.of();
     }
     // A longer prefix has no row 0, so its first rows follow an absent multiple of ten.
     long lastNumber = Math.min(maxRowNumber, MAX_CHECKED_ROW_NUMBER);
     Set<String> tenthKeys =
-        findExistingKeys(
-            prefix, LongStream.rangeClosed(1, lastNumber / 10 + 1).map(count -> 10 * count));
+        findExistingKeys(LongStream.rangeClosed(1, lastNumber / 10 + 1).map(count -> 10 * count));
     return findExistingKeys(
-        prefix,
         LongStream.rangeClosed(11, lastNumber)
             .filter(number -> !tenthKeys.contains(prefix + number / 10 + "0"))
             .filter(number -> !tenthKeys.contains(prefix + (number / 10 + 1) + "0")));
   }
 
-  /** Returns whether a shorter prefix has first rows, and rows just before this one's keys. */
-  private boolean hasShorterPrefix(int digitCount) throws IOException {
-    for (int length = 1; length <= Math.min(digitCount, MAX_SUFFIX_LENGTH); length++) {
-      String shorter = prefix.substring(0, prefix.length() - length);
-      long rowNumber = 10 * Long.parseLong(prefix.substring(shorter.length()));
-      if (prefix.charAt(shorter.length()) != '0'
-          && !findExistingKeys(shorter, LongStream.rangeClosed(1, 9)).isEmpty()
-          && !findExistingKeys(shorter, LongStream.rangeClosed(rowNumber - 9, rowNumber))
-              .isEmpty()) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private Set<String> findExistingKeys(String keyPrefix, LongStream rowNumbers) throws IOException {
-    List<String> keys = rowNumbers.mapToObj(number -> keyPrefix + number).toList();
+  private Set<String> findExistingKeys(LongStream rowNumbers) throws IOException {
+    List<String> keys = rowNumbers.mapToObj(number -> prefix + number).toList();
     Set<String> existingKeys = new HashSet<>();
     for (List<String> batch : Lists.partition(keys, BATCH_KEY_COUNT)) {
       // Selecting an unused field keeps the response small.

@@ -139,7 +139,9 @@ public final class Importer {
     Path file = paths.input() != null && Files.isRegularFile(paths.input()) ? paths.input() : null;
     Set<String> foreignKeys =
         new GeneratedKeys(client, options.table(), prefix)
-            .findForeignKeys(file == null ? CHECKED_PIPE_ROW_COUNT : countLines(file));
+            .findForeignKeys(
+                file == null ? CHECKED_PIPE_ROW_COUNT : countLines(file),
+                options.policy().mode() != WritePolicy.Mode.MERGE);
     Consumer<String> checkKey =
         key -> {
           if (foreignKeys.contains(key)) {
@@ -195,6 +197,12 @@ public final class Importer {
       this.rejects = rejects;
       this.checkpoints = checkpoints;
       writer = new ContentWriter(client, options.table(), options.policy(), options.isDryRun());
+      String keyPrefix = options.columns().keyPrefix();
+      if (keyPrefix != null && GeneratedKeys.endsWithDigit(keyPrefix)) {
+        writer.forbidChanges(
+            "the key has a different record, which may be from another prefix than %s; if it is this row's, import the rejected rows, which keep their keys, with --generate-keys %1$s-"
+                .formatted(keyPrefix));
+      }
       inputSize = paths.input() == null ? Double.NaN : Files.size(paths.input());
       for (Status status : Status.values()) {
         counts.put(status, checkpoints.getStart().counts().getOrDefault(status, 0L));
