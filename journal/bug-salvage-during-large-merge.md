@@ -4,7 +4,7 @@
 - **Symptom:** the write buffer grew by the whole rest of the admission.
 - **Cause:** a stopped shard finishes its admissions, but writes no checkpoint.
 - **Fix:** a shard stops only after its large admissions are merged. The gateway asks again for 4 s, and then answers `overloaded`.
-- **Cost:** a salvage waits for those merges.
-- **Still open:** an admission that is in the log but not started at the stop is merged in memory. It may never commit, so the stop cannot wait for it, and a checkpoint
-  of it could not be undone. Skipping it would drop changes that the site may have shown.
-- **Tests:** `LargeAdmissionTest.salvageKeepsALargeAdmissionOutOfTheHeap`; `salvageKeepsAnUnappliedAdmissionOutOfTheHeap` for what is open.
+  An admission that is logged but not started may never commit, and one on a full disk never ends. `DeferredMerges` leaves those unmerged, and merges each record as the salvage reads it.
+- **Cost:** a salvage waits for the running merges, and holds the keys of the deferred ones in memory.
+- **Limit:** a pin or a step of a catch-up that follows such an admission in the log still merges it in memory.
+- **Tests:** `LargeAdmissionTest.salvageKeepsALargeAdmissionOutOfTheHeap` and `salvageKeepsAnUnappliedAdmissionOutOfTheHeap`, and `ResumedCommandTest.salvageReadsDeferredMergesOfSeveralEpochs`.

@@ -113,11 +113,8 @@ test the target: the busy machine held its closed loop far below the capacity, s
 
 ## What remains
 
-- An update of 199,000 fields or 500,000 array elements is linear, but is parsed and applied in one step. Without the optimizing compiler and on a
-  busy machine, the slowest probe took 3.2 to 4.5 s; in the other scenarios at most 1.2 s. Removing that needs evaluation on another thread.
-  Inserting decoded members into a tree was 636 of its 1,535 profile samples; a sorted list takes 130 of 1,072 (one run each). On a quiet machine,
-  the slowest pair of a probe's write and read then took 1.7 to 1.9 s in three runs. In the simulator, applying such an update takes about 145 ms per replica,
-  and six steps before it, which measure, encode and decode it, 25 to 80 ms each. So moving only the evaluation would not end the stalls.
+- An update of 199,000 fields or 500,000 array elements is linear, and [another thread](bug-large-update-stalls-shard.md) parses and evaluates it, but its partition waits.
+  Inserting decoded members into a tree was 636 of its 1,535 profile samples; a sorted list takes 130 of 1,072 (one run each).
 - One write can make 1,024 postings of 1.3 KB in each of 64 indexes, if its key has 1 KB. That is 83 MB in one step, and was not tested.
 - Each share can be exceeded by one item, and each request has a guarantee. A response of control characters is six times as large in JSON.
   So the heap's margin is measured, not proven.

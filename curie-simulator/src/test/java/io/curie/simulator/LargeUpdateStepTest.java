@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Measures a step's work by its allocations, which unlike its time do not depend on the machine.
@@ -72,6 +73,25 @@ final class LargeUpdateStepTest {
     assertThat(Duration.ofNanos(sites.cluster.getEvents().getNowNanos() - startNanos))
         .isLessThan(Duration.ofMillis(100));
     assertThat(sites.get(1, "case")).as("the admitted record").isNotNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a partition's reads wait for the evaluation of each earlier write",
+      withExceptions = AssertionError.class)
+  void slowUpdateDelaysNoOtherKeyOfItsPartition() {
+    var sites = new ScriptedCluster(1, ClusterSettings.of(1, 3, 1, 1, Tuning.DEFAULT));
+    sites.update(0, "read", Update.builder().set("status", "open"));
+    sites.update(0, "case", Update.builder().set("note", "x".repeat(300_000)));
+    sites.cluster.getNodes(0).forEach(node -> node.setMinWorkerNanos(400_000_000));
+    sites.cluster.submit(0, new Request.DeleteRecord(Schema.TABLE, "case", null, null), _ -> {});
+    sites.runSeconds(0.1);
+    long startNanos = sites.cluster.getEvents().getNowNanos();
+
+    sites.get(0, "read");
+
+    assertThat(Duration.ofNanos(sites.cluster.getEvents().getNowNanos() - startNanos))
+        .isLessThan(Duration.ofMillis(100));
   }
 
   private void measureSteps(ScriptedCluster sites, List<Response> responses, int responseCount) {

@@ -167,6 +167,23 @@ final class ResumedCommandTest implements PartitionState.Listener {
   }
 
   @Test
+  void pruningIndexesALargeEpochInParts() {
+    for (int sequence = 1; sequence <= 22_000; sequence++) {
+      stageDelta(createSmallDelta(sequence), 1);
+    }
+    advance(1, 1, List.of(), null);
+    state.continueCommand(() -> true);
+    var pruning =
+        new Command.PruneBacklog(VersionVector.EMPTY, state.getDeltas().getAppliedSequences());
+    long startCount = store.getWriteCount();
+
+    state.apply(pruning);
+    assertThat(store.getWriteCount() - startCount).isLessThan(20_000);
+    state.apply(pruning);
+    assertThat(store.getWriteCount() - startCount).as("the indexed keys").isEqualTo(22_000);
+  }
+
+  @Test
   void salvageReadsDeferredMergesOfSeveralEpochs() {
     for (int sequence = 1; sequence <= 400; sequence++) {
       Delta delta = sequence <= 40 ? createDelta(sequence) : createSmallDelta(sequence);

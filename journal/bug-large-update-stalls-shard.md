@@ -1,0 +1,29 @@
+# One large update stalled its shards
+
+- **Found by** `ExtremeSizesTest`, and by independent testers of resource limits.
+- **Symptom.** An update of 199,000 fields, a bulk of refused `unset`s of a large set, or 1,100 gets of 3 MB delayed all other clients by seconds, and could cause elections.
+- **Cause.** The shard's thread parsed, encoded, decoded, evaluated and indexed each write, and rendered all gets of one barrier together.
+- **Fix.**
+  - A `Worker` decodes requests of 256 KiB or more, and hashes and encodes such writes. It runs one task at a time, which bounds their memory. The leader no longer decodes a write.
+  - `ChangePlanner` computes the next write or merge there, with its postings, if `ChangeCost` expects it to decode that much. A plan holds only results of pure functions, so logs mean the same.
+  - Gets of large records take turns, one per iteration.
+
+One run each on 2 x 3 nodes with 256 MiB of heap, without the optimizing compiler, on a busy machine. The figure is another client's slowest read or write, in seconds.
+
+| Load | Before | After |
+| --- | --- | --- |
+| 199,000 fields | 3.4 | 1.1 |
+| 500,000 array elements | 1.4 | 0.3 |
+| Delete of 199,000 fields | 0.9 | 0.2 |
+| 150 refused `unset`s of 150,000 elements | 2.1 | 0.7 |
+| 1,100 unread gets of 3 MB | 5.9 | 0.3 |
+| 12 concurrent updates of 199,000 fields | 7.3 | 6.5 |
+
+- **Failed attempts,** all found by an independent tester of the fix:
+  - A retry was evaluated before its outcome was looked up, so a write that timed out once did so forever. The lookup now separates two tasks.
+  - Large gets ran on the worker, where a single one timed out behind the writes.
+  - The catalog's read waited for partition 0's whole merge. It now merges only its own keys.
+- **Still open.** The requests of the update's own partition wait for its evaluation, so many concurrent ones still time out. The shard's thread still renders each response,
+  merges a key that a request needs before its plan is ready, and applies the changes of a record that a catch-up has prepared.
+- **Cost.** A hand-off between threads for each large change, and up to 16 MiB or one plan of heap per shard. A large request that waits 10 s for the worker gets `overloaded`. Throughput was not measured.
+- **Tests.** `LargeUpdateStepTest`, `ChangePlannerTest` and `WorkerTest`. Random simulations use the worker from 64 bytes to 4 KiB on. `slowUpdateDelaysNoOtherKeyOfItsPartition` is expected to fail.
