@@ -28,6 +28,9 @@ public interface Group<R> {
    */
   boolean isLeader();
 
+  /** Returns whether this replica has won its term's election, even if it can commit nothing. */
+  boolean isElected();
+
   /** Returns the leader's node, or -1 if unknown. It is this node only while {@link #isLeader}. */
   int getLeaderNode();
 

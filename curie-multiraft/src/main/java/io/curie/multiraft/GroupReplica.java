@@ -260,6 +260,11 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   }
 
   @Override
+  public boolean isElected() {
+    return !isDestroyed && raft.getLeader() != null;
+  }
+
+  @Override
   public int getLeaderNode() {
     return isDestroyed || (raft.getLeader() != null && !isLeader())
         ? Raft.NO_NODE

@@ -107,11 +107,13 @@ final class ReadGate {
    * Returns false while a new or restarted follower replays its log, so that reads go elsewhere.
    */
   private boolean checkReplayEnd() {
+    // Beside a full disk, a leader's last entries can stay uncommitted.
+    long endIndex = group.isElected() ? group.getCommitIndex() : group.getLastIndex();
     hasReplayedLog =
         hasReplayedLog
             || group.isLeader()
             || (!group.isRecovering()
-                && group.getLastIndex() - group.getAppliedIndex() <= MAX_REPLAYED_LAG_ENTRY_COUNT);
+                && endIndex - group.getAppliedIndex() <= MAX_REPLAYED_LAG_ENTRY_COUNT);
     return hasReplayedLog;
   }
 

@@ -8,6 +8,7 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -50,6 +51,26 @@ final class FullDiskScenarioTest {
     nodes.get(fullNode).setDiskFull(false);
     sites.cluster.startNodes();
     assertThat(sites.awaitConvergence()).hasSize(KEY_COUNT);
+  }
+
+  @Test
+  void readsContinueAfterARestartWithManyUncommittedWrites() {
+    List<SimulatedNode> nodes = sites.cluster.getNodes(0);
+    nodes.get(0).setDiskFull(true);
+    for (int key = 0; key < KEY_COUNT; key++) {
+      incrementRepeatedly(key);
+    }
+    sites.runSeconds(4);
+    nodes.get(1).kill();
+    isWriting = false;
+    for (int index = 0; index < 16 * KEY_COUNT; index++) {
+      incrementRepeatedly(index % KEY_COUNT);
+    }
+    sites.runSeconds(3);
+
+    nodes.get(2).crash();
+    nodes.get(2).start();
+    verifyReads();
   }
 
   private void incrementRepeatedly(int key) {
