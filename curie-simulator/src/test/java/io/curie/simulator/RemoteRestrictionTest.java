@@ -2,19 +2,42 @@ package io.curie.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.control.coordinator.CoordinatorMessage.Announcement;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class RemoteRestrictionTest {
-  private final ScriptedCluster script = new ScriptedCluster(1, 2, ScriptedCluster.SMALL_BOUNDS);
+  private ScriptedCluster script = new ScriptedCluster(1, 2, ScriptedCluster.SMALL_BOUNDS);
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void siteThatShowsAWriteEnforcesTheRestrictionsBeforeIt(boolean isSplit) {
+    verifyRestrictions(isSplit, /* isRetry= */ false);
+  }
+
+  @Test
+  void retryOfARestrictionWaitsToo() {
+    verifyRestrictions(/* isSplit= */ false, /* isRetry= */ true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "a gateway that misses a heal's epoch uses its old definitions until its next refresh",
+      withExceptions = AssertionError.class)
+  void gatewayThatMissesTheEpochOfAHealEnforcesItsRestrictions() {
+    // Node 5 has no replica, and is no control member.
+    script = new ScriptedCluster(1, ClusterSettings.of(2, 6, 1, 1, ScriptedCluster.SMALL_BOUNDS));
+    verifyRestrictions(/* isSplit= */ true, /* isRetry= */ false);
+  }
+
+  private void verifyRestrictions(boolean isSplit, boolean isRetry) {
     for (int round = 0; round < 5; round++) {
       String table = "table" + round;
       script.call(0, new Request.PutTable(table, false));
@@ -22,9 +45,19 @@ final class RemoteRestrictionTest {
       if (isSplit) {
         script.isolate(0);
       }
+      if (isRetry) {
+        script.cluster.submit(0, new Request.PutTable(table, true), _ -> {});
+        script.runSeconds(0.05);
+      }
       assertThat(script.call(0, new Request.PutTable(table, true))).isEqualTo(new Response.Done());
       script.call(0, createWrite(table, "positive"));
       script.heal();
+      script
+          .cluster
+          .getNetwork()
+          .addFault(
+              new SimulatedNetwork.LinkFault(
+                  (_, to) -> to.site() == 1 && to.node() == 5, Announcement.class, 1, 0, 0, 0));
       for (int attempt = 0;
           !(script.call(1, new Request.Get(table, "case", null)) instanceof Response.Found);
           attempt++) {
@@ -32,7 +65,7 @@ final class RemoteRestrictionTest {
         script.runSeconds(0.01);
       }
 
-      for (SimulatedNode node : script.cluster.getNodes(1)) {
+      for (SimulatedNode node : script.cluster.getNodes(1).reversed()) {
         assertThat(script.cluster.call(node, createWrite(table, "negative")))
             .isInstanceOfSatisfying(
                 Response.Failure.class,

@@ -9,7 +9,6 @@ import io.curie.protocol.TypedValue;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.shard.catalog.Catalog;
-import io.curie.shard.catalog.Credentials;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -49,20 +48,6 @@ record CatalogChange(
 
   CatalogChange withContext(byte @Nullable [] readContext) {
     return new CatalogChange(key, field, definition, require, isOptional, readContext);
-  }
-
-  /**
-   * Returns whether this change ends a token, or makes a table of {@code catalog} require contexts.
-   */
-  boolean restricts(Catalog catalog) {
-    return definition != null
-        && (Credentials.isRestrictionKey(key)
-            || catalog.getTables().stream()
-                .anyMatch(
-                    table ->
-                        !table.requiresContext()
-                            && key.equals(Catalog.getTableKey(table.name()))
-                            && !Catalog.toDefinition(table).equals(definition)));
   }
 
   Request.RecordWrite toRequest() {

@@ -101,7 +101,13 @@ public final class CatalogService {
   private void declareTable(Catalog.Table table, boolean isDefault, Consumer<Response> callback) {
     Requirement require = isDefault ? Requirement.ABSENT : Requirement.NONE;
     String key = Catalog.getTableKey(table.name());
-    applyChanges(List.of(CatalogChange.putIf(require, key, Catalog.toDefinition(table))), callback);
+    // An earlier attempt may have changed the setting already.
+    boolean isRestriction =
+        table.requiresContext() && catalogs.get().findTable(table.name()) != null;
+    applyChanges(
+        List.of(CatalogChange.putIf(require, key, Catalog.toDefinition(table))),
+        isRestriction,
+        callback);
   }
 
   /** Reads {@code keys} in order, and calls back with the contexts of those that exist. */
@@ -199,17 +205,26 @@ public final class CatalogService {
    * shard of the site uses them, and no other serves with a copy without them.
    */
   void applyChanges(List<CatalogChange> changes, Consumer<Response> callback) {
+    applyChanges(changes, /* isRestriction= */ false, callback);
+  }
+
+  /** A restriction also waits until other sites cannot show later writes with an earlier copy. */
+  private void applyChanges(
+      List<CatalogChange> changes, boolean isRestriction, Consumer<Response> callback) {
     boolean restrictsOtherSites =
-        siteClient.environment().cluster().sites().size() > 1
-            && changes.stream().anyMatch(change -> change.restricts(catalogs.get()));
+        isRestriction && siteClient.environment().cluster().sites().size() > 1;
     writer.writeChanges(changes, () -> syncAndRespond(restrictsOtherSites, callback), callback);
   }
 
   /** Applies the {@code changes} of an administrative operation that returns {@code result}. */
   void applyChanges(
-      List<CatalogChange> changes, Map<String, ?> result, Consumer<Response> callback) {
+      List<CatalogChange> changes,
+      boolean isRestriction,
+      Map<String, ?> result,
+      Consumer<Response> callback) {
     applyChanges(
         changes,
+        isRestriction,
         response ->
             callback.accept(
                 response instanceof Failure ? response : new Response.Admin(Value.from(result))));

@@ -52,7 +52,8 @@ public record TableDropService(
                 callback,
                 isEmpty -> {
                   if (isEmpty) {
-                    requestService.applyChanges(List.of(marker), Map.of(), callback);
+                    requestService.applyChanges(
+                        List.of(marker), /* isRestriction= */ false, Map.of(), callback);
                   } else {
                     callback.accept(refusal);
                   }

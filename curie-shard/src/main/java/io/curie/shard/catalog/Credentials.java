@@ -225,11 +225,6 @@ public final class Credentials {
     return Set.of(CREDENTIAL, EXPIRY).contains(key.split("/", -1)[0]);
   }
 
-  /** Returns whether the record {@code key} ends the validity of tokens. */
-  public static boolean isRestrictionKey(String key) {
-    return key.startsWith(REVOCATION + "/") || key.startsWith(EXPIRY + "/");
-  }
-
   public static String getCreationKey(String name) {
     return CREDENTIAL + "/" + name;
   }
