@@ -11,6 +11,6 @@
     16 runs that it allowed.
   - In commit 55fa0cd4, a row that equaled its record wrote nothing. An independent tester showed that its site's increments then added to the other site's
     assignment. Such a row now assigns its counters, unless it is from an export of the table: `--replace` would then rewrite every record with a counter.
-- **Cost:** A new edit on the wire, and a write for each unchanged row with a counter. Each imported edit keeps a run of about 30 bytes until its counter is assigned or removed, because a duplicate may be on its
+- **Cost:** A new edit on the wire, and a write for each unchanged row with a counter. Each imported edit keeps a run of about 40 bytes until its counter is assigned or removed, because a duplicate may be on its
   way. Two exports with an equal `_base`, as from one idle site, count as copies of one.
 - **Tests:** `RecordCopyTest`, `CounterPropertyTest`, `ImportedRowTest.importInTwoSitesSetsCounter`.
