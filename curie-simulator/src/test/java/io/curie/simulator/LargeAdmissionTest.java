@@ -44,16 +44,21 @@ final class LargeAdmissionTest {
 
   @Test
   void salvageKeepsALargeAdmissionOutOfTheHeap() {
-    verifySalvageOnceMerging(3);
+    verifySalvageOnceMerging(3, /* fillsDisks= */ false);
+  }
+
+  @Test
+  void salvageDoesNotWaitForAMergeOnAFullDisk() {
+    verifySalvageOnceMerging(3, /* fillsDisks= */ true);
   }
 
   @Test
   void salvageKeepsAnUnappliedAdmissionOutOfTheHeap() {
-    verifySalvageOnceMerging(1);
+    verifySalvageOnceMerging(1, /* fillsDisks= */ false);
   }
 
   /** Stops site 0 as soon as {@code nodeCount} of its nodes have started to merge a large epoch. */
-  private static void verifySalvageOnceMerging(int nodeCount) {
+  private static void verifySalvageOnceMerging(int nodeCount, boolean fillsDisks) {
     // The backlog is large enough to stream the epoch.
     var tuning =
         new Tuning(
@@ -97,6 +102,16 @@ final class LargeAdmissionTest {
                     () -> stores.stream().filter(isMerging).count() >= nodeCount,
                     Duration.ofSeconds(30)))
         .isTrue();
+
+    if (fillsDisks) {
+      nodes.forEach(node -> node.setDiskFull(true));
+      sites.runSeconds(1);
+      long startBytes = stores.stream().mapToLong(Store::getBufferedBytes).sum();
+      operator.execute("salvage.stop", Map.of());
+      assertThat(stores.stream().mapToLong(Store::getBufferedBytes).sum() - startBytes)
+          .isLessThan(tuning.checkpointBytes());
+      return;
+    }
 
     operator.execute("salvage.stop", Map.of());
 
