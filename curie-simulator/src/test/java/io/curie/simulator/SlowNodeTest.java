@@ -8,6 +8,7 @@ import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.raft.RaftMessage;
 import io.curie.runtime.Tuning;
+import io.curie.storage.Store;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +22,7 @@ final class SlowNodeTest {
   private static final int REQUESTS_PER_SECOND = 2500;
 
   /** Messages are cheap, because the model lacks a slow receiver's gain from larger batches. */
-  private static final CostModel COSTS = new CostModel(15_000, 5000, 600_000, 0);
+  private static final CostModel COSTS = new CostModel(15_000, 5000, 360_000, 0);
 
   private final ScriptedCluster sites =
       new ScriptedCluster(1, ClusterSettings.of(1, 6, 24, 1, Tuning.DEFAULT).withCosts(COSTS));
@@ -46,6 +47,18 @@ final class SlowNodeTest {
     getNode(nodeId).setCpuSlowdown(1);
     runSeconds(15);
     assertThat(sites.listLeaders(0)).isEqualTo(initialLeaders);
+  }
+
+  /** Checks the premise of {@link #REQUESTS_PER_SECOND}. Messages take the rest of the 60%. */
+  @Test
+  void storeWritesOfTheLoadTakeTwoFifthsOfTheCapacity() {
+    var load = new RoutedLoad(sites.cluster, REQUESTS_PER_SECOND);
+    long writeCount = countStoreWrites();
+    runSeconds(2);
+    double nanosPerNode = (countStoreWrites() - writeCount) * COSTS.storeWriteNanos() / 6.0;
+
+    assertThat(load.stopLoad()).isEmpty();
+    assertThat(nanosPerNode / 2e9).isBetween(0.38, 0.48);
   }
 
   @Test
@@ -153,6 +166,13 @@ final class SlowNodeTest {
     }
     load.stopLoad();
     return seconds;
+  }
+
+  private long countStoreWrites() {
+    return sites.cluster.getNodes(0).stream()
+        .flatMap(node -> node.getStores().stream())
+        .mapToLong(Store::getWriteCount)
+        .sum();
   }
 
   private void countVoteRequests() {
