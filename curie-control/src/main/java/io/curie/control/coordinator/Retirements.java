@@ -140,8 +140,7 @@ final class Retirements {
     // The command renames the records, and an older one would drop what it cannot read.
     if (!arguments.contains("format_version")) {
       throw new CurieException(
-          ErrorCode.PRECONDITION_FAILED,
-          "a rejoin needs the curie command of release 0.2.0 or later");
+          ErrorCode.INVALID_REQUEST, "a rejoin needs the curie command of release 0.2.0 or later");
     }
     if (!arguments.getString("cluster").equals(cluster.getFingerprint())) {
       throw new CurieException(
