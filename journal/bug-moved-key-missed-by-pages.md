@@ -22,7 +22,7 @@
 - **What remains:** A cursor never expires, but storage is finite. Once a move is forgotten, a key that moved from before the cursor and one that moved from after it leave
   the same state and cursor, and need different answers. The same holds in another site, which never had the same versions. Such a page reports `indexing`, and still lists
   unchanged keys once. So does an ordered query that needs former terms of an overflowing record, which has no postings for them. The Java iterator then repeats the
-  query and skips the keys that it has returned, and `curie query` exits with 1.
+  query and skips the keys that it has returned, the console shows a notice, and `curie query` exits with 1.
 - **Cost:** Two more rows for each changed posting, none for a creation or a delete; up to about 20 MiB of disk per partition, plus 64 MiB after a catch-up; up to 16 MiB of heap per shard; about 4 bytes
   of cursor per partition. A page of an old query takes a snapshot, and seeks each key in the history.
 - **Test:** `MovedKeyTest`, `QueryModelTest.keyThatMatchesThroughoutIsListedOnce`, `CurieClientTest.iteratorRepeatsQueryThatMayHaveMissedAKey`.

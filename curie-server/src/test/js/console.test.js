@@ -480,6 +480,13 @@ test("a result list follows the user's own choice", async () => {
   await waitForText("Matches: 0");
 });
 
+test("a search says if it may have missed keys", async () => {
+  const json = { keys: ["case-1"], cursor: null, indexing: true };
+  await page.route("**/query", (route) => route.fulfill({ json }), { times: 1 });
+  await clickButton("Search");
+  await waitForText(/^1 key; changed records may be missing/);
+});
+
 test("the header shows a cut between two other sites", async () => {
   await cluster.run("dev cut 1 2");
   try {

@@ -18,6 +18,7 @@ export class KeyBrowser {
   /** @type {string | null} */
   #cursor = null;
   #pageCount = 0;
+  #isExact = true;
   #selectedKey = getViewState().key;
   #lastLoad = Promise.resolve();
   #heading = createElement("h2");
@@ -105,9 +106,11 @@ export class KeyBrowser {
   async #reloadPages() {
     let page = await this.#pageLoader(null);
     const keys = [...page.keys];
+    this.#isExact = !page.indexing;
     for (let count = 1; count < this.#pageCount && page.cursor !== null; count++) {
       page = await this.#pageLoader(page.cursor);
       keys.push(...page.keys);
+      this.#isExact &&= !page.indexing;
     }
     const currentKeys = new Set(keys);
     for (const [key, button] of this.#buttonsByKey) {
@@ -121,7 +124,8 @@ export class KeyBrowser {
   }
 
   /** @param {import("./api.js").KeyPage} page */
-  #appendPage({ keys, cursor }) {
+  #appendPage({ keys, cursor, indexing }) {
+    this.#isExact &&= !indexing;
     for (const key of new Set(keys.filter((key) => !this.#buttonsByKey.has(key)))) {
       const button = createButton(createKey(key), () => this.#selectKey(key));
       button.ariaCurrent = key === this.#selectedKey ? "true" : null;
@@ -131,7 +135,9 @@ export class KeyBrowser {
     this.#cursor = cursor;
     this.#moreButton.hidden = cursor === null;
     const keyCount = this.#buttonsByKey.size;
-    const suffix = cursor === null ? "" : " so far";
+    const suffix =
+      (cursor === null ? "" : " so far") +
+      (this.#isExact ? "" : "; changed records may be missing, so search again");
     setContent(this.#summary, new Text(`${keyCount} ${keyCount === 1 ? "key" : "keys"}${suffix}`));
   }
 
