@@ -18,15 +18,10 @@ No run of 100,000 seeds has passed yet. The two seeds that [failed](simulation-c
 None of these has been reproduced with a control, and none has a test.
 
 - A context's counters have no size limit. Each restart of a whole site adds a run to each counter that is incremented afterwards.
-- A recreated table keeps its indexes if one link is cut, although a third site relays.
 - A disk on which 480df3e4 overwrote a staged row of format version 1 cannot be repaired locally.
-- A salvage ignores the entries after a gap in a log. A full disk during a large admission may make a node refuse a salvage. A full node has fallen to 86 MiB
-  during a snapshot, below its reserve of 128 MiB.
-- A gap inside an uncommitted suffix of a log may hide a later term's entries from the refill, and second damage during a refill may overwrite some.
-- Diverged nodes are forgotten after a restart or a minute of silence. A counter that both of their sides continued is listed by the rejoin, not merged.
-- An in-place restore of files from under 10 s before a crash is not recognized as a copy.
-- After the loss of all sites, backups from before and after a rejoin may both be restored in a split. A failed TLS handshake with another site aborts a restore.
-- A salvage may claim a catch-up round that it lacks, and a renamed backup may sort as the latest. `curie verify` does not compare tokens' hashes and fields.
+- A counter that both sides of diverged nodes continued is listed by the rejoin, not merged.
+- A request for a key with a large pending merge merges it on the shard's thread, and a queued large get can finish an admission's listing in one step.
+- In a salvage, a pin or catch-up step after a deferred admission still merges that admission in memory.
 
 ## Unexplained failures
 
@@ -34,10 +29,8 @@ Each counts as a bug until its cause is known.
 
 - On intermediate builds, 18 cases of `HealQueryTest` missed their precondition, and a case of `CatchUpRoundsTest` found an index that differed from the scan.
   The checker then scanned only one page, which may explain the latter.
-- Without enough CPU, `LargeRequestsTest` gets 503 or 504 instead of 429. Its lost connections were [explained only by inference](bug-reading-client-closed-as-stalled.md).
-- `ExtremeSizesTest.manyValuesInOneUpdate` once exceeded its 5 s beside other load. Alone, its slowest probe takes 1.4 to 3.7 s, because that update is applied in one step.
 - On saturated cores, once each: two sites served almost nothing for 200 s after one's restart, `curie check` reported 4 violations of availability, and a diverged node gave no status for 60 s.
-- 700 writers of 40 KB got hundreds of `outcome_unknown` in two of four runs, on a build that shed writes later.
+- On a saturated machine, 700 writers of 40 KB still got 48 to 91 `outcome_unknown` per run, and up to 126 `no_quorum`.
 - A load of 5 x 3 nodes on 6 cores had 60 `outcome_unknown` writes, a site of 40 nodes had 2,919 client timeouts, and one scheduler trial stalled for 5 s.
 
 ## Disks and misconfigured nodes
@@ -47,16 +40,12 @@ Each counts as a bug until its cause is known.
 
 ## Large requests and overload
 
-- One update at the limits is still [parsed and applied in one step](products-of-sizes.md#what-remains), which can cause an election.
-- A form, a `discard` or a refused `unset` still decodes the whole field, however small its effect. A bulk can [repeat that](products-of-sizes.md#refused-writes) for 60 s,
-  which left other writers gaps of up to 3.9 s.
+- A form, a `discard` or a refused `unset` still decodes the whole field, on the worker thread. A bulk can [repeat that](products-of-sizes.md#refused-writes) for 60 s.
 - The memory budget's shares fit in the heap, but its [overshoots and guarantees](products-of-sizes.md#what-remains) together do not.
-- 1,100 unread responses of 3 MB delayed another client by 4 to over 5 s.
 
 ## Cost of a healed row
 
 - A row [costs](heal-throughput.md#on-separate-machines) 154 µs of CPU and 3.8 KB of disk writes per replica. The targets are 50 µs and 2 KB.
-- A replica whose tag sweep is unfinished when the next catch-up's first row arrives finishes it in one step. That stall was not measured.
 - A purge waits until its partition's catch-up is written back.
 
 ## Dashboard queries
