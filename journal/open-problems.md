@@ -9,7 +9,7 @@ No run of 100,000 seeds has passed yet. The two seeds that [failed](simulation-c
 
 ## Weak tests
 
-- `curie check` excuses a catch-up's first second in queries, and the heal benchmark waits a second before it checks its cohort. `HealQueryTest` uses cached data.
+- `curie check` excuses a catch-up's first second in queries, because its clients cannot tell which changes came in one; `PromisesTest` checks that instead. The heal benchmark waits a second before it checks its cohort.
 - `LiveValuesModel` does not check the mark in the README's known issue on first deletes. `CounterPropertyTest` asks the record which writes concurrent discards have restored.
 - The simulator limits the time of an event and the number of events, but not a seed's total time.
 
@@ -27,8 +27,6 @@ None of these has been reproduced with a control, and none has a test.
 
 Each counts as a bug until its cause is known.
 
-- On intermediate builds, 18 cases of `HealQueryTest` missed their precondition, and a case of `CatchUpRoundsTest` found an index that differed from the scan.
-  The checker then scanned only one page, which may explain the latter.
 - On saturated cores, once each: two sites served almost nothing for 200 s after one's restart, `curie check` reported 4 violations of availability, and a diverged node gave no status for 60 s.
 - On a saturated machine, 700 writers of 40 KB still got 48 to 91 `outcome_unknown` per run, and up to 126 `no_quorum`.
 - A load of 5 x 3 nodes on 6 cores had 60 `outcome_unknown` writes, a site of 40 nodes had 2,919 client timeouts, and one scheduler trial stalled for 5 s.
@@ -85,7 +83,6 @@ The [measurements](background-disturbances.md#real-processes) miss these targets
 - A [mass delete](heal-throughput.md#other-figures-of-010) frees its disk space after about 205 s, against 60 s in 0.1.0.
 - In [mass deletes](heal-throughput.md#other-figures-of-010), 18 of 900 bulks timed out with 48 in flight, and one count of the tombstones got `no_quorum`.
   Removing 99% of the large term left replication 124 s behind.
-- A site that cannot reach the other side itself sees no new writes of its neighbors between their admission and its own catch-up from them.
 
 ## Node changes
 
