@@ -16,3 +16,5 @@
 - **Failed attempt:** equal parts of an admission left a hot partition one epoch at a time, so that it fell behind (`HotKeyTest`). The results above had them.
 - **Cost:** a slow shard with 1,024 replicas keeps its load for 11 s instead of 1.
 - **Unchanged:** a node that is silent for the election timeout loses its leaderships, because its peers cannot tell it from a failed one.
+- **Still open:** an admission is bounded by deltas and holds at least one epoch, so on a starved node it holds queries for seconds.
+  `SaturatedHealTest.queriesTakeUnderASecondDuringTheHeal` is expected to fail.
