@@ -7,6 +7,7 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Value;
 import io.curie.shard.catalog.Credential;
+import io.curie.shard.catalog.Credentials;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -76,6 +77,10 @@ final class CatalogFreshnessTest {
       assertThat(site.execute(4, request)).isInstanceOf(Response.Admin.class);
       site.stoppedNodes.clear();
       site.runFor(Duration.ofSeconds(3));
+      Credentials credentials = site.getRouter(4).getCatalog().getCredentials();
+      assertThat(credentials.getAll())
+          .filteredOn(credential -> !credentials.isReplaced(credential.tokenHash()))
+          .hasSize(1);
     }
   }
 
@@ -134,6 +139,20 @@ final class CatalogFreshnessTest {
             Response.Failure.class,
             failure -> assertThat(failure.code()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN));
     assertThat(site.getRouter(0).getCatalog().getCredentials().getAll()).hasSize(2);
+  }
+
+  @Test
+  void retriedRotationSparesTheTokenOfAConcurrentOne() {
+    var request = new Request.Keyed("rotation", createRotation("first", 0));
+    site.submit(3, request);
+    site.submit(4, createRotation("second", 0));
+    site.runFor(Duration.ofSeconds(3));
+    var listing = new Request.Admin("credential.list", Value.from(Map.of()));
+    Response before = site.execute(listing, Response.Admin.class);
+
+    site.execute(request, Response.Admin.class);
+
+    assertThat(site.execute(listing, Response.Admin.class)).isEqualTo(before);
   }
 
   @Test

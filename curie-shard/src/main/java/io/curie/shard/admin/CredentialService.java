@@ -125,7 +125,9 @@ public final class CredentialService {
     for (Credential issued : current.getNamed(name)) {
       if (issued.tokenHash().equals(arguments.getString("token_hash"))) {
         List<Credential> others =
-            current.getNamed(name).stream().filter(other -> !other.equals(issued)).toList();
+            current.getNamed(name).stream()
+                .filter(other -> current.isPredecessor(other.tokenHash(), issued.tokenHash()))
+                .toList();
         boolean replacesOthers =
             operation == AdminOperation.CREDENTIAL_ROTATE
                 && !current.isReplaced(issued.tokenHash());
@@ -189,7 +191,8 @@ public final class CredentialService {
     // The time distinguishes the lineages of a token that is created again after its revocation.
     List<String> lineages = List.of(credential.tokenHash() + "-" + clock.getWallMillis());
     Value definition =
-        Credentials.toDefinition(credential, getExpiryMillis(arguments), lineages, List.of());
+        Credentials.toDefinition(
+            credential, getExpiryMillis(arguments), lineages, List.of(), List.of());
     String key = Credentials.getCreationKey(credential.name());
     var creation = new CatalogChange(key, definition, Requirement.ABSENT);
     return addApprovals(new Plan(List.of(creation), describe(credential)), List.of(credential));
@@ -236,7 +239,8 @@ public final class CredentialService {
                 successor,
                 getExpiryMillis(arguments),
                 current.getLineages(successor.name()),
-                requiredHashes)));
+                requiredHashes,
+                predecessors.stream().map(Credential::tokenHash).toList())));
     changes.addAll(listExpiries(current, predecessors, arguments));
     List<String> expiredKeys = new ArrayList<>();
     List<String> liveKeys = new ArrayList<>();

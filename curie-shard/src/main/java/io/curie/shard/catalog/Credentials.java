@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * credential/NAME[/HASH]  [role, [table, ...], tokenHash, [field, ...], expiryMillis,
- *                          [lineage, ...], [requiredHash, ...]]
+ *                          [lineage, ...], [requiredHash, ...], [predecessorHash, ...]]
  * revocation/LINEAGE      []
  * expiry/HASH[/MILLIS]    [expiryMillis]
  * suspension/HASH/BACKUP  [actor, ...]
@@ -52,6 +52,7 @@ public final class Credentials {
   private static final String ACCEPTED = "accepted";
   private static final int HASH_PREFIX_LENGTH = 16;
   private static final int REQUIRED_HASHES_INDEX = 6;
+  private static final int PREDECESSOR_HASHES_INDEX = 7;
 
   /** Release 0.1.0 wrote no fields, expiry or lineages. Its token's hash is the lineage. */
   private static final int MIN_ITEM_COUNT = 3;
@@ -62,6 +63,7 @@ public final class Credentials {
   private final SetMultimap<String, String> keysByHash = LinkedHashMultimap.create();
   private final SetMultimap<String, String> suspensionKeysByHash = LinkedHashMultimap.create();
   private final SetMultimap<String, String> acceptedPrefixesByKey = LinkedHashMultimap.create();
+  private final SetMultimap<String, String> predecessorsByHash = LinkedHashMultimap.create();
   private final Set<String> replacedHashes = new HashSet<>();
   private final Set<String> version1Hashes = new HashSet<>();
   private final SetMultimap<String, String> lineagesByHash = LinkedHashMultimap.create();
@@ -110,6 +112,10 @@ public final class Credentials {
       lineages = Catalog.toStrings(items.get(5).asList());
     } else {
       version1Hashes.add(hash);
+    }
+    if (items.size() > PREDECESSOR_HASHES_INDEX) {
+      predecessorsByHash.putAll(
+          hash, Catalog.toStrings(items.get(PREDECESSOR_HASHES_INDEX).asList()));
     }
     Role role = Role.fromWireName(items.get(0).asString());
     var credential =
@@ -211,6 +217,11 @@ public final class Credentials {
         || (!successorHashes.isEmpty() && !successorHashes.contains(tokenHash));
   }
 
+  /** Returns whether the rotation that issued {@code successorHash} has read {@code tokenHash}. */
+  public boolean isPredecessor(String tokenHash, String successorHash) {
+    return predecessorsByHash.containsEntry(successorHash, tokenHash);
+  }
+
   /** Returns whether release 0.1.0 created the token. */
   public boolean isVersion1(String tokenHash) {
     return version1Hashes.contains(tokenHash);
@@ -254,7 +265,8 @@ public final class Credentials {
       Credential credential,
       long expiryMillis,
       List<String> lineages,
-      List<String> requiredHashes) {
+      List<String> requiredHashes,
+      List<String> predecessorHashes) {
     return Value.from(
         List.of(
             credential.role().getWireName(),
@@ -263,6 +275,7 @@ public final class Credentials {
             Catalog.toDefinition(credential.fields()),
             expiryMillis,
             lineages,
-            requiredHashes));
+            requiredHashes,
+            predecessorHashes));
   }
 }
