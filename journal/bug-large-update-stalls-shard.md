@@ -19,10 +19,10 @@ One run each on 2 x 3 nodes with 256 MiB of heap, without the optimizing compile
 | 1,100 unread gets of 3 MB | 5.9 | 0.3 |
 | 12 concurrent updates of 199,000 fields | 7.3 | 6.5 |
 
-- **Failed attempts,** all found by an independent tester of the fix:
+- **Failed attempts,** all found by independent testers of the fix:
   - A retry was evaluated before its outcome was looked up, so a write that timed out once did so forever. The lookup now separates two tasks.
   - Large gets ran on the worker, where a single one timed out behind the writes.
-  - The catalog's read waited for partition 0's whole merge. It now merges only its own keys.
+  - The catalog's read waited for partition 0's whole merge. It now merges only its own keys, also beside a partly merged one.
 - **Still open.** The requests of the update's own partition wait for its evaluation, so many concurrent ones still time out. The shard's thread still renders each response,
   merges a key that a request needs before its plan is ready, and applies the changes of a record that a catch-up has prepared.
 - **Cost.** A hand-off between threads for each large change, and up to 16 MiB or one plan of heap per shard. A large request that waits 10 s for the worker gets `overloaded`. Throughput was not measured.

@@ -47,6 +47,13 @@ public interface Partition {
     return isIntact();
   }
 
+  /**
+   * Like {@link #isScannable}, for a read with {@link #CURRENT_CATALOG}, which uses no postings.
+   */
+  default boolean isCatalogReadable() {
+    return isScannable();
+  }
+
   /** Returns whether this leader's writes wait for a slow store, but none has waited too long. */
   default boolean isAbsorbingBurst() {
     return false;

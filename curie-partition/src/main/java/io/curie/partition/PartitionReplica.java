@@ -398,10 +398,12 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
 
   @Override
   public boolean isScannable() {
-    return isIntact()
-        && !state.getRows().hasUnjoinedRows()
-        && !state.hasPartlyMergedKey()
-        && !state.isListingKeys();
+    return isCatalogReadable() && !state.hasPartlyMergedKey();
+  }
+
+  @Override
+  public boolean isCatalogReadable() {
+    return isIntact() && !state.getRows().hasUnjoinedRows() && !state.isListingKeys();
   }
 
   @Override

@@ -94,6 +94,25 @@ final class LargeUpdateStepTest {
         .isLessThan(Duration.ofMillis(100));
   }
 
+  @Test
+  void partlyMergedKeyDoesNotDelayTheCatalog() {
+    var sites = new ScriptedCluster(1, ClusterSettings.of(2, 3, 1, 1, Tuning.DEFAULT));
+    sites.cluster.getNodes(1).forEach(node -> node.setMinWorkerNanos(1_000_000_000));
+    Update update = Update.builder().set("note", "x".repeat(1 << 20)).build();
+    for (int index = 0; index < 4; index++) {
+      sites.cluster.submit(
+          0, new Request.UpdateRecord(Schema.TABLE, "case", update, null), _ -> {});
+    }
+
+    for (int index = 0; index < 8; index++) {
+      sites.runSeconds(0.5);
+      long startNanos = sites.cluster.getEvents().getNowNanos();
+      assertThat(sites.call(1, new Request.ListTables())).isInstanceOf(Response.Tables.class);
+      assertThat(Duration.ofNanos(sites.cluster.getEvents().getNowNanos() - startNanos))
+          .isLessThan(Duration.ofMillis(100));
+    }
+  }
+
   private void measureSteps(ScriptedCluster sites, List<Response> responses, int responseCount) {
     allocatedBytes = threads.getCurrentThreadAllocatedBytes();
     sites

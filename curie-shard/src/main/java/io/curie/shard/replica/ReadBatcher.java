@@ -33,6 +33,8 @@ public final class ReadBatcher {
     private final BitSet recentPartitions = new BitSet();
     private final BitSet mergingPartitions = new BitSet();
 
+    private boolean isForCatalog;
+
     private Replicas(int partitionCount) {
       replicas = new Partition[partitionCount];
     }
@@ -61,7 +63,8 @@ public final class ReadBatcher {
       var unreadable = new BitSet();
       for (int id = partitions.nextSetBit(0); id >= 0; id = partitions.nextSetBit(id + 1)) {
         Partition replica = replicas[id];
-        if (replica == null || !replica.isScannable()) {
+        if (replica == null
+            || !(isForCatalog ? replica.isCatalogReadable() : replica.isScannable())) {
           unreadable.set(id);
         }
       }
@@ -80,6 +83,7 @@ public final class ReadBatcher {
     List<Read> reads = new ArrayList<>();
 
     void start(long minEpoch) {
+      replicas.isForCatalog = minEpoch == Partition.CURRENT_CATALOG;
       finishTrigger.run(); // A read of no partitions gets no barrier callback.
 
       for (int id = pending.nextSetBit(0); id >= 0; id = pending.nextSetBit(id + 1)) {
