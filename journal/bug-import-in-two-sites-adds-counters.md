@@ -9,8 +9,10 @@
   - Replacing the observed runs by their sum, and guessing the common base of concurrent puts, lost and doubled plain increments.
   - Counting equal differences from equal states once also merged two users' edits from 5 to 6. It failed if the sites' increments differed, and after the
     16 runs that it allowed.
-  - In commit 55fa0cd4, a row that equaled its record wrote nothing. An independent tester showed that its site's increments then added to the other site's
-    assignment. Such a row now assigns its counters, unless it is from an export of the table: `--replace` would then rewrite every record with a counter.
-- **Cost:** A new edit on the wire, and a write for each unchanged row with a counter. Each imported edit keeps a run of about 40 bytes until its counter is assigned or removed, because a duplicate may be on its
+  - Commit 465cb022 also assigned a counter that had the row's number. An independent tester showed that an `unchanged` import then undid deletes and unsets,
+    even in one site, so it was undone.
+- **Still open:** Such a row writes nothing, so its site's increments add to another site's import of it. A fix needs an assignment that removes increments
+  from other assignments but ends with their removal. `RecordCopyTest.copyCountsOnceIfOneSiteHasReachedItsNumberByIncrements` is expected to fail.
+- **Cost:** A new edit on the wire. Each imported edit keeps a run of about 40 bytes until its counter is assigned or removed, because a duplicate may be on its
   way. Two exports with an equal `_base`, as from one idle site, count as copies of one.
 - **Tests:** `RecordCopyTest`, `CounterPropertyTest`, `ImportedRowTest.importInTwoSitesSetsCounter`.

@@ -498,7 +498,7 @@ final class ImportedRowTest extends TransferFixture {
 
   @Test
   void importInTwoSitesSetsCounter() throws IOException {
-    Path file = Files.writeString(directory.resolve("twice.csv"), "key,n:counter\nk,3\nnew,3\n");
+    Path file = Files.writeString(directory.resolve("twice.csv"), "key,n:counter\nk,3\n");
     execute("table create twice").assertSuccess();
     execute("update twice edited --increment shared=5 --increment own=5").assertSuccess();
     execute("verify --wait 60").assertSuccess();
@@ -507,7 +507,6 @@ final class ImportedRowTest extends TransferFixture {
     execute("verify --wait 60").assertSuccess();
     execute("dev cut 0").assertSuccess();
     try {
-      execute("update twice k --increment n=3").assertSuccess();
       for (int site = 0; site < 2; site++) {
         for (Path each : List.of(file, sharedEdit, ownEdits.get(site))) {
           execute("import twice " + each + " --site " + site).assertSuccess();
@@ -517,7 +516,6 @@ final class ImportedRowTest extends TransferFixture {
       execute("dev heal").assertSuccess();
     }
     execute("verify --scan twice --wait 60").assertSuccess();
-    assertThat(execute("get twice new").parseJson().path("fields")).hasToString("{\"n\":3}");
     assertThat(execute("get twice k").parseJson().path("fields")).hasToString("{\"n\":3}");
     assertThat(execute("get twice edited").parseJson().path("fields"))
         .hasToString("{\"own\":7,\"shared\":6}");

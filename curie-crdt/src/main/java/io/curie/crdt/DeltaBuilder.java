@@ -448,10 +448,10 @@ final class DeltaBuilder {
    * with a listed value removes no increment, so those of two sites that each keep the counter
    * still add up.
    */
-  void assignCounter(byte[] path, List<Entry> observed, BigInteger value, boolean isResolution) {
+  void assignCounter(byte[] path, List<Entry> observed, BigInteger value) {
     clearResolutions(path);
     List<Entry> includedFloors = List.of();
-    if (isResolution && Counters.containsValue(observed, value)) {
+    if (Counters.containsValue(observed, value)) {
       replace(Counters.createAssignmentPrefix(path));
       includedFloors =
           Counters.selectIncrements(observed).stream()

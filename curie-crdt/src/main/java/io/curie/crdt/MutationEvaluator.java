@@ -260,9 +260,7 @@ final class MutationEvaluator {
     }
     if (protection != Protection.NONE || !baseline.isFullyRead(path)) {
       assigner.setValue(path, value);
-    } else if (comparesWithRead
-        ? !assigner.isUnchanged(path, value.value())
-        : !assigner.isAssigned(path, value)) {
+    } else if (!comparesWithRead || !assigner.isUnchanged(path, value.value())) {
       delta.clear(path);
       delta.addTypedValue(path, value);
     }

@@ -56,9 +56,7 @@ final class ValueAssigner {
   void setValue(byte[] path, TypedValue value) {
     if (!followsRead && reader.findFirst(path) == null) {
       delta.addTypedValue(path, value);
-    } else if (!followsRead
-        || !isUnchanged(path, value.value())
-        || (isChangedCopy(path, value) && !baseline.listCounterEntries(path).isEmpty())) {
+    } else if (!followsRead || !isUnchanged(path, value.value())) {
       List<Integer> kinds = baseline.listKinds(path);
       if (kinds.isEmpty() || kinds.stream().anyMatch(kind -> baseline.isDisplayed(path, kind))) {
         baseline.checkIsFullyRead(path);
@@ -224,8 +222,7 @@ final class ValueAssigner {
       }
       case EntryKey.COUNTER -> {
         if (rewrite == Rewrite.ALL || isChangedCopy(path, typed)) {
-          delta.assignCounter(
-              path, baseline.listCounterEntries(path), toInteger(typed), rewrite == Rewrite.ALL);
+          delta.assignCounter(path, baseline.listCounterEntries(path), toInteger(typed));
         } else {
           addDifference(path, toInteger(typed), kinds.isEmpty());
         }
@@ -325,22 +322,10 @@ final class ValueAssigner {
     }
   }
 
-  /** A copy of an equal number must replace increments, which would add to a concurrent copy. */
   private boolean isChangedCopy(byte[] path, TypedValue number) {
     return !isLegacy
         && number.type() == TypedValue.Type.COUNTER
-        && (!Counters.containsValue(baseline.listCounterEntries(path), toInteger(number))
-            || (delta.mayReplace()
-                && !Counters.selectIncrements(baseline.listCounterEntries(path)).isEmpty()));
-  }
-
-  /** Returns whether {@code value} is a counter, and the read saw only assignments of it. */
-  boolean isAssigned(byte[] path, TypedValue value) {
-    return !isLegacy
-        && followsRead
-        && value.type() == TypedValue.Type.COUNTER
-        && !isChangedCopy(path, value)
-        && isUnchanged(path, value.value());
+        && !Counters.containsValue(baseline.listCounterEntries(path), toInteger(number));
   }
 
   private void addDifference(byte[] path, BigInteger value, boolean wasAbsent) {

@@ -503,14 +503,7 @@ public final class ContentWriter {
         export == null ? task.record : EditedCells.interpretRow(task.record, export, stored);
     RowMerge merge = stored == null ? null : new RowMerge(row, stored, policy, ancestor);
     if (!task.mayBeWritten) {
-      if (merge == null) {
-        return planCreation(row.content());
-      }
-      boolean isOwnExport =
-          row.baseline() != null && row.baseline().findAncestor(origin, row.key()) != null;
-      return isOwnExport || policy.mode() == WritePolicy.Mode.RESTORE
-          ? merge.createPlan()
-          : merge.createAssigningPlan();
+      return merge == null ? planCreation(row.content()) : merge.createPlan();
     }
     boolean mayComplete =
         task.loggedEntry == null

@@ -59,7 +59,6 @@ final class RowMerge {
   private final SortedMap<FieldPath, List<TypedValue>> refilledFields = new TreeMap<>();
 
   private final List<FieldEdit> edits = new ArrayList<>();
-  private final List<FieldEdit> equalCounterPuts = new ArrayList<>();
   private final Set<FieldPath> emptiedSets = new HashSet<>();
   private boolean addsConflict;
   private boolean isOutdated;
@@ -116,23 +115,6 @@ final class RowMerge {
       return new Plan(isOutdated ? Status.OUTDATED : Status.UNCHANGED, List.of(), false);
     }
     return new Plan(addsConflict ? Status.CONFLICTED : Status.UPDATED, steps, keep);
-  }
-
-  /**
-   * Like {@link #createPlan}, but it also assigns the counters that have the row's numbers.
-   * Otherwise their increments would add to another site's import of the row. The site writes
-   * nothing for a counter without increments.
-   */
-  Plan createAssigningPlan() {
-    Plan plan = createPlan();
-    if (equalCounterPuts.isEmpty()) {
-      return plan;
-    }
-    if (plan.steps().isEmpty()) {
-      return new Plan(plan.status(), List.of(equalCounterPuts), false);
-    }
-    plan.steps().getFirst().addAll(equalCounterPuts);
-    return plan;
   }
 
   /**
@@ -278,12 +260,6 @@ final class RowMerge {
 
   private void mergeField(FieldPath path, SortedMap<FieldPath, List<TypedValue>> field) {
     if (isStored(path, field)) {
-      if (findOnlyValue(field, path, TypedValue.Type.COUNTER) != null
-          && !refilledFields.containsKey(path)) {
-        equalCounterPuts.add(
-            new FieldEdit.Put(
-                path, field.firstEntry().getValue().getFirst(), /* isConcurrent= */ false));
-      }
       return;
     }
     if (isInAncestor(field)) {
