@@ -10,5 +10,5 @@
 - **Failed attempts:** Refusing each prefix that ends with a digit broke imports that the release accepts. Inferring collisions from the keys alone let `--overwrite`
   replace other patients' records after deletes or appended rows. Testers of the fixes found both.
 - **Cost:** Scripts with such arguments must change. Corrections under a prefix that ends with a digit take a second import, of the rejected rows. An import with generated keys first reads up to 100,000
-  of them, or 1,000 for a pipe; a prefix without a final digit is protected only by that check. With `--overwrite`, it refuses a file whose last tenth row has no record.
+  of them, or 1,000 for a pipe; a prefix without a final digit is protected only by that check. It also refuses a repeated file whose last tenth row has no record; skipping it for plain imports let them hide the other prefix.
 - **Test:** `ImportedRowTest.ambiguousOptionsAreRefused`, `keyPrefixIsRefusedOnlyIfItsKeysBelongToAnother`, `grownFileChangesNoRecordOfAnotherKeyPrefix`, `OfflineCommandsTest`.

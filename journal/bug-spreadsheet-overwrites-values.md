@@ -8,7 +8,7 @@
   none of 177 probe records changes with its English, German or French CSV settings.
   An independent tester then found five-digit years, times that overflow, long texts, and a conflict's values in another encoding. These are rejected too.
   Thousands of random texts later showed years of three digits, and years, hours and minutes that LibreOffice wraps at 65,536. Since those are rejected,
-  none of 9,358 records from a new seed changes with its English or German settings.
+  none of 9,358 records from a new seed changes with its English or German settings. Another tester added mixed fractions, `62:35.70` and `0:04 AM`.
 - **Cost:** Some real edits are rejected. Another cluster needs [another check](bug-converted-cells-in-another-cluster.md). Speed is
   unmeasured.
 - **Test:** `EditedCellsTest.reformattedCellIsRejected`.

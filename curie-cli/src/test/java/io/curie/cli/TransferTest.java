@@ -97,6 +97,19 @@ final class TransferTest extends TransferFixture {
   }
 
   @Test
+  void grownFileIsRefusedBeforeItHidesAnotherKeyPrefix() throws IOException {
+    execute("table create labs").assertSuccess();
+    Path file = Files.writeString(directory.resolve("labs.jsonl"), "{\"n\": 1}\n".repeat(5));
+    String command = "import labs " + file + " --generate-keys lab";
+    execute(command).assertSuccess();
+    execute(command + "2").assertSuccess();
+    Files.writeString(file, "{\"n\": 1}\n".repeat(25));
+
+    execute(command).assertFailure(2, "another prefix");
+    execute("get labs lab20").assertFailure(3, "not_found");
+  }
+
+  @Test
   void exportedCellsAreNotFormulas() throws IOException {
     String text = execute("export source - --format csv").assertSuccess().output();
     List<String> cells =

@@ -165,7 +165,7 @@ final class CsvReader implements RowReader {
             .anyMatch(column -> hasKeyTitle(cells, column.index(), hasNumber));
     // Normalizing each cell of each row would be slow.
     if (!hasKeyTitle
-        && (hasNumber || !header.getKeyColumns().isEmpty())
+        && hasNumber
         && cells.stream().noneMatch(cell -> stripQuotes(cell).equalsIgnoreCase(firstTitle))) {
       return false;
     }

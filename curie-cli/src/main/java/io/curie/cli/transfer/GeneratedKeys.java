@@ -28,14 +28,13 @@ record GeneratedKeys(CurieClient client, String table, String prefix) {
   }
 
   /** Returns the keys up to {@code maxRowNumber} that may belong to another prefix. */
-  Set<String> findForeignKeys(long maxRowNumber, boolean replacesValues) throws IOException {
+  Set<String> findForeignKeys(long maxRowNumber) throws IOException {
     // No row has the number 0, so a shorter prefix has reached this one's keys.
     if (endsWithDigit(prefix) && !findExistingKeys(LongStream.of(0)).isEmpty()) {
       return Set.of(prefix + 1);
     }
-    if ((endsWithDigit(prefix) || !replacesValues)
-        && !findExistingKeys(LongStream.rangeClosed(1, 9)).isEmpty()) {
-      // A gap in a repeated import is usually a rejected row, and this one replaces no value.
+    if (endsWithDigit(prefix) && !findExistingKeys(LongStream.rangeClosed(1, 9)).isEmpty()) {
+      // A gap in a repeated import is usually a rejected row, and this one changes no record.
       return Set.of();
     }
     // A longer prefix has no row 0, so its first rows follow an absent multiple of ten.

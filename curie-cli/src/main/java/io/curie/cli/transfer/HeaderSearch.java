@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 
@@ -148,12 +149,27 @@ final class HeaderSearch {
           && (line.countFilledCells() > 1 || form.equals("0"))
           && (records.isEmpty()
               ? 2 * line.countFilledCells() > header.countFilledCells()
-              : records.stream().anyMatch(record -> describeForm(record).equals(form)))) {
+              : records.stream().anyMatch(record -> matchesForm(form, describeForm(record))))) {
         throw new IllegalArgumentException(
             "line %d looks like a record, but the header is in line %d; move the header above the records, or delete the titles"
                 .formatted(line.number(), header.number()));
       }
     }
+  }
+
+  /** Blank cells may differ if at least three others, one with a digit, agree. */
+  private static boolean matchesForm(String form, String recordForm) {
+    if (form.equals(recordForm) || form.length() != recordForm.length()) {
+      return form.equals(recordForm);
+    }
+    List<Integer> filled =
+        IntStream.range(0, form.length())
+            .filter(index -> form.charAt(index) != ' ' && recordForm.charAt(index) != ' ')
+            .boxed()
+            .toList();
+    return filled.size() >= 3
+        && filled.stream().allMatch(index -> form.charAt(index) == recordForm.charAt(index))
+        && filled.stream().anyMatch(index -> form.charAt(index) == '0');
   }
 
   /** Returns one character for each cell, which shows whether it is blank or has a digit. */

@@ -139,9 +139,7 @@ public final class Importer {
     Path file = paths.input() != null && Files.isRegularFile(paths.input()) ? paths.input() : null;
     Set<String> foreignKeys =
         new GeneratedKeys(client, options.table(), prefix)
-            .findForeignKeys(
-                file == null ? CHECKED_PIPE_ROW_COUNT : countLines(file),
-                options.policy().mode() != WritePolicy.Mode.MERGE);
+            .findForeignKeys(file == null ? CHECKED_PIPE_ROW_COUNT : countLines(file));
     Consumer<String> checkKey =
         key -> {
           if (foreignKeys.contains(key)) {

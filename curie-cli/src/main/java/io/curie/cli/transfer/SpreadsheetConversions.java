@@ -66,6 +66,12 @@ final class SpreadsheetConversions {
           "^\\h*([0-9]{3}|[0-9]{5,}+)([-/. ][0-9]{1,2}){2}(?![0-9])"
               + "|^\\h*([0-9]{1,2}[-/. ]){2}([0-9]{3}|[0-9]{5,}+)(?![0-9])");
 
+  /** A mixed fraction, minutes with decimal seconds, or an hour outside the 12-hour clock. */
+  private static final Pattern REDUCIBLE_VALUE =
+      Pattern.compile(
+          "(?i)^\\h*+[+-]?[0-9]++(\\h++[0-9]++/[0-9]++|:[0-9]++[.,][0-9]++)\\h*+$"
+              + "|(?<![0-9:])(00?|1[3-9]|[2-9][0-9]):[0-9:.,]++\\h*+[ap]\\.?m");
+
   /** Codes and telephone numbers, which no default format of a number or date produces. */
   private static final Pattern CODE =
       Pattern.compile(
@@ -164,7 +170,9 @@ final class SpreadsheetConversions {
   }
 
   private static boolean mayGetOtherDigits(String text) {
-    return OVERFLOWING_TIME.matcher(text).find() || IRREGULAR_YEAR.matcher(text).find();
+    return OVERFLOWING_TIME.matcher(text).find()
+        || IRREGULAR_YEAR.matcher(text).find()
+        || REDUCIBLE_VALUE.matcher(text).find();
   }
 
   /** Returns whether {@code text} may be trimmed, get other line ends, or be read as a boolean. */

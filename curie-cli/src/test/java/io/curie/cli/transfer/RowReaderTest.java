@@ -286,7 +286,13 @@ final class RowReaderTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"a1,open,4\nid,state,n\nz1,open,7", "a1,open,\nid,state,n", "a1\nid\nz1"})
+  @ValueSource(
+      strings = {
+        "a1,open,4\nid,state,n\nz1,open,7",
+        "a1,open,\nid,state,n",
+        "a1\nid\nz1",
+        "a1,Ann,open,\nid,name,state,n\nz1,Bo,open,7"
+      })
   void recordAboveTheHeaderIsRefused(String text) {
     assertThatThrownBy(() -> readRows(Format.CSV, text.getBytes(UTF_8), "--key", "id"))
         .hasMessageContaining("line 1 looks like a record");
@@ -432,6 +438,7 @@ final class RowReaderTest {
         "case_id,age,result",
         "Case ID,Last Name,First Name",
         "age,Case ID,result",
+        "patient_id,last_name,first_name",
         "Case ID,Address 1,2026",
         "age,Case ID,covid19"
       })
