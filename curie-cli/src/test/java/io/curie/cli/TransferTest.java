@@ -26,7 +26,9 @@ import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -48,6 +50,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs import, export and table restores against two sites. */
 @Timeout(300)
@@ -94,6 +97,25 @@ final class TransferTest extends TransferFixture {
         .contains(Value.of(-6));
     assertThat(client.getTable(format).get("survivor").orElseThrow().isDeletedConcurrently())
         .isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("the check for a longer key prefix covers only a pipe's first 999 rows")
+  void pipeChangesNoRecordOfALongerKeyPrefix() throws IOException {
+    execute("table create piped-labs").assertSuccess();
+    Path file = Files.writeString(directory.resolve("lab100.jsonl"), "{\"n\": 1}\n");
+    execute("import piped-labs " + file + " --generate-keys lab100").assertSuccess();
+    InputStream standardInput = System.in;
+    System.setIn(new ByteArrayInputStream("{\"n\": 2}\n".repeat(1001).getBytes(UTF_8)));
+    try {
+      execute(
+          "import piped-labs - --format jsonl --overwrite --generate-keys lab --rejects "
+              + directory.resolve("lab.rejected"));
+    } finally {
+      System.setIn(standardInput);
+    }
+
+    assertThat(execute("get piped-labs lab1001").output()).contains("\"n\":1");
   }
 
   @Test
