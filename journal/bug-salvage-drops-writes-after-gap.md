@@ -11,3 +11,6 @@
 
 No merge can be exact. If the lost entry created a record, a later write with `require: absent` was refused; if it wrote another key, that write was acknowledged. The surviving bytes are the same.
 Nor is it known whether the lost entry took a dot, so an increment after it cannot be matched with those that other sites already have.
+
+Another tester found that an `ETag` counted as current twice, which is fixed. **Open:** a write without a context gets too low a dot, so a delete with an earlier context removes it from the estimate
+(`RecordEstimateTest.deleteSparesAWriteAfterItsRead`, expected to fail). Saving the logged mutations themselves was not tried.

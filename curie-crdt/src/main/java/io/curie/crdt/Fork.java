@@ -2,6 +2,7 @@ package io.curie.crdt;
 
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -35,8 +36,11 @@ public record Fork(int actor, long lastCommonSequence, int newActor) {
       List<Fork> forks, CrdtRecord record, CrdtRecord other, Map<Long, PrunedFloor> prunedFloors) {
     List<Entry> entries = record.listStoredEntries();
     VersionVector frontier = record.getFrontier();
+    Map<Long, PrunedFloor> floors = prunedFloors;
     for (Fork fork : forks) {
-      entries = fork.rename(entries, other.listStoredEntries(), prunedFloors);
+      Map<Long, PrunedFloor> renamedFloors = fork.renameFloors(entries, floors, prunedFloors);
+      entries = fork.rename(entries, other.listStoredEntries(), floors);
+      floors = renamedFloors;
       frontier = fork.rename(frontier);
     }
     return RecordDiff.create(entries, frontier, VersionVector.EMPTY);
@@ -138,6 +142,30 @@ public record Fork(int actor, long lastCommonSequence, int newActor) {
         new TreeSet<>(Entries.filter(rename(floors, otherEntries, prunedFloors), Entry::isFloor));
     renamed.addAll(Entries.filter(floors, this::spansFork));
     return List.copyOf(renamed);
+  }
+
+  /** Returns the floors of the runs of {@code entries} under their new names. */
+  private Map<Long, PrunedFloor> renameFloors(
+      List<Entry> entries, Map<Long, PrunedFloor> floors, Map<Long, PrunedFloor> archive) {
+    Map<Long, PrunedFloor> renamed = new HashMap<>();
+    for (Entry entry : entries) {
+      if (archive.isEmpty() || entry.getKind() != EntryKey.COUNTER) {
+        continue;
+      }
+      long oldId = PrunedFloor.getRunId(entry);
+      long newId = PrunedFloor.getRunId(entry, newActor);
+      renamed.computeIfAbsent(oldId, floors::get);
+      renamed.computeIfAbsent(newId, archive::get);
+      Dot run = Counters.getRun(entry);
+      if (!rename(run).equals(run)) {
+        renamed.computeIfAbsent(newId, _ -> floors.get(oldId));
+      }
+    }
+    // Only a run that is renamed whole needs an id that the archive lacks.
+    if (archive.keySet().containsAll(renamed.keySet())) {
+      return archive;
+    }
+    return renamed;
   }
 
   /** A run that spans the fork becomes two, and the resolution applies to both. */

@@ -38,6 +38,12 @@ public record PrunedFloor(long runId, long lastSequence, BigInteger amount) {
     return Hashing.sha256().hashBytes(entry.copyPrefix(entry.keyLength() - 1)).asLong();
   }
 
+  /** Returns the id that the run of {@code entry} has under {@code owner}. */
+  static long getRunId(Entry entry, int owner) {
+    var run = new Dot(owner, Counters.getRun(entry).sequence());
+    return getRunId(Counters.moveToRun(entry, run, BigInteger.ZERO, entry.stamp()));
+  }
+
   public void encode(ByteWriter writer) {
     writer.writeLong(runId).writeVarLong(lastSequence).writeBytes(amount.toByteArray());
   }

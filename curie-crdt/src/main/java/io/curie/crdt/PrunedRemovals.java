@@ -59,6 +59,12 @@ public record PrunedRemovals(RecordDiff diff, CrdtRecord existing, Dot dot) {
     for (Entry entry :
         Entries.filter(existing.listStoredEntries(), each -> each.getKind() == EntryKey.COUNTER)) {
       PrunedFloor pruned = salvagedFloors.get(PrunedFloor.getRunId(entry));
+      Dot run = Counters.getRun(entry);
+      int originalOwner = Actor.getOriginalActor(run.actor());
+      if (pruned == null && run.sequence() > salvagedSequences.get(originalOwner)) {
+        // A rejoin has renamed the whole run, but not its id in the archive.
+        pruned = salvagedFloors.get(PrunedFloor.getRunId(entry, originalOwner));
+      }
       if (pruned == null) {
         continue;
       }

@@ -2,11 +2,14 @@ package io.curie.crdt;
 
 import io.curie.protocol.CurieException;
 import io.curie.protocol.Requirement;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Replays one actor's writes to a record, although their true dots are unknown. */
 public final class RecordEstimate {
   private final int actor;
+  private final Set<Long> usedTags = new HashSet<>();
   private CrdtRecord record;
 
   /** A lower bound of the last write's true sequence. */
@@ -33,7 +36,8 @@ public final class RecordEstimate {
   public void applyWrite(Mutation mutation, @Nullable ReadContext context, long timestampMillis) {
     if (context != null
         && (context.isEntityTag()
-            || context.getSequences().get(actor) >= record.getFrontier().get(actor))) {
+            ? usedTags.add(context.getStateTag())
+            : context.getSequences().get(actor) >= record.getFrontier().get(actor))) {
       sequence = Math.max(sequence, context.getSequences().get(actor));
       evaluateWrite(
           dropUnchangedCheck(mutation),

@@ -245,6 +245,26 @@ final class RejoinTest {
     assertThat(awaitCounts()).isEqualTo(Map.of("counted", 5L));
   }
 
+  @ParameterizedTest(name = "isReversed={0}")
+  @ValueSource(booleans = {false, true})
+  void archivedFloorFollowsItsRenamedRun(boolean isReversed) {
+    increment(2, "counted", 100);
+    sites.awaitQuiescence();
+    sites.isolate(2);
+    increment(2, "counted", 5);
+    sites.delete(0, "counted");
+    sites.runSeconds(5);
+    retireSite(2, List.of(0, 1));
+    sites.runSeconds(20);
+    List<Backups.Salvage> salvages = List.of(backups.createSalvage(2), backups.createSalvage(0));
+    rebuildAllSites();
+    assertThat(backups.findDivergedSites(2, salvages.getFirst())).isEmpty();
+
+    (isReversed ? salvages.reversed() : salvages).forEach(salvage -> backups.rejoin(2, salvage));
+
+    assertThat(awaitCounts()).isEqualTo(Map.of("counted", 5L));
+  }
+
   @Test
   void restoreRetiresTheIncarnationsThatItsBackupHadClosed() {
     increment(2, "counted", 100);
@@ -262,6 +282,7 @@ final class RejoinTest {
 
     backups.restore(0, backup);
     sites.runSeconds(5);
+    assertThat(backups.createBackup(0).closedActors()).isEqualTo(backup.closedActors());
     sites.heal();
     sites.runSeconds(20);
 

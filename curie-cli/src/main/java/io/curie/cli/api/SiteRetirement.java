@@ -74,10 +74,12 @@ public record SiteRetirement(
       Integer current = findIncarnation(sites.get(name));
       if (current != null
           && !retiredActors.contains(current)
-          && !actors.stream()
-              .filter(actor -> !Actor.isSalvageActor(actor))
-              .toList()
-              .equals(List.of(current))) {
+          && (retiredActors.stream()
+                  .anyMatch(actor -> Actor.getSite(actor) == Actor.getSite(current))
+              || !actors.stream()
+                  .filter(actor -> !Actor.isSalvageActor(actor))
+                  .toList()
+                  .equals(List.of(current)))) {
         runningActors.add(current);
       }
     }

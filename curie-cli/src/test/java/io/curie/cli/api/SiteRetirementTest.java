@@ -2,6 +2,7 @@ package io.curie.cli.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.sun.net.httpserver.HttpServer;
 import io.curie.support.Polling;
@@ -19,11 +20,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 final class SiteRetirementTest {
   @ParameterizedTest(name = "incarnation={0}")
-  @CsvSource({"2, false", "a, true"})
-  void siteThatWasRebuiltBehindACutIsNotRetiredItself(String incarnation, boolean isRebuilt)
-      throws IOException {
+  @CsvSource({"2, false,", "a, true,", "2, true, 4"})
+  void siteThatWasRebuiltBehindACutIsNotRetiredItself(
+      String incarnation, boolean isRebuilt, String retiredActor) throws IOException {
     byte[] body =
-        "{\"actors\": [2], \"incarnation\": \"%s\"}".formatted(incarnation).getBytes(UTF_8);
+        "{\"actors\": [2], \"incarnation\": \"%s\", \"retired_actors\": [%s]}"
+            .formatted(incarnation, retiredActor == null ? "" : retiredActor)
+            .getBytes(UTF_8);
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext(
         "/",
@@ -37,8 +40,14 @@ final class SiteRetirementTest {
       String url = "http://127.0.0.1:" + server.getAddress().getPort();
       var client = new ApiClient(List.of(url), "token", null, ApiClient.DEFAULT_TIMEOUT);
 
-      var retirement =
-          SiteRetirement.plan(Map.of("east", client, "north", client), "north", _ -> {});
+      Map<String, ApiClient> sites = Map.of("east", client, "north", client);
+      if (retiredActor != null) {
+        assertThatIOException()
+            .isThrownBy(() -> SiteRetirement.plan(sites, "north", _ -> {}))
+            .withMessageContaining("stop that site first");
+        return;
+      }
+      var retirement = SiteRetirement.plan(sites, "north", _ -> {});
 
       assertThat(retirement.isRebuilt()).isEqualTo(isRebuilt);
       assertThat(retirement.actors()).containsExactly(2);

@@ -150,7 +150,8 @@ final class BackupOperations {
         "actor",
         state.getEpoch().actor(),
         "closed_actors",
-        state.getEpoch().closedActors().stream()
+        // A restored site has the pruned state before it has closed them again.
+        state.getLayout().endedActors().retired().stream()
             .filter(actor -> pin.vector().get(actor) == state.getEpoch().vector().get(actor))
             .toList(),
         "partition_count",
