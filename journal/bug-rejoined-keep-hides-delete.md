@@ -9,3 +9,5 @@
 
 **Open:** a cut-off site that is restored from an older backup can still keep a record whose delete all sites had seen and pruned (`keepInARestoredSiteDoesNotHideAnEarlierDelete`, expected to fail).
 A backup may be of any age, so no bounded retention of tombstones covers that. Refusing each `keep` until a restored site has caught up was not tried; after the loss of all other sites, it never would.
+Another tester showed that a `keep` in the cluster hides the salvaged delete of a site that had retired the others (`keepDoesNotHideTheSalvagedDeleteOfASiteThatRetiredIt`, expected to fail).
+Recreating that tombstone too was not tried.

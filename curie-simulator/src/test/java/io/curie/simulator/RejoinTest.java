@@ -352,6 +352,24 @@ final class RejoinTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a site that has retired the others prunes its tombstones",
+      withExceptions = AssertionError.class)
+  void keepDoesNotHideTheSalvagedDeleteOfASiteThatRetiredIt() {
+    markRecord();
+    sites.isolate(0);
+    keepRecord();
+    sites.delete(0, "case");
+    sites.runSeconds(5);
+    List.of(1, 2).forEach(site -> retireSite(site, List.of(0)));
+    sites.runSeconds(20);
+
+    salvageAndRejoin(0);
+
+    assertThat(sites.awaitQuiescence().get("case").deletedConcurrently()).as("the mark").isTrue();
+  }
+
+  @Test
   void rejoinDoesNotContinueTheTransferOfAnother() {
     int actor = fenceLostSite();
     Map<String, ?> first = createRejoinArguments(0, actor);
