@@ -56,6 +56,12 @@ final class SalvageAfterGapTest {
       assertThat(sites.call(0, new Request.UpdateRecord(TABLE, "edited", stale, null)))
           .isInstanceOf(Response.Failure.class);
     }
+    sites.update(0, "plain", Update.builder().set("status", "open"));
+    for (String status : List.of("closed", "reopened")) {
+      var found = (Response.Found) sites.call(0, new Request.Get(TABLE, "plain", null));
+      sites.update(
+          0, "plain", Update.builder().set("status", status).context(found.record().context()));
+    }
     List<SimulatedNode> nodes = sites.cluster.getNodes(0);
     sites.runSeconds(0.1);
     nodes.forEach(SimulatedNode::crash);
@@ -99,6 +105,8 @@ final class SalvageAfterGapTest {
                     Map.of("count", 21),
                     "deleted",
                     "absent",
+                    "plain",
+                    Map.of("status", "reopened"),
                     "edited",
                     Map.of("status", "reopened", "name", "A"))));
   }
