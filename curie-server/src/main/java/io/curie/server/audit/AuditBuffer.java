@@ -24,6 +24,9 @@ public final class AuditBuffer {
   /** The events of the writes that have started since the last period, and are still running. */
   private final Map<Object, Supplier<List<AuditEvent>>> runningWrites = new LinkedHashMap<>();
 
+  /** Those of the period before. */
+  private final Map<Object, Supplier<List<AuditEvent>>> slowWrites = new LinkedHashMap<>();
+
   AuditBuffer(AuditLog log) {
     this.log = log;
   }
@@ -51,8 +54,8 @@ public final class AuditBuffer {
   }
 
   /**
-   * Records {@code startEvents} at the next flush, unless {@link #endWrite} comes first. A crash
-   * may leave such a write applied.
+   * Records {@code startEvents} at the second flush from now, unless {@link #endWrite} comes first.
+   * A crash may leave such a write applied.
    */
   public void startWrite(Object write, Supplier<List<AuditEvent>> startEvents) {
     runningWrites.put(write, startEvents);
@@ -60,10 +63,18 @@ public final class AuditBuffer {
 
   public void endWrite(Object write) {
     runningWrites.remove(write);
+    slowWrites.remove(write);
+  }
+
+  void flushAll() {
+    flush();
+    flush();
   }
 
   void flush() {
-    runningWrites.values().forEach(startEvents -> startEvents.get().forEach(this::add));
+    slowWrites.values().forEach(startEvents -> startEvents.get().forEach(this::add));
+    slowWrites.clear();
+    slowWrites.putAll(runningWrites);
     runningWrites.clear();
     appendBatch();
   }

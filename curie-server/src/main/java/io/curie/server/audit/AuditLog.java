@@ -27,7 +27,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class AuditLog implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(AuditLog.class);
-  private static final Duration FLUSH_PERIOD = Duration.ofMillis(250);
+
+  /** A running write is recorded within two periods. */
+  private static final Duration FLUSH_PERIOD = Duration.ofMillis(125);
+
   private static final int ZSTD_LEVEL = 1;
   private static final int FILES_PER_BUDGET = 16;
 
@@ -153,7 +156,7 @@ public final class AuditLog implements AutoCloseable {
   /** Writes and syncs all events. The threads of all buffers must have stopped. */
   @Override
   public void close() {
-    buffers.forEach(AuditBuffer::flush);
+    buffers.forEach(AuditBuffer::flushAll);
     writer.execute(this::closeFiles);
     writer.close();
   }

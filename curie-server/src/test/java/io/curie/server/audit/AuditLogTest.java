@@ -103,6 +103,20 @@ public final class AuditLogTest {
   }
 
   @Test
+  void recordsOnlyTheRunningWritesThatSpanAWholePeriod() throws IOException {
+    try (var log = new AuditLog(directory, 1 << 20, new PrometheusRegistry())) {
+      var buffer = new AuditBuffer(log);
+      buffer.startWrite("fast", () -> createBatch("fast"));
+      buffer.startWrite("slow", () -> createBatch("slow"));
+      buffer.flush();
+      buffer.endWrite("fast");
+      buffer.flush();
+    }
+
+    assertThat(readLines(directory)).singleElement().asString().contains("slow");
+  }
+
+  @Test
   void countsEventsThatItCannotWrite() {
     var registry = new PrometheusRegistry();
     try (var log = new AuditLog(directory.resolve("missing"), 1 << 20, registry)) {
