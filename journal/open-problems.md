@@ -12,16 +12,20 @@ No run of 100,000 seeds has passed yet. The two seeds that [failed](simulation-c
 - `curie check` excuses a catch-up's first second in queries, because its clients cannot tell which changes came in one; `PromisesTest` checks that instead. The heal benchmark waits a second before it checks its cohort.
 - `LiveValuesModel` does not check the mark in the README's known issue on first deletes. `CounterPropertyTest` asks the record which writes concurrent discards have restored.
 - The simulator limits the time of an event and the number of events, but not a seed's total time.
+- `SlowNodeTest` charges 360 µs per store write instead of 600, because the history of index terms raised the writes per update from 2.8 to 4.8.
 
 ## Suspected from the code
 
 None of these has been reproduced with a control, and none has a test.
 
-- A context's counters have no size limit. Each restart of a whole site adds a run to each counter that is incremented afterwards.
 - A disk on which 480df3e4 overwrote a staged row of format version 1 cannot be repaired locally.
 - A counter that both sides of diverged nodes continued is listed by the rejoin, not merged.
 - A request for a key with a large pending merge merges it on the shard's thread, and a queued large get can finish an admission's listing in one step.
 - In a salvage, a pin or catch-up step after a deferred admission still merges that admission in memory.
+- An erasure or revocation after a gap in a log exists only in a salvage's estimate, and nothing tells which of two estimates is newer.
+- A restore repeats no retirement that pruned only tombstones, nor any if its command dies just after the admission. After a mutual retirement, a `keep` may hide a salvaged delete.
+- A rebuilt site lacks the archived coordinator terms, and a restored cluster of one site may keep tombstones for good.
+- A pipelined write on a binary connection gets its deadline only at the head of the queue.
 
 ## Unexplained failures
 
@@ -30,6 +34,7 @@ Each counts as a bug until its cause is known.
 - On saturated cores, once each: two sites served almost nothing for 200 s after one's restart, `curie check` reported 4 violations of availability, and a diverged node gave no status for 60 s.
 - On a saturated machine, 700 writers of 40 KB still got 48 to 91 `outcome_unknown` per run, and up to 126 `no_quorum`.
 - A load of 5 x 3 nodes on 6 cores had 60 `outcome_unknown` writes, a site of 40 nodes had 2,919 client timeouts, and one scheduler trial stalled for 5 s.
+- Epochs of 133,000 and 40,000 changes took 69 s and 34 s to be admitted, against 2 s in another run. Both slow runs had moved leaders, whose admission window may need credit for the whole epoch.
 
 ## Disks and misconfigured nodes
 
@@ -40,6 +45,7 @@ Each counts as a bug until its cause is known.
 
 - A form, a `discard` or a refused `unset` still decodes the whole field, on the worker thread. A bulk can [repeat that](products-of-sizes.md#refused-writes) for 60 s.
 - The memory budget's shares fit in the heap, but its [overshoots and guarantees](products-of-sizes.md#what-remains) together do not.
+- A context grows by 39 characters for each restart of a site after which a counter was incremented, and by 51 for each imported edit. Floors are not pruned through a relay.
 
 ## Cost of a healed row
 
