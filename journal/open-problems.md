@@ -23,7 +23,7 @@ None of these has been reproduced with a control, and none has a test.
 - A request for a key with a large pending merge merges it on the shard's thread, and a queued large get can finish an admission's listing in one step.
 - In a salvage, a pin or catch-up step after a deferred admission still merges that admission in memory.
 - An erasure or revocation after a gap in a log exists only in a salvage's estimate, and nothing tells which of two estimates is newer.
-- A restore repeats no retirement that pruned only tombstones, nor any if its command dies just after the admission. After a mutual retirement, a `keep` may hide a salvaged delete.
+- A restore repeats no retirement that pruned only tombstones, nor any if its command dies just after the admission.
 - A rebuilt site lacks the archived coordinator terms, and a restored cluster of one site may keep tombstones for good.
 - A pipelined write on a binary connection gets its deadline only at the head of the queue.
 

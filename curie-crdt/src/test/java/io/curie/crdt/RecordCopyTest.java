@@ -257,6 +257,20 @@ final class RecordCopyTest {
     assertThat(readCount(sites[0])).isEqualTo(100);
   }
 
+  @Test
+  @ExpectedToFail("a removed idempotent increment leaves no trace, so its concurrent copy counts")
+  void idempotentIncrementStaysReplacedByAnAssignment() {
+    Replica[] sites = {new Replica(0), new Replica(1)};
+    for (Replica site : sites) {
+      incrementOnce(site, 1);
+    }
+    copyCounter(sites[0], 10);
+
+    Replica.converge(sites);
+
+    assertThat(readCount(sites[0])).isEqualTo(10);
+  }
+
   private static void incrementOnce(Replica site, long id) {
     FieldEdit edit = new FieldEdit.IdempotentIncrement(FieldPath.of("count"), 1, id);
     site.write(Mutation.of(new Update(List.of(edit), false, null, Requirement.NONE)), null);

@@ -2,6 +2,7 @@ package io.curie.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.crdt.VersionVector;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes 0, 1 and 2 hold the system table, and all five are control members. */
 final class CatalogFreshnessTest {
@@ -198,6 +200,15 @@ final class CatalogFreshnessTest {
       site.runFor(Duration.ofMillis(10));
       assertThat(acceptsToken(3)).isTrue();
     }
+  }
+
+  @Test
+  @ExpectedToFail("the quorum's copies count as current although they may lack a heal's revocation")
+  void copyStaysStaleWhileTheSystemPartitionIsUnreadableAfterAHeal() {
+    site.damagedReplicas.addAll(List.of(List.of(0, 0), List.of(1, 0), List.of(2, 0)));
+    site.remoteEpochs = VersionVector.EMPTY.with(FakeSite.ACTOR + 1, 1000);
+    site.runFor(Duration.ofSeconds(3));
+    assertThat(acceptsToken(3)).isFalse();
   }
 
   private void revokeWithoutNodes3And4() {
