@@ -26,6 +26,8 @@ None of these has been reproduced with a control, and none has a test.
 - A restore repeats no retirement that pruned only tombstones, nor any if its command dies just after the admission.
 - A rebuilt site lacks the archived coordinator terms, and a restored cluster of one site may keep tombstones for good.
 - A pipelined write on a binary connection gets its deadline only at the head of the queue.
+- An import misses a second header with a renamed key if a title starts with a digit, or the key's title has one. A record without digits that repeats most titles counts as a header.
+- A newly elected replica with a low commit index may take reads during a long replay. `site retire` refuses a salvaged site whose nodes still answer, if an earlier incarnation of it is retired.
 
 ## Unexplained failures
 
@@ -35,6 +37,7 @@ Each counts as a bug until its cause is known.
 - On a saturated machine, 700 writers of 40 KB still got 48 to 91 `outcome_unknown` per run, and up to 126 `no_quorum`.
 - A load of 5 x 3 nodes on 6 cores had 60 `outcome_unknown` writes, a site of 40 nodes had 2,919 client timeouts, and one scheduler trial stalled for 5 s.
 - Epochs of 133,000 and 40,000 changes took 69 s and 34 s to be admitted, against 2 s in another run. Both slow runs had moved leaders, whose admission window may need credit for the whole epoch.
+- In each of two histories under faults, an independent checker found three keys not linearizable. The two that were examined had a 412 after a delete that removed nothing from a marked record, probably because of its tombstone.
 
 ## Disks and misconfigured nodes
 

@@ -119,6 +119,33 @@ final class TransferTest extends TransferFixture {
   }
 
   @Test
+  @ExpectedToFail("a prefix's row 20 hides the keys of a longer prefix that follow it")
+  void fileThatGrowsBeyondRow20ChangesNoRecordOfAnotherPrefix() throws IOException {
+    execute("table create grown-labs").assertSuccess();
+    Path file = Files.writeString(directory.resolve("grown.jsonl"), "{\"n\": 1}\n".repeat(5));
+    String command = "import grown-labs " + file + " --generate-keys lab";
+    execute(command + "2").assertSuccess();
+    for (int rowCount : List.of(20, 25)) {
+      Files.writeString(file, "{\"n\": 2}\n".repeat(rowCount));
+      execute(command + " --overwrite");
+    }
+
+    assertThat(execute("get grown-labs lab21").output()).contains("\"n\":1");
+  }
+
+  @Test
+  @ExpectedToFail("an absent row 10 counts as the sign of another key prefix")
+  void importFillsAnAbsentTenthRow() throws IOException {
+    execute("table create corrected-labs --no-require-context").assertSuccess();
+    Path file = Files.writeString(directory.resolve("corrected.jsonl"), "{\"n\": 1}\n".repeat(15));
+    String command = "import corrected-labs " + file + " --generate-keys lab-";
+    execute(command).assertSuccess();
+    execute("delete corrected-labs lab-10").assertSuccess();
+
+    execute(command).assertSuccess();
+  }
+
+  @Test
   void grownFileIsRefusedBeforeItHidesAnotherKeyPrefix() throws IOException {
     execute("table create labs").assertSuccess();
     Path file = Files.writeString(directory.resolve("labs.jsonl"), "{\"n\": 1}\n".repeat(5));

@@ -36,13 +36,17 @@ public final class RecordEstimate {
   public void applyWrite(Mutation mutation, @Nullable ReadContext context, long timestampMillis) {
     if (context != null
         && (context.isEntityTag()
-            ? usedTags.add(context.getStateTag())
+            ? !usedTags.contains(context.getStateTag())
             : context.getSequences().get(actor) >= record.getFrontier().get(actor))) {
       sequence = Math.max(sequence, context.getSequences().get(actor));
+      long startSequence = sequence;
       evaluateWrite(
           dropUnchangedCheck(mutation),
           record.isPresent() ? context.expandEntityTag(record) : null,
           timestampMillis);
+      if (context.isEntityTag() && sequence > startSequence) {
+        usedTags.add(context.getStateTag());
+      }
     } else {
       evaluateWrite(mutation, context, timestampMillis);
     }

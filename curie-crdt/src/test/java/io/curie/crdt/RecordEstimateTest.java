@@ -27,6 +27,26 @@ final class RecordEstimateTest {
   }
 
   @Test
+  void refusedWriteLeavesItsEntityTagCurrent() {
+    estimate.applyWrite(setField("status", Requirement.NONE), null, 0);
+    ReadContext read = readRecord();
+    // The true record has other dots, and so another tag.
+    ReadContext tag = ReadContext.ofStateDigest(read.getStateTag() + 1, read.getScope());
+    var wrongType =
+        new Mutation.Edit(
+            Update.builder().increment("status", 1).build().edits(),
+            false,
+            Requirement.UNCHANGED,
+            Mutation.Protection.NONE);
+
+    estimate.applyWrite(wrongType, tag, 0);
+    estimate.applyWrite(
+        new Mutation.Delete(Requirement.UNCHANGED, Mutation.Protection.NONE), tag, 0);
+
+    assertThat(estimate.getRecord().isPresent()).isFalse();
+  }
+
+  @Test
   @ExpectedToFail("an estimated dot is too low, so an earlier context covers it")
   void deleteSparesAWriteAfterItsRead() {
     estimate.applyWrite(setField("status", Requirement.NONE), null, 0);

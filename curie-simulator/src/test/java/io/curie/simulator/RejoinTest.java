@@ -266,6 +266,19 @@ final class RejoinTest {
   }
 
   @Test
+  @ExpectedToFail("a backup lists a pending retirement as closed, which can make its restore fail")
+  void backupOmitsARetirementThatHasNotClosed() {
+    sites.awaitQuiescence();
+    sites.isolate(2);
+    sites.isolate(0);
+    sites.runSeconds(5);
+    retireSite(2, List.of(0));
+    sites.runSeconds(5);
+
+    assertThat(backups.createBackup(0).closedActors()).isEmpty();
+  }
+
+  @Test
   void restoreRetiresTheIncarnationsThatItsBackupHadClosed() {
     increment(2, "counted", 100);
     sites.awaitQuiescence();

@@ -165,7 +165,7 @@ final class CsvReader implements RowReader {
             .anyMatch(column -> hasKeyTitle(cells, column.index(), hasNumber));
     // Normalizing each cell of each row would be slow.
     if (!hasKeyTitle
-        && hasNumber
+        && (hasNumber || hasDigitInKey(cells))
         && cells.stream().noneMatch(cell -> stripQuotes(cell).equalsIgnoreCase(firstTitle))) {
       return false;
     }
@@ -197,6 +197,13 @@ final class CsvReader implements RowReader {
     String title = keyIndex < normalizedTitles.size() ? normalizedTitles.get(keyIndex) : "";
     return !title.isEmpty()
         && candidates.stream().map(CsvReader::normalizeTitle).anyMatch(title::equals);
+  }
+
+  private boolean hasDigitInKey(List<String> cells) {
+    return header.getKeyColumns().stream()
+        .anyMatch(
+            column ->
+                column.index() < cells.size() && DIGITS.matchesAnyOf(cells.get(column.index())));
   }
 
   private static String normalizeTitle(String cell) {

@@ -298,6 +298,12 @@ final class RowReaderTest {
         .hasMessageContaining("line 1 looks like a record");
   }
 
+  @Test
+  void recordMayRepeatColumnTitles() throws IOException {
+    byte[] text = "case_id,fever,cough,rash\nc1,,,\nc2,fever,cough,\nc3,,,rash".getBytes(UTF_8);
+    assertThat(readRows(Format.CSV, text, "--key", "case_id")).hasSize(3);
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {"Week 3,,", "Created 2026,by lab,", "Patient,Case,Lab", "Week 3,2026,page 1"})
