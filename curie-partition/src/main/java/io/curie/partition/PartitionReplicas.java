@@ -87,6 +87,11 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
   }
 
   @Override
+  public long getAppliedEpoch() {
+    return services.appliedEpoch().get();
+  }
+
+  @Override
   public @Nullable Partition get(int partition) {
     return findReplica(partition);
   }

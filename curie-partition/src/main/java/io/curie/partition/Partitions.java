@@ -6,4 +6,9 @@ import org.jspecify.annotations.Nullable;
 public interface Partitions {
   /** Returns the local replica of {@code partition}, or null if the shard has none. */
   @Nullable Partition get(int partition);
+
+  /** Returns the highest epoch that a replica has started to apply, or 0 if none is known. */
+  default long getAppliedEpoch() {
+    return 0;
+  }
 }

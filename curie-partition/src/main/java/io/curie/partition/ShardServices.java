@@ -12,6 +12,7 @@ import io.curie.partition.stream.StatusPacer;
 import io.curie.records.RecordStore;
 import io.curie.runtime.Environment;
 import io.curie.runtime.work.WorkScheduler;
+import java.util.concurrent.atomic.LongAccumulator;
 
 /** What all partition replicas of a shard share. */
 public record ShardServices(
@@ -25,7 +26,8 @@ public record ShardServices(
     RowWindows rowWindows,
     LargeMessageLimit largeMessages,
     StatusPacer statusPacer,
-    AdmissionBudget admissionBudget) {
+    AdmissionBudget admissionBudget,
+    LongAccumulator appliedEpoch) {
   LeaderServices toLeaderServices() {
     return new LeaderServices(
         environment, records, epochs, directory, work, largeMessages, statusPacer, admissionBudget);

@@ -49,6 +49,7 @@ import io.curie.shard.routing.TermExecutor;
 import io.curie.shard.rpc.CallClient;
 import io.curie.shard.rpc.CallServer;
 import io.curie.shard.rpc.ClientCallback;
+import io.curie.shard.rpc.EpochWatermark;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest;
 import io.curie.shard.rpc.ReplicaSelector;
@@ -124,7 +125,8 @@ public final class RequestRouter {
     tokens = new Tokens(secrets.current(), secrets.getAlternate());
 
     ReplyLimits limits = ReplyLimits.of(environment);
-    var calls = new CallClient(environment, this::execute);
+    var watermark = new EpochWatermark(epochs, partitions);
+    var calls = new CallClient(environment, watermark, this::execute);
     siteClient =
         new SiteClient(
             environment,
@@ -136,7 +138,8 @@ public final class RequestRouter {
     firstSyncGate = new FirstSyncGate(siteClient, directory, controlHandler);
     indexBuilder = new IndexBuilder(scheduler, work, records.getIndexes());
     catalogs =
-        new CatalogCache(siteClient, directory, epochs, store, checkpointRequester, indexBuilder);
+        new CatalogCache(
+            siteClient, directory, epochs, watermark, store, checkpointRequester, indexBuilder);
 
     List<String> siteNames = cluster.sites().stream().map(ClusterConfig.Site::name).toList();
     var renderer =
@@ -160,7 +163,7 @@ public final class RequestRouter {
             new MaintenanceExecutor(
                 maintenance, readBatcher, new ChunkUploads(environment, partitions, maintenance)));
     refusalClassifier = new RefusalClassifier(environment, partitions, epochs);
-    callServer = new CallServer(environment, this::execute);
+    callServer = new CallServer(environment, watermark, this::execute);
     dispatcher =
         new RequestDispatcher(
             siteClient,

@@ -40,6 +40,7 @@ import io.curie.storage.wal.WriteAheadLog;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -90,7 +91,8 @@ public final class Shard {
             new RowWindows(environment),
             new LargeMessageLimit(environment.clock()),
             statusPacer,
-            new AdmissionBudget());
+            new AdmissionBudget(),
+            new LongAccumulator(Math::max, 0));
     replicas = new PartitionReplicas(services, this::stopGroups);
     router =
         new RequestRouter(

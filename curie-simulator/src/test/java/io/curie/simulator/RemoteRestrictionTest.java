@@ -37,6 +37,58 @@ final class RemoteRestrictionTest {
     verifyRestrictions(/* isSplit= */ true, /* isRetry= */ false);
   }
 
+  @Test
+  void gatewayEnforcesTheRestrictionsOfAnEpochThatOnlyAReplyShows() {
+    script = new ScriptedCluster(1, ClusterSettings.of(2, 6, 1, 1, ScriptedCluster.SMALL_BOUNDS));
+    verifyGatewayWithoutAnnouncements(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void gatewayEnforcesTheRestrictionsOfAnEpochThatOnlyItsReplicaHas(int node) {
+    script = new ScriptedCluster(1, ClusterSettings.of(2, 3, 1, 1, ScriptedCluster.SMALL_BOUNDS));
+    verifyGatewayWithoutAnnouncements(node);
+  }
+
+  private void verifyGatewayWithoutAnnouncements(int node) {
+    SimulatedNode gateway = script.cluster.getNodes(1).get(node);
+    for (int round = 0; round < 5; round++) {
+      String table = "table" + round;
+      script.call(0, new Request.PutTable(table, false));
+      script.runSeconds(3 + 0.2 * round);
+      script.isolate(0);
+      script.call(0, new Request.PutTable(table, true));
+      script.call(0, createWrite(table, "positive"));
+      script.heal();
+      script
+          .cluster
+          .getNetwork()
+          .addFault(
+              new SimulatedNetwork.LinkFault(
+                  (_, to) -> gateway.hasAddress(to), Announcement.class, 1, 0, 0, 0));
+      SimulatedNode other = script.cluster.getNodes(1).get((node + 1) % 3);
+      var get = new Request.Get(table, "case", null);
+      for (int attempt = 0;
+          !(script.cluster.call(other, get) instanceof Response.Found);
+          attempt++) {
+        assertThat(attempt).isLessThan(2000);
+        script.runSeconds(0.01);
+      }
+      script.runSeconds(0.2);
+
+      assertThat(script.cluster.call(gateway, get)).isInstanceOf(Response.Found.class);
+      assertRequiresContext(gateway, table);
+      script.heal();
+    }
+  }
+
+  private void assertRequiresContext(SimulatedNode node, String table) {
+    assertThat(script.cluster.call(node, createWrite(table, "negative")))
+        .isInstanceOfSatisfying(
+            Response.Failure.class,
+            failure -> assertThat(failure.code()).isEqualTo(ErrorCode.CONTEXT_REQUIRED));
+  }
+
   private void verifyRestrictions(boolean isSplit, boolean isRetry) {
     for (int round = 0; round < 5; round++) {
       String table = "table" + round;
@@ -66,10 +118,7 @@ final class RemoteRestrictionTest {
       }
 
       for (SimulatedNode node : script.cluster.getNodes(1).reversed()) {
-        assertThat(script.cluster.call(node, createWrite(table, "negative")))
-            .isInstanceOfSatisfying(
-                Response.Failure.class,
-                failure -> assertThat(failure.code()).isEqualTo(ErrorCode.CONTEXT_REQUIRED));
+        assertRequiresContext(node, table);
       }
     }
   }

@@ -92,6 +92,7 @@ public final class CallClient {
   }
 
   private final Environment environment;
+  private final EpochWatermark watermark;
   private final Handler localHandler;
   private final long clientId;
   private final Peer localPeer;
@@ -101,8 +102,9 @@ public final class CallClient {
   private long tickCount;
   private boolean isTickScheduled;
 
-  public CallClient(Environment environment, Handler localHandler) {
+  public CallClient(Environment environment, EpochWatermark watermark, Handler localHandler) {
     this.environment = environment;
+    this.watermark = watermark;
     this.localHandler = localHandler;
     clientId = environment.random().nextLong(1L << 62);
     lastCallId = clientId;
@@ -220,6 +222,7 @@ public final class CallClient {
     PendingCall call = pendingCalls.remove(message.callId());
     if (call != null) {
       recordActivity(call.peer);
+      watermark.observeEpoch(message.epochNumber());
       call.callback.accept(message.reply());
     }
   }

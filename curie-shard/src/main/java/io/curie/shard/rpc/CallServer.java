@@ -39,6 +39,7 @@ public final class CallServer {
   private record RunningCall(Address client, long callId) {}
 
   private final Environment environment;
+  private final EpochWatermark watermark;
   private final CallClient.Handler handler;
   private final MemoryLimit replyLimit;
   private final SequencedMap<Long, Channel> channelsByClientId =
@@ -50,8 +51,9 @@ public final class CallServer {
   private boolean isHeartbeatScheduled;
   private long iterationReplyBytes;
 
-  public CallServer(Environment environment, CallClient.Handler handler) {
+  public CallServer(Environment environment, EpochWatermark watermark, CallClient.Handler handler) {
     this.environment = environment;
+    this.watermark = watermark;
     this.handler = handler;
     replyLimit = environment.tuning().getMemory().getReplyLimit();
   }
@@ -104,7 +106,9 @@ public final class CallServer {
     startNanosByCall.remove(call);
     ReplicaReply sent =
         tryCharge(reply.getSizeBytes()) ? reply : new ReplicaReply.Failed(ReplyBudget.OVERLOADED);
-    environment.network().send(call.client(), new RequestMessage.Reply(call.callId(), sent));
+    environment
+        .network()
+        .send(call.client(), new RequestMessage.Reply(call.callId(), watermark.getNumber(), sent));
   }
 
   private boolean tryCharge(long replyBytes) {

@@ -43,9 +43,13 @@ public sealed interface RequestMessage extends Message {
   @Tag(3)
   record Running(@Fixed long callId) implements RequestMessage {}
 
-  /** Ends a call. */
+  /**
+   * Ends a call.
+   *
+   * @param epochNumber the server's {@link EpochWatermark}
+   */
   @Tag(4)
-  record Reply(@Fixed long callId, ReplicaReply reply) implements RequestMessage {
+  record Reply(@Fixed long callId, long epochNumber, ReplicaReply reply) implements RequestMessage {
     @Override
     public long getHeldBytes() {
       return reply.getSizeBytes();

@@ -8,6 +8,7 @@ import io.curie.protocol.MalformedDataException;
 import io.curie.protocol.Value;
 import io.curie.shard.catalog.Catalog;
 import io.curie.shard.rpc.CatalogCopy;
+import io.curie.shard.rpc.EpochWatermark;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest;
 import io.curie.shard.rpc.Scatter;
@@ -76,11 +77,12 @@ public final class CatalogCache {
       SiteClient siteClient,
       SiteDirectory directory,
       EpochService epochs,
+      EpochWatermark watermark,
       Store store,
       Consumer<Runnable> checkpointRequester,
       IndexBuilder indexBuilder) {
     quorum = new CatalogQuorum(siteClient, directory, epochs);
-    remoteWindow = new RemoteWriteWindow(epochs);
+    remoteWindow = new RemoteWriteWindow(epochs, watermark);
     this.checkpointRequester = checkpointRequester;
     this.siteClient = siteClient;
     this.directory = directory;

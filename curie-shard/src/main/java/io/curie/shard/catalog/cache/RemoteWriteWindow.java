@@ -4,6 +4,7 @@ import io.curie.control.api.Epoch;
 import io.curie.control.api.EpochService;
 import io.curie.crdt.Actor;
 import io.curie.crdt.VersionVector;
+import io.curie.shard.rpc.EpochWatermark;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,17 +17,22 @@ final class RemoteWriteWindow {
   private static final long WINDOW_MILLIS = 1500;
 
   private final EpochService epochs;
+  private final EpochWatermark watermark;
 
   /** The copy has the definitions of this epoch. */
   private @Nullable Epoch checkedEpoch;
+
+  /** The copy also has those of this epoch, whose announcement may be missing. */
+  private long checkedNumber;
 
   /** The number of the epoch that {@link #isExceeded} describes. */
   private long comparedNumber;
 
   private boolean isExceeded;
 
-  RemoteWriteWindow(EpochService epochs) {
+  RemoteWriteWindow(EpochService epochs, EpochWatermark watermark) {
     this.epochs = epochs;
+    this.watermark = watermark;
   }
 
   boolean isExceeded() {
@@ -34,13 +40,16 @@ final class RemoteWriteWindow {
     if (latest != null && latest.number() != comparedNumber) {
       compareEpoch(latest);
     }
-    return isExceeded;
+    // An epoch that is known only by its number may have admitted any span.
+    return isExceeded || watermark.getNumber() > Math.max(checkedNumber, comparedNumber);
   }
 
   /** Returns the task to run if the read of the catalog that starts now succeeds. */
   Runnable prepareAdvance() {
     Epoch startEpoch = epochs.getLatestEpoch();
+    long startNumber = watermark.getNumber();
     return () -> {
+      checkedNumber = startNumber;
       checkedEpoch = startEpoch;
       comparedNumber = 0;
     };
