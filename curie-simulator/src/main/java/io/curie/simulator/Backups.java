@@ -46,10 +46,12 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
       return copy;
     }
 
-    boolean hasPrunedFloors() {
-      return IntStream.range(0, partitions.size())
-          .mapToObj(this::toMetadata)
-          .anyMatch(PartitionMetadata::hasPrunedFloors);
+    List<RowChunk> toChunks(long restoreId, int partition) {
+      PartitionImage image = partitions.get(partition);
+      return createChunks(
+          new RestoreChunks(partition, restoreId, image.sequences(), true),
+          image.records().keySet().stream()
+              .map(key -> new Row(key, image.get(key).diff(VersionVector.EMPTY))));
     }
   }
 
@@ -90,18 +92,8 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
   void restore(int site, Image backup) {
     restore(
         site,
-        Map.of(
-            "vector",
-            backup.vector(),
-            "closed_actors",
-            backup.hasPrunedFloors() ? backup.closedActors() : List.of()),
-        (restoreId, partition) -> {
-          PartitionImage image = backup.partitions().get(partition);
-          return createChunks(
-              new RestoreChunks(partition, restoreId, image.sequences(), true),
-              image.records().keySet().stream()
-                  .map(key -> new Row(key, image.get(key).diff(VersionVector.EMPTY))));
-        });
+        Map.of("vector", backup.vector(), "closed_actors", backup.closedActors()),
+        backup::toChunks);
   }
 
   /** Stops {@code site}, whose nodes must not have diverged, and reads it. */
@@ -262,23 +254,26 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
         site,
         "backup.restore",
         arguments,
-        restore -> {
-          if (restore.containsKey("pending_sites")) {
-            return false;
-          }
-          for (int partition = 0;
-              restore.containsKey("id") && partition < cluster.getSettings().partitionCount();
-              partition++) {
-            for (RowChunk chunk : chunks.apply(getMember(restore, "id").asLong(), partition)) {
-              if (admin.tryCall(
-                      site, "backup.write", Map.of("chunk", AdminArguments.encode(chunk::encode)))
-                  == null) {
-                return false;
-              }
-            }
-          }
-          return getMember(restore, "state").asString().equals("done");
-        });
+        restore ->
+            !restore.containsKey("pending_sites")
+                && (!restore.containsKey("id")
+                    || trySendChunks(site, getMember(restore, "id").asLong(), chunks))
+                && getMember(restore, "state").asString().equals("done"));
+  }
+
+  /** Returns false if {@code site} refuses a chunk. */
+  boolean trySendChunks(
+      int site, long restoreId, BiFunction<Long, Integer, List<RowChunk>> chunks) {
+    for (int partition = 0; partition < cluster.getSettings().partitionCount(); partition++) {
+      for (RowChunk chunk : chunks.apply(restoreId, partition)) {
+        if (admin.tryCall(
+                site, "backup.write", Map.of("chunk", AdminArguments.encode(chunk::encode)))
+            == null) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 
   private static List<RowChunk> createChunks(RestoreChunks packer, Stream<Row> rows) {

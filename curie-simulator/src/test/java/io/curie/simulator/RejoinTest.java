@@ -266,7 +266,6 @@ final class RejoinTest {
   }
 
   @Test
-  @ExpectedToFail("a backup lists a pending retirement as closed, which can make its restore fail")
   void backupOmitsARetirementThatHasNotClosed() {
     sites.awaitQuiescence();
     sites.isolate(2);
@@ -279,19 +278,62 @@ final class RejoinTest {
   }
 
   @Test
-  void restoreRetiresTheIncarnationsThatItsBackupHadClosed() {
-    increment(2, "counted", 100);
-    sites.awaitQuiescence();
+  void restoreRepeatsARetirementThatPrunedOnlyTombstones() {
+    markRecord();
     sites.isolate(2);
-    increment(2, "counted", 5);
-    sites.delete(0, "counted");
-    sites.runSeconds(5);
-    retireSite(2, List.of(0, 1));
+    keepRecord();
+    sites.delete(0, "case");
+    Backups.Image backup = retireLastSiteAndWipeOthers();
+
+    backups.restore(0, backup);
+    sites.heal();
     sites.runSeconds(20);
-    Backups.Image backup = backups.createBackup(0);
-    List.of(0, 1).forEach(cluster::wipeSite);
-    sites.runSeconds(2);
-    List.of(0, 1).forEach(site -> cluster.getNodes(site).forEach(SimulatedNode::start));
+
+    assertThat(sites.scan(0)).isEmpty();
+    salvageAndRejoin(2);
+    assertThat(sites.awaitQuiescence().get("case").deletedConcurrently()).isTrue();
+  }
+
+  @Test
+  void restoreRepeatsARetirementWithoutARequestAfterItsLastChunk() {
+    deleteCounterConcurrently();
+    Backups.Image backup = retireLastSiteAndWipeOthers();
+    Map<String, ?> arguments =
+        Map.of(
+            "cluster",
+            cluster.getConfig().getFingerprint(),
+            "vector",
+            backup.vector(),
+            "closed_actors",
+            backup.closedActors());
+
+    assertThat(
+            backups.trySendChunks(
+                0, startRestore(0, arguments).get("id").asLong(), backup::toChunks))
+        .isTrue();
+    sites.runSeconds(5);
+    sites.heal();
+    sites.runSeconds(20);
+
+    salvageAndRejoin(2);
+    assertThat(awaitCounts()).isEqualTo(Map.of("counted", 5L));
+  }
+
+  @Test
+  void backupListsTheClosedActorsOfItsSitesFirstSync() {
+    deleteCounterConcurrently();
+    Backups.Image backup = retireLastSiteAndWipeOthers();
+
+    backups.restore(0, backup);
+    sites.runSeconds(20);
+
+    assertThat(backups.createBackup(1).closedActors()).hasSize(1).isEqualTo(backup.closedActors());
+  }
+
+  @Test
+  void restoreRetiresTheIncarnationsThatItsBackupHadClosed() {
+    deleteCounterConcurrently();
+    Backups.Image backup = retireLastSiteAndWipeOthers();
 
     backups.restore(0, backup);
     sites.runSeconds(5);
@@ -485,6 +527,26 @@ final class RejoinTest {
     sites.runSeconds(20);
 
     assertThat(getCounts(sites.scan(0))).isEqualTo(Map.of("counted", 5L));
+  }
+
+  private void deleteCounterConcurrently() {
+    increment(2, "counted", 100);
+    sites.awaitQuiescence();
+    sites.isolate(2);
+    increment(2, "counted", 5);
+    sites.delete(0, "counted");
+  }
+
+  /** Returns a backup from after the retirement. */
+  private Backups.Image retireLastSiteAndWipeOthers() {
+    sites.runSeconds(5);
+    retireSite(2, List.of(0, 1));
+    sites.runSeconds(20);
+    Backups.Image backup = backups.createBackup(0);
+    List.of(0, 1).forEach(cluster::wipeSite);
+    sites.runSeconds(2);
+    List.of(0, 1).forEach(site -> cluster.getNodes(site).forEach(SimulatedNode::start));
+    return backup;
   }
 
   private int fenceLostSite() {

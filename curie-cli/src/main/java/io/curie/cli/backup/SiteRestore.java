@@ -10,7 +10,6 @@ import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.catchup.RestoreChunks;
 import io.curie.partition.catchup.Row;
-import io.curie.partition.state.PartitionMetadata;
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.ByteWriter;
 import io.curie.records.KeyedRecord;
@@ -123,8 +122,6 @@ public record SiteRestore(ApiClient site, BackupDirectory directory) {
     var comparison = BackupComparison.read(site, directory, manifest);
     comparison.checkMergeable();
     checkOtherSites(manifest, comparison, otherSites, warnings);
-    boolean hasPrunedFloors =
-        comparison.partitions().values().stream().anyMatch(PartitionMetadata::hasPrunedFloors);
     Map<String, ?> arguments =
         Map.of(
             "cluster",
@@ -132,7 +129,7 @@ public record SiteRestore(ApiClient site, BackupDirectory directory) {
             "vector",
             manifest.vector(),
             "closed_actors",
-            hasPrunedFloors ? manifest.listClosedActors() : List.of());
+            manifest.listClosedActors());
     boolean hasChanged =
         restore(
             arguments,

@@ -17,6 +17,7 @@ import io.curie.runtime.Environment;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class BackupOperations {
   private static final long CLIENT_TIMEOUT_NANOS = Duration.ofSeconds(60).toNanos();
   private static final long MAX_ID = 1L << 62;
+
+  /** The epochs of a backup, and the actors that its site had closed at them. */
+  private record RestoreSource(VersionVector vector, List<Integer> closedActors) {}
 
   private final Environment environment;
   private final ControlState state;
@@ -41,6 +45,9 @@ final class BackupOperations {
   private @Nullable CatchUp requestedRestore;
 
   private long restoreUseNanos;
+
+  /** What the client of a listed restore last told this coordinator. */
+  private @Nullable RestoreSource restoreSource;
 
   /** The id of the last listed rejoin, and an epoch that lists it. */
   private long listedRejoinId;
@@ -116,6 +123,21 @@ final class BackupOperations {
     }
   }
 
+  /** Returns whether {@code listed} is an unadmitted restore whose closed actors are unknown. */
+  boolean lacksClosedActors(CatchUp listed) {
+    return listed.isRestore()
+        && !listed.isAdmitted()
+        && (restoreSource == null || !restoreSource.vector.equals(listed.vectorAfter()));
+  }
+
+  /** Returns the actors that the backup of {@code restore} has closed at its admitted vector. */
+  List<Integer> listClosedByBackup(CatchUp restore) {
+    RestoreSource source = Objects.requireNonNull(restoreSource);
+    return source.closedActors.stream()
+        .filter(actor -> source.vector.get(actor) == restore.vectorAfter().get(actor))
+        .toList();
+  }
+
   boolean isRestoreAbandoned() {
     return getNowNanos() - restoreUseNanos > CLIENT_TIMEOUT_NANOS;
   }
@@ -150,8 +172,7 @@ final class BackupOperations {
         "actor",
         state.getEpoch().actor(),
         "closed_actors",
-        // A restored site has the pruned state before it has closed them again.
-        state.getLayout().endedActors().retired().stream()
+        state.getEpoch().closedActors().stream()
             .filter(actor -> pin.vector().get(actor) == state.getEpoch().vector().get(actor))
             .toList(),
         "partition_count",
@@ -205,15 +226,15 @@ final class BackupOperations {
       throw createConflict(
           "the backup and the site have the same writes from before and after a rejoin; copy its tables with restore-table");
     }
-    if (arguments.contains("closed_actors")) {
-      retirements.adoptClosedActors(arguments.getIds("closed_actors"), vector);
-    }
     CatchUp listed = epoch.catchUp();
     CatchUp restore = listed != null && listed.isRestore() ? listed : null;
     if (epoch.vector().covers(vector)) {
       return Map.of("state", restore != null && restore.isAdmitted() ? "applying" : "done");
     }
 
+    List<Integer> closedActors =
+        arguments.contains("closed_actors") ? arguments.getIds("closed_actors") : List.of();
+    retirements.checkClosedActors(closedActors, vector);
     if (base != null && !base.covers(Actor.selectSalvageActors(epoch.vector()))) {
       throw createConflict("another rejoin has just ended; repeat this one");
     }
@@ -225,6 +246,7 @@ final class BackupOperations {
         return describeWait();
       }
       restoreUseNanos = getNowNanos();
+      restoreSource = new RestoreSource(vector, closedActors);
       List<String> pendingSites = base == null ? List.of() : listPendingSites(restore, retirements);
       return pendingSites.isEmpty()
           ? Map.of("state", "transferring", "id", restore.id())

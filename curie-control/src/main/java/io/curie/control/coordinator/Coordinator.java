@@ -1,6 +1,7 @@
 package io.curie.control.coordinator;
 
 import io.curie.control.api.ControlMessage;
+import io.curie.control.api.EndedActors;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.FullSyncStatus;
 import io.curie.control.api.PartitionProgress;
@@ -285,6 +286,7 @@ public final class Coordinator {
   private void distributeEpoch(Epoch committed) {
     isEstablished = true;
     backups.recordCatchUp(committed.catchUp());
+    retirements.adopt(new EndedActors(committed.closedActors(), committed.closedActors()));
     peerUpdateTrigger.run();
     publishEpoch(committed);
   }

@@ -61,7 +61,7 @@ final class EpochPlanner {
   /** Returns whether the next epoch would list other pins or another catch-up than the last. */
   boolean isCatchUpStepDue() {
     Epoch current = state.getEpoch();
-    CatchUp catchUp = catchUpPlanner.planCatchUp();
+    CatchUp catchUp = planCatchUp();
     return !Objects.equals(catchUp, current.catchUp()) || !planPins(current).equals(current.pins());
   }
 
@@ -74,7 +74,7 @@ final class EpochPlanner {
     }
     received.dropAdmitted(current.vector());
     long number = current.number() + 1;
-    CatchUp catchUp = catchUpPlanner.planCatchUp();
+    CatchUp catchUp = planCatchUp();
     List<Pin> pins = planPins(current);
     if (catchUp != null && catchUp.admittedEpoch() == number) {
       return createCommand(actor, catchUp.vectorAfter(), pins, catchUp, List.of());
@@ -82,6 +82,16 @@ final class EpochPlanner {
     VersionVector closed = getAdmissibleVector();
     return createCommand(
         actor, closed.with(actor, number), pins, catchUp, listSegments(current.vector(), closed));
+  }
+
+  /** A new coordinator admits a restore only once its client has named the closed actors again. */
+  private @Nullable CatchUp planCatchUp() {
+    CatchUp listed = state.getEpoch().catchUp();
+    CatchUp planned = catchUpPlanner.planCatchUp();
+    if (planned != null && listed != null && backups.lacksClosedActors(listed)) {
+      return backups.isRestoreAbandoned() ? null : listed;
+    }
+    return planned;
   }
 
   private VersionVector getAdmissibleVector() {
@@ -147,7 +157,12 @@ final class EpochPlanner {
       terms = terms.append(segment);
     }
     VersionVector floors = exchange.planFloors(vector);
+    List<Integer> inheritedActors = List.of();
     if (catchUp != null && catchUp.admittedEpoch() == number) {
+      inheritedActors =
+          catchUp.isRestore()
+              ? backups.listClosedByBackup(catchUp)
+              : retirements.listClosedBySource(catchUp);
       terms = terms.append(catchUp, catchUpPlanner.getSourceTerms(), actor);
       // A catch-up brings no summaries, so those before it would precede a gap.
       for (int index = 0; index < vector.size(); index++) {
@@ -164,7 +179,7 @@ final class EpochPlanner {
             vector,
             pins,
             catchUp,
-            number == 1 ? List.of() : retirements.planClosedActors(),
+            number == 1 ? List.of() : retirements.planClosedActors(inheritedActors),
             asOfPlanner.planAsOfMillis(number, vector, wallMillis));
     return new StartEpoch(epoch, segments, floors, terms.equals(state.getTerms()) ? null : terms);
   }

@@ -71,20 +71,12 @@ final class Retirements {
   }
 
   /**
-   * Retires the {@code actors} whose floors a backup with {@code vector} has pruned, once the
-   * backup is admitted. Until then, throws if this site has or may get later increments of theirs.
+   * Throws if this site has or may get later writes of the {@code actors} that a backup with {@code
+   * vector} has closed. The backup lacks the floors and tombstones that those writes need.
    */
-  void adoptClosedActors(List<Integer> actors, VersionVector vector) {
+  void checkClosedActors(List<Integer> actors, VersionVector vector) {
     VersionVector admitted = state.getEpoch().vector();
-    if (admitted.covers(vector)) {
-      List<Integer> ended =
-          actors.stream()
-              .filter(
-                  actor ->
-                      actor != state.getEpoch().actor() && admitted.get(actor) == vector.get(actor))
-              .toList();
-      adopt(new EndedActors(ended, ended));
-    } else if (actors.stream()
+    if (actors.stream()
         .anyMatch(actor -> admitted.get(actor) > vector.get(actor) || isRunning(actor))) {
       throw new CurieException(
           ErrorCode.PRECONDITION_FAILED,
@@ -92,15 +84,35 @@ final class Retirements {
     }
   }
 
-  /** Returns the closed actors that the next epoch should list. */
-  List<Integer> planClosedActors() {
-    List<Integer> closed = state.getEpoch().closedActors();
+  /** Returns the actors that the source of {@code catchUp} has closed at its admitted vector. */
+  List<Integer> listClosedBySource(CatchUp catchUp) {
+    return links.stream()
+        .filter(link -> link.getSite() == catchUp.sourceSite())
+        .map(SiteLink::findLastUpdate)
+        .filter(Objects::nonNull)
+        .flatMap(
+            update ->
+                update.closedActors().stream()
+                    .filter(
+                        actor -> update.vector().get(actor) == catchUp.vectorAfter().get(actor)))
+        .toList();
+  }
+
+  /**
+   * Returns the closed actors that the next epoch should list. It admits rows that were pruned for
+   * {@code inheritedActors}, so it closes those without waiting for other sites.
+   */
+  List<Integer> planClosedActors(List<Integer> inheritedActors) {
+    Set<Integer> closed = new TreeSet<>(inheritedActors);
+    closed.remove(state.getEpoch().actor());
+    closed.addAll(state.getEpoch().closedActors());
     List<Integer> retired = state.getLayout().endedActors().retired();
-    return closed.equals(retired)
-            || state.isRolledBack()
-            || !listPendingSites(retired, _ -> true).isEmpty()
-        ? closed
-        : retired;
+    if (!closed.containsAll(retired)
+        && !state.isRolledBack()
+        && listPendingSites(retired, _ -> true).isEmpty()) {
+      closed.addAll(retired);
+    }
+    return List.copyOf(closed);
   }
 
   /**

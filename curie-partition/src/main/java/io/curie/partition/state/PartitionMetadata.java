@@ -73,10 +73,6 @@ public final class PartitionMetadata {
         && getHistory(tip.actor()).findBranchId(tip.sequence()) == tip.branchId();
   }
 
-  public boolean hasPrunedFloors() {
-    return !prunedFloors.isEmpty();
-  }
-
   List<Integer> getClosedActors() {
     return closedActors;
   }
