@@ -11,8 +11,7 @@
     16 runs that it allowed.
   - Commit 465cb022 also assigned a counter that had the row's number. An independent tester showed that an `unchanged` import then undid deletes and unsets,
     even in one site, so it was undone.
-- **Still open:** Such a row writes nothing, so its site's increments add to another site's import of it. A fix needs an assignment that removes increments
-  from other assignments but ends with their removal. `RecordCopyTest.copyCountsOnceIfOneSiteHasReachedItsNumberByIncrements` is expected to fail.
-- **Cost:** A new edit on the wire. Each imported edit keeps a run of about 40 bytes until its counter is assigned or removed, because a duplicate may be on its
+- **Later fixes:** [A counter that has the row's number](bug-import-adds-to-equal-counter.md), and [an edit that was assigned over](bug-imported-edit-counts-after-assignment.md).
+- **Cost:** A new edit on the wire. Each imported edit keeps a run of about 40 bytes until its counter is removed, because a duplicate may be on its
   way. Two exports with an equal `_base`, as from one idle site, count as copies of one.
 - **Tests:** `RecordCopyTest`, `CounterPropertyTest`, `ImportedRowTest.importInTwoSitesSetsCounter`.

@@ -20,5 +20,8 @@ Only a tombstone for every ordinary delete would separate them, and those must l
 So a `keep` overrules all concurrent *first* deletes (`KeepTest.keepOverrulesOnlyOneOfTwoFirstDeletes`, expected to fail). If no field remains, a table with safe writes
 marks the record in both histories (`unsetInASiteThatLacksTheDeleteDoesNotVoidAKeep`, expected to fail).
 
+`KeepTest.firstDeleteAndUnsetLeaveEqualStatesAfterAnotherDelete` checks the premise. Sites must converge in any order of delivery, so no other order can give the two histories different marks either.
+The proof rests on the promise that an ordinary delete leaves no tombstone. Under it, a rule can only choose which history of each pair gets the wrong mark.
+
 A trace of the `unset` instead does not suffice. Let A's `keep` replace `name`, and let B either delete the record or write another key. Both leave B the same vector. Once B has
 all of A's writes, it holds A's entries in both histories, unless it stored something for the deleted record in between.

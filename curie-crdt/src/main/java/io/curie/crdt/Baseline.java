@@ -56,7 +56,7 @@ final class Baseline {
       if (context != null && !rules.isLegacy()) {
         observed = replaceCounters(observed, paths, context);
       }
-      values = ObservedValues.ofEntries(Entries.removeOrphanFloors(observed, _ -> true), rules);
+      values = ObservedValues.ofEntries(Entries.removeOrphanFloors(observed), rules);
     }
     return values;
   }

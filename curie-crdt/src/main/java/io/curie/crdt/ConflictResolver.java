@@ -116,8 +116,16 @@ final class ConflictResolver {
     }
   }
 
-  /** An object that the writer kept may have become equal to one that {@code ids} name. */
+  /**
+   * An object or assignment that the writer kept may have become equal to one that {@code ids}
+   * name.
+   */
   private void checkWereEqualAtRead(Field field, List<Field> named, ValueIds ids) {
+    if (named.stream().anyMatch(value -> value.isAssignment() && !ids.contains(value))) {
+      throw new CurieException(
+          ErrorCode.PRECONDITION_FAILED,
+          "discard names a counter value that has become equal to another; read the record again");
+    }
     List<Dot> implied =
         named.stream()
             .filter(value -> value.isMap() && !ids.contains(value))

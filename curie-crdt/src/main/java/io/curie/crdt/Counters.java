@@ -24,12 +24,14 @@ import org.jspecify.annotations.Nullable;
  * value is its number plus the increments that it did not observe, so concurrent assignments give
  * one value each. It removes the others, or else holds floors for them that only its own value
  * subtracts. Idempotent increments with one id count once. Both kinds are runs of a single write,
- * whose removal needs no floor.
+ * whose removal needs no floor. An assignment includes the ids that it replaces, because a copy of
+ * such an increment may still arrive. See also {@link ConditionalFloors}.
  *
  * <pre>
- * run         = dot [IDEMPOTENT long(id)] | ASSIGNMENT dot
+ * run         = dot [IDEMPOTENT long(id)] | ASSIGNMENT dot | CONDITIONAL dot
  * total value = amount, after list(bytes(key of a floor) bytes(floor value)) in an assignment
  * floor value = varint(sequence of the observed total) amount
+ *             | varint(sequence of the writer's last change) total value of an assignment
  * amount      = two's complement, big-endian, of any length
  * </pre>
  */
@@ -39,26 +41,102 @@ final class Counters {
   /** Above the first byte of any dot, so a counter's assignments are its last entries. */
   private static final byte ASSIGNMENT = (byte) 0x80;
 
+  /** Follows the assignments. */
+  private static final byte CONDITIONAL = (byte) 0x81;
+
   private Counters() {}
 
   /** Returns an assignment whose {@code amount} includes the increments up to {@code floors}. */
   static Entry createAssignment(byte[] path, BigInteger amount, List<Entry> floors, Stamp stamp) {
-    var value = new ByteWriter().writeVarInt(floors.size());
+    return Entry.of(
+        createAssignmentKey(path, stamp.dot()),
+        appendAssignedValue(new ByteWriter(), amount, floors),
+        stamp);
+  }
+
+  /** Returns an entry that makes assignments of {@code amount} include {@code floors}. */
+  static Entry createConditionalFloor(
+      byte[] path, BigInteger amount, List<Entry> floors, Stamp stamp) {
+    var key = new ByteWriter().writeRaw(path).writeByte(EntryKey.COUNTER).writeByte(CONDITIONAL);
+    DotCodec.encode(stamp.dot(), key);
+    return Entry.of(
+        key.writeByte(EntryKey.FLOOR).toByteArray(),
+        appendAssignedValue(new ByteWriter().writeVarLong(stamp.dot().sequence()), amount, floors),
+        stamp);
+  }
+
+  /** Returns a copy of an assignment or a conditional floor. */
+  static Entry replaceIncludedFloors(Entry entry, List<Entry> floors, Stamp stamp) {
+    byte[] path = entry.copyPrefix(entry.pathLength());
+    Entry copy =
+        isConditionalFloor(entry)
+            ? createConditionalFloor(path, getAmount(entry), floors, stamp)
+            : createAssignment(path, getAmount(entry), floors, stamp);
+    return copy.withOrdinal(entry.ordinal());
+  }
+
+  /** Returns a copy of {@code floor} whose {@link #getLastSequence} is {@code sequence}. */
+  static Entry replaceLastSequence(Entry floor, long sequence) {
+    ByteReader value = floor.readValue();
+    value.readVarLong();
+    return Entry.of(
+        floor.copyPrefix(floor.keyLength()),
+        new ByteWriter()
+            .writeVarLong(sequence)
+            .writeRaw(value.readRaw(value.remaining()))
+            .toByteArray(),
+        floor.stamp());
+  }
+
+  static Entry selectHigherFloor(Entry first, Entry second) {
+    return getLastSequence(first) >= getLastSequence(second) ? first : second;
+  }
+
+  private static byte[] appendAssignedValue(
+      ByteWriter value, BigInteger amount, List<Entry> floors) {
+    value.writeVarInt(floors.size());
     for (Entry floor : floors) {
       value
           .writeBytes(floor.copyPrefix(floor.keyLength()))
           .writeBytes(floor.readValue().readRaw(floor.valueLength()));
     }
-    return Entry.of(
-        createAssignmentKey(path, stamp.dot()),
-        value.writeRaw(amount.toByteArray()).toByteArray(),
-        stamp);
+    return value.writeRaw(amount.toByteArray()).toByteArray();
   }
 
-  static List<Entry> listIncludedFloors(Entry assignment) {
-    return assignment
-        .readValue()
-        .readList(reader -> Entry.of(reader.readBytes(), reader.readBytes(), assignment.stamp()));
+  /** Returns the floors inside an assignment or a conditional floor. */
+  static List<Entry> listIncludedFloors(Entry entry) {
+    ByteReader value = entry.readValue();
+    if (entry.isFloor()) {
+      value.readVarLong();
+    }
+    return value.readList(
+        reader -> Entry.of(reader.readBytes(), reader.readBytes(), entry.stamp()));
+  }
+
+  /** Returns the floors that remove all increments of a counter's {@code entries}. */
+  static List<Entry> createFloors(List<Entry> entries) {
+    return selectIncrements(entries).stream()
+        .filter(Entry::isTotal)
+        .map(Counters::createFloor)
+        .toList();
+  }
+
+  /**
+   * Returns, by id, a floor for each idempotent increment that a counter's {@code entries} have or
+   * that their assignments include.
+   */
+  static Map<Long, Entry> collectIdempotentFloors(List<Entry> entries) {
+    Map<Long, Entry> floorsById = new LinkedHashMap<>();
+    for (Entry total : Entries.filter(entries, Entry::isTotal)) {
+      for (Entry floor :
+          isAssignment(total) ? listIncludedFloors(total) : List.of(createFloor(total))) {
+        Long id = findIncrementId(floor);
+        if (id != null) {
+          floorsById.putIfAbsent(id, floor);
+        }
+      }
+    }
+    return floorsById;
   }
 
   private static byte[] createAssignmentKey(byte[] path, Dot run) {
@@ -82,6 +160,11 @@ final class Counters {
         && entry.bytes()[entry.offset() + entry.pathLength() + 1] == ASSIGNMENT;
   }
 
+  static boolean isConditionalFloor(Entry entry) {
+    return entry.getKind() == EntryKey.COUNTER
+        && entry.bytes()[entry.offset() + entry.pathLength() + 1] == CONDITIONAL;
+  }
+
   /** Returns null unless the counter's {@code entry} is that of an idempotent increment. */
   static @Nullable Long findIncrementId(Entry entry) {
     ByteReader suffix = readRun(entry);
@@ -96,7 +179,7 @@ final class Counters {
 
   private static ByteReader readRun(Entry entry) {
     ByteReader suffix = entry.readKeySuffix();
-    suffix.skip(isAssignment(entry) ? 1 : 0);
+    suffix.skip(isAssignment(entry) || isConditionalFloor(entry) ? 1 : 0);
     return suffix;
   }
 
@@ -155,12 +238,18 @@ final class Counters {
     ByteReader reader = entry.readValue();
     if (entry.isFloor()) {
       reader.readVarLong();
-    } else if (isAssignment(entry)) {
+    }
+    if (includesFloors(entry)) {
       for (int count = 2 * reader.readCount(); count > 0; count--) {
         reader.skip(reader.readVarInt());
       }
     }
     return readAmount(reader);
+  }
+
+  /** Returns whether {@link #listIncludedFloors} accepts {@code entry}. */
+  static boolean includesFloors(Entry entry) {
+    return entry.isFloor() ? isConditionalFloor(entry) : isAssignment(entry);
   }
 
   private static BigInteger readAmount(ByteReader reader) {
@@ -214,11 +303,21 @@ final class Counters {
     return offset;
   }
 
+  /** Returns the run of {@code floor} in {@code entries}, if an increment up to it remains. */
+  static List<Entry> listRemainingRun(Entry floor, List<Entry> entries) {
+    List<Entry> run = Entries.selectPrefix(entries, floor.copyPrefix(floor.keyLength() - 1));
+    boolean isRemoved =
+        run.isEmpty()
+            || run.getFirst().isFloor()
+            || (run.getLast().isFloor()
+                && getLastSequence(run.getLast()) >= getLastSequence(floor));
+    return isRemoved ? List.of() : run;
+  }
+
   /** Returns the sum of the increments up to {@code floor} that its run has in {@code entries}. */
   private static BigInteger sumRemainingIncrements(Entry floor, List<Entry> entries) {
-    List<Entry> run = Entries.selectPrefix(entries, floor.copyPrefix(floor.keyLength() - 1));
-    if (run.isEmpty()
-        || (run.getLast().isFloor() && getLastSequence(run.getLast()) >= getLastSequence(floor))) {
+    List<Entry> run = listRemainingRun(floor, entries);
+    if (run.isEmpty()) {
       return BigInteger.ZERO;
     }
     // A fork can end the run before the floor.

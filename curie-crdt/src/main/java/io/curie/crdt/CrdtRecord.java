@@ -124,9 +124,20 @@ public final class CrdtRecord {
     return computedHasConflicts;
   }
 
-  /** Returns whether {@link #pruneFloors} has candidates. */
-  public boolean hasOrphanFloors() {
+  boolean hasOrphanFloors() {
     return hasFlag(HAS_ORPHAN_FLOORS);
+  }
+
+  /** Returns whether {@link #pruneFloors} has candidates. */
+  public boolean hasPruningCandidates() {
+    if (!hasOrphanFloors()) {
+      return false;
+    }
+    List<Entry> entries = listStoredOutline();
+    return Entries.pruneOrphanFloors(
+                entries, floor -> !ConditionalFloors.isEffective(floor, entries))
+            .size()
+        < entries.size();
   }
 
   /** Returns the approximate length of {@link #toBytes}, in constant time. */
@@ -166,11 +177,13 @@ public final class CrdtRecord {
             ? List.of()
             : Entries.filter(
                 openReader().listOutline(), entry -> entry.getKind() == EntryKey.COUNTER);
+    long stateDigest = getStateDigest(summary);
     return new ReadContext(
         getFrontier(),
         sequences,
         getOldestSequences(),
-        getStateDigest(summary),
+        stateDigest,
+        computeStateTag(stateDigest),
         removeOrphanFloors(counterEntries),
         ObservedValues.ofRead(this, fields),
         ReadScope.ofRead(this, fields),
@@ -318,12 +331,13 @@ public final class CrdtRecord {
     List<Entry> before = listStoredEntries();
     boolean needsTombstones = isPresent() && Existence.needsTombstones(openReader());
     List<Entry> after =
-        Entries.removeOrphanFloors(
+        Entries.pruneOrphanFloors(
             before,
             floor ->
                 floor.isTombstone()
                     ? !needsTombstones && isSeenByOwner.test(ALL_OWNERS, floor.getDot())
-                    : isSeenByOwner.test(Counters.getRunOwner(floor), floor.getDot()));
+                    : !ConditionalFloors.isEffective(floor, before)
+                        && isSeenByOwner.test(Counters.getRunOwner(floor), floor.getDot()));
     return isUnchanged(before, after) ? this : create(getFrontier(), after, 0);
   }
 
@@ -342,6 +356,45 @@ public final class CrdtRecord {
   /** Returns the entries that replicate: the visible and the suppressed ones. */
   List<Entry> listStoredEntries() {
     return getSuppressedEntries().addTo(openReader().listAll());
+  }
+
+  /** Like {@link #listStoredEntries}, for {@link EntryReader#listOutline}. */
+  private List<Entry> listStoredOutline() {
+    return getSuppressedEntries().addTo(openReader().listOutline());
+  }
+
+  /**
+   * Returns the frontier without the writes that added only a tombstone or conditional floors. Each
+   * of those holds the sequence of its actor's last change. Those that can be pruned are ignored,
+   * so pruning does not change the result.
+   */
+  VersionVector getChangeFrontier() {
+    VersionVector changes = getFrontier();
+    if (!hasOrphanFloors()) {
+      return changes;
+    }
+    List<Entry> entries = listStoredOutline();
+    for (Entry floor : Entries.filter(entries, Entry::isFloor)) {
+      Dot dot = floor.getDot();
+      if (dot.sequence() == getFrontier().get(dot.actor())
+          && (floor.isTombstone()
+              ? Existence.needsTombstones(openReader())
+              : ConditionalFloors.isEffective(floor, entries))) {
+        changes = changes.with(dot.actor(), Counters.getLastSequence(floor));
+      }
+    }
+    return changes;
+  }
+
+  boolean isDeletedConcurrently() {
+    return hasConflicts() && Existence.isDeletedConcurrently(openReader());
+  }
+
+  /** Returns a hash that every change alters, even one that was undone. */
+  long computeStateTag(long stateDigest) {
+    return stateDigest
+        + Summary.mixBits(getChangeFrontier().getSum())
+        + (isDeletedConcurrently() ? 1 : 0);
   }
 
   /** Returns whether the record has a conflict or a discarded value. */
@@ -549,7 +602,7 @@ public final class CrdtRecord {
   }
 
   private List<Entry> removeOrphanFloors(List<Entry> entries) {
-    return hasOrphanFloors() ? Entries.removeOrphanFloors(entries, _ -> true) : entries;
+    return hasOrphanFloors() ? Entries.removeOrphanFloors(entries) : entries;
   }
 
   private boolean hasFlag(int flag) {

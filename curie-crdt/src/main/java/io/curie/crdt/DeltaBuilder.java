@@ -14,7 +14,6 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -44,6 +43,7 @@ final class DeltaBuilder {
   private @Nullable List<Entry> storedEntries;
   private boolean hasSkippedEntries;
   private boolean clearsTombstones;
+  private boolean addsTombstone;
   private final SuppressedEntries suppressed;
   private final @Nullable SuppressedRemovals suppressedRemovals;
 
@@ -108,8 +108,14 @@ final class DeltaBuilder {
         && record.getSizeBytes() + growth > Limits.MAX_RECORD_BYTES) {
       checkSize(suppressedSize);
     }
-    if (needsEditTombstone()) {
+    if (addsTombstone) {
+      replaceDeleteTombstones();
+    } else if (needsEditTombstone()) {
       replaceEditTombstones();
+    }
+    if (!changesValues()) {
+      long lastChange = record.getChangeFrontier().get(stamp.dot().actor());
+      floors.replaceAll((_, floor) -> Counters.replaceLastSequence(floor, lastChange));
     }
     added.addAll(floors.values());
     added.sort(null);
@@ -322,9 +328,25 @@ final class DeltaBuilder {
     clearedPrefixes.add(Existence.TOMBSTONE_PREFIX);
   }
 
-  /** Adds a tombstone that replaces the record's present ones. */
+  /** Adds the tombstone of a delete. */
   void addTombstone() {
-    clearTombstones(record.getFrontier());
+    addsTombstone = true;
+  }
+
+  /** Returns whether the mutation advances the {@link CrdtRecord#getChangeFrontier}. */
+  private boolean changesValues() {
+    return !added.isEmpty()
+        || !removed.isEmpty()
+        || floors.values().stream()
+            .anyMatch(floor -> !floor.isTombstone() && !Counters.isConditionalFloor(floor));
+  }
+
+  private void replaceDeleteTombstones() {
+    // Without a change, the change frontier still depends on the tombstones of other actors.
+    clearTombstones(
+        changesValues()
+            ? record.getFrontier()
+            : record.getFrontier().min(VersionVector.EMPTY.including(stamp.dot())));
     addFloor(Existence.createTombstone(stamp, /* remaining= */ null));
   }
 
@@ -431,11 +453,7 @@ final class DeltaBuilder {
   void addIdempotentIncrement(byte[] path, BigInteger amount, long id) {
     List<Entry> entries = reader.list(EntryKey.appendKind(path, EntryKey.COUNTER));
     checkCounterRange(Counters.getValue(entries), amount);
-    Set<Long> usedIds =
-        entries.stream()
-            .map(Counters::findIncrementId)
-            .filter(Objects::nonNull)
-            .collect(Collectors.toSet());
+    Set<Long> usedIds = Counters.collectIdempotentFloors(entries).keySet();
     long storedId = Summary.mixBits(Summary.mixBits(id) + amount.longValue());
     while (usedIds.contains(storedId)) {
       storedId++;
@@ -453,17 +471,37 @@ final class DeltaBuilder {
     List<Entry> includedFloors = List.of();
     if (Counters.containsValue(observed, value)) {
       replace(Counters.createAssignmentPrefix(path));
-      includedFloors =
-          Counters.selectIncrements(observed).stream()
-              .filter(Entry::isTotal)
-              .map(Counters::createFloor)
-              .toList();
+      includedFloors = Counters.createFloors(observed);
     } else {
       BigInteger observedValue = Counters.getValue(observed);
       checkCounterRange(observedValue, value.subtract(observedValue));
       replace(EntryKey.appendKind(path, EntryKey.COUNTER));
     }
-    add(Counters.createAssignment(path, value, includedFloors, stamp));
+    addAssignment(path, observed, value, includedFloors);
+  }
+
+  /** Adds an assignment that also includes any copy of an {@code observed} idempotent increment. */
+  void addAssignment(
+      byte[] path, List<Entry> observed, BigInteger value, List<Entry> includedFloors) {
+    Set<Entry> allFloors = new TreeSet<>(Entry::compareKey);
+    allFloors.addAll(includedFloors);
+    allFloors.addAll(Counters.collectIdempotentFloors(observed).values());
+    add(Counters.createAssignment(path, value, List.copyOf(allFloors), stamp));
+  }
+
+  /** Adds a {@linkplain ConditionalFloors conditional floor} of the {@code observed} increments. */
+  void addConditionalFloor(byte[] path, List<Entry> observed) {
+    Entry floor =
+        Counters.createConditionalFloor(
+            path, Counters.getValue(observed), Counters.createFloors(observed), stamp);
+    List<Entry> stored = listStoredEntries(EntryKey.appendKind(path, EntryKey.COUNTER));
+    if (ConditionalFloors.isEffective(floor, stored)
+        && stored.stream()
+            .filter(Counters::isConditionalFloor)
+            .map(existing -> Counters.replaceLastSequence(existing, stamp.dot().sequence()))
+            .noneMatch(floor::hasSameValue)) {
+      floors.put(floor, floor);
+    }
   }
 
   private static void checkCounterRange(BigInteger value, BigInteger amount) {
@@ -509,10 +547,7 @@ final class DeltaBuilder {
     floors.merge(
         floor,
         floor.withStamp(stamp).withOrdinal(0),
-        (first, next) ->
-            rules.isLegacy() || Counters.getLastSequence(first) >= Counters.getLastSequence(next)
-                ? first
-                : next);
+        (first, next) -> rules.isLegacy() ? first : Counters.selectHigherFloor(first, next));
   }
 
   void add(byte[] key, byte[] value) {

@@ -10,8 +10,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
-/** Operations on sorted lists of entries. They never modify an argument. */
+/** Operations on sorted lists of entries. None that returns a list modifies an argument. */
 final class Entries {
   private Entries() {}
 
@@ -104,8 +105,28 @@ final class Entries {
     return mask;
   }
 
+  /** Removes all orphan floors, and applies the {@link ConditionalFloors} among them. */
+  static List<Entry> removeOrphanFloors(List<Entry> entries) {
+    List<Entry> kept = new ArrayList<>(entries.size());
+    Entry previous = null;
+    for (Entry entry : entries) {
+      addUnlessOrphan(kept, entry, previous);
+      previous = entry;
+    }
+    return kept;
+  }
+
+  /** Performs one step of {@link #removeOrphanFloors}, whose result so far is {@code kept}. */
+  static void addUnlessOrphan(List<Entry> kept, Entry entry, @Nullable Entry previous) {
+    if (!entry.isOrphanAfter(previous)) {
+      kept.add(entry);
+    } else if (Counters.isConditionalFloor(entry)) {
+      ConditionalFloors.applyToAssignments(entry, kept);
+    }
+  }
+
   /** Removes the orphan floors for which {@code isRemoved} holds. */
-  static List<Entry> removeOrphanFloors(List<Entry> entries, Predicate<Entry> isRemoved) {
+  static List<Entry> pruneOrphanFloors(List<Entry> entries, Predicate<Entry> isRemoved) {
     List<Entry> kept = new ArrayList<>(entries.size());
     Entry previous = null;
     for (Entry entry : entries) {

@@ -56,8 +56,11 @@ record Entry(
     return keyLength + valueLength;
   }
 
-  /** Returns the bytes that count toward the limit on a record's size. */
+  /** Returns the bytes that count toward the limit on a record's size, which excludes floors. */
   int getDataSize() {
+    if (isTotal() && Counters.isAssignment(this)) {
+      return keyLength + 1 + Counters.getAmount(this).toByteArray().length;
+    }
     return pathLength == 0 || isFloor() || isResolution() ? 0 : getLength();
   }
 

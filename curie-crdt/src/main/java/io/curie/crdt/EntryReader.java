@@ -158,9 +158,7 @@ final class EntryReader {
         startsWith(position, prefix, 0, prefix.length);
         position = getNextPosition(position)) {
       Entry entry = getEntry(position);
-      if (!entry.isOrphanAfter(previous)) {
-        entries.add(entry);
-      }
+      Entries.addUnlessOrphan(entries, entry, previous);
       previous = entry;
     }
     return entries;

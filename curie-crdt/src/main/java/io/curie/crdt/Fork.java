@@ -106,16 +106,10 @@ public record Fork(int actor, long lastCommonSequence, int newActor) {
         } else {
           renamed.addAll(splitRun(entry, selectRun(entries, entry), otherRun));
         }
-      } else if (entry.isTotal() && Counters.isAssignment(entry)) {
+      } else if (Counters.includesFloors(entry)) {
         List<Entry> floors =
             renameFloors(Counters.listIncludedFloors(entry), otherEntries, prunedFloors);
-        renamed.add(
-            Counters.createAssignment(
-                    entry.copyPrefix(entry.pathLength()),
-                    Counters.getAmount(entry),
-                    floors,
-                    rename(entry.stamp()))
-                .withOrdinal(entry.ordinal()));
+        renamed.add(Counters.replaceIncludedFloors(entry, floors, rename(entry.stamp())));
       } else if (entry.getKind() == EntryKey.COUNTER) {
         renamed.add(
             Counters.moveToRun(

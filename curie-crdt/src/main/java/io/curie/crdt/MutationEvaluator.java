@@ -258,11 +258,19 @@ final class MutationEvaluator {
     if (comparesWithRead) {
       assigner.checkIsComparable(path, value.value());
     }
-    if (protection != Protection.NONE || !baseline.isFullyRead(path)) {
+    boolean copiesCounter = !isLegacy && value.type() == TypedValue.Type.COUNTER;
+    List<Entry> counter = copiesCounter ? baseline.listCounterEntries(path) : List.of();
+    if (!counter.isEmpty() && assigner.isUnchanged(path, value.value())) {
+      delta.addConditionalFloor(path, counter);
+    } else if (protection != Protection.NONE || !baseline.isFullyRead(path)) {
       assigner.setValue(path, value);
     } else if (!comparesWithRead || !assigner.isUnchanged(path, value.value())) {
       delta.clear(path);
-      delta.addTypedValue(path, value);
+      if (counter.isEmpty()) {
+        delta.addTypedValue(path, value);
+      } else {
+        delta.addAssignment(path, counter, ValueAssigner.toInteger(value), List.of());
+      }
     }
   }
 

@@ -242,8 +242,7 @@ final class ObservedValues {
           return;
         }
       }
-      addMembers(
-          new Field(hasOrphanFloors ? Entries.removeOrphanFloors(others, _ -> true) : others, 0));
+      addMembers(new Field(hasOrphanFloors ? Entries.removeOrphanFloors(others) : others, 0));
     }
 
     /**

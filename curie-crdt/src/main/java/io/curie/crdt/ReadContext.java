@@ -41,6 +41,7 @@ public final class ReadContext {
   private final VersionVector sequences;
   private final VersionVector oldestSequences;
   private final long stateDigest;
+  private final long stateTag;
   private final List<Entry> counterEntries;
   private final @Nullable ObservedValues values;
   private final ReadScope scope;
@@ -53,6 +54,7 @@ public final class ReadContext {
       VersionVector sequences,
       VersionVector oldestSequences,
       long stateDigest,
+      long stateTag,
       List<Entry> counterEntries,
       @Nullable ObservedValues values,
       ReadScope scope,
@@ -62,6 +64,7 @@ public final class ReadContext {
     this.sequences = sequences;
     this.oldestSequences = oldestSequences;
     this.stateDigest = stateDigest;
+    this.stateTag = stateTag;
     this.counterEntries = counterEntries;
     this.values = values;
     this.branchIds = branchIds;
@@ -70,7 +73,16 @@ public final class ReadContext {
   /** Returns a context that observes nothing, and only tells whether the record is unchanged. */
   static ReadContext ofStateDigest(long stateDigest, ReadScope scope) {
     VersionVector empty = VersionVector.EMPTY;
-    return new ReadContext(empty, empty, empty, stateDigest, List.of(), null, scope, List.of());
+    return new ReadContext(
+        empty,
+        empty,
+        empty,
+        stateDigest,
+        /* stateTag= */ stateDigest,
+        List.of(),
+        null,
+        scope,
+        List.of());
   }
 
   boolean isEntityTag() {
@@ -98,6 +110,7 @@ public final class ReadContext {
         sequences,
         oldestSequences,
         stateDigest,
+        stateTag,
         counterEntries,
         null,
         newScope,
@@ -110,6 +123,7 @@ public final class ReadContext {
         newSequences,
         oldestSequences,
         stateDigest,
+        stateTag,
         counterEntries,
         values,
         scope,
@@ -122,7 +136,15 @@ public final class ReadContext {
       ids.add(branchFinder.applyAsLong(getFrontierDot(index)));
     }
     return new ReadContext(
-        frontier, sequences, oldestSequences, stateDigest, counterEntries, values, scope, ids);
+        frontier,
+        sequences,
+        oldestSequences,
+        stateDigest,
+        stateTag,
+        counterEntries,
+        values,
+        scope,
+        ids);
   }
 
   public List<ObservedBranch> listBranches() {
@@ -161,6 +183,7 @@ public final class ReadContext {
         sequences,
         oldestSequences,
         stateDigest,
+        /* stateTag= */ stateDigest,
         counterEntries,
         values,
         scope,
@@ -198,15 +221,11 @@ public final class ReadContext {
   }
 
   /**
-   * Returns what an entity tag has instead of the state digest. Every write to the record changes
-   * it.
+   * Returns what an entity tag has instead of the state digest. Every change of the record alters
+   * it. It is not encoded, so a decoded context has it only if it is an entity tag.
    */
   long getStateTag() {
-    return computeStateTag(stateDigest, frontier);
-  }
-
-  private static long computeStateTag(long stateDigest, VersionVector frontier) {
-    return stateDigest + Summary.mixBits(frontier.getSum());
+    return stateTag;
   }
 
   /** Returns whether {@code record} is as the read found it. */
@@ -233,12 +252,18 @@ public final class ReadContext {
   }
 
   /**
-   * Returns whether {@code record} has had no write since the read, not even one that was undone.
+   * Returns whether {@code record} has had no change since the read, not even one that was undone.
    */
   boolean isCurrent(CrdtRecord record) {
-    return isEntityTag()
-        ? stateDigest == computeStateTag(record.getStateDigest(), record.getFrontier())
-        : isUnchanged(record) && sequences.max(frontier).covers(record.getFrontier());
+    if (isEntityTag()) {
+      return stateTag == record.computeStateTag(record.getStateDigest());
+    }
+    boolean hasSameMark =
+        !scope.isUnknown() && scope.isDeletedConcurrently() == record.isDeletedConcurrently();
+    return isUnchanged(record)
+        && sequences
+            .max(frontier)
+            .covers(hasSameMark ? record.getChangeFrontier() : record.getFrontier());
   }
 
   ReadScope getScope() {

@@ -46,8 +46,7 @@ record ReadScope(
   static ReadScope ofRead(CrdtRecord record, @Nullable Projection fields) {
 
     boolean hasCompetingValues = record.hasCompetingValues();
-    boolean isDeletedConcurrently =
-        record.hasConflicts() && Existence.isDeletedConcurrently(record.openReader());
+    boolean isDeletedConcurrently = record.isDeletedConcurrently();
     if (fields == null) {
       return new ReadScope(Extent.ALL, hasCompetingValues, isDeletedConcurrently, Set.of());
     }

@@ -46,8 +46,7 @@ final class RecordFlags {
   static boolean hasConflicts(EntryReader entries, boolean hasOverlaps) {
     return Existence.isDeletedConcurrently(entries)
         || (hasOverlaps
-            && new Field(Entries.removeOrphanFloors(entries.listOutline(), _ -> true), 0)
-                .hasNestedConflict());
+            && new Field(Entries.removeOrphanFloors(entries.listOutline()), 0).hasNestedConflict());
   }
 
   /** Returns the stamp of the latest edit, or null unless the record was deleted concurrently. */

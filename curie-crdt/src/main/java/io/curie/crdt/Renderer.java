@@ -150,7 +150,7 @@ final class Renderer {
     if (run.isEmpty()) {
       return run;
     }
-    writeMembers(new Field(hasOrphanFloors ? Entries.removeOrphanFloors(run, _ -> true) : run, 0));
+    writeMembers(new Field(hasOrphanFloors ? Entries.removeOrphanFloors(run) : run, 0));
     return new ArrayList<>();
   }
 

@@ -59,7 +59,7 @@ final class ResolutionBuilder {
     for (Field member : map.listChildren()) {
       List<Entry> kept =
           Entries.removeOrphanFloors(
-              Entries.filter(member.entries(), entry -> !discarded.contains(entry)), _ -> true);
+              Entries.filter(member.entries(), entry -> !discarded.contains(entry)));
       if (kept.isEmpty()
           || kept.size() == member.entries().size()
           || member.entries().stream().noneMatch(shared::contains)) {

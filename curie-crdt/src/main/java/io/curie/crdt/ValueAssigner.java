@@ -354,7 +354,7 @@ final class ValueAssigner {
             .containsListedRegister(delta.createRegister(path, Value.from(value)));
   }
 
-  private static BigInteger toInteger(TypedValue number) {
+  static BigInteger toInteger(TypedValue number) {
     return ((Value.NumberValue) number.value()).toBigDecimal().toBigInteger();
   }
 

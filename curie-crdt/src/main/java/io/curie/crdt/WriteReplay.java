@@ -33,7 +33,7 @@ public final class WriteReplay {
     record TypedPath(FieldPath path, int kind) {}
     Map<Stamp, List<Entry>> writes = new TreeMap<>();
     Map<TypedPath, List<Entry>> setsAndCounters = new LinkedHashMap<>();
-    for (Entry entry : Entries.removeOrphanFloors(record.openReader().listAll(), _ -> true)) {
+    for (Entry entry : Entries.removeOrphanFloors(record.openReader().listAll())) {
       if (entry.pathLength() > 0) {
         switch (entry.getKind()) {
           case EntryKey.MARKER, EntryKey.REGISTER ->

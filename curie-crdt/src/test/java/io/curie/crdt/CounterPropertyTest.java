@@ -3,6 +3,7 @@ package io.curie.crdt;
 import static io.curie.protocol.Update.builder;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Sets;
 import io.curie.crdt.Mutation.Protection;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
@@ -13,6 +14,7 @@ import io.curie.protocol.Requirement;
 import io.curie.protocol.TypedValue;
 import io.curie.protocol.Value;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -20,7 +22,8 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Checks random writes of three sites to one field against a plain model: each value of a counter
@@ -35,6 +38,7 @@ final class CounterPropertyTest {
   private enum Kind {
     REMOVAL,
     DISCARD,
+    EQUAL_COPY,
     INCREMENT,
     ASSIGNMENT,
     REGISTER
@@ -44,27 +48,42 @@ final class CounterPropertyTest {
   private static final class Operation {
     final Set<Operation> removed = new HashSet<>();
     final Set<Operation> discarded = new HashSet<>();
+    final Set<Operation> kept = new HashSet<>();
+
+    /**
+     * The values that a discard's user chose: writes, or INCREMENT for a counter without
+     * assignment.
+     */
+    final Set<Object> chosenValues = new HashSet<>();
+
     Kind kind = Kind.REMOVAL;
     long amount;
 
-    /** The bits of the increments that an assignment observed and did not remove. */
+    /** The bits of the increments that the number of an assignment or an equal copy includes. */
     long includedAmounts;
 
     VersionVector dependencies;
     boolean mayBeRefused;
+    Dot dot;
+    Dot run;
     Delta delta;
 
+    boolean isSameRun(Operation other) {
+      return run.equals(other.run);
+    }
+
     boolean isKnownTo(VersionVector sequences) {
-      return delta.getDot().isCoveredBy(sequences);
+      return dot.isCoveredBy(sequences);
     }
   }
 
-  @Test
-  void counterIsAnAssignedNumberPlusTheUnobservedIncrements() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void counterIsAnAssignedNumberPlusTheUnobservedIncrements(boolean copiesDisplayedNumbers) {
     Seeds.runEach(
         500,
         seed -> {
-          var history = new History(seed);
+          var history = new History(seed, copiesDisplayedNumbers);
           try {
             history.runSteps();
           } catch (AssertionError e) {
@@ -81,10 +100,12 @@ final class CounterPropertyTest {
     private final List<String> log = new ArrayList<>();
     private final Random random;
     private final FieldPath path;
+    private final boolean copiesDisplayedNumbers;
     private int incrementCount;
 
     /** Every 16th seed starts with a segmented record. */
-    History(long seed) {
+    History(long seed, boolean copiesDisplayedNumbers) {
+      this.copiesDisplayedNumbers = copiesDisplayedNumbers;
       random = new Random(seed * 0x9E3779B97F4A7C15L);
       path = FieldPath.parse(random.nextBoolean() ? "count" : "visits.count");
       Object[] elements = IntStream.range(0, seed % 16 == 0 ? 200 : 1).boxed().toArray();
@@ -137,7 +158,19 @@ final class CounterPropertyTest {
       Replica read = random.nextBoolean() ? usable.getFirst() : chooseElement(usable);
       var operation = new Operation();
       operation.dependencies = site.sequences;
+      operation.dot = new Dot(site.actor, site.sequences.get(site.actor) + 1);
+      operation.run = operation.dot;
       FieldEdit edit = drawEdit(operation, site, read);
+      if (operation.kind == Kind.INCREMENT && !(edit instanceof FieldEdit.IdempotentIncrement)) {
+        continueRun(operation, site);
+      }
+      if (edit instanceof FieldEdit.Unset
+          || operation.kind == Kind.ASSIGNMENT
+          || (operation.kind == Kind.REGISTER && !FieldEdit.Put.areAllConcurrent(List.of(edit)))) {
+        removeDiscardedWrites(operation, edit, site, read);
+      } else if (operation.kind == Kind.INCREMENT && edit instanceof FieldEdit.SetValue) {
+        operation.removed.addAll(selectKind(listStoredWrites(read), Kind.REGISTER));
+      }
       Mutation mutation =
           edit instanceof FieldEdit.Unset && random.nextBoolean()
               ? Mutation.DELETE
@@ -194,6 +227,18 @@ final class CounterPropertyTest {
         return new FieldEdit.Unset(path);
       }
       if (choice <= 3) {
+        if (copiesDisplayedNumbers) {
+          number =
+              listValues(chooseElement(sites)).stream()
+                  .map(TypedValue::value)
+                  .findFirst()
+                  .orElse(number);
+        }
+        if (values.equals(List.of(toCounter(number)))) {
+          operation.kind = Kind.EQUAL_COPY;
+          operation.amount = number.asLong();
+          operation.kept.addAll(selectKind(listLiveWrites(read), Kind.INCREMENT));
+        }
         assignValue(operation, read, number, hasCounter || values.isEmpty());
         return new FieldEdit.Put(path, toCounter(number), false);
       }
@@ -231,6 +276,55 @@ final class CounterPropertyTest {
         operation.includedAmounts = sumIncrements(listLiveWrites(read));
         operation.removed.removeIf(write -> write.kind == Kind.INCREMENT);
       }
+      List<Operation> live = listLiveWrites(read);
+      long observedAmounts = sumIncrements(live);
+      for (Operation assignment : selectKind(live, Kind.ASSIGNMENT)) {
+        observedAmounts |= getIncludedAmounts(assignment, live, read);
+      }
+      operation.includedAmounts |=
+          observedAmounts & idempotentAmounts.stream().reduce(0L, Long::sum);
+    }
+
+    /** A write that replaces the field makes the discards that it observed final. */
+    private void removeDiscardedWrites(
+        Operation operation, FieldEdit edit, Replica site, Replica read) {
+      List<Operation> live = listLiveWrites(site);
+      for (Operation discard : listLatestDiscards(site)) {
+        if (discard.isKnownTo(read.sequences)) {
+          operation.removed.add(discard);
+          for (Operation write : listStoredWrites(site)) {
+            if (!live.contains(write) && discard.discarded.stream().anyMatch(write::isSameRun)) {
+              operation.removed.add(write);
+            }
+          }
+        }
+      }
+      boolean keepsIncrements =
+          operation.kind == Kind.ASSIGNMENT
+              && listValues(read).contains(toCounter(Value.of(operation.amount)));
+      for (Operation write : listObservedWrites(site, read)) {
+        boolean isSpared =
+            write.kind != Kind.REGISTER
+                && operation.kind == Kind.REGISTER
+                && (edit instanceof FieldEdit.FormInput
+                    || live.stream().anyMatch(write::isSameRun));
+        if (!isSpared && !(keepsIncrements && write.kind == Kind.INCREMENT)) {
+          operation.removed.add(write);
+        }
+      }
+    }
+
+    /** A continued run counts only if it was displayed, because a context has no other sums. */
+    private List<Operation> listObservedWrites(Replica site, Replica read) {
+      List<Operation> displayed = listLiveWrites(read);
+      List<Operation> unread = listStoredWrites(site);
+      unread.removeIf(write -> write.isKnownTo(read.sequences));
+      return listStoredWrites(read).stream()
+          .filter(
+              write ->
+                  displayed.stream().anyMatch(write::isSameRun)
+                      || unread.stream().noneMatch(write::isSameRun))
+          .toList();
     }
 
     private FieldEdit drawDiscard(Operation operation, Replica site, Replica read) {
@@ -238,29 +332,62 @@ final class CounterPropertyTest {
       List<TypedValue> shuffled = new ArrayList<>(values);
       Collections.shuffle(shuffled, random);
       List<TypedValue> named = shuffled.subList(0, random.nextInt(1, values.size()));
-      operation.kind = Kind.DISCARD;
       operation.mayBeRefused = true;
-      List<Operation> live = listLiveWrites(read);
-      live.stream()
+      List<Operation> displayed = listLiveWrites(read);
+      List<Operation> live = listLiveWrites(site);
+      displayed.stream()
           .filter(
-              write -> write.kind != Kind.INCREMENT && named.contains(computeValue(write, live)))
+              write ->
+                  write.kind != Kind.INCREMENT
+                      && named.contains(computeValue(write, displayed, read)))
           .forEach(operation.discarded::add);
-      List<Dot> suppressed =
-          site.record.getSuppressedEntries().entries().stream().map(Entry::getDot).toList();
-      if (named.stream().anyMatch(value -> value.type() == TypedValue.Type.COUNTER)
-          && live.stream()
-              .filter(write -> write.kind == Kind.ASSIGNMENT)
-              .allMatch(
-                  write ->
-                      operation.discarded.contains(write)
-                          || suppressed.contains(write.delta.getDot()))) {
-        live.stream()
-            .filter(write -> write.kind == Kind.INCREMENT)
-            .forEach(operation.discarded::add);
+      List<Operation> suppressed = listStoredWrites(site);
+      suppressed.removeAll(live);
+      boolean namesIncrements =
+          named.stream().anyMatch(value -> value.type() == TypedValue.Type.COUNTER)
+              && selectKind(displayed, Kind.ASSIGNMENT).stream()
+                  .allMatch(
+                      write -> operation.discarded.contains(write) || suppressed.contains(write))
+              && !selectKind(live, Kind.INCREMENT).isEmpty();
+      if (namesIncrements) {
+        operation.discarded.addAll(selectKind(listObservedWrites(site, read), Kind.INCREMENT));
+      }
+      operation.discarded.retainAll(live);
+      if (namesIncrements || !operation.discarded.isEmpty()) {
+        operation.kind = Kind.DISCARD;
+        keepOtherWrites(operation, live, read, namesIncrements);
+        for (Operation write : suppressed) {
+          boolean isInKeptRun = operation.kept.stream().anyMatch(write::isSameRun);
+          (isInKeptRun ? operation.removed : operation.discarded).add(write);
+        }
       }
       var candidates = read.read().conflicts().get(path);
       return new FieldEdit.Discard(
           path, named.stream().map(value -> candidates.get(values.indexOf(value)).id()).toList());
+    }
+
+    private void keepOtherWrites(
+        Operation discard, List<Operation> live, Replica read, boolean namesIncrements) {
+      live.stream()
+          .filter(write -> discard.discarded.stream().noneMatch(write::isSameRun))
+          .forEach(discard.kept::add);
+      boolean isAssigned = !selectKind(live, Kind.ASSIGNMENT).isEmpty();
+      // Shared increments are no value by themselves, so one of their assignments must stay.
+      boolean choosesAssignment =
+          !selectKind(discard.kept, Kind.ASSIGNMENT).isEmpty()
+              && !selectKind(live, Kind.INCREMENT).isEmpty()
+              && selectKind(listStoredWrites(discard.dependencies), Kind.ASSIGNMENT).stream()
+                  .anyMatch(write -> !discard.kept.contains(write));
+      for (Operation write : discard.kept) {
+        if (!write.isKnownTo(read.sequences)) {
+          continue;
+        }
+        if (write.kind == Kind.ASSIGNMENT || (write.kind == Kind.REGISTER && !choosesAssignment)) {
+          discard.chosenValues.add(write);
+        } else if (write.kind == Kind.INCREMENT && !isAssigned && !namesIncrements) {
+          discard.chosenValues.add(Kind.INCREMENT);
+        }
+      }
     }
 
     /** Repeats an idempotent increment that {@code site} lacks, if there is one. */
@@ -291,7 +418,7 @@ final class CounterPropertyTest {
           .containsExactlyInAnyOrderElementsOf(
               live.stream()
                   .filter(write -> write.kind != Kind.INCREMENT || !isAssigned)
-                  .map(write -> computeValue(write, live))
+                  .map(write -> computeValue(write, live, site))
                   .collect(Collectors.toSet()));
       if (listKnownOperations(site).stream().allMatch(each -> each.removed.isEmpty())) {
         assertThat(live.isEmpty())
@@ -330,13 +457,26 @@ final class CounterPropertyTest {
       }
     }
 
-    private static TypedValue computeValue(Operation write, List<Operation> live) {
+    private TypedValue computeValue(Operation write, List<Operation> live, Replica site) {
       return switch (write.kind) {
         case INCREMENT -> toCounter(Value.of(sumIncrements(live)));
         case ASSIGNMENT ->
-            toCounter(Value.of(write.amount + (sumIncrements(live) & ~write.includedAmounts)));
+            toCounter(
+                Value.of(
+                    write.amount + (sumIncrements(live) & ~getIncludedAmounts(write, live, site))));
         default -> TypedValue.plain(Value.of(write.amount));
       };
+    }
+
+    /** An assignment also includes the increments that a copy of its number found. */
+    private long getIncludedAmounts(Operation assignment, List<Operation> live, Replica site) {
+      return assignment.includedAmounts
+          | sumIncrements(
+              selectKind(listKnownOperations(site), Kind.EQUAL_COPY).stream()
+                  .filter(copy -> copy.amount == assignment.amount)
+                  .flatMap(copy -> copy.kept.stream())
+                  .filter(live::contains)
+                  .toList());
     }
 
     /** The copies of an idempotent increment have the same bit. */
@@ -348,49 +488,70 @@ final class CounterPropertyTest {
     }
 
     private List<Operation> listStoredWrites(Replica site) {
-      List<Operation> known = listKnownOperations(site);
+      return listStoredWrites(site.sequences);
+    }
+
+    private List<Operation> listStoredWrites(VersionVector sequences) {
+      List<Operation> known =
+          operations.stream().filter(each -> each.isKnownTo(sequences)).toList();
       List<Operation> writes = new ArrayList<>(known);
       known.forEach(each -> writes.removeAll(each.removed));
-      writes.removeIf(write -> write.kind == Kind.REMOVAL || write.kind == Kind.DISCARD);
+      writes.removeIf(
+          write -> List.of(Kind.REMOVAL, Kind.DISCARD, Kind.EQUAL_COPY).contains(write.kind));
       return writes;
     }
 
-    /** Only concurrent discards may restore a write. The record tells which ones they did. */
-    private List<Operation> listLiveWrites(Replica site) {
-      List<Operation> discards =
-          listKnownOperations(site).stream().filter(each -> each.kind == Kind.DISCARD).toList();
-      boolean hasConcurrentDiscards =
-          IntStream.range(1, discards.size())
-              .anyMatch(
-                  index -> !discards.get(index - 1).isKnownTo(discards.get(index).dependencies));
-      return listStoredWrites(site).stream()
-          .filter(
-              write ->
-                  discards.stream().noneMatch(discard -> discard.discarded.contains(write))
-                      || (hasConcurrentDiscards && isVisible(write.delta.getDot(), site)))
-          .toList();
+    /** Returns the discards that no other one has observed, and no write has made final. */
+    private List<Operation> listLatestDiscards(Replica site) {
+      List<Operation> known = listKnownOperations(site);
+      List<Operation> discards = new ArrayList<>(selectKind(known, Kind.DISCARD));
+      for (Operation later : known) {
+        discards.removeIf(
+            discard ->
+                later.removed.contains(discard)
+                    || (later.kind == Kind.DISCARD && discard.isKnownTo(later.dependencies)));
+      }
+      return discards;
     }
 
-    private boolean isVisible(Dot dot, Replica site) {
-      boolean isVisible = false;
-      for (Entry entry : site.record.openReader().list(EntryKey.encodePath(path))) {
-        if (entry.getKind() != EntryKey.COUNTER) {
-          isVisible |= entry.getDot().equals(dot);
-        } else if (Counters.getRunOwner(entry) == dot.actor()
-            && Counters.getRun(entry).sequence() <= dot.sequence()
-            && dot.sequence() <= Counters.getLastSequence(entry)
-            && Counters.isContinuable(entry) == isContinuable(dot)) {
-          isVisible = entry.isTotal();
+    /**
+     * Concurrent discards that chose a common value all take effect. Otherwise each write returns
+     * that one of them kept, with the rest of its run.
+     */
+    private List<Operation> listLiveWrites(Replica site) {
+      List<Operation> stored = listStoredWrites(site);
+      List<Operation> discards = listLatestDiscards(site);
+      List<Operation> live = new ArrayList<>();
+      for (Operation write : stored) {
+        List<Operation> run = stored.stream().filter(write::isSameRun).toList();
+        boolean isKept = discards.stream().anyMatch(each -> !Collections.disjoint(each.kept, run));
+        boolean hasCommonChoice =
+            discards.stream()
+                .filter(each -> !Collections.disjoint(Sets.union(each.kept, each.discarded), run))
+                .map(each -> each.chosenValues)
+                .reduce(Sets::intersection)
+                .filter(values -> !values.isEmpty())
+                .isPresent();
+        if (discards.stream().noneMatch(each -> each.discarded.contains(write))
+            || (isKept && !hasCommonChoice)) {
+          live.add(write);
         }
       }
-      return isVisible;
+      return live;
     }
 
-    private boolean isContinuable(Dot dot) {
-      return operations.stream()
-          .filter(each -> each.delta.getDot().equals(dot))
-          .flatMap(each -> each.delta.getEntries().stream())
-          .anyMatch(entry -> entry.isTotal() && Counters.isContinuable(entry));
+    /** An ordinary increment continues its site's first displayed run. */
+    private void continueRun(Operation increment, Replica site) {
+      selectKind(listLiveWrites(site), Kind.INCREMENT).stream()
+          .filter(
+              each -> each.dot.actor() == site.actor && !idempotentAmounts.contains(each.amount))
+          .map(each -> each.run)
+          .min(Dot::compareTo)
+          .ifPresent(run -> increment.run = run);
+    }
+
+    private static List<Operation> selectKind(Collection<Operation> writes, Kind kind) {
+      return writes.stream().filter(write -> write.kind == kind).toList();
     }
 
     private List<Operation> listKnownOperations(Replica site) {

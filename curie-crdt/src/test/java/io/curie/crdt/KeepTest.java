@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.curie.crdt.Mutation.Protection;
+import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Requirement;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
@@ -269,6 +272,79 @@ final class KeepTest {
     site.join(other);
 
     assertThat(site.read().deletedConcurrently()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletesThatRemoveNothingFromAMarkedRecordAreNoChange(boolean usesEntityTag) {
+    site.update(builder());
+    ReadContext creation = site.getContext();
+    site.update(builder().set("name", "Ann"));
+    site.write(Mutation.DELETE, creation);
+    var other = new Replica(1);
+    other.join(site);
+    ReadContext read = usesEntityTag ? site.getEntityTag(List.of()) : site.getContext();
+
+    for (int round = 0; round < 3; round++) {
+      other.receive(site.write(Mutation.DELETE, creation));
+      assertThat(acceptsConditionalWrite(read)).isTrue();
+      site.receive(other.write(Mutation.DELETE, creation));
+      assertThat(acceptsConditionalWrite(read)).isTrue();
+    }
+
+    assertThat(site.record.getSummary().orphanCount()).isEqualTo(2);
+    site.update(builder().add("symptoms", "fever"));
+    site.update(builder().remove("symptoms", "fever"));
+    site.write(Mutation.DELETE, creation);
+    assertThat(acceptsConditionalWrite(read)).as("after an undone write").isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deleteThatOnlyVoidsAConcurrentKeepIsAChange(boolean usesEntityTag) {
+    createRecord(/* isMarked= */ true);
+    ReadContext replaced = site.getContext();
+    site.save(builder().set("name", "Anna"), replaced);
+    var other = new Replica(1);
+    other.join(site);
+    site.save(builder().keep(true), site.getContext());
+    ReadContext read = usesEntityTag ? site.getEntityTag(List.of()) : site.getContext();
+
+    site.receive(other.write(Mutation.DELETE, replaced));
+
+    assertThat(site.read().deletedConcurrently()).isTrue();
+    assertThat(acceptsConditionalWrite(read)).isFalse();
+  }
+
+  /** No merge can then give the two histories different marks; see the two expected failures. */
+  @Test
+  void firstDeleteAndUnsetLeaveEqualStatesAfterAnotherDelete() {
+    site.update(builder());
+    ReadContext creation = site.getContext();
+    site.update(builder().set("name", "Ann"));
+    var deleter = new Replica(1);
+    deleter.join(site);
+    Replica editor = deleter.copy();
+    deleter.write(Mutation.DELETE, null);
+    editor.update(builder().unset("name"));
+    Delta delete = site.write(Mutation.DELETE, creation);
+
+    for (Replica other : List.of(deleter, editor)) {
+      other.receive(delete);
+      assertThat(other.record.toBytes()).isEmpty();
+    }
+
+    assertThat(editor.sequences).isEqualTo(deleter.sequences);
+  }
+
+  private boolean acceptsConditionalWrite(ReadContext read) {
+    try {
+      site.copy().write(new Mutation.Delete(Requirement.UNCHANGED, Protection.VALUES), read);
+      return true;
+    } catch (CurieException e) {
+      assertThat(e.getCode()).isEqualTo(ErrorCode.PRECONDITION_FAILED);
+      return false;
+    }
   }
 
   private void createRecord(boolean isMarked) {

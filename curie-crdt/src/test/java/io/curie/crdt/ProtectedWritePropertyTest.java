@@ -15,6 +15,7 @@ import io.curie.protocol.TypedValue;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -83,7 +84,7 @@ final class ProtectedWritePropertyTest {
   }
 
   private static long computeDigest(List<Entry> entries) {
-    return Entries.computeDigest(Entries.removeOrphanFloors(entries, _ -> true));
+    return Entries.computeDigest(Entries.removeOrphanFloors(entries));
   }
 
   /**
@@ -94,17 +95,40 @@ final class ProtectedWritePropertyTest {
     for (FieldEdit edit : edits.build().edits()) {
       byte[] path = EntryKey.encodePath(edit.path());
       if (edit instanceof FieldEdit.SetValue) {
-        Set<Dot> hiddenDots = new HiddenObjects(read.record.openReader()).findDots(path);
+        Set<Dot> hiddenDots = findHiddenObjects(edit.path(), read);
         entries.addAll(
             Entries.filter(
                 current.record.openReader().list(path),
                 entry ->
-                    Field.isHidden(entry, hiddenDots)
+                    hiddenDots.contains(entry.getDot())
+                        && (entry.getKind() == EntryKey.MARKER
+                            || entry.getKind() == EntryKey.REGISTER)
                         && entry.getKindAt(path.length) <= EntryKey.CHILD));
       }
     }
     entries.sort(null);
     return entries;
+  }
+
+  /** Of the whole objects at each ancestor of {@code path}, a read displays only the latest. */
+  private static Set<Dot> findHiddenObjects(FieldPath path, Replica read) {
+    Set<Dot> hiddenDots = new HashSet<>();
+    for (int length = 1; length < path.segments().size(); length++) {
+      byte[] ancestor = EntryKey.encodePath(new FieldPath(path.segments().subList(0, length)));
+      hiddenDots.addAll(
+          read.record.openReader().list(EntryKey.appendKind(ancestor, EntryKey.MARKER)).stream()
+              .map(Entry::stamp)
+              .filter(stamp -> !hiddenDots.contains(stamp.dot()))
+              .sorted(
+                  Comparator.comparingLong(Stamp::timestampMillis)
+                      .thenComparingInt(stamp -> stamp.dot().actor())
+                      .thenComparingLong(stamp -> stamp.dot().sequence())
+                      .reversed())
+              .skip(1)
+              .map(Stamp::dot)
+              .toList());
+    }
+    return hiddenDots;
   }
 
   private static boolean hasLostIncrements(FieldPath path, Replica read, Replica current) {

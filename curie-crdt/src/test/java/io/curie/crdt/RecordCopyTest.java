@@ -2,6 +2,7 @@ package io.curie.crdt;
 
 import static io.curie.protocol.Update.builder;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.curie.protocol.FieldEdit;
 import io.curie.protocol.FieldPath;
@@ -18,7 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Copies records through {@link RecordContent}. */
 final class RecordCopyTest {
@@ -219,30 +220,101 @@ final class RecordCopyTest {
     assertThat(sites[0].record.getSummary().totalCount()).isEqualTo(sites.length);
   }
 
-  @Test
-  @ExpectedToFail("a copy of an equal number leaves increments that add to a concurrent copy")
-  void copyCountsOnceIfOneSiteHasReachedItsNumberByIncrements() {
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "VALUES"})
+  void copyCountsOnceIfOneSiteHasReachedItsNumberByIncrements(Mutation.Protection protection) {
     Replica[] sites = {new Replica(0), new Replica(1)};
     sites[0].update(builder().increment("count", 10));
     for (Replica site : sites) {
-      copyCounter(site, 10);
+      copyCounter(site, 10, protection, Mutation.Rules.CURRENT);
     }
 
     Replica.converge(sites);
 
-    assertThat(readCount(sites[0])).isEqualTo(10);
+    for (Replica site : sites) {
+      site.record = site.record.pruneFloors((_, _) -> true);
+      assertThat(readCount(site)).isEqualTo(10);
+      assertThat(site.record.hasPruningCandidates()).isFalse();
+      assertThat(copyCounter(site, 10, protection, Mutation.Rules.CURRENT).isEmpty()).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "VALUES"})
+  void repeatedCopyOfAnAssignedCounterWritesNothing(Mutation.Protection protection) {
+    var site = new Replica(0);
+    copyCounter(site, 10, protection, Mutation.Rules.CURRENT);
+
+    assertThat(copyCounter(site, 10, protection, Mutation.Rules.CURRENT).isEmpty()).isTrue();
   }
 
   @Test
-  void copyOfAnEqualNumberUndoesNoDelete() {
+  void copyOfAnEqualNumberRemovesNoIncrementFromAnotherNumber() {
+    Replica[] sites = {new Replica(0), new Replica(1)};
+    sites[0].update(builder().increment("count", 10));
+    copyCounter(sites[0], 10);
+    copyCounter(sites[1], 3);
+
+    Replica.converge(sites);
+
+    assertThat(readCount(sites[0])).isEqualTo(13);
+  }
+
+  @Test
+  void copyOfAnEqualNumberIsAChangeOnlyWhereItChangesTheCounter() {
+    Replica[] sites = {new Replica(0), new Replica(1)};
+    Delta increment = sites[0].update(builder().increment("count", 10));
+    copyCounter(sites[1], 10);
+    sites[1].receive(increment);
+    List<ReadContext> local = List.of(sites[0].getContext(), sites[0].getEntityTag(List.of()));
+    List<ReadContext> remote = List.of(sites[1].getContext(), sites[1].getEntityTag(List.of()));
+
+    sites[1].receive(copyCounter(sites[0], 10));
+
+    assertThat(local).allMatch(read -> read.isCurrent(sites[0].record));
+    assertThat(remote).noneMatch(read -> read.isCurrent(sites[1].record));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4})
+  void salvagedCopyOfAnEqualNumberCountsOnce(int replicatedAmount) {
+    var lost = new Replica(0);
+    var cluster = new Replica(1);
+    lost.update(replicatedAmount == 0 ? builder() : builder().increment("count", replicatedAmount));
+    cluster.join(lost);
+    lost.update(builder().increment("count", 10 - replicatedAmount));
+    copyCounter(lost, 10);
+    lost.update(builder().increment("count", 100));
+    copyCounter(cluster, 10);
+    var fork = new Fork(lost.actor, 1, Actor.getSalvageActor(lost.actor));
+
+    cluster.record =
+        cluster.record.join(
+            cluster.sequences,
+            Fork.rename(List.of(fork), lost.record, cluster.record, Map.of()),
+            fork.rename(lost.sequences));
+
+    assertThat(readCount(cluster)).isEqualTo(110);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "VALUES"})
+  void copyOfAnEqualNumberUndoesNoDelete(Mutation.Protection protection) {
     var site = new Replica(0);
     site.update(builder().increment("count", 10));
     ReadContext context = site.getContext();
-    copyCounter(site, 10);
+    var other = new Replica(1);
+    other.join(site);
+    other.write(Mutation.DELETE, context);
+    other.receive(copyCounter(site, 10, protection, Mutation.Rules.CURRENT));
 
     site.write(Mutation.DELETE, context);
 
-    assertThat(site.record.isPresent()).isFalse();
+    for (Replica each : List.of(site, other)) {
+      assertThat(each.record.isPresent()).isFalse();
+      assertThat(each.record.hasPruningCandidates()).isTrue();
+      assertThat(each.record.pruneFloors((_, _) -> true).isEmpty()).isTrue();
+    }
   }
 
   @Test
@@ -257,8 +329,25 @@ final class RecordCopyTest {
     assertThat(readCount(sites[0])).isEqualTo(100);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "VALUES"})
+  void successiveAssignmentsIncludeOnlyConcurrentCopiesOfAnIncrement(
+      Mutation.Protection protection) {
+    Replica[] sites = {new Replica(0), new Replica(1)};
+    for (Replica site : sites) {
+      incrementOnce(site, 1);
+    }
+    copyCounter(sites[0], 10, protection, Mutation.Rules.CURRENT);
+    copyCounter(sites[0], 20, protection, Mutation.Rules.CURRENT);
+    incrementOnce(sites[0], 1);
+    assertThat(readCount(sites[0])).isEqualTo(21);
+
+    Replica.converge(sites);
+
+    assertThat(sites).extracting(RecordCopyTest::readCount).containsOnly(21L);
+  }
+
   @Test
-  @ExpectedToFail("a removed idempotent increment leaves no trace, so its concurrent copy counts")
   void idempotentIncrementStaysReplacedByAnAssignment() {
     Replica[] sites = {new Replica(0), new Replica(1)};
     for (Replica site : sites) {
@@ -269,6 +358,28 @@ final class RecordCopyTest {
     Replica.converge(sites);
 
     assertThat(readCount(sites[0])).isEqualTo(10);
+  }
+
+  @Test
+  void discardIsRefusedIfItsAssignmentHasBecomeEqualToTheKeptOne() {
+    var site = new Replica(0);
+    site.update(builder());
+    ReadContext creation = site.getContext();
+    site.update(builder().increment("count", 2));
+    ReadContext incremented = site.getContext();
+    site.update(builder().set("count", "unknown"), creation);
+    site.save(builder().set("count", 2), site.getContext());
+    Replica[] others = {new Replica(1), new Replica(2)};
+    site.receive(copyCounter(others[0], 2));
+    ReadContext conflict = site.getContext();
+    var path = FieldPath.of("count");
+    List<String> ids =
+        List.of(site.read().conflicts().getOrDefault(path, List.of()).getFirst().id());
+    site.save(builder().unset("count"), incremented);
+    site.receive(copyCounter(others[1], 7));
+
+    assertThatThrownBy(() -> site.save(builder().discard(path, ids), conflict))
+        .hasMessageContaining("has become equal");
   }
 
   private static void incrementOnce(Replica site, long id) {

@@ -15,7 +15,7 @@ record DerivedData(IndexStore indexes, RecordList conflicts, RecordList orphanFl
     this(
         indexes,
         new RecordList(store, CONFLICT_LIST_ID, CrdtRecord::hasConflicts),
-        new RecordList(store, ORPHAN_FLOOR_LIST_ID, CrdtRecord::hasOrphanFloors));
+        new RecordList(store, ORPHAN_FLOOR_LIST_ID, CrdtRecord::hasPruningCandidates));
   }
 
   /**
