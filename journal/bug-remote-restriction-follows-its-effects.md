@@ -7,7 +7,14 @@
 - **Fix.** A copy also expires once another site's `as_of` has advanced by over 1.5 s, as in a heal. The origin acknowledges such a change only after 2 s.
 - **Failed attempt.** A window of 15 epochs, which an idle site takes 15 s to pass.
 - **Second fix.** A tester of that fix found that a retry skipped the wait. The request now decides, not its changes.
-- **Still open.** A gateway that learns a heal's epoch after the replica that it asks uses its old copy until then, or until its next refresh. Replies would have to carry their epoch.
-  If the definitions' partition does not answer for a second, the control members' copies count as current, so that the other partitions keep serving.
-- **Cost.** These commands take 2 s. After a heal's admission, requests wait for one read of the definitions.
-- **Test.** `RemoteRestrictionTest`.
+- **Third fix.** The same tester found two more ways. A gateway that missed a heal's announcement returned the heal's records on its old copy. Replies now carry
+  their shard's highest epoch number, and an unannounced number, from a reply or a local log, expires the copy. And while the definitions' partition did not answer,
+  the control members' copies counted as current. Each now names the epoch whose definitions it has, and every shard reads them as soon as a heal is announced.
+- **Still open.**
+  - A gateway that has missed the announcement, and has had no reply or log entry since, checks a write with its old copy for up to a second. The third fix
+    does not reach it, because the reply comes after the write. Closing it takes a read of the epoch register before each write, or a second check in the leader; neither is built.
+  - If the definitions' partition fails between a heal and the first read of it, and all control members then restart, they accept their copies. Their disks are the same as after
+    a power loss without a heal, where the other partitions must serve. Telling the two apart takes a durable record on the members before each admission, which is not built.
+- **Cost.** These commands take 2 s. After a heal's admission, and when a reply overtakes an announcement, requests wait for one read of the definitions.
+  If that partition is unreadable just after a heal, the site answers `no_quorum` until it returns. In 300 simulated losses of it without a heal, the other partitions always served.
+- **Tests.** `RemoteRestrictionTest`, `CatalogFreshnessTest.copyStaysStaleWhileTheSystemPartitionIsUnreadableAfterAHeal`.

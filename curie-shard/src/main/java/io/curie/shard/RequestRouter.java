@@ -134,12 +134,12 @@ public final class RequestRouter {
             new ReplicaSelector(environment, directory, partitions, calls),
             new ReplyBudget(limits, memory.getGatewayReadLimit()),
             admission);
-    versionWaiter = new VersionWaiter(siteClient, epochs);
     firstSyncGate = new FirstSyncGate(siteClient, directory, controlHandler);
     indexBuilder = new IndexBuilder(scheduler, work, records.getIndexes());
     catalogs =
         new CatalogCache(
             siteClient, directory, epochs, watermark, store, checkpointRequester, indexBuilder);
+    versionWaiter = new VersionWaiter(siteClient, epochs, catalogs);
 
     List<String> siteNames = cluster.sites().stream().map(ClusterConfig.Site::name).toList();
     var renderer =

@@ -8,6 +8,7 @@ import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Response;
 import io.curie.protocol.Response.Failure;
 import io.curie.runtime.Scheduler;
+import io.curie.shard.catalog.cache.CatalogCache;
 import io.curie.shard.replica.Version;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest;
@@ -47,10 +48,12 @@ final class VersionWaiter {
   private final SiteClient siteClient;
   private final Scheduler scheduler;
   private final EpochService epochs;
+  private final CatalogCache catalogs;
   private final Map<Long, Waiter> waiters = new LinkedHashMap<>();
   private long waiterCount;
 
-  VersionWaiter(SiteClient siteClient, EpochService epochs) {
+  VersionWaiter(SiteClient siteClient, EpochService epochs, CatalogCache catalogs) {
+    this.catalogs = catalogs;
     this.siteClient = siteClient;
     scheduler = siteClient.environment().scheduler();
     this.epochs = epochs;
@@ -71,7 +74,7 @@ final class VersionWaiter {
             checkTerms(
                 versions,
                 Math.max(deadlineNanos, siteClient.getDeadlineNanos(MIN_TERM_TIMEOUT)),
-                onCovered,
+                () -> catalogs.awaitDefinitions(required, onCovered),
                 onFailure),
         onFailure);
   }

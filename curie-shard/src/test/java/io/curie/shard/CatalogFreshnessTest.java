@@ -203,10 +203,21 @@ final class CatalogFreshnessTest {
   }
 
   @Test
-  @ExpectedToFail("the quorum's copies count as current although they may lack a heal's revocation")
   void copyStaysStaleWhileTheSystemPartitionIsUnreadableAfterAHeal() {
     site.damagedReplicas.addAll(List.of(List.of(0, 0), List.of(1, 0), List.of(2, 0)));
     site.remoteEpochs = VersionVector.EMPTY.with(FakeSite.ACTOR + 1, 1000);
+    site.runFor(Duration.ofSeconds(3));
+    assertThat(acceptsToken(3)).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail("restarted members cannot tell that their copies lack a heal's revocation")
+  void copyStaysStaleThroughARestartOfAllMembers() {
+    site.damagedReplicas.addAll(List.of(List.of(0, 0), List.of(1, 0), List.of(2, 0)));
+    site.remoteEpochs = VersionVector.EMPTY.with(FakeSite.ACTOR + 1, 1000);
+    for (int node = 0; node < 5; node++) {
+      site.crashNode(node, /* isWiped= */ false);
+    }
     site.runFor(Duration.ofSeconds(3));
     assertThat(acceptsToken(3)).isFalse();
   }

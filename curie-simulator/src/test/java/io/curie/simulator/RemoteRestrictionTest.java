@@ -7,6 +7,8 @@ import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,8 +30,7 @@ final class RemoteRestrictionTest {
 
   @Test
   @ExpectedToFail(
-      value =
-          "a gateway that misses a heal's epoch uses its old definitions until its next refresh",
+      value = "a gateway that has seen nothing of a heal checks writes with its old definitions",
       withExceptions = AssertionError.class)
   void gatewayThatMissesTheEpochOfAHealEnforcesItsRestrictions() {
     // Node 5 has no replica, and is no control member.
@@ -48,6 +49,48 @@ final class RemoteRestrictionTest {
   void gatewayEnforcesTheRestrictionsOfAnEpochThatOnlyItsReplicaHas(int node) {
     script = new ScriptedCluster(1, ClusterSettings.of(2, 3, 1, 1, ScriptedCluster.SMALL_BOUNDS));
     verifyGatewayWithoutAnnouncements(node);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void otherPartitionsServeAfterTheSystemPartitionFailsWithoutAHeal(boolean hasWrites) {
+    for (int seed = 0; seed < 5; seed++) {
+      script =
+          new ScriptedCluster(seed, ClusterSettings.of(3, 5, 10, 1, ScriptedCluster.SMALL_BOUNDS));
+      for (int step = 0; step < 30 + 5 * seed; step++) {
+        if (hasWrites) {
+          script.update(step % 3, "case", Update.builder().increment("count", 1));
+        }
+        script.runSeconds(0.047);
+      }
+      script.cluster.getNodes(1).subList(0, 2).forEach(SimulatedNode::crash);
+      script.runSeconds(8);
+
+      assertThat(
+              IntStream.range(0, 10)
+                  .mapToObj(
+                      partition ->
+                          new Request.Get(ScriptedCluster.TABLE, script.findKey(partition), null))
+                  .map(get -> ((Response.Failure) script.call(1, get)).code()))
+          .startsWith(ErrorCode.NO_QUORUM)
+          .contains(ErrorCode.NOT_FOUND);
+    }
+  }
+
+  @Test
+  void versionCoversTheDefinitionsBeforeItsWrite() {
+    for (int round = 0; round < 5; round++) {
+      String table = "table" + round;
+      script.call(0, new Request.PutTable(table, true));
+      script.runSeconds(3 + 0.2 * round);
+      script.call(0, new Request.PutTable(table, false));
+      var written = (Response.Written) script.call(0, createWrite(table, "positive"));
+
+      assertThat(
+              script.call(
+                  1, new Request.After(List.of(written.version()), createWrite(table, "negative"))))
+          .isInstanceOf(Response.Written.class);
+    }
   }
 
   private void verifyGatewayWithoutAnnouncements(int node) {

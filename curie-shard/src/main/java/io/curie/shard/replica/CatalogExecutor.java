@@ -66,7 +66,7 @@ public final class CatalogExecutor {
           boolean isKnown = current.digest() == request.knownDigest();
           callback.accept(
               new ReplicaReply.Definitions(
-                  checkedPosition, isKnown ? null : current.definitions()));
+                  checkedPosition, isKnown ? null : current.definitions(), null));
         });
   }
 

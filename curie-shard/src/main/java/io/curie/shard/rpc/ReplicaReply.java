@@ -1,5 +1,6 @@
 package io.curie.shard.rpc;
 
+import io.curie.control.api.Epoch;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.multiraft.StoppedReplica;
@@ -240,9 +241,14 @@ public interface ReplicaReply {
     }
   }
 
-  /** A {@link CatalogCopy}, whose {@code definitions} are null if the caller does not need them. */
+  /**
+   * A {@link CatalogCopy}, whose {@code definitions} are null if the caller does not need them.
+   *
+   * @param checkedEpoch the last epoch whose definitions a cached copy is known to have, if any
+   */
   @Tag(13)
-  record Definitions(@Fixed long version, @Nullable Value definitions) implements ReplicaReply {}
+  record Definitions(@Fixed long version, @Nullable Value definitions, @Nullable Epoch checkedEpoch)
+      implements ReplicaReply {}
 
   /** The indexes that the shard has yet to build. */
   @Tag(14)

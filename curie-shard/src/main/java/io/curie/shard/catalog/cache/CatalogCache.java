@@ -2,6 +2,7 @@ package io.curie.shard.catalog.cache;
 
 import io.curie.control.api.EpochService;
 import io.curie.control.api.SiteDirectory;
+import io.curie.crdt.VersionVector;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.MalformedDataException;
@@ -51,6 +52,7 @@ public final class CatalogCache {
 
   private final SiteClient siteClient;
   private final SiteDirectory directory;
+  private final EpochService epochs;
   private final Store store;
   private final IndexBuilder indexBuilder;
   private final CatalogQuorum quorum;
@@ -68,6 +70,10 @@ public final class CatalogCache {
   private long checkedVersion;
 
   private boolean isReadingQuorum;
+
+  /** The time from which the next read of the system table is overdue. */
+  private long overdueNanos = Long.MIN_VALUE;
+
   private long expiryNanos = Long.MIN_VALUE;
   private List<Consumer<Boolean>> waiters = new ArrayList<>();
   private boolean isRefreshing;
@@ -86,6 +92,7 @@ public final class CatalogCache {
     this.checkpointRequester = checkpointRequester;
     this.siteClient = siteClient;
     this.directory = directory;
+    this.epochs = epochs;
     this.store = store;
     this.indexBuilder = indexBuilder;
     byte[] bytes = store.get(StoreTable.METADATA, STORE_KEY);
@@ -112,6 +119,12 @@ public final class CatalogCache {
   public void start() {
     siteClient.environment().scheduler().repeat(REFRESH_PERIOD, this::startRefresh);
     siteClient.environment().scheduler().repeat(QUORUM_READ_PERIOD, this::extendIfOverdue);
+    epochs.addListener(
+        _ -> {
+          if (remoteWindow.isExceeded()) {
+            refresh(_ -> {});
+          }
+        });
   }
 
   /** Returns whether requests may use {@link #get} without a {@link #refresh}. */
@@ -124,10 +137,13 @@ public final class CatalogCache {
     return siteClient.hasPassed(expiryNanos);
   }
 
+  private boolean isQuorumReadDue() {
+    return siteClient.getDeadlineNanos(QUORUM_READ_MARGIN) >= expiryNanos
+        || (siteClient.hasPassed(overdueNanos) && !remoteWindow.coversLatestEpoch());
+  }
+
   private void extendIfOverdue() {
-    if (isReadingQuorum
-        || !directory.hasLayout()
-        || siteClient.getDeadlineNanos(QUORUM_READ_MARGIN) < expiryNanos) {
+    if (isReadingQuorum || !directory.hasLayout() || !isQuorumReadDue()) {
       return;
     }
     isReadingQuorum = true;
@@ -135,14 +151,24 @@ public final class CatalogCache {
     Runnable advanceWindow = remoteWindow.prepareAdvance();
     quorum.readCopies(
         checkedVersion,
-        this::installIfNewer,
-        hasMajority -> {
+        copies -> {
           isReadingQuorum = false;
-          if (hasMajority) {
-            advanceWindow.run();
+          if (!copies.isEmpty()) {
+            copies.forEach(this::adoptCopy);
+            // All members have restarted, so none can tell whether its copy lacks an admission.
+            if (copies.stream().allMatch(copy -> copy.checkedEpoch() == null)) {
+              advanceWindow.run();
+            }
             expiryNanos = Math.max(expiryNanos, newExpiryNanos);
           }
         });
+  }
+
+  private void adoptCopy(ReplicaReply.Definitions copy) {
+    if (copy.definitions() != null) {
+      installIfNewer(new CatalogCopy(copy.version(), copy.definitions()));
+    }
+    remoteWindow.advanceTo(copy.checkedEpoch());
   }
 
   /** Tells {@code callback} whether the quorum has stored this copy, or a newer one. */
@@ -152,8 +178,13 @@ public final class CatalogCache {
 
   /** Answers as a member of the quorum. */
   public ReplicaReply readCopy(ReplicaRequest.ReadCatalogCopy request) {
+    if (!remoteWindow.coversLatestEpoch()) {
+      startRefresh(); // The caller's next read needs a later epoch.
+    }
     return new ReplicaReply.Definitions(
-        checkedVersion, checkedVersion > request.knownVersion() ? stored.definitions() : null);
+        checkedVersion,
+        checkedVersion > request.knownVersion() ? stored.definitions() : null,
+        remoteWindow.getCheckedEpoch());
   }
 
   /** Runs {@code onDurable} once {@code copy}, or a newer one, would survive a restart. */
@@ -196,6 +227,18 @@ public final class CatalogCache {
     }
   }
 
+  /**
+   * Runs {@code task} once the copy has the definitions of the admitted epochs {@code required}, or
+   * the system table has failed to answer.
+   */
+  public void awaitDefinitions(VersionVector required, Runnable task) {
+    if (remoteWindow.covers(required) || siteClient.hasPassed(overdueNanos)) {
+      task.run();
+    } else {
+      refresh(_ -> task.run());
+    }
+  }
+
   private void startRefresh() {
     if (isRefreshing || !directory.hasLayout()) {
       return;
@@ -220,6 +263,7 @@ public final class CatalogCache {
             updateCopy(new CatalogCopy(reply.version(), definitions));
           }
           expiryNanos = Math.max(expiryNanos, newExpiryNanos);
+          overdueNanos = newExpiryNanos - QUORUM_READ_MARGIN.toNanos();
           advanceWindow.run();
           finishRefresh(batch, true);
         },

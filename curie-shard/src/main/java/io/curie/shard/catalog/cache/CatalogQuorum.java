@@ -2,7 +2,6 @@ package io.curie.shard.catalog.cache;
 
 import io.curie.control.api.EpochService;
 import io.curie.control.api.SiteDirectory;
-import io.curie.protocol.Value;
 import io.curie.runtime.Address;
 import io.curie.shard.rpc.CatalogCopy;
 import io.curie.shard.rpc.ReplicaReply;
@@ -27,45 +26,37 @@ record CatalogQuorum(SiteClient siteClient, SiteDirectory directory, EpochServic
   }
 
   /**
-   * Tells {@code callback} whether a majority has a copy. If so, {@code onCopy} first receives
-   * those that are newer than {@code knownVersion}. A minority's are withheld, or a wiped member
-   * would vouch for one.
+   * Passes the members' copies to {@code callback}, with the definitions of those that are newer
+   * than {@code knownVersion}. A minority's are withheld, or a wiped member would vouch for one.
    */
-  void readCopies(long knownVersion, Consumer<CatalogCopy> onCopy, Consumer<Boolean> callback) {
+  void readCopies(long knownVersion, Consumer<List<ReplicaReply.Definitions>> callback) {
     // This fails for a shard that reaches only former members, or those with rolled-back disks.
     epochs.readCurrentEpoch(
         epoch -> {
           if (epoch == null) {
-            callback.accept(false);
+            callback.accept(List.of());
           } else {
-            readMembers(knownVersion, onCopy, callback);
+            readMembers(knownVersion, callback);
           }
         });
   }
 
-  private void readMembers(
-      long knownVersion, Consumer<CatalogCopy> onCopy, Consumer<Boolean> callback) {
+  private void readMembers(long knownVersion, Consumer<List<ReplicaReply.Definitions>> callback) {
     List<Address> members = listMembers();
-    List<Boolean> results = new ArrayList<>();
-    List<CatalogCopy> copies = new ArrayList<>();
+    List<ReplicaReply> replies = new ArrayList<>();
+    List<ReplicaReply.Definitions> copies = new ArrayList<>();
     callMembers(
         members,
         new ReplicaRequest.ReadCatalogCopy(knownVersion),
         READ_TIMEOUT,
         reply -> {
-          boolean hasCopy = false;
-          if (reply instanceof ReplicaReply.Definitions(long version, Value definitions)) {
-            hasCopy = version != CatalogCopy.NO_VERSION;
-            if (definitions != null) {
-              copies.add(new CatalogCopy(version, definitions));
-            }
+          replies.add(reply);
+          if (reply instanceof ReplicaReply.Definitions copy
+              && copy.version() != CatalogCopy.NO_VERSION) {
+            copies.add(copy);
           }
-          results.add(hasCopy);
-          if (results.size() == members.size()) {
-            if (hasMajority(results, members)) {
-              copies.forEach(onCopy);
-            }
-            callback.accept(hasMajority(results, members));
+          if (replies.size() == members.size()) {
+            callback.accept(copies.size() > members.size() / 2 ? copies : List.of());
           }
         });
   }

@@ -49,10 +49,32 @@ final class RemoteWriteWindow {
     Epoch startEpoch = epochs.getLatestEpoch();
     long startNumber = watermark.getNumber();
     return () -> {
-      checkedNumber = startNumber;
-      checkedEpoch = startEpoch;
-      comparedNumber = 0;
+      checkedNumber = Math.max(checkedNumber, startNumber);
+      advanceTo(startEpoch);
     };
+  }
+
+  @Nullable Epoch getCheckedEpoch() {
+    return checkedEpoch;
+  }
+
+  /** Returns whether the copy has the definitions of the other sites' {@code required} epochs. */
+  boolean covers(VersionVector required) {
+    return checkedEpoch != null
+        && checkedEpoch.vector().with(checkedEpoch.actor(), Long.MAX_VALUE).covers(required);
+  }
+
+  boolean coversLatestEpoch() {
+    Epoch latest = epochs.getLatestEpoch();
+    return latest != null && covers(latest.vector());
+  }
+
+  void advanceTo(@Nullable Epoch epoch) {
+    if (epoch != null && (checkedEpoch == null || epoch.number() > checkedEpoch.number())) {
+      checkedEpoch = epoch;
+      checkedNumber = Math.max(checkedNumber, epoch.number());
+      comparedNumber = 0;
+    }
   }
 
   private void compareEpoch(Epoch epoch) {
