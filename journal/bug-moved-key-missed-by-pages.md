@@ -9,6 +9,9 @@
   a key's changes back to the baseline. The newest changes are also on the heap, so a short query reads no more than before.
   - Replicas merge an admission's keys in different orders. So all its changes have the admission's position, and a baseline during the merge precedes all of them.
   - A catch-up records its tagged postings while it is prepared, and publishes them with one position.
+  - Changes are buffered, written as sorted blocks, and merged into larger segments in steps. The first version wrote two rows per change, which raised an update's
+    store writes from 2.8 to 4.8 and overloaded `SlowNodeTest`.
+  - Another site never had the same versions, so it refuses the cursor. Both releases told clients to restart paged calls after a failover.
   - The rows are part of checkpoints and Raft snapshots. An erasure and a dropped index delete theirs. A replica that lacks the history passes the request on.
 - **Options not built:**
 
@@ -19,10 +22,15 @@
   | A snapshot for each query | It is lost with its node, and holds up purges for a client that may never return. |
   | The change feed alone | It names the changed keys, but not whether they were before the cursor. |
 
-- **What remains:** A cursor never expires, but storage is finite. Once a move is forgotten, a key that moved from before the cursor and one that moved from after it leave
-  the same state and cursor, and need different answers. The same holds in another site, which never had the same versions. Such a page reports `indexing`, and still lists
-  unchanged keys once. So does an ordered query that needs former terms of an overflowing record, which has no postings for them. The Java iterator then repeats the
-  query and skips the keys that it has returned, the console shows a notice, and `curie query` exits with 1.
-- **Cost:** Two more rows for each changed posting, none for a creation or a delete; up to about 20 MiB of disk per partition, plus 64 MiB after a catch-up; up to 16 MiB of heap per shard; about 4 bytes
-  of cursor per partition. A page of an old query takes a snapshot, and seeks each key in the history.
-- **Test:** `MovedKeyTest`, `QueryModelTest.keyThatMatchesThroughoutIsListedOnce`, `CurieClientTest.iteratorRepeatsQueryThatMayHaveMissedAKey`.
+- **What remains:** Both releases promise that a cursor does not expire, and that each key is listed once. No bounded history keeps both promises. Take two runs that reach the
+  same cursor and later the same terms. In one, key A was before the cursor and B after it; in the other, the reverse. Once the moves are forgotten, the
+  runs have the same state and cursor, and need different answers. Telling all such runs apart takes a bit per key for every cursor that was ever issued, in the cursor or in the store.
+  For the same reason a replica cannot tell whether any key crossed the cursor, so a refusal would expire every old cursor of a busy index, also where no matching key moved.
+  Such a page reports `indexing`, and still lists unchanged keys once. The Java iterator then repeats the query and skips the keys that it has returned, the console shows a notice,
+  and `curie query` exits with 1.
+  - A rebuild, a rollback or an index build loses the history in the same way.
+  - An ordered query also reports `indexing` if it needs former terms of an overflowing record, which has no postings for them. Keeping a copy of that record's indexed values
+    for each write would fix it. That was not built: a few such writes would evict the history of all other keys.
+- **Cost:** About 0.2 store writes for each change of a record's postings, none for a creation or a delete; up to about 24 MiB of disk per partition, plus 64 MiB after a catch-up; up to 16 MiB of heap per shard; about 4 bytes
+  of cursor per partition. Merges read their blocks on the shard's thread. A page of an old query takes a snapshot, and seeks each key in up to about 20 segments.
+- **Test:** `MovedKeyTest` (`movesBeyondTheHistoryAreListedOnce` and `orderedQueryListsAMovedOverflowingRecordOnce` are expected to fail), `TermHistoryTest`, `QueryModelTest.keyThatMatchesThroughoutIsListedOnce`, `CurieClientTest.iteratorRepeatsQueryThatMayHaveMissedAKey`.

@@ -63,7 +63,8 @@ public final class Pages<T> implements Iterable<T> {
   /**
    * Returns an iterator that can continue after it has thrown a {@link CurieException}. If a page
    * reports {@link Page#indexing}, it repeats the query and skips the keys that it has returned. If
-   * those are too many, it goes on, and throws {@code cursor_expired} once after the last item.
+   * those are too many, it goes on, and throws {@code cursor_expired} once after the last item. A
+   * query is also repeated if a new site refuses its cursor.
    */
   @Override
   public Iterator<T> iterator() {
@@ -82,8 +83,8 @@ public final class Pages<T> implements Iterable<T> {
     @Override
     public boolean hasNext() {
       while (!items.hasNext() && hasNextPage) {
-        Page<T> page = fetchPage(cursor);
-        if (page.indexing() && hasAllKeys() && restartCount < MAX_RESTART_COUNT) {
+        Page<T> page = fetchUnlessRestarting();
+        if (page == null) {
           restartCount++;
           cursor = null;
           continue;
@@ -108,6 +109,20 @@ public final class Pages<T> implements Iterable<T> {
         throw new NoSuchElementException();
       }
       return items.next();
+    }
+
+    /** Returns null if the query must and can start over. */
+    private @Nullable Page<T> fetchUnlessRestarting() {
+      boolean canRestart = keyGetter != null && hasAllKeys() && restartCount < MAX_RESTART_COUNT;
+      try {
+        Page<T> page = fetchPage(cursor);
+        return page.indexing() && canRestart ? null : page;
+      } catch (CurieException e) {
+        if (e.getCode() == ErrorCode.CURSOR_EXPIRED && canRestart) {
+          return null;
+        }
+        throw e;
+      }
     }
 
     private List<T> selectNewItems(List<T> pageItems) {

@@ -301,6 +301,22 @@ final class CurieClientTest {
   }
 
   @Test
+  void iteratorRepeatsQueryWhoseCursorIsRefused() {
+    Queue<Response> responses =
+        new ArrayDeque<>(
+            List.of(
+                new Response.QueryPage(List.of("a"), null, new byte[] {1}, false, Map.of()),
+                new Response.Failure(ErrorCode.CURSOR_EXPIRED, "cursor is from another site"),
+                new Response.QueryPage(List.of("b", "a", "c"), null, null, false, Map.of())));
+    site.handler = exchange -> exchange.respond(responses.remove());
+
+    List<String> keys = new ArrayList<>();
+    table.getIndex("i").queryKeys(Where.ALL, Order.ANY, 3).forEach(keys::add);
+
+    assertThat(keys).containsExactly("a", "b", "c");
+  }
+
+  @Test
   void iteratorReportsInexactQueryAfterItsLastKey() {
     site.handler =
         exchange ->

@@ -39,7 +39,7 @@ final class MovedKeys {
     static final Placement UNMOVED = new Placement(false, null);
   }
 
-  /** {@code segments} is empty if the partition's changes are in {@link #cachedChanges}. */
+  /** {@code segments} hold those of the partition's changes that precede {@link #cachedChanges}. */
   private record ChangedPartition(TermBaseline baseline, List<TermSegment> segments) {}
 
   /** The part of {@code segment}'s removals that is yet to be read. */
@@ -75,12 +75,13 @@ final class MovedKeys {
     List<TermChange> changes = history.findCachedChanges(indexFingerprint, position);
     if (changes == null) {
       partitions.put(partition, new ChangedPartition(baseline, history.listSegments(position)));
+      changes = history.listBufferedChanges(indexFingerprint, position);
     } else if (!changes.isEmpty()) {
       partitions.put(partition, new ChangedPartition(baseline, List.of()));
-      for (TermChange change : changes) {
-        cachedChanges.put(RecordKeys.decode(change.storeKey(), 0), change);
-        change.postings().stream().filter(Posting::isRemoval).forEach(cachedRemovals::add);
-      }
+    }
+    for (TermChange change : changes) {
+      cachedChanges.put(RecordKeys.decode(change.storeKey(), 0), change);
+      change.postings().stream().filter(Posting::isRemoval).forEach(cachedRemovals::add);
     }
   }
 

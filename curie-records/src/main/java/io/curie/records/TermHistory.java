@@ -8,6 +8,7 @@ import io.curie.storage.Store;
 import io.curie.storage.StoreTable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,11 +27,19 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each replica derives it. Its rows are in the partition's part of {@link StoreTable#STREAMS},
  * so Raft snapshots and purges include them: the {@link State} at {@code 't'}, and the {@link
- * TermSegment}s.
+ * TermSegment}s. Changes are buffered and written as small segments, which are then merged.
  */
 public final class TermHistory {
-  /** Each is one more seek for each key of an old query. */
-  private static final int MAX_SEGMENT_COUNT = 32;
+  /** Each is up to two more seeks for each key of an old query. */
+  private static final int MAX_CATCH_UP_COUNT = 32;
+
+  /** Bounds the heap size of {@link #buffer}, and so the time of a checkpoint's {@link #save}. */
+  private static final long MAX_BUFFER_BYTES = 32 << 10;
+
+  /** Merges may copy this multiple of the written bytes, which is more than they need. */
+  private static final int MERGE_RATE_FACTOR = 8;
+
+  private static final long MERGE_STEP_BYTES = 32 << 10;
 
   private static final int SEGMENTS_PER_RETENTION = 4;
 
@@ -67,7 +77,8 @@ public final class TermHistory {
       List<TermSegment> segments,
       @Nullable TermSegment prepared,
       long nextSegmentId,
-      long admissionPosition) {}
+      long admissionPosition,
+      List<SegmentMerge> merges) {}
 
   /** Merges are late, so only {@code maxPosition}, the highest so far, ascends in the cache. */
   private record CachedChange(TermChange change, long maxPosition) {}
@@ -80,6 +91,16 @@ public final class TermHistory {
   private final Map<Long, TrackedIndex> indexes = new TreeMap<>();
   private final List<TermSegment> segments = new ArrayList<>();
   private final Deque<CachedChange> cache = new ArrayDeque<>();
+
+  /** The newest changes, which follow all {@link #segments}. */
+  private final List<TermChange> buffer = new ArrayList<>();
+
+  /** The unfinished merges, in the order of their sources. */
+  private final List<SegmentMerge> merges = new ArrayList<>();
+
+  private long bufferBytes;
+  private long mergeBudgetBytes;
+  private long maxPosition;
   private @Nullable TermSegment prepared;
   private long nextSegmentId;
   private long admissionPosition;
@@ -110,16 +131,24 @@ public final class TermHistory {
       prepared = state.prepared();
       nextSegmentId = state.nextSegmentId();
       admissionPosition = state.admissionPosition();
+      merges.addAll(state.merges());
     }
-    cacheFloorPosition = getMaxPosition();
+    maxPosition = segments.isEmpty() ? 0 : segments.getLast().lastPosition();
+    cacheFloorPosition = maxPosition;
   }
 
   /** Must precede each checkpoint and Raft snapshot. */
   public void save() {
+    flushBuffer();
     if (isDirty) {
       var state =
           new State(
-              List.copyOf(indexes.values()), segments, prepared, nextSegmentId, admissionPosition);
+              List.copyOf(indexes.values()),
+              segments,
+              prepared,
+              nextSegmentId,
+              admissionPosition,
+              merges);
       var row = new ByteWriter();
       TermHistoryStateCodec.encode(state, row);
       store.put(StoreTable.STREAMS, getStateKey(), row.toByteArray());
@@ -148,6 +177,7 @@ public final class TermHistory {
 
   /** Reports that the change feed ends with the keys of published {@link PreparedRecords}. */
   public void publishPrepared() {
+    flushBuffer();
     long position = feedPosition.getAsLong();
     indexes.replaceAll((_, index) -> index.addChange(position));
     indexes.replaceAll(
@@ -156,6 +186,7 @@ public final class TermHistory {
     // Even an empty one shows that overflowing terms may have changed.
     segments.add(openPreparedSegment().withLastPosition(position));
     prepared = null;
+    maxPosition = position;
     cacheFloorPosition = position;
     deleteOldSegments();
   }
@@ -169,6 +200,7 @@ public final class TermHistory {
     if (indexes.keySet().equals(fingerprints)) {
       return;
     }
+    flushBuffer();
     for (long fingerprint : indexes.keySet()) {
       if (!fingerprints.contains(fingerprint)) {
         listAllSegments().forEach(segment -> segment.deleteIndex(store, fingerprint));
@@ -196,16 +228,18 @@ public final class TermHistory {
     }
     long position = isMerging ? admissionPosition : feedPosition.getAsLong() + 1;
     var change = new TermChange(layout.getFingerprint(), storeKey, position, postings);
-    if (segments.isEmpty()
-        || segments.getLast().isCatchUp()
-        || segments.getLast().sizeBytes() >= bounds.retainedBytes() / SEGMENTS_PER_RETENTION) {
-      segments.add(new TermSegment(partition, nextSegmentId++, false, 0, getMaxPosition()));
-      deleteOldSegments();
-    }
-    segments.add(segments.removeLast().addChange(store, change));
+    maxPosition = Math.max(maxPosition, position);
     isDirty = true;
     indexes.computeIfPresent(change.indexFingerprint(), (_, index) -> index.addChange(position));
     addToCache(change);
+    buffer.add(change);
+    bufferBytes += change.getHeapBytes();
+    if (bufferBytes > Math.min(bounds.cacheBytes(), Math.min(MAX_BUFFER_BYTES, getFullBytes()))) {
+      flushBuffer();
+    }
+    if (mergeBudgetBytes > 0) {
+      mergeSegments();
+    }
   }
 
   /** Records the tagged {@code changes}. */
@@ -228,6 +262,9 @@ public final class TermHistory {
    * @param isVisible whether only its prepared version is erased, so that queries still return it
    */
   void deleteRecord(List<IndexLayout> layouts, byte[] storeKey, boolean isVisible) {
+    if (buffer.stream().anyMatch(change -> Arrays.equals(change.storeKey(), storeKey))) {
+      flushBuffer();
+    }
     for (TermSegment segment : listAllSegments()) {
       for (IndexLayout layout : layouts) {
         indexes.computeIfPresent(
@@ -258,21 +295,21 @@ public final class TermHistory {
     return Objects.requireNonNull(indexes.get(indexFingerprint)).lastPosition() > position;
   }
 
-  private long getMaxPosition() {
-    return segments.isEmpty() ? 0 : segments.getLast().lastPosition();
-  }
-
   /** Returns the changes above {@code position} from the newest, or null unless all are cached. */
   @Nullable List<TermChange> findCachedChanges(long indexFingerprint, long position) {
     if (position < cacheFloorPosition) {
       return null;
     }
-    return cache.reversed().stream()
-        .takeWhile(cached -> cached.maxPosition() > position)
-        .map(CachedChange::change)
-        .filter(
-            change -> change.position() > position && change.indexFingerprint() == indexFingerprint)
-        .toList();
+    Stream<TermChange> changes =
+        cache.reversed().stream()
+            .takeWhile(cached -> cached.maxPosition() > position)
+            .map(CachedChange::change);
+    return selectChanges(changes, indexFingerprint, position);
+  }
+
+  /** Returns the changes above {@code position} that no segment has yet, from the newest. */
+  List<TermChange> listBufferedChanges(long indexFingerprint, long position) {
+    return selectChanges(buffer.reversed().stream(), indexFingerprint, position);
   }
 
   /** Returns the segments with changes above {@code position}, from the newest. */
@@ -282,8 +319,58 @@ public final class TermHistory {
         .toList();
   }
 
+  private static List<TermChange> selectChanges(
+      Stream<TermChange> changes, long indexFingerprint, long position) {
+    return changes
+        .filter(
+            change -> change.position() > position && change.indexFingerprint() == indexFingerprint)
+        .toList();
+  }
+
+  private long getFullBytes() {
+    return bounds.retainedBytes() / SEGMENTS_PER_RETENTION;
+  }
+
+  private void flushBuffer() {
+    if (!buffer.isEmpty()) {
+      var segment = new TermSegment(partition, nextSegmentId++, false, 0, maxPosition);
+      segments.add(segment.putChanges(store, buffer));
+      mergeBudgetBytes += MERGE_RATE_FACTOR * segments.getLast().sizeBytes();
+      buffer.clear();
+      bufferBytes = 0;
+      deleteOldSegments();
+    }
+  }
+
+  /** The newest merge goes first, so that small segments do not accumulate behind a large merge. */
+  private void mergeSegments() {
+    BooleanSupplier hasBudget = store.createWriteBudget(MERGE_STEP_BYTES + mergeBudgetBytes);
+    mergeBudgetBytes = 0;
+    startDueMerge();
+    while (!merges.isEmpty() && hasBudget.getAsBoolean()) {
+      SegmentMerge merge = merges.removeLast().copyRows(store, MERGE_STEP_BYTES);
+      if (merge.nextKey() != null) {
+        merges.add(merge);
+      } else {
+        segments.add(segments.indexOf(merge.sources().getFirst()), merge.target());
+        segments.removeAll(merge.sources());
+        merge.sources().forEach(source -> source.delete(store));
+        startDueMerge();
+      }
+    }
+  }
+
+  private void startDueMerge() {
+    int start = merges.isEmpty() ? 0 : segments.indexOf(merges.getLast().sources().getLast()) + 1;
+    List<TermSegment> sources =
+        SegmentMerge.selectSources(segments.subList(start, segments.size()), getFullBytes());
+    if (!sources.isEmpty()) {
+      merges.add(SegmentMerge.startMerge(sources, nextSegmentId++));
+    }
+  }
+
   private void addToCache(TermChange change) {
-    cache.add(new CachedChange(change, getMaxPosition()));
+    cache.add(new CachedChange(change, maxPosition));
     cacheBytes += change.getHeapBytes();
     while (cacheBytes > bounds.cacheBytes()) {
       TermChange evicted = cache.remove().change();
@@ -294,10 +381,13 @@ public final class TermHistory {
 
   private void deleteOldSegments() {
     long sizeBytes = segments.stream().mapToLong(TermSegment::sizeBytes).sum();
-    while (segments.size() > MAX_SEGMENT_COUNT
+    while (segments.stream().filter(TermSegment::isCatchUp).count() > MAX_CATCH_UP_COUNT
         || sizeBytes - segments.getFirst().sizeBytes() >= bounds.retainedBytes()) {
       TermSegment oldest = segments.removeFirst();
       oldest.delete(store);
+      if (!merges.isEmpty() && merges.getFirst().sources().contains(oldest)) {
+        merges.removeFirst().target().delete(store);
+      }
       sizeBytes -= oldest.sizeBytes();
       indexes.replaceAll((_, index) -> index.raiseFloor(oldest.lastPosition()));
     }
@@ -319,6 +409,7 @@ public final class TermHistory {
 
   private List<TermSegment> listAllSegments() {
     List<TermSegment> all = new ArrayList<>(segments);
+    merges.forEach(merge -> all.add(merge.target()));
     if (prepared != null) {
       all.add(prepared);
     }

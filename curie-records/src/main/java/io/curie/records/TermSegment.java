@@ -6,34 +6,41 @@ import io.curie.crdt.TermRange;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.Encoded;
-import io.curie.storage.KeyRange;
+import io.curie.records.PackedRows.Row;
 import io.curie.storage.Store;
-import io.curie.storage.StoreCursor;
 import io.curie.storage.StoreKeys;
 import io.curie.storage.StoreReader;
 import io.curie.storage.StoreTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 
 /**
  * A consecutive part of a partition's {@link TermHistory}, which is deleted as a whole. Each change
- * can be found by its record, and each removed posting by its term. Rows in {@link
- * StoreTable#STREAMS}:
+ * can be found by its record, and each removed posting by its term. Its {@link PackedRows}:
  *
  * <pre>
- * prefix  = int16(partition) 'u' varlong(id) int64(index fingerprint)
- * change  = prefix 'k' bytes(store key) int64(position) suffix   : list(posting)
- * removal = prefix 'r' posting key                               : varint(term length) varlong(position)
+ * prefix  = int16(partition) 'u' varlong(id)
+ * change  = int64(index fingerprint) 'k' bytes(store key) int64(position) suffix : list(posting)
+ * removal = int64(index fingerprint) 'r' posting key : varint(term length) varlong(position)
  * </pre>
  *
  * @param isCatchUp whether it holds what publishing {@link PreparedRecords} changes. Its rows have
- *     the position 0, which stands for {@code lastPosition}.
+ *     the position 0, which stands for {@code lastPosition}, and a block each, so they change
+ *     without a read.
  * @param sizeBytes the size of all rows that were written
  */
 @Encoded
 record TermSegment(int partition, long id, boolean isCatchUp, long sizeBytes, long lastPosition) {
+  /** Smaller segments are deleted too often for range tombstones, which slow all reads. */
+  private static final long MIN_RANGE_DELETE_BYTES = 256 << 10;
+
   /** A posting, and the position of its last removal. */
   record Removal(Posting posting, long position) {}
 
@@ -41,9 +48,17 @@ record TermSegment(int partition, long id, boolean isCatchUp, long sizeBytes, lo
     return new TermSegment(partition, id, isCatchUp, sizeBytes, position);
   }
 
-  TermSegment addChange(Store store, TermChange change) {
-    // Several changes of a record can have one position.
-    return putRows(store, change, new ByteWriter().writeVarLong(sizeBytes).toByteArray());
+  /** Fills this empty segment with {@code changes}, which are in the order of their occurrence. */
+  TermSegment putChanges(Store store, List<TermChange> changes) {
+    Map<byte[], Row> rowsByKey = new TreeMap<>(Arrays::compareUnsigned);
+    for (int index = 0; index < changes.size(); index++) {
+      // Several changes of a record can have one position, also in segments that are merged later.
+      byte[] suffix = new ByteWriter().writeVarLong(id).writeVarInt(index).toByteArray();
+      encodeRows(changes.get(index), suffix).forEach(row -> rowsByKey.put(row.key(), row));
+    }
+    List<Row> rows = List.copyOf(rowsByKey.values());
+    getRows().putRows(store, rows);
+    return addSize(rows);
   }
 
   /** Follows the addition or removal of a {@linkplain Posting#TAGS tagged} posting. */
@@ -55,15 +70,25 @@ record TermSegment(int partition, long id, boolean isCatchUp, long sizeBytes, lo
     var change = new TermChange(indexFingerprint, storeKey, 0, List.of(pending));
     byte[] suffix =
         new ByteWriter().writeVarInt(pending.flags()).writeRaw(pending.copyTerm()).toByteArray();
-    if (!tagged.isRemoval()) {
-      return putRows(store, change, suffix);
+    List<Row> rows = encodeRows(change, suffix);
+    if (tagged.isRemoval()) {
+      rows.forEach(row -> getRows().deleteBlock(store, row.key()));
+      return this;
     }
-    deleteRows(store, indexFingerprint, getChangeKey(change, suffix), change.postings());
-    return this;
+    rows.forEach(row -> getRows().putBlock(store, List.of(row)));
+    return addSize(rows);
+  }
+
+  PackedRows getRows() {
+    return new PackedRows(openKey().toByteArray());
   }
 
   void delete(Store store) {
-    store.deletePrefix(StoreTable.STREAMS, openKey().toByteArray());
+    if (sizeBytes < MIN_RANGE_DELETE_BYTES && !isCatchUp) {
+      getRows().deleteBlocks(store);
+    } else {
+      store.deletePrefix(StoreTable.STREAMS, openKey().toByteArray());
+    }
   }
 
   void deleteIndex(Store store, long indexFingerprint) {
@@ -72,15 +97,19 @@ record TermSegment(int partition, long id, boolean isCatchUp, long sizeBytes, lo
 
   /** Returns whether the record had any change. */
   boolean deleteRecord(Store store, long indexFingerprint, byte[] storeKey) {
-    boolean hasChange = false;
+    NavigableSet<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
+    Predicate<Row> collectKeys =
+        row -> {
+          keys.add(row.key());
+          for (Posting removal : listRemovals(decodePostings(row.value()))) {
+            keys.add(getRemovalKey(indexFingerprint, removal.key()));
+          }
+          return true;
+        };
     byte[] prefix = openChangeKey(indexFingerprint, storeKey).toByteArray();
-    try (StoreCursor rows = store.openPrefixCursor(StoreTable.STREAMS, prefix)) {
-      while (rows.next()) {
-        deleteRows(store, indexFingerprint, rows.getKey(), decodePostings(rows.getValue()));
-        hasChange = true;
-      }
-    }
-    return hasChange;
+    getRows().visitRows(store, prefix, getEnd(prefix), /* reverse= */ false, collectKeys);
+    getRows().deleteRows(store, keys);
+    return !keys.isEmpty();
   }
 
   /**
@@ -96,20 +125,17 @@ record TermSegment(int partition, long id, boolean isCatchUp, long sizeBytes, lo
     ByteWriter from = openChangeKey(indexFingerprint, storeKey);
     byte[] prefix = from.toByteArray();
     from.writeLong(isCatchUp ? 0 : afterPosition + 1);
-    var range = new KeyRange(from.toByteArray(), StoreKeys.getPrefixEnd(prefix));
-    try (StoreCursor rows = range.openCursor(store, StoreTable.STREAMS, /* reverse= */ true)) {
-      while (rows.next()) {
-        long position =
-            isCatchUp
-                ? lastPosition
-                : new ByteReader(rows.getKey(), prefix.length, Long.BYTES).readLong();
-        List<Posting> postings = decodePostings(rows.getValue());
-        if (!visitor.test(new TermChange(indexFingerprint, storeKey, position, postings))) {
-          return false;
-        }
-      }
-    }
-    return true;
+    Predicate<Row> onRow =
+        row -> {
+          long position =
+              isCatchUp
+                  ? lastPosition
+                  : new ByteReader(row.key(), prefix.length, Long.BYTES).readLong();
+          List<Posting> postings = decodePostings(row.value());
+          return visitor.test(new TermChange(indexFingerprint, storeKey, position, postings));
+        };
+    return getRows()
+        .visitRows(store, from.toByteArray(), getEnd(prefix), /* reverse= */ true, onRow);
   }
 
   /** Visits the removed postings with keys in {@code range}, while {@code visitor} returns true. */
@@ -120,48 +146,37 @@ record TermSegment(int partition, long id, boolean isCatchUp, long sizeBytes, lo
       boolean reverse,
       Predicate<Removal> visitor) {
     byte[] prefix = getRemovalKey(indexFingerprint, new byte[0]);
-    var rowRange =
-        new KeyRange(concatenate(prefix, range.from()), concatenate(prefix, range.toExclusive()));
-    try (StoreCursor rows = rowRange.openCursor(store, StoreTable.STREAMS, reverse)) {
-      while (rows.next()) {
-        byte[] rowKey = rows.getKey();
-        var value = new ByteReader(rows.getValue());
-        byte[] key = Arrays.copyOfRange(rowKey, prefix.length, rowKey.length);
-        var posting = new Posting(key, value.readVarInt(), Posting.REMOVAL);
-        if (!visitor.test(new Removal(posting, isCatchUp ? lastPosition : value.readVarLong()))) {
-          return;
-        }
-      }
-    }
+    Predicate<Row> onRow =
+        row -> {
+          var value = new ByteReader(row.value());
+          byte[] key = Arrays.copyOfRange(row.key(), prefix.length, row.key().length);
+          var posting = new Posting(key, value.readVarInt(), Posting.REMOVAL);
+          return visitor.test(new Removal(posting, isCatchUp ? lastPosition : value.readVarLong()));
+        };
+    byte[] from = concatenate(prefix, range.from());
+    getRows().visitRows(store, from, concatenate(prefix, range.toExclusive()), reverse, onRow);
   }
 
-  private TermSegment putRows(Store store, TermChange change, byte[] suffix) {
+  private TermSegment addSize(List<Row> rows) {
+    long addedBytes = rows.stream().mapToLong(Row::getSizeBytes).sum();
+    return new TermSegment(partition, id, isCatchUp, sizeBytes + addedBytes, lastPosition);
+  }
+
+  private static List<Row> encodeRows(TermChange change, byte[] suffix) {
     var postings = new ByteWriter().writeList(change.postings(), TermSegment::encodePosting);
-    long addedBytes = putRow(store, getChangeKey(change, suffix), postings);
+    List<Row> rows = new ArrayList<>();
+    rows.add(new Row(getChangeKey(change, suffix), postings.toByteArray()));
     for (Posting removal : listRemovals(change.postings())) {
       var value =
           new ByteWriter().writeVarInt(removal.termLength()).writeVarLong(change.position());
-      addedBytes += putRow(store, getRemovalKey(change.indexFingerprint(), removal.key()), value);
+      rows.add(
+          new Row(getRemovalKey(change.indexFingerprint(), removal.key()), value.toByteArray()));
     }
-    return new TermSegment(
-        partition,
-        id,
-        isCatchUp,
-        sizeBytes + addedBytes,
-        Math.max(lastPosition, change.position()));
+    return rows;
   }
 
-  private static int putRow(Store store, byte[] key, ByteWriter value) {
-    store.put(StoreTable.STREAMS, key, value.toByteArray());
-    return key.length + value.size();
-  }
-
-  private void deleteRows(
-      Store store, long indexFingerprint, byte[] changeKey, List<Posting> postings) {
-    store.delete(StoreTable.STREAMS, changeKey);
-    for (Posting removal : listRemovals(postings)) {
-      store.delete(StoreTable.STREAMS, getRemovalKey(indexFingerprint, removal.key()));
-    }
+  private static byte[] getEnd(byte[] changePrefix) {
+    return Objects.requireNonNull(StoreKeys.getPrefixEnd(changePrefix));
   }
 
   private static List<Posting> listRemovals(List<Posting> postings) {
@@ -174,19 +189,23 @@ record TermSegment(int partition, long id, boolean isCatchUp, long sizeBytes, lo
     return new ByteWriter().writeShort(partition).writeByte('u').writeVarLong(id);
   }
 
-  private ByteWriter openChangeKey(long indexFingerprint, byte[] storeKey) {
-    return openKey().writeLong(indexFingerprint).writeByte('k').writeBytes(storeKey);
+  private static ByteWriter openChangeKey(long indexFingerprint, byte[] storeKey) {
+    return new ByteWriter().writeLong(indexFingerprint).writeByte('k').writeBytes(storeKey);
   }
 
-  private byte[] getChangeKey(TermChange change, byte[] suffix) {
+  private static byte[] getChangeKey(TermChange change, byte[] suffix) {
     return openChangeKey(change.indexFingerprint(), change.storeKey())
         .writeLong(change.position())
         .writeRaw(suffix)
         .toByteArray();
   }
 
-  private byte[] getRemovalKey(long indexFingerprint, byte[] postingKey) {
-    return openKey().writeLong(indexFingerprint).writeByte('r').writeRaw(postingKey).toByteArray();
+  private static byte[] getRemovalKey(long indexFingerprint, byte[] postingKey) {
+    return new ByteWriter()
+        .writeLong(indexFingerprint)
+        .writeByte('r')
+        .writeRaw(postingKey)
+        .toByteArray();
   }
 
   private static void encodePosting(Posting posting, ByteWriter writer) {

@@ -5,6 +5,7 @@ import static io.curie.simulator.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
+import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Order;
 import io.curie.protocol.Request;
@@ -19,11 +20,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each key matches throughout these paged queries, while its term moves across their cursors. */
 final class MovedKeyTest {
@@ -150,8 +153,13 @@ final class MovedKeyTest {
       assertThat(query.readRest(0)).containsOnlyOnceElementsOf(KEYS);
       assertThat(query.reportsIndexing).isTrue();
     }
+    sites.runSeconds(35); // A checkpoint writes the buffered changes.
     assertThat(listRows().stream().filter(row -> row.contains("other")))
         .hasSizeLessThan(3 * 2 * 25);
+    List<String> blocks = listRows().stream().filter(row -> row.startsWith("u", 2)).toList();
+    // A change names its key in two postings and two row keys.
+    assertThat(Pattern.compile("other").matcher(String.join("", blocks)).results())
+        .hasSizeLessThan(3 * 4 * 25);
   }
 
   @Test
@@ -168,15 +176,43 @@ final class MovedKeyTest {
   }
 
   @Test
-  void pageOfAnotherSiteIsReported() {
+  void cursorOfAnotherSiteIsRefusedAndStaysValidInItsOwn() {
     startCluster(1, 2, 1 << 20);
     List<PagedQuery> queries = startQueries();
-    KEYS.forEach(key -> sites.update(1, key, Update.builder().set("unindexed", 1)));
+    reverseTerms(1);
+    sites.awaitQuiescence();
 
     for (PagedQuery query : queries) {
-      assertThat(query.readRest(1)).containsExactlyInAnyOrderElementsOf(KEYS);
-      assertThat(query.reportsIndexing).isTrue();
+      assertThat(query.requestPage(1, 7))
+          .isInstanceOfSatisfying(
+              Response.Failure.class,
+              failure -> assertThat(failure.code()).isEqualTo(ErrorCode.CURSOR_EXPIRED));
     }
+    verifyOriginalOrder(queries);
+  }
+
+  @Test
+  @ExpectedToFail("a cursor does not expire, but the term history is bounded")
+  void movesBeyondTheHistoryAreListedOnce() {
+    startCluster(1, 1, 1 << 10);
+    var query = new PagedQuery(Order.ASCENDING, false);
+    query.readPage(0, KEYS.size() / 3);
+    KEYS.forEach(key -> setStatus(0, key, drawTerm()));
+    reverseTerms(0);
+
+    assertThat(query.readRest(0)).containsExactlyInAnyOrderElementsOf(KEYS);
+  }
+
+  @Test
+  @ExpectedToFail("the terms of an overflowing record have no history")
+  void orderedQueryListsAMovedOverflowingRecordOnce() {
+    startCluster(1, 1, 1 << 20);
+    setStatus(0, KEYS.getLast(), "z".repeat(9000));
+    var query = new PagedQuery(Order.ASCENDING, false);
+    query.readPage(0, KEYS.size() / 3);
+    setStatus(0, KEYS.getLast(), "a".repeat(9000));
+
+    assertThat(query.readRest(0)).containsExactlyInAnyOrderElementsOf(KEYS);
   }
 
   @Test
@@ -187,6 +223,7 @@ final class MovedKeyTest {
       setStatus(0, "kept", status.replace('a', 'x'));
     }
     sites.delete(0, "erased");
+    sites.runSeconds(35); // A checkpoint writes the buffered changes.
     // A term has each byte of its string plus one.
     assertThat(listRows()).anyMatch(row -> row.contains("bbbbbb"));
 
@@ -309,11 +346,14 @@ final class MovedKeyTest {
       return keys;
     }
 
-    void readPage(int site, int limit) {
+    Response requestPage(int site, int limit) {
       List<FieldPath> fields = random.nextBoolean() ? List.of(FieldPath.of("status")) : null;
-      Response response =
-          sites.call(
-              drawNode(site), new Request.Query(TABLE, INDEX, where, order, limit, cursor, fields));
+      return sites.call(
+          drawNode(site), new Request.Query(TABLE, INDEX, where, order, limit, cursor, fields));
+    }
+
+    void readPage(int site, int limit) {
+      Response response = requestPage(site, limit);
       assertThat(response).isInstanceOf(Response.QueryPage.class);
       var page = (Response.QueryPage) response;
       keys.addAll(page.keys());

@@ -16,12 +16,13 @@ import java.util.TreeMap;
  * The state of each partition of a {@link PageCursor#current} group when its first hit was read.
  *
  * @param baselines in the order of the partitions
- * @param digest differs if their positions name other changes, as in another site
+ * @param site the only site in which their positions have a meaning
+ * @param digest differs if their positions name other changes, as after a rollback
  */
 @Encoded
-record GroupBaselines(List<TermBaseline> baselines, @Fixed long digest) {
+record GroupBaselines(List<TermBaseline> baselines, int site, @Fixed long digest) {
   /** Asks the replicas for their current baselines. */
-  static final GroupBaselines PENDING = new GroupBaselines(List.of(), 0);
+  static final GroupBaselines PENDING = new GroupBaselines(List.of(), 0, 0);
 
   static GroupBaselines fromParts(List<Part<ReplicaReply.Page>> parts, int site) {
     Map<Integer, TermBaseline> baselinesByPartition = new TreeMap<>();
@@ -30,11 +31,11 @@ record GroupBaselines(List<TermBaseline> baselines, @Fixed long digest) {
       part.partitions().stream().forEach(id -> baselinesByPartition.put(id, partBaselines.next()));
     }
     return new GroupBaselines(
-        List.copyOf(baselinesByPartition.values()), computeDigest(parts, site));
+        List.copyOf(baselinesByPartition.values()), site, computeDigest(parts));
   }
 
-  static long computeDigest(List<Part<ReplicaReply.Page>> parts, int site) {
-    return site + parts.stream().mapToLong(part -> part.reply().branchDigest()).sum();
+  static long computeDigest(List<Part<ReplicaReply.Page>> parts) {
+    return parts.stream().mapToLong(part -> part.reply().branchDigest()).sum();
   }
 
   boolean isPending() {

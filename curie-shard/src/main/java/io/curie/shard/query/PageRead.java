@@ -1,6 +1,8 @@
 package io.curie.shard.query;
 
 import io.curie.partition.Partition;
+import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Response.Failure;
 import io.curie.records.HitOrder;
@@ -123,8 +125,14 @@ final class PageRead {
    * Keeps each key under one term, for a query in which a key can change its term and still match.
    *
    * @param cursorBaselines null if the cursor's group, if any, was started without baselines
+   * @throws CurieException if another site has listed keys of that group
    */
   void trackTerms(@Nullable GroupBaselines cursorBaselines) {
+    if (cursorBaselines != null && cursorBaselines.site() != getSite() && position != null) {
+      throw new CurieException(
+          ErrorCode.CURSOR_EXPIRED,
+          "cursor is from another site, which may have sorted the keys by other values; start again without a cursor");
+    }
     tracksTerms = true;
     baselines = cursorBaselines;
     isExact = baselines != null || current.isEmpty();
@@ -166,12 +174,15 @@ final class PageRead {
         });
   }
 
+  private int getSite() {
+    return siteClient.environment().address().site();
+  }
+
   private void verifyParts(List<Part<ReplicaReply.Page>> parts) {
-    int site = siteClient.environment().address().site();
     if (baselines != null && baselines.isPending()) {
-      baselines = GroupBaselines.fromParts(parts, site);
+      baselines = GroupBaselines.fromParts(parts, getSite());
     }
-    if (baselines != null && baselines.digest() != GroupBaselines.computeDigest(parts, site)) {
+    if (baselines != null && baselines.digest() != GroupBaselines.computeDigest(parts)) {
       replaceBaselines();
     } else {
       mergeParts(parts);

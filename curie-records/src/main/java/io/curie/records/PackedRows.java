@@ -1,0 +1,182 @@
+package io.curie.records;
+
+import static io.curie.storage.StoreKeys.concatenate;
+import static io.curie.storage.StoreKeys.isBelow;
+
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import io.curie.storage.KeyRange;
+import io.curie.storage.Store;
+import io.curie.storage.StoreCursor;
+import io.curie.storage.StoreKeys;
+import io.curie.storage.StoreReader;
+import io.curie.storage.StoreTable;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Queue;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sorted rows of a {@link TermSegment}, in blocks that take one write to {@link
+ * StoreTable#STREAMS} each. Each key starts with an index fingerprint, and a block has only one.
+ *
+ * <pre>
+ * block = prefix last key : list(bytes(key) bytes(value)) bytes(last value)
+ * </pre>
+ */
+record PackedRows(byte[] prefix) {
+  private static final int BLOCK_BYTES = 4 << 10;
+
+  record Row(byte[] key, byte[] value) {
+    int getSizeBytes() {
+      return key.length + value.length;
+    }
+  }
+
+  /** Reads rows in ascending order. */
+  final class Cursor implements AutoCloseable {
+    private final StoreCursor blocks;
+    private final Queue<Row> rows = new ArrayDeque<>();
+    private boolean hasBlocks = true;
+
+    private Cursor(StoreCursor blocks) {
+      this.blocks = blocks;
+    }
+
+    /** Returns the first remaining row whose key is at least {@code key}, or null if none is. */
+    @Nullable Row skipTo(byte[] key) {
+      while (hasBlocks && (rows.isEmpty() || isBelow(rows.element().key(), key))) {
+        if (rows.poll() == null) {
+          hasBlocks = blocks.next();
+          rows.addAll(hasBlocks ? decodeBlock(blocks) : List.of());
+        }
+      }
+      return rows.peek();
+    }
+
+    @Override
+    public void close() {
+      blocks.close();
+    }
+  }
+
+  Cursor openCursor(StoreReader store, byte[] from) {
+    return new Cursor(openBlocks(store, from));
+  }
+
+  /** Writes ascending {@code rows}, whose range must not overlap that of a stored block. */
+  void putRows(Store store, List<Row> rows) {
+    int start = 0;
+    int blockBytes = 0;
+    for (int end = 1; end <= rows.size(); end++) {
+      Row last = rows.get(end - 1);
+      blockBytes += last.getSizeBytes();
+      if (end == rows.size()
+          || blockBytes >= BLOCK_BYTES
+          || !Arrays.equals(last.key(), 0, Long.BYTES, rows.get(end).key(), 0, Long.BYTES)) {
+        putBlock(store, rows.subList(start, end));
+        start = end;
+        blockBytes = 0;
+      }
+    }
+  }
+
+  /** Writes {@code rows} as one block, which replaces any block with the same last key. */
+  void putBlock(Store store, List<Row> rows) {
+    var value =
+        new ByteWriter()
+            .writeList(
+                rows.subList(0, rows.size() - 1),
+                (row, writer) -> writer.writeBytes(row.key()).writeBytes(row.value()))
+            .writeBytes(rows.getLast().value());
+    store.put(StoreTable.STREAMS, concatenate(prefix, rows.getLast().key()), value.toByteArray());
+  }
+
+  void deleteBlock(Store store, byte[] lastKey) {
+    store.delete(StoreTable.STREAMS, concatenate(prefix, lastKey));
+  }
+
+  /** Rewrites each block that has any of {@code keys} once. */
+  void deleteRows(Store store, NavigableSet<byte[]> keys) {
+    byte[] nextKey = keys.isEmpty() ? null : keys.first();
+    while (nextKey != null) {
+      List<Row> rows = readBlock(store, nextKey);
+      if (rows.isEmpty()) {
+        return;
+      }
+      byte[] lastKey = rows.getLast().key();
+      if (rows.removeIf(row -> keys.contains(row.key()))) {
+        deleteBlock(store, lastKey);
+        putRows(store, rows);
+      }
+      nextKey = keys.higher(lastKey);
+    }
+  }
+
+  /** Deletes the blocks one by one, which reads them, but leaves no range tombstone. */
+  void deleteBlocks(Store store) {
+    List<byte[]> blockKeys = new ArrayList<>();
+    try (StoreCursor blocks = store.openPrefixCursor(StoreTable.STREAMS, prefix)) {
+      while (blocks.next()) {
+        blockKeys.add(blocks.getKey());
+      }
+    }
+    blockKeys.forEach(key -> store.delete(StoreTable.STREAMS, key));
+  }
+
+  /**
+   * Visits the rows in [{@code from}, {@code toExclusive}) while {@code visitor} returns true.
+   * Returns false if it has not.
+   */
+  boolean visitRows(
+      StoreReader store, byte[] from, byte[] toExclusive, boolean reverse, Predicate<Row> visitor) {
+    // Blocks are stored by their last keys, so only the block at toExclusive lies outside `range`.
+    var range = new KeyRange(concatenate(prefix, from), concatenate(prefix, toExclusive));
+    Predicate<List<Row>> visitBlock =
+        rows ->
+            (reverse ? rows.reversed() : rows)
+                .stream()
+                    .filter(row -> !isBelow(row.key(), from) && isBelow(row.key(), toExclusive))
+                    .allMatch(visitor);
+    List<Row> endRows = readBlock(store, toExclusive);
+    if (reverse && !visitBlock.test(endRows)) {
+      return false;
+    }
+    if (endRows.isEmpty() || isBelow(from, endRows.getFirst().key())) {
+      try (StoreCursor blocks = range.openCursor(store, StoreTable.STREAMS, reverse)) {
+        while (blocks.next()) {
+          if (!visitBlock.test(decodeBlock(blocks))) {
+            return false;
+          }
+        }
+      }
+    }
+    return reverse || visitBlock.test(endRows);
+  }
+
+  /** Returns the rows of the first block that ends at or after {@code key}, or none. */
+  private List<Row> readBlock(StoreReader store, byte[] key) {
+    try (StoreCursor blocks = openBlocks(store, key)) {
+      return blocks.next() ? decodeBlock(blocks) : new ArrayList<>();
+    }
+  }
+
+  private StoreCursor openBlocks(StoreReader store, byte[] from) {
+    return new KeyRange(concatenate(prefix, from), StoreKeys.getPrefixEnd(prefix))
+        .openCursor(store, StoreTable.STREAMS, /* reverse= */ false);
+  }
+
+  private List<Row> decodeBlock(StoreCursor block) {
+    var reader = new ByteReader(block.getValue());
+    List<Row> rows =
+        new ArrayList<>(reader.readList(input -> new Row(input.readBytes(), input.readBytes())));
+    byte[] blockKey = block.getKey();
+    byte[] lastKey = Arrays.copyOfRange(blockKey, prefix.length, blockKey.length);
+    rows.add(new Row(lastKey, reader.readBytes()));
+    return rows;
+  }
+}
