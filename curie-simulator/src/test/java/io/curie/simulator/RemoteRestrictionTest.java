@@ -3,11 +3,14 @@ package io.curie.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.control.coordinator.CoordinatorMessage.Announcement;
+import io.curie.protocol.AdminOperation;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
+import io.curie.protocol.Value;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,6 +96,40 @@ final class RemoteRestrictionTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recreatedTableRequiresAContextWhereItsRecordsShow(boolean isRetry) {
+    script = new ScriptedCluster(1, 3, ScriptedCluster.SMALL_BOUNDS);
+    script.isolate(2);
+    for (int round = 0; round < 5; round++) {
+      String table = "table" + round;
+      script.call(0, new Request.PutTable(table, false));
+      script.runSeconds(10 + 0.2 * round);
+      assertThat(
+              script.call(
+                  0,
+                  new Request.Admin(AdminOperation.TABLE_DROP, Value.from(Map.of("table", table)))))
+          .isInstanceOf(Response.Admin.class);
+      if (isRetry) {
+        script.cluster.submit(0, new Request.PutTable(table, null), _ -> {});
+        script.runSeconds(0.1);
+      }
+      assertThat(script.call(0, new Request.PutTable(table, null))).isEqualTo(new Response.Done());
+      script.call(0, createWrite(table, "positive"));
+      awaitRecord(script.cluster.getNodes(1).getFirst(), table);
+
+      script.cluster.getNodes(1).forEach(node -> assertRequiresContext(node, table));
+    }
+  }
+
+  private void awaitRecord(SimulatedNode node, String table) {
+    var get = new Request.Get(table, "case", null);
+    for (int attempt = 0; !(script.cluster.call(node, get) instanceof Response.Found); attempt++) {
+      assertThat(attempt).isLessThan(2000);
+      script.runSeconds(0.01);
+    }
+  }
+
   private void verifyGatewayWithoutAnnouncements(int node) {
     SimulatedNode gateway = script.cluster.getNodes(1).get(node);
     for (int round = 0; round < 5; round++) {
@@ -109,17 +146,11 @@ final class RemoteRestrictionTest {
           .addFault(
               new SimulatedNetwork.LinkFault(
                   (_, to) -> gateway.hasAddress(to), Announcement.class, 1, 0, 0, 0));
-      SimulatedNode other = script.cluster.getNodes(1).get((node + 1) % 3);
-      var get = new Request.Get(table, "case", null);
-      for (int attempt = 0;
-          !(script.cluster.call(other, get) instanceof Response.Found);
-          attempt++) {
-        assertThat(attempt).isLessThan(2000);
-        script.runSeconds(0.01);
-      }
+      awaitRecord(script.cluster.getNodes(1).get((node + 1) % 3), table);
       script.runSeconds(0.2);
 
-      assertThat(script.cluster.call(gateway, get)).isInstanceOf(Response.Found.class);
+      assertThat(script.cluster.call(gateway, new Request.Get(table, "case", null)))
+          .isInstanceOf(Response.Found.class);
       assertRequiresContext(gateway, table);
       script.heal();
     }

@@ -80,7 +80,8 @@ public final class CatalogService {
     boolean isDefault = request.requireContext() == null;
     Catalog.Table existing = catalog.findTable(table.name());
     if (existing != null && (isDefault || (existing.equals(table) && !table.requiresContext()))) {
-      syncAndRespond(callback);
+      // An earlier attempt may just have recreated the table.
+      syncAndRespond(existing.requiresContext() && catalogs.hasRecentChange(), callback);
     } else if (catalog.getDroppedTables().contains(table.name())) {
       new TableRecreation(
               this,
@@ -209,11 +210,9 @@ public final class CatalogService {
   }
 
   /** A restriction also waits until other sites cannot show later writes with an earlier copy. */
-  private void applyChanges(
+  void applyChanges(
       List<CatalogChange> changes, boolean isRestriction, Consumer<Response> callback) {
-    boolean restrictsOtherSites =
-        isRestriction && siteClient.environment().cluster().sites().size() > 1;
-    writer.writeChanges(changes, () -> syncAndRespond(restrictsOtherSites, callback), callback);
+    writer.writeChanges(changes, () -> syncAndRespond(isRestriction, callback), callback);
   }
 
   /** Applies the {@code changes} of an administrative operation that returns {@code result}. */
@@ -241,10 +240,12 @@ public final class CatalogService {
   }
 
   private void syncAndRespond(Consumer<Response> callback) {
-    syncAndRespond(/* restrictsOtherSites= */ false, callback);
+    syncAndRespond(/* isRestriction= */ false, callback);
   }
 
-  private void syncAndRespond(boolean restrictsOtherSites, Consumer<Response> callback) {
+  private void syncAndRespond(boolean isRestriction, Consumer<Response> callback) {
+    boolean restrictsOtherSites =
+        isRestriction && siteClient.environment().cluster().sites().size() > 1;
     syncAllShards(
         /* awaitsBuild= */ true,
         (_, isComplete) -> publishCatalog(isComplete && !restrictsOtherSites, callback));

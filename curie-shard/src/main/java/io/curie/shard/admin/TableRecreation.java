@@ -40,7 +40,8 @@ record TableRecreation(
         catalog -> {
           if (catalog.getDroppedTables().contains(table.name())
               && keys.containsAll(catalog.listDroppedKeys(table.name()))) {
-            catalogService.applyChanges(listChanges(catalog, contexts, isUnused), callback);
+            catalogService.applyChanges(
+                listChanges(catalog, contexts, isUnused), table.requiresContext(), callback);
           } else {
             restart.accept(catalog);
           }

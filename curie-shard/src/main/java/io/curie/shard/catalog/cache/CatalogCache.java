@@ -70,6 +70,7 @@ public final class CatalogCache {
   private long checkedVersion;
 
   private boolean isReadingQuorum;
+  private long changeExpiryNanos;
 
   /** The time from which the next read of the system table is overdue. */
   private long overdueNanos = Long.MIN_VALUE;
@@ -102,6 +103,7 @@ public final class CatalogCache {
             : decode(new ByteReader(bytes));
     catalog = new Catalog(stored.definitions());
     checkedVersion = stored.version();
+    changeExpiryNanos = siteClient.getDeadlineNanos(MAX_AGE);
     indexBuilder.setDefinitions(catalog);
   }
 
@@ -135,6 +137,11 @@ public final class CatalogCache {
   /** Returns whether no refresh has succeeded for {@link #MAX_AGE}. */
   public boolean hasExpired() {
     return siteClient.hasPassed(expiryNanos);
+  }
+
+  /** Returns whether the copy may have a change that is younger than {@link #MAX_AGE}. */
+  public boolean hasRecentChange() {
+    return !siteClient.hasPassed(changeExpiryNanos);
   }
 
   private boolean isQuorumReadDue() {
@@ -289,6 +296,7 @@ public final class CatalogCache {
   private void install(CatalogCopy copy) {
     stored = copy;
     isDurable = false;
+    changeExpiryNanos = siteClient.getDeadlineNanos(MAX_AGE);
     catalog = new Catalog(copy.definitions());
     var encoded = new ByteWriter().writeByte(FORMAT).writeVarLong(copy.version());
     copy.definitions().encode(encoded);
