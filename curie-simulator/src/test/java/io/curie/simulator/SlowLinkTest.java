@@ -12,6 +12,8 @@ import io.curie.runtime.Message;
 import io.curie.runtime.Tuning;
 import io.curie.simulator.SimulatedNetwork.LinkFault;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -81,6 +83,36 @@ final class SlowLinkTest {
 
     assertThat(sites.awaitConvergence()).hasSize(100);
     assertThat(sentBytes).isBetween(800_000L, 880_000L);
+  }
+
+  @Test
+  void statusThatWasQueuedAtTheCutRepeatsNoDelta() {
+    startSites(1, Tuning.DEFAULT);
+    SimulatedNetwork network = sites.cluster.getNetwork();
+    List<Runnable> statusSenders = new ArrayList<>();
+    Runnable removeObserver =
+        network.addObserver(
+            (from, to, message) -> {
+              if (from.site() == 1 && to.site() == 0 && message instanceof StreamMessage.Status) {
+                statusSenders.add(() -> network.send(from, to, message));
+              }
+            });
+    sites.runSeconds(1);
+    removeObserver.run();
+    writeInSplit(1, 100_000);
+    network.limitBandwidth(1);
+    sentBytes = 0;
+
+    sites.heal();
+    // Streams resume only after the coordinators have reconnected.
+    loseMessages(StreamMessage.Status.class, 1);
+    sites.runSeconds(1);
+    sites.heal();
+    statusSenders.getLast().run();
+
+    sites.runSeconds(5);
+    assertThat(sites.get(1, "case-0")).isNotNull();
+    assertThat(sentBytes).isBetween(200_000L, 220_000L);
   }
 
   @Test

@@ -34,6 +34,12 @@ final class StreamSender {
     /** The start of a run that the limit has refused, which is not read again until it has room. */
     long refusedSequence;
 
+    /**
+     * The receiver has almost certainly dropped such a subscription, but a status that was queued
+     * at the cut still names it. Deltas sent for it would be sent again for the next generation.
+     */
+    boolean predatesCut;
+
     Subscription(long generation, SendWindow.Flow window) {
       this.generation = generation;
       this.window = window;
@@ -92,7 +98,9 @@ final class StreamSender {
 
   /** Sends each subscription its next deltas, if {@code sealedEpochs} is news to the receiver. */
   void sendBatches(VersionVector sealedEpochs) {
-    if (link.isUsable()) {
+    if (link.isDisconnected()) {
+      subscriptions.values().forEach(subscription -> subscription.predatesCut = true);
+    } else if (link.isUsable()) {
       subscriptions.forEach(
           (actor, subscription) -> sendBatches(actor, subscription, sealedEpochs.get(actor)));
     }
@@ -108,7 +116,8 @@ final class StreamSender {
   }
 
   private void sendBatches(int actor, Subscription subscription, long sealedEpoch) {
-    if (sealedEpoch <= subscription.sentEpoch) {
+    if (sealedEpoch <= subscription.sentEpoch
+        || (subscription.predatesCut && link.isReconnecting())) {
       return;
     }
     subscription.sentEpoch = sealedEpoch;

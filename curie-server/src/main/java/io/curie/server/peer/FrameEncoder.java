@@ -25,7 +25,13 @@ final class FrameEncoder implements AutoCloseable {
   /** Smaller frames, mostly heartbeats and acknowledgments, are not worth a call to zstd. */
   private static final int MIN_COMPRESSED_BYTES = 512;
 
-  private static final int ZSTD_LEVEL = 1;
+  /** Level 1 misses most repetitions between the statuses of hundreds of partitions. */
+  private static final int ZSTD_LEVEL = 3;
+
+  // Each connection has its own tables, which would take 768 KiB by default.
+  private static final int ZSTD_HASH_LOG = 14;
+  private static final int ZSTD_CHAIN_LOG = 13;
+
   private static final int ZSTD_STREAM_HEADER_BYTES = 32;
 
   private final ByteBufAllocator allocator;
@@ -48,7 +54,12 @@ final class FrameEncoder implements AutoCloseable {
           .writeBytes(payload, 0, length);
     }
     if (compressor == null) {
-      compressor = new ZstdCompressCtx().setLevel(ZSTD_LEVEL).setWindowLog(ZSTD_WINDOW_LOG);
+      compressor =
+          new ZstdCompressCtx()
+              .setLevel(ZSTD_LEVEL)
+              .setWindowLog(ZSTD_WINDOW_LOG)
+              .setHashLog(ZSTD_HASH_LOG)
+              .setChainLog(ZSTD_CHAIN_LOG);
     }
     int capacity = (int) Zstd.compressBound(length) + ZSTD_STREAM_HEADER_BYTES;
     ByteBuf frame = allocator.directBuffer(HEADER_BYTES + capacity);
