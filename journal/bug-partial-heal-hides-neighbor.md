@@ -9,6 +9,9 @@
   summaries after 0.6 s of silence instead of 2.
 - **Not chosen:** forwarding only the rows needs its own comparison of branches. A permanent relay would send all of the source's writes twice over one link, and hide the cut.
 - **Cost:** the working link carries both catch-ups, so the first site's heal takes up to twice as long. Meanwhile the cut link is shown as `up` and relayed. Two peer messages have a new field.
-- **Still open:** a relay has one hop. A site that reaches neither the source nor one of its receivers still transfers after its neighbor.
-  Longer routes would also need a lockstep that passes from neighbor to neighbor; neither was built. `PartialHealTest.lastSiteOfAChainSeesItsNeighbor` is expected to fail.
+- **Chains:** a relay first had one hop, so the last of four sites in a chain still transferred after its neighbor. A shard now inserts its own relay into the route of a ping
+  that it forwards, and a site in the middle reports the slower of its own and its other neighbor's rounds. On real processes, the longest of 286 delays in such a chain was 2.0 s.
+  The first link carries every site's catch-up, and all wait for the last site.
+- **Competing offers:** the first attempt at chains failed, because the source chose a relay that no longer reached the last site. A site now offers only the sites
+  that it hears. A chosen relay also stays while it is offered, since a later offer may depend on the chooser; no test shows that race.
 - **Tests:** `PartialHealTest`, `HealingTest.connectedSitesSeeEachOtherInAPartialHeal`.

@@ -7,6 +7,7 @@ import io.curie.runtime.Message;
 import io.curie.runtime.Network;
 import io.curie.shard.RelayMessage.Probe;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -171,7 +172,14 @@ final class RelayNetwork implements Network {
       return;
     }
     if (index < route.size() - 1) {
-      host.network().send(route.get(index + 1), message);
+      List<Address> extended =
+          message.content() instanceof Probe probe && !probe.isReply()
+              ? extendRoute(route, index)
+              : route;
+      host.network()
+          .send(
+              extended.get(index + 1),
+              new RelayMessage(extended, message.processId(), message.content()));
       return;
     }
     Address source = route.getFirst();
@@ -257,7 +265,7 @@ final class RelayNetwork implements Network {
     if (pingCount >= MAX_SILENT_TICK_COUNT) {
       peer.directProcessId = null;
     }
-    Integer relaySite = relaySites.get().get(peer.address.site());
+    Integer relaySite = findRelaySite(peer.address.site());
     if (peer.route != null
         && isPermitted(peer.route, relaySite)
         && peer.unansweredRoutePingCount++ < MAX_SILENT_TICK_COUNT) {
@@ -268,12 +276,11 @@ final class RelayNetwork implements Network {
       return;
     }
     peer.route = null;
-    // While a site is being added, only the restarted nodes know it.
-    if (relaySite != null && relaySite < host.cluster().sites().size()) {
+    if (relaySite != null) {
       List<Integer> nodeIds = nodeIdsBySite.apply(relaySite);
       int node = nodeIds.get(Math.floorMod(address.node() + pingCount, nodeIds.size()));
-      sendOnRoute(
-          List.of(address, new Address(relaySite, node, address.shard()), peer.address), ping);
+      var relay = new Address(relaySite, node, address.shard());
+      sendOnRoute(extendRoute(List.of(address, relay, peer.address), 0), ping);
     }
     if (pingCount >= MAX_SILENT_TICK_COUNT
         && (peer.attemptCount < QUICK_ATTEMPT_COUNT || pingCount % QUICK_ATTEMPT_COUNT == 0)) {
@@ -289,11 +296,42 @@ final class RelayNetwork implements Network {
     }
   }
 
+  private @Nullable Integer findRelaySite(int site) {
+    Integer relaySite = relaySites.get().get(site);
+    // While a site is being added, only the restarted nodes know it.
+    return relaySite != null && relaySite < host.cluster().sites().size() ? relaySite : null;
+  }
+
+  /**
+   * Inserts a relay after {@code index}, the position of this shard, if {@code route} passes
+   * through a third site and its next link needs a relay too. No site is inserted twice, so no
+   * route loops.
+   */
+  private List<Address> extendRoute(List<Address> route, int index) {
+    Address next = route.get(index + 1);
+    Integer relaySite = findRelaySite(next.site());
+    Peer peer = peers.get(next);
+    List<Integer> sites = listSites(route);
+    if (relaySite == null
+        || sites.size() <= 2
+        || sites.contains(relaySite)
+        || (peer != null && peer.route == null && peer.silentTickCount < MAX_SILENT_TICK_COUNT)) {
+      return route;
+    }
+    List<Integer> nodeIds = nodeIdsBySite.apply(relaySite);
+    int node = nodeIds.get(host.random().nextInt(nodeIds.size()));
+    List<Address> extended = new ArrayList<>(route);
+    extended.add(index + 1, new Address(relaySite, node, address.shard()));
+    return extendRoute(extended, index);
+  }
+
   private static boolean isPermitted(List<Address> route, @Nullable Integer relaySite) {
-    Integer site = route.get(1).site();
-    return site == route.getFirst().site()
-        || site == route.getLast().site()
-        || site.equals(relaySite);
+    List<Integer> sites = listSites(route);
+    return sites.size() <= 2 || (relaySite != null && sites.contains(relaySite));
+  }
+
+  private static List<Integer> listSites(List<Address> route) {
+    return route.stream().map(Address::site).distinct().toList();
   }
 
   /** Successive values of {@code attempt} enumerate all routes with at most one relay per site. */

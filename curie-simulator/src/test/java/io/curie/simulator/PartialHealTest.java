@@ -13,7 +13,6 @@ import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sites 0 and 1 are on one side of a split, and only site 0 regains its link to site 2. */
 final class PartialHealTest {
@@ -79,7 +78,6 @@ final class PartialHealTest {
 
   /** The only links are those from site 2 to 3, 3 to 0 and 0 to 1, in both directions. */
   @Test
-  @ExpectedToFail("a relay has one hop, so site 1 starts its transfer after site 0's admission")
   void lastSiteOfAChainSeesItsNeighbor() {
     sites = new ScriptedCluster(1, 4, TUNING);
     writeInSplit();
@@ -88,6 +86,32 @@ final class PartialHealTest {
     new RowObserver(sites, 0).awaitAdmission();
 
     verifyVisibility(3);
+  }
+
+  /** The link to the site at {@code slowIndex} of the chain delays its rows. */
+  @ParameterizedTest(name = "seed={0} siteCount={1} slowIndex={2}")
+  @CsvSource({"1, 4, 3", "2, 4, 1", "3, 5, 4"})
+  void allNeighborsInAChainSeeEachOther(int seed, int siteCount, int slowIndex) {
+    sites = new ScriptedCluster(seed, siteCount, TUNING);
+    writeInSplit();
+    List<Integer> chain = List.of(2, 3, 0, 1, 4).subList(0, siteCount);
+    healExcept((from, to) -> Math.abs(chain.indexOf(from) - chain.indexOf(to)) > 1);
+    Runnable reconnect =
+        sites.cluster.getNetwork().cut((from, to) -> (from.site() == 2) != (to.site() == 2));
+    sites.runSeconds(20);
+    sites
+        .cluster
+        .getNetwork()
+        .setExtraDelay(
+            (from, to) ->
+                from.site() == chain.get(slowIndex - 1) && to.site() == chain.get(slowIndex),
+            Duration.ofMillis(60));
+    reconnect.run();
+
+    verifyVisibility(40, chain.subList(1, siteCount));
+
+    assertThat(sites.get(chain.getLast(), "case-0")).isNotNull();
+    assertThat(sites.awaitConvergence()).hasSize(KEY_COUNT + (siteCount - 1) * probeCount);
   }
 
   private void writeInSplit() {
@@ -104,13 +128,24 @@ final class PartialHealTest {
   }
 
   private void verifyVisibility(int seconds) {
+    verifyVisibility(seconds, List.of(0, 1));
+  }
+
+  /** Verifies that adjacent sites of {@code chain} show each other's writes within a second. */
+  private void verifyVisibility(int seconds, List<Integer> chain) {
     for (int second = 0; second < seconds; second++) {
-      int index = probeCount++;
-      sites.update(0, "left-" + index, Update.builder().set("status", "open"));
-      sites.update(1, "right-" + index, Update.builder().set("status", "open"));
+      String prefix = "second-" + probeCount++ + "-from-";
+      chain.forEach(
+          site -> sites.update(site, prefix + site, Update.builder().set("status", "open")));
       sites.runSeconds(1);
-      assertThat(sites.get(1, "left-" + index)).as("left at second=%d", index).isNotNull();
-      assertThat(sites.get(0, "right-" + index)).as("right at second=%d", index).isNotNull();
+      for (int index = 1; index < chain.size(); index++) {
+        verifyRecord(chain.get(index), prefix + chain.get(index - 1));
+        verifyRecord(chain.get(index - 1), prefix + chain.get(index));
+      }
     }
+  }
+
+  private void verifyRecord(int site, String key) {
+    assertThat(sites.get(site, key)).as("key=%s in site=%d", key, site).isNotNull();
   }
 }

@@ -148,7 +148,16 @@ final class CatchUpPlanner {
     return relays.listRelayedSites(site);
   }
 
-  RoundStatus getRoundStatus() {
+  /** See {@link CatchUpRelays#selectRelaySites}. */
+  Map<Integer, Integer> selectRelaySites() {
+    return relays.selectRelaySites();
+  }
+
+  RoundStatus getRoundStatus(int recipientSite) {
+    return relays.addChainProgress(getRoundStatus(), recipientSite);
+  }
+
+  private RoundStatus getRoundStatus() {
     CatchUp catchUp = state.getEpoch().catchUp();
     if (catchUp == null || catchUp.isRestore()) {
       return request == null
@@ -210,9 +219,7 @@ final class CatchUpPlanner {
     if (state.getLayout().isOpen() && inSyncSites.isMeasuring(catchUp.sourceSite())) {
       return Step.WAIT;
     }
-    Map<Integer, RoundStatus> statuses = inSyncSites.getRoundStatuses();
-    relays.listStartingSites().forEach(site -> statuses.replace(site, new RoundStatus(0, 1, 0)));
-    return updateRounds(catchUp).chooseStep(statuses);
+    return updateRounds(catchUp).chooseStep(relays.getRoundStatuses());
   }
 
   private CatchUpRounds updateRounds(CatchUp catchUp) {

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,7 @@ final class CatchUpRelays {
   private final List<SiteLink> links;
   private final InSyncSites inSyncSites;
   private final Map<Ends, Relay> relays = new LinkedHashMap<>();
+  private final Map<Integer, Integer> relaySites = new TreeMap<>();
 
   CatchUpRelays(Clock clock, List<SiteLink> links, InSyncSites inSyncSites) {
     this.clock = clock;
@@ -67,13 +69,65 @@ final class CatchUpRelays {
   List<Integer> listRelayedSites(int site) {
     return relays.keySet().stream()
         .filter(ends -> ends.inSyncSite().getSite() == site || ends.source().getSite() == site)
-        .map(
-            ends -> (ends.source().getSite() == site ? ends.inSyncSite() : ends.source()).getSite())
+        .map(ends -> ends.source().getSite() == site ? ends.inSyncSite() : ends.source())
+        .filter(link -> link.findLiveUpdate() != null)
+        .map(SiteLink::getSite)
         .toList();
   }
 
+  /**
+   * Returns, by destination, the site that relays this one's messages. A relay stays selected while
+   * it offers that, because a later offer may come from a site that depends on this one.
+   */
+  Map<Integer, Integer> selectRelaySites() {
+    for (SiteLink destination : links) {
+      List<Integer> offeringSites =
+          links.stream()
+              .filter(link -> isRelaying(link, destination))
+              .map(SiteLink::getSite)
+              .toList();
+      if (offeringSites.isEmpty()) {
+        relaySites.remove(destination.getSite());
+      } else {
+        relaySites.merge(
+            destination.getSite(),
+            offeringSites.getLast(),
+            (selected, other) -> offeringSites.contains(selected) ? selected : other);
+      }
+    }
+    return new TreeMap<>(relaySites);
+  }
+
+  /** Returns the catch-up of each in-sync site, including one that is about to start. */
+  Map<Integer, RoundStatus> getRoundStatuses() {
+    Map<Integer, RoundStatus> statuses = inSyncSites.getRoundStatuses();
+    listStartingSites().forEach(site -> statuses.replace(site, new RoundStatus(0, 1, 0)));
+    return statuses;
+  }
+
+  /**
+   * Returns the status to report to {@code recipientSite}. If this site relays a source that it
+   * reaches through another relay, its two neighbors in that chain may have no link. Each is then
+   * told the other's progress as part of {@code localStatus}, so that the chain runs in lockstep.
+   */
+  RoundStatus addChainProgress(RoundStatus localStatus, int recipientSite) {
+    RoundStatus status = localStatus;
+    for (Ends ends : relays.keySet()) {
+      int downstreamSite = ends.inSyncSite().getSite();
+      for (SiteLink upstream : links) {
+        int upstreamSite = upstream.getSite();
+        if (isRelaying(upstream, ends.source())
+            && (recipientSite == upstreamSite) != (recipientSite == downstreamSite)) {
+          int otherSite = recipientSite == upstreamSite ? downstreamSite : upstreamSite;
+          status = status.combineWith(getRoundStatuses().getOrDefault(otherSite, RoundStatus.IDLE));
+        }
+      }
+    }
+    return status;
+  }
+
   /** Returns the in-sync sites that are expected to start a catch-up through this site. */
-  List<Integer> listStartingSites() {
+  private List<Integer> listStartingSites() {
     return relays.entrySet().stream()
         .filter(
             entry ->
@@ -99,6 +153,11 @@ final class CatchUpRelays {
                 other.actor() == peer.actor()
                     || (other.heardActors().contains(peer.actor())
                         && peer.heardActors().contains(other.actor())));
+  }
+
+  private static boolean isRelaying(SiteLink link, SiteLink source) {
+    PeerUpdate update = link.findLiveUpdate();
+    return update != null && update.catchUp().relayedSites().contains(source.getSite());
   }
 
   private static boolean isTransferring(SiteLink link) {

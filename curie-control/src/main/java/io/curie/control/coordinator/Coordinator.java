@@ -20,9 +20,7 @@ import io.curie.runtime.Environment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -347,19 +345,8 @@ public final class Coordinator {
             weights.listReducedWeights(),
             listSites(this::mayStartStreams),
             listSites(SiteLink::hasDiverged),
-            getRelaySites());
+            catchUpPlanner.selectRelaySites());
     nodes.listShards(layout).forEach(shard -> environment.network().send(shard, announcement));
-  }
-
-  private Map<Integer, Integer> getRelaySites() {
-    Map<Integer, Integer> relaySites = new TreeMap<>();
-    for (SiteLink link : links) {
-      PeerUpdate update = link.findLiveUpdate();
-      if (update != null) {
-        update.catchUp().relayedSites().forEach(site -> relaySites.put(site, link.getSite()));
-      }
-    }
-    return relaySites;
   }
 
   private boolean mayStartStreams(SiteLink link) {

@@ -61,7 +61,6 @@ final class PeerUpdateSender {
     Epoch epoch = state.getEpoch();
     SiteLayout layout = state.getLayout();
     Map<Integer, VersionVector> requests = exchange.planRequests();
-    RoundStatus rounds = catchUpPlanner.getRoundStatus();
 
     List<Integer> downNodeIds =
         nodes.listDownNodes(layout).stream()
@@ -88,7 +87,7 @@ final class PeerUpdateSender {
               new PeerUpdate.CatchUpState(
                   catchUpPlanner.getPinRequestId(site),
                   catchUpPlanner.getHeldPinId(site),
-                  rounds,
+                  catchUpPlanner.getRoundStatus(site),
                   admissibleEpochs,
                   pin,
                   pin == null ? TermHistory.EMPTY : state.getTerms(),
