@@ -24,7 +24,7 @@ final class ImportColumns {
       names = "--generate-keys",
       paramLabel = "PREFIX",
       description =
-          "Give the rows the keys PREFIX1, PREFIX2, and so on. Each file needs its own prefix.")
+          "Give the rows the keys PREFIX1, PREFIX2, and so on. Each file needs its own prefix, which must not end with a digit.")
   private @Nullable String keyPrefix;
 
   @Option(

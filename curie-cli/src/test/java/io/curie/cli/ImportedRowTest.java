@@ -36,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A row applies whole or not at all, and changes only its own fields. */
 @Timeout(300)
@@ -291,34 +292,30 @@ final class ImportedRowTest extends TransferFixture {
             + Files.writeString(directory.resolve("ambiguous.csv"), "key,age,room\nk,999,999");
 
     execute(command + " --missing age=99,999").assertFailure(2, "one column or for all");
+    execute(command + " --generate-keys week1").assertFailure(2, "write week1-");
     execute(command + " --missing NA,age=99,age=999").assertSuccess();
 
     assertThat(readRecord("ambiguous", "k").fields()).containsOnlyKeys(FieldPath.of("room"));
   }
 
   @Test
-  void keyPrefixIsRefusedOnlyIfItsKeysBelongToAnother() throws IOException {
+  void keyPrefixThatEndsWithADigitWritesNothing() throws IOException {
     createTable("weeks");
-    Path shortFile = Files.writeString(directory.resolve("short.jsonl"), "{\"n\": 1}\n".repeat(3));
-    Path longFile = Files.writeString(directory.resolve("long.jsonl"), "{\"n\": 2}\n".repeat(12));
-    String command = "import weeks %s --overwrite --generate-keys week%d";
+    Path file = Files.writeString(directory.resolve("week.jsonl"), "{\"n\": 1}\n".repeat(312));
+    String command = "import weeks " + file + " --generate-keys week";
+    execute(command).assertSuccess();
+    List.of("week110", "week311").forEach(client.getTable("weeks")::forceDelete);
+    Map<String, RecordContent> expected = readTable("weeks");
+    assertThat(expected).containsKeys("week111", "week211", "week312");
+    Files.writeString(file, "{\"n\": 2}\n".repeat(12));
 
-    execute(command.formatted(longFile, 1)).assertSuccess();
-    execute(command.formatted(longFile, 1)).assertSuccess();
-    execute(command.formatted(shortFile, 12)).assertSuccess();
-    execute(command.formatted(shortFile, 11)).assertFailure(2, "week111");
-    execute(command.formatted(shortFile, 21)).assertSuccess();
-    execute(command.formatted(longFile, 2)).assertFailure(2, "week211");
-    execute(command.formatted(shortFile, 2)).assertSuccess();
-    execute(command.formatted(longFile, 2)).assertFailure(2, "line 11: the key has a different");
-    client.getTable("weeks").forceDelete("week110");
-    execute(command.formatted(shortFile, 11)).assertFailure(2, "another prefix");
-    execute(command.formatted(shortFile, 31)).assertSuccess();
-    client.getTable("weeks").forceDelete("week311");
-    execute(command.formatted(longFile, 3)).assertFailure(2, "week312");
+    for (int number : List.of(0, 1, 2, 3, 11, 12, 21, 31)) {
+      for (String option : List.of("", " --overwrite", " --replace", " --dry-run")) {
+        execute(command + number + option).assertFailure(2, "key week" + number + "1");
+      }
+    }
 
-    assertThat(readRecord("weeks", "week111")).isEqualTo(readRecord("weeks", "week11"));
-    assertThat(readRecord("weeks", "week211")).isEqualTo(readRecord("weeks", "week121"));
+    assertThat(readTable("weeks")).isEqualTo(expected);
   }
 
   @Test
@@ -326,17 +323,28 @@ final class ImportedRowTest extends TransferFixture {
     createTable("grown-weeks");
     Path file = Files.writeString(directory.resolve("weeks.jsonl"), "{\"n\": 1}\n".repeat(3));
     String command = "import grown-weeks " + file + " --overwrite --generate-keys ";
-    List.of("week", "week1", "week11").forEach(prefix -> execute(command + prefix).assertSuccess());
-    RecordContent original = readRecord("grown-weeks", "week1");
-    Files.writeString(file, "{\"n\": 2}\n".repeat(12));
+    List<String> prefixes = List.of("week", "week-", "week1-", "week11-", "week1-1-");
+    prefixes.forEach(prefix -> execute(command + prefix).assertSuccess());
+    Files.writeString(file, "{\"n\": 2}\n".repeat(112));
 
-    execute(command + "week").assertFailure(2, "another prefix");
-    execute(command + "week1").assertFailure(2, "another prefix");
-    assertThat(readRecord("grown-weeks", "week11")).isEqualTo(original);
-    assertThat(readRecord("grown-weeks", "week111")).isEqualTo(original);
+    for (String prefix : prefixes) {
+      Map<String, RecordContent> otherRecords = readTable("grown-weeks");
+      IntStream.rangeClosed(1, 3).forEach(number -> otherRecords.remove(prefix + number));
+      assertThat(execute(command + prefix).getLines())
+          .containsExactly("109 created, 3 updated, 0 unchanged, 0 rejected");
+      assertThat(readTable("grown-weeks")).containsAllEntriesOf(otherRecords);
+    }
+  }
 
-    execute(command.replace(".jsonl", ".jsonl.rejected.jsonl") + "week1-").assertSuccess();
-    assertThat(readRecord("grown-weeks", "week11")).isNotEqualTo(original);
+  @Test
+  void rejectedRowKeepsTheKeyOfAPrefixThatEndsWithADigit() throws IOException {
+    createTable("old-weeks");
+    Path file =
+        Files.writeString(directory.resolve("old-weeks.csv"), "_error,_key,n\nline 3,week12,2\n");
+
+    execute("import old-weeks " + file + " --generate-keys week1-").assertSuccess();
+
+    assertThat(readTable("old-weeks")).containsOnlyKeys("week12");
   }
 
   @Test
@@ -519,6 +527,26 @@ final class ImportedRowTest extends TransferFixture {
     assertThat(execute("get twice k").parseJson().path("fields")).hasToString("{\"n\":3}");
     assertThat(execute("get twice edited").parseJson().path("fields"))
         .hasToString("{\"own\":7,\"shared\":6}");
+  }
+
+  @Test
+  @ExpectedToFail("a row with the counter's number leaves increments that add to the other import")
+  void importInTwoSitesSetsCounterThatOneHasIncremented() throws IOException {
+    Path file = Files.writeString(directory.resolve("split.csv"), "key,n:counter\nk,3\nnew,3\n");
+    execute("table create split").assertSuccess();
+    execute("verify --wait 60").assertSuccess();
+    execute("dev cut 0").assertSuccess();
+    try {
+      execute("update split k --increment n=3").assertSuccess();
+      for (int site = 0; site < 2; site++) {
+        execute("import split " + file + " --site " + site).assertSuccess();
+      }
+    } finally {
+      execute("dev heal").assertSuccess();
+    }
+    execute("verify --scan split --wait 60").assertSuccess();
+    assertThat(execute("get split new").parseJson().path("fields")).hasToString("{\"n\":3}");
+    assertThat(execute("get split k").parseJson().path("fields")).hasToString("{\"n\":3}");
   }
 
   private Path exportIncrement(String field, int site) throws IOException {

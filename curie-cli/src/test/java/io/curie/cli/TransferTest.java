@@ -50,7 +50,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs import, export and table restores against two sites. */
 @Timeout(300)
@@ -100,62 +99,57 @@ final class TransferTest extends TransferFixture {
   }
 
   @Test
-  @ExpectedToFail("the check for a longer key prefix covers only a pipe's first 999 rows")
   void pipeChangesNoRecordOfALongerKeyPrefix() throws IOException {
     execute("table create piped-labs").assertSuccess();
     Path file = Files.writeString(directory.resolve("lab100.jsonl"), "{\"n\": 1}\n");
-    execute("import piped-labs " + file + " --generate-keys lab100").assertSuccess();
+    String command = "import piped-labs " + file + " --generate-keys lab100";
+    execute(command).assertFailure(2, "write lab100-");
+    assertThat(readTable("piped-labs")).isEmpty();
+    execute(command + "-").assertSuccess();
     InputStream standardInput = System.in;
     System.setIn(new ByteArrayInputStream("{\"n\": 2}\n".repeat(1001).getBytes(UTF_8)));
     try {
-      execute(
-          "import piped-labs - --format jsonl --overwrite --generate-keys lab --rejects "
-              + directory.resolve("lab.rejected"));
+      CommandResult result =
+          execute(
+              "import piped-labs - --format jsonl --overwrite --generate-keys lab --rejects "
+                  + directory.resolve("lab.rejected"));
+      assertThat(result.getLines())
+          .containsExactly("1001 created, 0 updated, 0 unchanged, 0 rejected");
     } finally {
       System.setIn(standardInput);
     }
 
-    assertThat(execute("get piped-labs lab1001").output()).contains("\"n\":1");
+    assertThat(execute("get piped-labs lab100-1").output()).contains("\"n\":1");
   }
 
   @Test
-  @ExpectedToFail("a prefix's row 20 hides the keys of a longer prefix that follow it")
   void fileThatGrowsBeyondRow20ChangesNoRecordOfAnotherPrefix() throws IOException {
     execute("table create grown-labs").assertSuccess();
     Path file = Files.writeString(directory.resolve("grown.jsonl"), "{\"n\": 1}\n".repeat(5));
     String command = "import grown-labs " + file + " --generate-keys lab";
-    execute(command + "2").assertSuccess();
+    execute(command + "2").assertFailure(2, "write lab2-");
+    execute(command + "2-").assertSuccess();
+    Map<String, RecordContent> expected = readTable("grown-labs");
     for (int rowCount : List.of(20, 25)) {
       Files.writeString(file, "{\"n\": 2}\n".repeat(rowCount));
-      execute(command + " --overwrite");
+      execute(command + " --overwrite").assertSuccess();
     }
 
-    assertThat(execute("get grown-labs lab21").output()).contains("\"n\":1");
+    assertThat(readTable("grown-labs")).hasSize(30).containsAllEntriesOf(expected);
   }
 
   @Test
-  @ExpectedToFail("an absent row 10 counts as the sign of another key prefix")
   void importFillsAnAbsentTenthRow() throws IOException {
     execute("table create corrected-labs --no-require-context").assertSuccess();
     Path file = Files.writeString(directory.resolve("corrected.jsonl"), "{\"n\": 1}\n".repeat(15));
     String command = "import corrected-labs " + file + " --generate-keys lab-";
     execute(command).assertSuccess();
+    Map<String, RecordContent> expected = readTable("corrected-labs");
     execute("delete corrected-labs lab-10").assertSuccess();
 
     execute(command).assertSuccess();
-  }
 
-  @Test
-  void grownFileIsRefusedBeforeItHidesAnotherKeyPrefix() throws IOException {
-    execute("table create labs").assertSuccess();
-    Path file = Files.writeString(directory.resolve("labs.jsonl"), "{\"n\": 1}\n".repeat(5));
-    String command = "import labs " + file + " --generate-keys lab";
-    execute(command).assertSuccess();
-    execute(command + "2").assertSuccess();
-    Files.writeString(file, "{\"n\": 1}\n".repeat(25));
-
-    execute(command).assertFailure(2, "another prefix");
-    execute("get labs lab20").assertFailure(3, "not_found");
+    assertThat(readTable("corrected-labs")).isEqualTo(expected);
   }
 
   @Test

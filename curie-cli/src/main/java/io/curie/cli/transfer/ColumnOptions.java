@@ -28,6 +28,13 @@ public record ColumnOptions(
     if (keyPrefix != null && !keyNames.isEmpty()) {
       throw new IllegalArgumentException("--key cannot be combined with --generate-keys");
     }
+    // A key's trailing digits are then exactly its row number, so no two prefixes share a key.
+    if (keyPrefix != null && keyPrefix.matches("(?s).*[0-9]")) {
+      throw new IllegalArgumentException(
+          ("--generate-keys %s ends with a digit, so another prefix can give its key %1$s1 too; write %1$s- for a new file or for rejected rows."
+                  + " That would duplicate rows that were already imported with %1$s; give such a file a column of their keys, and use --key")
+              .formatted(keyPrefix));
+    }
     if (firstYear != null && (firstYear < 1000 || firstYear > 9900)) {
       throw new IllegalArgumentException("--first-year must be 1000 to 9900, but is " + firstYear);
     }

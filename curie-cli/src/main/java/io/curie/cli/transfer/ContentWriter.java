@@ -124,7 +124,6 @@ public final class ContentWriter {
   private final Map<String, RecordContent> simulatedRecords = new ConcurrentHashMap<>();
 
   private Predicate<String> mayRepeat = _ -> true;
-  private @Nullable String changeError;
   private volatile boolean mayHaveWritten;
 
   public ContentWriter(CurieClient client, String table, WritePolicy policy, boolean isDryRun)
@@ -136,11 +135,6 @@ public final class ContentWriter {
     origin = Responses.fetchOrigin(client, table);
     // Otherwise the site checks the types, in the first update of a row.
     keepsTypes = isDryRun && Responses.checkTable(client, table).requireContext();
-  }
-
-  /** Rejects each row that would change an existing record. Call it before {@link #write}. */
-  void forbidChanges(String error) {
-    changeError = error;
   }
 
   /** Lets a dry run forget the other keys. Call it before {@link #write}. */
@@ -448,11 +442,6 @@ public final class ContentWriter {
       checkIsExportedRecord(task.record, plan, context);
     } catch (CurieException e) {
       task.reject(e.getMessage());
-      return;
-    }
-    // A resumed row only completes its own conflicts.
-    if (changeError != null && stored != null && !plan.steps().isEmpty() && !task.mayBeWritten) {
-      task.reject(changeError);
       return;
     }
     task.outcome = Outcome.of(plan.status());

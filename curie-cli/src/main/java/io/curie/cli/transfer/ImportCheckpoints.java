@@ -122,11 +122,6 @@ final class ImportCheckpoints {
     fetchCursor();
   }
 
-  /** Returns whether an earlier run may have sent rows. */
-  boolean isResumed() {
-    return start.lineNumber() > 0 || uncertainLineNumber > 0;
-  }
-
   Checkpoint getStart() {
     return start;
   }

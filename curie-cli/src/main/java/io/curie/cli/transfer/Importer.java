@@ -32,7 +32,6 @@ public final class Importer {
   private static final int MAX_BATCH_CHAR_COUNT = 1 << 20;
   private static final int MAX_PRINTED_ERROR_COUNT = 10;
   private static final int PARSER_COUNT = 4;
-  private static final int CHECKED_PIPE_ROW_COUNT = 999;
   private static final int MIN_ROW_BYTES = 16;
   private static final int MAX_FILTER_KEY_COUNT = 400_000_000;
 
@@ -83,10 +82,6 @@ public final class Importer {
       try (var rejects =
           new AppendFile(
               paths.rejects(), checkpoints.getStart().rejectsSize(), paths.isRejectsReserved())) {
-        String keyPrefix = options.columns().keyPrefix();
-        if (keyPrefix != null && !checkpoints.isResumed()) {
-          checkKeyPrefix(keyPrefix);
-        }
         var run = new Run(input, reader, rejects, checkpoints);
         if (options.isDryRun() && file != null && Files.isRegularFile(file)) {
           run.writer.setRepeatedKeys(findRepeatedKeys(file));
@@ -124,57 +119,16 @@ public final class Importer {
             Funnels.unencodedCharsFunnel(),
             Math.min(Files.size(file) / MIN_ROW_BYTES, MAX_FILTER_KEY_COUNT));
     Set<String> repeatedKeys = new HashSet<>();
-    forEachKey(
-        file,
-        key -> {
-          if (!seenKeys.put(key)) {
-            repeatedKeys.add(key);
-          }
-        });
-    return repeatedKeys;
-  }
-
-  /** Refuses to write to the records of another prefix. A pipe may have any number of rows. */
-  private void checkKeyPrefix(String prefix) throws IOException {
-    Path file = paths.input() != null && Files.isRegularFile(paths.input()) ? paths.input() : null;
-    Set<String> foreignKeys =
-        new GeneratedKeys(client, options.table(), prefix)
-            .findForeignKeys(file == null ? CHECKED_PIPE_ROW_COUNT : countLines(file));
-    Consumer<String> checkKey =
-        key -> {
-          if (foreignKeys.contains(key)) {
-            throw new IllegalArgumentException(
-                "--generate-keys %s gives the key %s, which the table may have from another prefix; write %1$s- for new records, or edit an export to change existing ones"
-                    .formatted(prefix, key));
-          }
-        };
-    if (file == null) {
-      foreignKeys.forEach(checkKey);
-    } else if (!foreignKeys.isEmpty()) {
-      forEachKey(file, checkKey);
-    }
-  }
-
-  private long countLines(Path file) throws IOException {
-    try (InputStream bytes = Files.newInputStream(file)) {
-      return new TextInput(bytes, options.encoding())
-          .getReader()
-          .lines()
-          .limit(GeneratedKeys.MAX_CHECKED_ROW_NUMBER)
-          .count();
-    }
-  }
-
-  private void forEachKey(Path file, Consumer<String> action) throws IOException {
     try (InputStream bytes = Files.newInputStream(file)) {
       RowReader reader = createReader(new TextInput(bytes, options.encoding()), _ -> {});
       for (Row.Unparsed row = reader.readRow(0); row != null; row = reader.readRow(0)) {
         KeyedContent record = row.parse().record();
-        if (record != null) {
-          action.accept(record.key());
+        if (record != null && !seenKeys.put(record.key())) {
+          repeatedKeys.add(record.key());
         }
       }
     }
+    return repeatedKeys;
   }
 
   /** One pass over the rows after a checkpoint. */
@@ -195,12 +149,6 @@ public final class Importer {
       this.rejects = rejects;
       this.checkpoints = checkpoints;
       writer = new ContentWriter(client, options.table(), options.policy(), options.isDryRun());
-      String keyPrefix = options.columns().keyPrefix();
-      if (keyPrefix != null && GeneratedKeys.endsWithDigit(keyPrefix)) {
-        writer.forbidChanges(
-            "the key has a different record, which may be from another prefix than %s; if it is this row's, import the rejected rows, which keep their keys, with --generate-keys %1$s-"
-                .formatted(keyPrefix));
-      }
       inputSize = paths.input() == null ? Double.NaN : Files.size(paths.input());
       for (Status status : Status.values()) {
         counts.put(status, checkpoints.getStart().counts().getOrDefault(status, 0L));
