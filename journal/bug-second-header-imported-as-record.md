@@ -5,5 +5,5 @@
 - **Cause:** A second header needed the first title and most others, spelled alike.
 - **Fix:** Titles are compared as field names, and the key's title suffices: in the key's column, or anywhere in a row without numbers and without a digit in that column.
   The first version skipped all rows with a digit, and a tester broke it with `Address 1`. The second required the key's title, and missed a renamed key.
-- **Cost:** A record with that title as such a cell is refused, unless the file has a column `_extra`. Rows are split more slowly; unmeasured.
+- **Cost:** A record with that title as such a cell is refused, unless the file has a column `_error` or `_extra`. Rows are split more slowly; unmeasured.
 - **Test:** `RowReaderTest.secondHeaderWithOtherColumnsEndsTheFile`.

@@ -1,17 +1,14 @@
 package io.curie.cli.transfer;
 
-import com.google.common.base.CharMatcher;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVParser;
@@ -25,8 +22,6 @@ final class CsvReader implements RowReader {
 
   /** The most cells beyond the header that an option can skip. */
   private static final int MAX_SURPLUS_CELL_COUNT = 1000;
-
-  private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
 
   private record SplitRow(
       long lineNumber, List<String> cells, String rawText, SummaryRows.@Nullable Kind summaryKind) {
@@ -43,8 +38,7 @@ final class CsvReader implements RowReader {
   private final int skippedLineCount;
   private final CSVParser parser;
   private final Iterator<CSVRecord> records;
-  private final List<String> normalizedTitles;
-  private final String firstTitle;
+  private final RepeatedHeaders repeatedHeaders;
   private final CsvHeader header;
   private final CsvRowParser rowParser;
   private long rowCount;
@@ -63,13 +57,6 @@ final class CsvReader implements RowReader {
     SplitRow headerRow = Objects.requireNonNull(splitRow());
     hasQuotedHeader = headerRow.rawText().startsWith("\"");
     List<String> headerCells = headerRow.cells();
-    normalizedTitles = headerCells.stream().map(CsvReader::normalizeTitle).toList();
-    firstTitle =
-        headerCells.stream()
-            .map(CsvReader::stripQuotes)
-            .filter(title -> !title.isEmpty())
-            .findFirst()
-            .orElse("");
     List<String> titles = new ArrayList<>(headerCells);
     for (int index = 0; index < headerCells.size() + MAX_SURPLUS_CELL_COUNT; index++) {
       String name = ColumnNames.UNTITLED_PREFIX + (index + 1);
@@ -88,6 +75,7 @@ final class CsvReader implements RowReader {
       throw new IllegalArgumentException("line " + headerLine.number() + ": " + e.getMessage(), e);
     }
     rowParser = new CsvRowParser(header, rules, Math.max(titles.size(), search.usualCellCount()));
+    repeatedHeaders = new RepeatedHeaders(header, headerCells, rules);
     summaryRows = new SummaryRows(titles.size(), header.getLabelIndex());
     remarks.accept("header in line " + headerLine.number() + ": " + header.describeFields());
   }
@@ -122,12 +110,15 @@ final class CsvReader implements RowReader {
   private void classifyRows() throws IOException {
     Queue<SplitRow> footer = new ArrayDeque<>();
     for (SplitRow row = splitRow(); row != null; row = splitRow()) {
-      if (isRepeatedHeader(row.cells(), row.lineNumber())) {
+      if (row.cells().stream().allMatch(cell -> CsvText.stripPadding(cell).isEmpty())) {
+        continue;
+      }
+      if (repeatedHeaders.isRepeatedHeader(row.cells(), row.lineNumber())) {
         summaryRows.startSection();
         if (!footer.isEmpty()) {
           break;
         }
-      } else if (!row.cells().stream().allMatch(cell -> CsvText.stripPadding(cell).isEmpty())) {
+      } else {
         SummaryRows.Kind kind =
             header.mayHaveNonRecords() ? summaryRows.classifyRow(row.cells()) : null;
         footer.add(row.withKind(kind));
@@ -155,64 +146,6 @@ final class CsvReader implements RowReader {
     KeyedContent record = row.record();
     RowBaseline baseline = record == null || record.isResaved() ? null : record.baseline();
     return CsvText.formatRow(cells, baseline != null ? cells.lastIndexOf(baseline.format()) : -1);
-  }
-
-  /** Throws for the header of a concatenated file whose columns differ. */
-  private boolean isRepeatedHeader(List<String> cells, long lineNumber) {
-    boolean hasNumber = cells.stream().anyMatch(cell -> DIGITS.indexIn(cell) == 0);
-    boolean hasKeyTitle =
-        header.getKeyColumns().stream()
-            .anyMatch(column -> hasKeyTitle(cells, column.index(), hasNumber));
-    // Normalizing each cell of each row would be slow.
-    if (!hasKeyTitle
-        && (hasNumber || hasDigitInKey(cells))
-        && cells.stream().noneMatch(cell -> stripQuotes(cell).equalsIgnoreCase(firstTitle))) {
-      return false;
-    }
-    List<String> texts = cells.stream().map(CsvReader::normalizeTitle).toList();
-    Set<String> commonTitles = new HashSet<>(texts);
-    commonTitles.remove("");
-    int filledCount = commonTitles.size();
-    if (filledCount > 0
-        && String.join("\n", texts)
-            .stripTrailing()
-            .equals(String.join("\n", normalizedTitles).stripTrailing())) {
-      return true;
-    }
-    commonTitles.retainAll(new HashSet<>(normalizedTitles));
-    if ((hasKeyTitle && filledCount > 1 && header.mayHaveNonRecords())
-        || (commonTitles.size() > 1 && 2 * commonTitles.size() > filledCount)) {
-      throw new IllegalArgumentException(
-          "line %d is a header with other columns than the first; split the file there, and import both parts"
-              .formatted(lineNumber));
-    }
-    return false;
-  }
-
-  /** In another column, the title may be a value, as {@code ID} is a state. */
-  private boolean hasKeyTitle(List<String> cells, int keyIndex, boolean hasNumber) {
-    String keyCell = keyIndex < cells.size() ? cells.get(keyIndex) : "";
-    List<String> candidates =
-        (hasNumber || DIGITS.matchesAnyOf(keyCell)) ? List.of(keyCell) : cells;
-    String title = keyIndex < normalizedTitles.size() ? normalizedTitles.get(keyIndex) : "";
-    return !title.isEmpty()
-        && candidates.stream().map(CsvReader::normalizeTitle).anyMatch(title::equals);
-  }
-
-  private boolean hasDigitInKey(List<String> cells) {
-    return header.getKeyColumns().stream()
-        .anyMatch(
-            column ->
-                column.index() < cells.size() && DIGITS.matchesAnyOf(cells.get(column.index())));
-  }
-
-  private static String normalizeTitle(String cell) {
-    return ColumnNames.getMatchKey(stripQuotes(cell));
-  }
-
-  /** After the byte order mark of a concatenated file, a cell's quotes are read as text. */
-  private static String stripQuotes(String cell) {
-    return CharMatcher.is('"').trimFrom(CsvText.stripPadding(cell));
   }
 
   /** The added cells come first, because a rejected row may have too many or too few cells. */

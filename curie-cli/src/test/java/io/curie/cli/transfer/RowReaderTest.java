@@ -455,6 +455,76 @@ final class RowReaderTest {
         .hasMessageContaining("line 3 is a header");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          --key case_id      | case_id,first,last,2nd_dose/c1,Ann,Lee,no/patient_id,last,first,2nd_dose
+          --key case_id      | case_id,first,last,sex,phone/c1,Ann,Lee,f,5/id,first,last,sex,2nd_dose
+          --key case_id      | case_id,first,last/c1,Ann,Lee/id2,last,first
+          --key case_id      | case_id,first,last/c1,Ann,Lee/covid19_id,first,last
+          --key case_id      | case_id,first,last,sex/c1,Ann,Lee,f/id2,last,first,
+          --key case_id      | case_id,address1,town/c1,Elm St,Leeds/address1,town,patient_id
+          --key case_id      | case_id,age:number,bed:number/c1,34,7/patient_id,bed,age
+          --key region       | region,2025,2026/Nord,4,5/area,2026,2025
+          --key region       | region,0-4,5-14/Nord,4,5/area,5-14,0-4
+          --generate-keys m- | name,sex,1st_dose,2nd_dose/Ann,f,yes,no/patient,2nd_dose,1st_dose,sex
+          --generate-keys m- | name,sex,2025,town/Ann,f,yes,Leeds/name,sex,2026,
+          --generate-keys m- | region,1,2,3/Nord,7,7,7/region,2,3,4
+          --key id           | _error,id,a,b/line 7,c1,x,y/_error,id,b,a
+          """)
+  void secondHeaderWithDigitsOrARenamedKeyEndsTheFile(String option, String lines) {
+    byte[] bytes = lines.replace('/', '\n').getBytes(UTF_8);
+    assertThatThrownBy(() -> readRows(Format.CSV, bytes, option.split(" ")))
+        .hasMessageContaining("line 3 is a header");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          --key id           | id,fever,cough/c1,fever,cough/c2,,
+          --key id           | id,fever,cough/c9,,/c10,fever,cough
+          --key id           | fever,cough,id/,,c1/fever,cough,c2
+          --key id           | fever,cough,id/fever,cough,c1/,,c2
+          --key id           | id,fever,cough,rash/3f2a,,,/b77e,fever,cough,
+          --key id           | id,fever,cough/3f2a,Fever,/b77e,Fever,Cough
+          --key name         | name,age,fever,cough,rash/Bo,7,,cough,/Ann,34,fever,cough,rash
+          --key id           | id,mother,father,contact1,contact2/c1,,,,/c2,,,mother,father
+          --key name         | name,1,2,3/Bo,2,2,2/Ann,3,1,2
+          --generate-keys m- | age,fever,cough,rash/7,,,/34,fever,cough,
+          """)
+  void recordWithANumberMayRepeatColumnTitles(String option, String lines) throws IOException {
+    assertThat(readRows(Format.CSV, lines.replace('/', '\n').getBytes(UTF_8), option.split(" ")))
+        .hasSize(2)
+        .allMatch(row -> row.startsWith("{"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          --key name         | 3 | name,fever,cough,rash/Bo,,,rash/Ann,fever,cough,
+          --key id           | 3 | id,state/Bo,WA/Ann,ID
+          --generate-keys m- | 3 | fever,cough/fever,/fever,cough
+          --generate-keys m- | 2 | fever,cough/fever,cough/,cough
+          """)
+  void recordThatMayBeAHeaderIsRefusedUntilItIsMarked(String option, int lineNumber, String lines)
+      throws IOException {
+    byte[] bytes = lines.replace('/', '\n').getBytes(UTF_8);
+    assertThatThrownBy(() -> readRows(Format.CSV, bytes, option.split(" ")))
+        .hasMessageStartingWith("line " + lineNumber)
+        .hasMessageContainingAll("or a record whose values are column titles", "_error");
+
+    byte[] markedBytes = ("_error," + lines.replace("/", "\n,")).getBytes(UTF_8);
+    assertThat(readRows(Format.CSV, markedBytes, option.split(" ")))
+        .hasSize(2)
+        .allMatch(row -> row.startsWith("{"));
+  }
+
   @Test
   void respelledHeaderIsSkippedAndTitleAsValueIsNot() throws IOException {
     byte[] bytes = "id,home_state\nc1,ID\nID,Home State\nc2,WA".getBytes(UTF_8);
