@@ -5,6 +5,6 @@
 - **Cause.** The result was derived from the catalog, which no longer held the token.
 - **Fix.** It is derived from the request.
 - **Failed attempt.** The same for a creation that is retried after its revocation. That would report success for a creation that had lost a race for the name,
-  so such a retry is still refused, and changes nothing.
+  so such a retry [fails](bug-retry-denies-applied-catalog-change.md), and changes nothing.
 - **Cost.** A revocation returns only the name. Its other members were never documented.
 - **Tests.** `CatalogFreshnessTest.retriedRevocationGetsItsFirstResult` and `retriesChangeNothingAfterTheNameIsReused`.

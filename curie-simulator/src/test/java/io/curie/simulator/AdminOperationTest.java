@@ -52,6 +52,27 @@ final class AdminOperationTest {
   }
 
   @Test
+  void retryOfAnAppliedRotationIsNotRefusedAfterARevocation() {
+    var script = new ScriptedCluster(1, 1, ScriptedCluster.SMALL_BOUNDS);
+    var operator = new SiteOperator(script, 0);
+    operator.execute(
+        "credential.create", Map.of("name", "lab", "role", "read", "token_hash", "a".repeat(64)));
+    Value arguments = Value.from(Map.of("name", "lab", "token_hash", "b".repeat(64), "grace_s", 0));
+    var rotation = new Request.Keyed("retried", new Request.Admin("credential.rotate", arguments));
+    assertThat(script.call(0, rotation)).isInstanceOf(Response.Admin.class);
+    operator.execute("credential.revoke", Map.of("name", "lab"));
+
+    assertThat(script.cluster.call(0, rotation))
+        .isInstanceOfSatisfying(
+            Response.Failure.class,
+            failure -> assertThat(failure.code()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN));
+    assertThat(script.call(0, new Request.Admin("credential.list", NO_ARGUMENTS)))
+        .isInstanceOf(Response.Admin.class)
+        .asString()
+        .doesNotContain("lab");
+  }
+
+  @Test
   void unknownOperationIsAnInvalidRequest() {
     assertThat(cluster.startNodes()).isTrue();
     for (String name : List.of("stats", "node_add", "backup.list", "credential.get")) {

@@ -36,7 +36,7 @@ public final class CatalogWriter {
   static final Failure SUPERSEDED =
       new Failure(
           ErrorCode.OUTCOME_UNKNOWN,
-          "an earlier attempt with this idempotency key has been applied, perhaps in part; check its effect, and use a new key");
+          "an earlier attempt with this idempotency key may have been applied, whole or in part; check its effect, and use a new key");
 
   private final WriteService writes;
   private final WriteId.@Nullable Group group;
@@ -67,7 +67,10 @@ public final class CatalogWriter {
     return new WriteId.Group(hash.readLong(), hash.readLong(), 0);
   }
 
-  /** Passes {@code response} on once no other attempt of the request can still change anything. */
+  /**
+   * Passes {@code response} on once no other attempt of the request can still change anything. A
+   * refusal would deny an earlier attempt's changes, so it then becomes {@link #SUPERSEDED}.
+   */
   public void finishAttempt(Response response, Consumer<Response> callback) {
     if (hasWritten || isTransient(response)) {
       callback.accept(response);
@@ -77,7 +80,10 @@ public final class CatalogWriter {
           () -> callback.accept(response),
           failure ->
               callback.accept(
-                  isTransient(failure) && !failure.equals(SUPERSEDED) ? failure : response));
+                  isTransient(failure)
+                          && (response instanceof Failure || !failure.equals(SUPERSEDED))
+                      ? failure
+                      : response));
     }
   }
 
