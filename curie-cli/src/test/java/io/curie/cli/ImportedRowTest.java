@@ -167,6 +167,34 @@ final class ImportedRowTest extends TransferFixture {
         .containsExactly("0 created, 0 updated, 1 unchanged, 0 rejected");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"csv", "jsonl"})
+  void missingMarkerKeepsAnUneditedValueOfAnotherType(String format) {
+    String name = "markers-" + format;
+    Table table = createTable(name);
+    Map.of("a", 31, "b", 47, "c", "unknown")
+        .forEach((key, age) -> table.update(key, Update.builder().set("age", age).build()));
+    Path file = directory.resolve(name + "." + format);
+    execute("export " + name + " " + file).assertSuccess();
+
+    assertThat(execute("import %s %s --missing unknown".formatted(name, file)).getLines())
+        .containsExactly("0 created, 0 updated, 3 unchanged, 0 rejected");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"csv", "jsonl"})
+  void typeOptionKeepsTheSpellingOfAnExportedField(String format) throws IOException {
+    String name = "spelling-" + format;
+    Table table = createTable(name);
+    Path file = exportCase(name, format);
+    replaceInFile(file, "Leeds", "York");
+
+    execute("import %s %s -t Town=string".formatted(name, file)).assertSuccess();
+
+    assertThat(table.get("k").orElseThrow().getField("town")).contains(Value.of("York"));
+    assertThat(table.get("k").orElseThrow().getField("Town")).isEmpty();
+  }
+
   @Test
   void removalThatMeetsAnotherChangeRejectsTheRow() throws IOException {
     Table table = createTable("both");

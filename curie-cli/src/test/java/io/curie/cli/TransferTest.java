@@ -524,6 +524,45 @@ final class TransferTest extends TransferFixture {
     execute("import crashed " + file + " --overwrite").assertFailure(2, "no longer has");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"undone-edit|\"status\":\"closed\",", "undone-removal|''"})
+  void resumedImportOfAnExportNeedsItsEarlierEdits(String name, String edit) throws IOException {
+    createTable(name);
+    List<String> lines = new ArrayList<>(List.of("key,status,town"));
+    IntStream.range(0, 2000)
+        .forEach(
+            index -> lines.add("k%d,%s,Leeds".formatted(index, index % 10 == 0 ? "open" : "new")));
+    execute("import " + name + " " + Files.write(directory.resolve(name + ".csv"), lines))
+        .assertSuccess();
+    Path original = directory.resolve(name + "-original.jsonl");
+    execute("export " + name + " " + original).assertSuccess();
+    Path file = Files.copy(original, directory.resolve(name + ".jsonl"));
+    replaceInFile(file, "\"status\":\"open\",", edit);
+    var options =
+        new ImportOptions(
+            name,
+            Format.JSONL,
+            UTF_8,
+            ColumnOptions.DEFAULT,
+            new WritePolicy(WritePolicy.Mode.MERGE, null),
+            false);
+    var paths =
+        new Importer.Paths(file, Path.of(file + ".rejected.jsonl"), Path.of(file + ".checkpoint"));
+    assertThatThrownBy(
+            () -> new Importer(client, options, paths, createFailingProgress()).importRows(1))
+        .isInstanceOf(CancellationException.class);
+    String checkpoint = Files.readString(paths.checkpoint());
+    assertThat(execute("import " + name + " " + file).assertSuccess().errors())
+        .contains("resuming");
+
+    execute("import " + name + " " + original + " --replace").assertSuccess();
+    Files.writeString(paths.checkpoint(), checkpoint);
+
+    execute("import " + name + " " + file).assertFailure(2, "no longer has");
+  }
+
   @Test
   void tableRestoreCopiesRecordsThatMergeMadeOversized() {
     execute("table create grown").assertSuccess();

@@ -55,8 +55,17 @@ public final class ContentWriter {
     OUTDATED
   }
 
-  /** The {@code error} is empty unless the record was rejected. */
-  public record Outcome(Status status, String error) {
+  /**
+   * The result of one record.
+   *
+   * @param error empty unless the record was rejected
+   * @param edits those of the record's first update; empty if it needed none
+   */
+  public record Outcome(Status status, String error, List<FieldEdit> edits) {
+    public Outcome(Status status, String error) {
+      this(status, error, List.of());
+    }
+
     static Outcome of(Status status) {
       return new Outcome(status, "");
     }
@@ -444,7 +453,9 @@ public final class ContentWriter {
       task.reject(e.getMessage());
       return;
     }
-    task.outcome = Outcome.of(plan.status());
+    task.outcome =
+        new Outcome(
+            plan.status(), "", plan.steps().isEmpty() ? List.of() : plan.steps().getFirst());
     try {
       if (isDryRun
           ? !plan.steps().isEmpty()

@@ -222,10 +222,13 @@ final class CsvHeader {
       if (rule.renamedPath() != null) {
         return rule.renamedPath();
       }
+      if (isTyped && isExport()) {
+        return FieldPath.parse(name);
+      }
       if (rule.declaredName() != null) {
         return ColumnNames.toPath(rule.declaredName(), /* keepsSpelling= */ true);
       }
-      return isTyped && isExport() ? FieldPath.parse(name) : ColumnNames.toPath(name, isTyped);
+      return ColumnNames.toPath(name, isTyped);
     } catch (CurieException e) {
       throw new IllegalArgumentException(
           "column %s: %s; name the field with --rename".formatted(name, e.getMessage()), e);

@@ -74,8 +74,11 @@ final class CsvRowParser {
     }
     fields.values().removeIf(ColumnType::isEmptySet);
     String extraCell = getReservedCell(CsvHeader.EXTRA_NAME, cells);
+    Map<FieldPath, List<TypedValue>> unconvertedFields = parseUnconvertedFields(cells);
     RecordContent extra =
-        extraCell.isEmpty() ? new RecordContent(new TreeMap<>(), false) : parseExtra(extraCell);
+        extraCell.isEmpty()
+            ? new RecordContent(new TreeMap<>(), false)
+            : parseExtra(extraCell, fields, unconvertedFields);
     extra.fields().forEach((path, values) -> addExtraField(path, values, fields));
     FieldPaths.checkNesting(fields);
     RowBaseline baseline = parseBaseline(cells);
@@ -92,7 +95,7 @@ final class CsvRowParser {
         baseline,
         header.mapCells(cells),
         baseline != null && isResaved(cells, rawText, baseline),
-        parseUnconvertedFields(cells),
+        unconvertedFields,
         header::explainAbsence);
   }
 
@@ -218,9 +221,26 @@ final class CsvRowParser {
     }
   }
 
-  private RecordContent parseExtra(String cell) {
+  /** Adds to {@code unconvertedFields} each value that no cell in {@code columnFields} replaces. */
+  private RecordContent parseExtra(
+      String cell,
+      SortedMap<FieldPath, List<TypedValue>> columnFields,
+      Map<FieldPath, List<TypedValue>> unconvertedFields) {
     try {
-      return extraMapper.mapFields(RecordJson.parse(RecordJson.parseValue(cell)), _ -> {});
+      RecordContent original = RecordJson.parse(RecordJson.parseValue(cell));
+      original
+          .fields()
+          .forEach(
+              (path, values) -> {
+                if (rules.changesFields()
+                    && values.size() == 1
+                    && !extraMapper.isSkippedOrRenamed(path)
+                    && !FieldPaths.startsWithAny(path, columnFields.keySet())
+                    && FieldPaths.getSubtree(columnFields, path).isEmpty()) {
+                  unconvertedFields.put(path, values);
+                }
+              });
+      return extraMapper.mapFields(original, _ -> {});
     } catch (CurieException e) {
       throw createCellError(header.getReservedIndex(CsvHeader.EXTRA_NAME), e.getMessage());
     }

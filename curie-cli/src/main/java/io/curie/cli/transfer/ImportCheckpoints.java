@@ -1,9 +1,10 @@
 package io.curie.cli.transfer;
 
 import com.google.common.collect.EvictingQueue;
+import io.curie.cli.transfer.ContentWriter.Outcome;
 import io.curie.cli.transfer.ContentWriter.Status;
 import io.curie.client.CurieClient;
-import io.curie.protocol.RecordContent;
+import io.curie.protocol.FieldEdit;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
@@ -19,8 +20,6 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class ImportCheckpoints {
   private static final int SAMPLE_KEY_COUNT = 100;
-  private static final int SAMPLE_FIELD_COUNT = 100;
 
   /** Announcing this many further lines with each save keeps saves rare. */
   private static final int ANNOUNCED_LINE_COUNT = 4000;
@@ -54,15 +52,14 @@ final class ImportCheckpoints {
    * What the import has done to its table.
    *
    * @param originId identifies the cluster and the table's name
-   * @param lastRows some {@link #hashFields} of the last accepted rows, by key
+   * @param lastRows the last written rows by key, or the last unchanged ones if none was written
    * @param announcedLineNumber no later row has been sent
    * @param cursor a position in the change feed that precedes the writes of all unfinished rows
    */
   record Target(
-      String originId,
-      Map<String, List<Integer>> lastRows,
-      long announcedLineNumber,
-      String cursor) {}
+      String originId, Map<String, RowEffect> lastRows, long announcedLineNumber, String cursor) {}
+
+  private record AcceptedRow(KeyedContent record, List<FieldEdit> edits) {}
 
   private final CurieClient client;
   private final String table;
@@ -70,7 +67,8 @@ final class ImportCheckpoints {
   private final CheckpointFile<Checkpoint> file;
   private final RowBaseline.Origin origin;
   private final Checkpoint start;
-  private final Queue<KeyedContent> lastRows = EvictingQueue.create(SAMPLE_KEY_COUNT);
+  private final Queue<AcceptedRow> lastWrittenRows = EvictingQueue.create(SAMPLE_KEY_COUNT);
+  private final Queue<AcceptedRow> lastUnchangedRows = EvictingQueue.create(SAMPLE_KEY_COUNT);
 
   /** Each cursor precedes the writes of the rows after its line. */
   private final NavigableMap<Long, String> cursorsByLineNumber = new TreeMap<>();
@@ -181,10 +179,12 @@ final class ImportCheckpoints {
   }
 
   /** Call it for each row, in the file's order. */
-  void finishRow(Row row, Status status) {
+  void finishRow(Row row, Outcome outcome) {
     finishedLineNumber = row.lineNumber();
+    Status status = outcome.status();
     if (status != Status.REJECTED && status != Status.OUTDATED && row.record() != null) {
-      lastRows.add(row.record());
+      (status == Status.UNCHANGED ? lastUnchangedRows : lastWrittenRows)
+          .add(new AcceptedRow(row.record(), outcome.edits()));
     }
   }
 
@@ -269,14 +269,11 @@ final class ImportCheckpoints {
     }
     if (target != null) {
       int lostCount = 0;
-      for (Map.Entry<String, List<Integer>> row : target.lastRows().entrySet()) {
+      for (Map.Entry<String, RowEffect> row : target.lastRows().entrySet()) {
         var read = new Request.MultiGet(table, List.of(row.getKey()), null);
         RecordData stored =
             Responses.cast(client.execute(read), Response.Records.class).records().getFirst();
-        if (stored == null
-            || !hashFields(stored.decodeContent())
-                .collect(Collectors.toSet())
-                .containsAll(row.getValue())) {
+        if (stored == null || !row.getValue().isVisibleIn(stored.decodeContent())) {
           lostCount++;
         }
       }
@@ -287,28 +284,20 @@ final class ImportCheckpoints {
     }
   }
 
-  private Map<String, List<Integer>> hashLastRows() {
+  private Map<String, RowEffect> hashLastRows() {
     Target target = start.target();
-    if (lastRows.isEmpty() && target != null) {
+    if (lastWrittenRows.isEmpty() && target != null && !target.lastRows().isEmpty()) {
       return target.lastRows();
     }
-    Map<String, List<Integer>> hashes = new TreeMap<>();
-    for (KeyedContent row : lastRows) {
-      // A merged row need not equal its record.
+    Map<String, RowEffect> effects = new TreeMap<>();
+    // An unchanged row also matches a table that has lost all of the import's writes.
+    for (AcceptedRow accepted : lastWrittenRows.isEmpty() ? lastUnchangedRows : lastWrittenRows) {
+      KeyedContent row = accepted.record();
       boolean isMerged =
           row.baseline() != null && row.baseline().findAncestor(origin, row.key()) != null;
-      hashes.put(
-          row.key(), hashFields(row.content()).limit(isMerged ? 0 : SAMPLE_FIELD_COUNT).toList());
+      effects.put(row.key(), RowEffect.create(row.content(), accepted.edits(), isMerged));
     }
-    return hashes;
-  }
-
-  private static Stream<Integer> hashFields(RecordContent content) {
-    return content.fields().entrySet().stream()
-        .map(
-            field ->
-                (field.getKey() + "=" + EditedCells.formatText(field.getValue().getFirst()))
-                    .hashCode());
+    return effects;
   }
 
   private IllegalArgumentException createRefusal(String cause) {

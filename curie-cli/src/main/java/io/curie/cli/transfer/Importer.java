@@ -236,7 +236,7 @@ public final class Importer {
           outcome = outcomes.next();
           unwrittenKeys.remove(row.record().key());
         }
-        checkpoints.finishRow(row, outcome.status());
+        checkpoints.finishRow(row, outcome);
         long count = counts.merge(outcome.status(), 1L, Long::sum);
         if (outcome.status() == Status.REJECTED) {
           String error = "line " + row.lineNumber() + ": " + outcome.error();
