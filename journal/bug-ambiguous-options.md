@@ -12,4 +12,4 @@
 - **Cost:** Scripts with such arguments must change. For the same reason, nothing can recognize the records that 480df3e4 wrote under `lab2`, so `lab` must not be used in their
   table. Their rejected rows keep their keys under any prefix; their file needs a key column to be imported again.
 - **Test:** `ImportedRowTest.ambiguousOptionsAreRefused`, `keyPrefixThatEndsWithADigitWritesNothing`, `grownFileChangesNoRecordOfAnotherKeyPrefix`,
-  `TransferTest.pipeChangesNoRecordOfALongerKeyPrefix`, `importFillsAnAbsentTenthRow`, `OfflineCommandsTest`.
+  `pipeChangesNoRecordOfALongerKeyPrefix`, `importFillsAnAbsentTenthRow`, `OfflineCommandsTest`.

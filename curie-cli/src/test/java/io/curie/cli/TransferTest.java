@@ -26,9 +26,7 @@ import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -96,60 +94,6 @@ final class TransferTest extends TransferFixture {
         .contains(Value.of(-6));
     assertThat(client.getTable(format).get("survivor").orElseThrow().isDeletedConcurrently())
         .isTrue();
-  }
-
-  @Test
-  void pipeChangesNoRecordOfALongerKeyPrefix() throws IOException {
-    execute("table create piped-labs").assertSuccess();
-    Path file = Files.writeString(directory.resolve("lab100.jsonl"), "{\"n\": 1}\n");
-    String command = "import piped-labs " + file + " --generate-keys lab100";
-    execute(command).assertFailure(2, "write lab100-");
-    assertThat(readTable("piped-labs")).isEmpty();
-    execute(command + "-").assertSuccess();
-    InputStream standardInput = System.in;
-    System.setIn(new ByteArrayInputStream("{\"n\": 2}\n".repeat(1001).getBytes(UTF_8)));
-    try {
-      CommandResult result =
-          execute(
-              "import piped-labs - --format jsonl --overwrite --generate-keys lab --rejects "
-                  + directory.resolve("lab.rejected"));
-      assertThat(result.getLines())
-          .containsExactly("1001 created, 0 updated, 0 unchanged, 0 rejected");
-    } finally {
-      System.setIn(standardInput);
-    }
-
-    assertThat(execute("get piped-labs lab100-1").output()).contains("\"n\":1");
-  }
-
-  @Test
-  void fileThatGrowsBeyondRow20ChangesNoRecordOfAnotherPrefix() throws IOException {
-    execute("table create grown-labs").assertSuccess();
-    Path file = Files.writeString(directory.resolve("grown.jsonl"), "{\"n\": 1}\n".repeat(5));
-    String command = "import grown-labs " + file + " --generate-keys lab";
-    execute(command + "2").assertFailure(2, "write lab2-");
-    execute(command + "2-").assertSuccess();
-    Map<String, RecordContent> expected = readTable("grown-labs");
-    for (int rowCount : List.of(20, 25)) {
-      Files.writeString(file, "{\"n\": 2}\n".repeat(rowCount));
-      execute(command + " --overwrite").assertSuccess();
-    }
-
-    assertThat(readTable("grown-labs")).hasSize(30).containsAllEntriesOf(expected);
-  }
-
-  @Test
-  void importFillsAnAbsentTenthRow() throws IOException {
-    execute("table create corrected-labs --no-require-context").assertSuccess();
-    Path file = Files.writeString(directory.resolve("corrected.jsonl"), "{\"n\": 1}\n".repeat(15));
-    String command = "import corrected-labs " + file + " --generate-keys lab-";
-    execute(command).assertSuccess();
-    Map<String, RecordContent> expected = readTable("corrected-labs");
-    execute("delete corrected-labs lab-10").assertSuccess();
-
-    execute(command).assertSuccess();
-
-    assertThat(readTable("corrected-labs")).isEqualTo(expected);
   }
 
   @Test
