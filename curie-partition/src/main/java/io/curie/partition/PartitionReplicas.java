@@ -88,7 +88,7 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
 
   @Override
   public long getAppliedEpoch() {
-    return services.appliedEpoch().get();
+    return services.appliedEpoch().getNumber();
   }
 
   @Override

@@ -12,7 +12,6 @@ import io.curie.partition.stream.StatusPacer;
 import io.curie.records.RecordStore;
 import io.curie.runtime.Environment;
 import io.curie.runtime.work.WorkScheduler;
-import java.util.concurrent.atomic.LongAccumulator;
 
 /** What all partition replicas of a shard share. */
 public record ShardServices(
@@ -27,7 +26,7 @@ public record ShardServices(
     LargeMessageLimit largeMessages,
     StatusPacer statusPacer,
     AdmissionBudget admissionBudget,
-    LongAccumulator appliedEpoch) {
+    AppliedEpoch appliedEpoch) {
   LeaderServices toLeaderServices() {
     return new LeaderServices(
         environment, records, epochs, directory, work, largeMessages, statusPacer, admissionBudget);

@@ -10,6 +10,7 @@ import io.curie.multiraft.GroupHost;
 import io.curie.multiraft.GroupMessage;
 import io.curie.multiraft.StateMachine;
 import io.curie.multiraft.StoppedReplica;
+import io.curie.partition.AppliedEpoch;
 import io.curie.partition.PartitionReplicas;
 import io.curie.partition.ShardServices;
 import io.curie.partition.catchup.RowWindows;
@@ -40,7 +41,6 @@ import io.curie.storage.wal.WriteAheadLog;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -92,7 +92,7 @@ public final class Shard {
             new LargeMessageLimit(environment.clock()),
             statusPacer,
             new AdmissionBudget(),
-            new LongAccumulator(Math::max, 0));
+            new AppliedEpoch());
     replicas = new PartitionReplicas(services, this::stopGroups);
     router =
         new RequestRouter(
