@@ -613,7 +613,6 @@ final class ImportedRowTest extends TransferFixture {
   }
 
   @Test
-  @ExpectedToFail("a row with the counter's number leaves increments that add to the other import")
   void importInTwoSitesSetsCounterThatOneHasIncremented() throws IOException {
     Path file = Files.writeString(directory.resolve("split.csv"), "key,n:counter\nk,3\nnew,3\n");
     execute("table create split").assertSuccess();

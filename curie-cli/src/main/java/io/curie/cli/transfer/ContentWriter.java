@@ -467,7 +467,7 @@ public final class ContentWriter {
       return;
     }
     if (!isDryRun) {
-      task.steps.addAll(plan.steps());
+      task.steps.addAll(plan.listUpdates());
       task.keep = plan.keep();
       task.context = context;
       task.requirement = stored == null ? Requirement.ABSENT : chooseRequirement(task, plan);

@@ -36,8 +36,25 @@ final class RowMerge {
    * add values to conflicts.
    *
    * @param keep the {@link io.curie.protocol.Update#keep} of the first update
+   * @param counterPuts the counters that already have the row's number. They change nothing here, but keep this site's increments from adding to another site's import of the row.
    */
-  record Plan(Status status, List<List<FieldEdit>> steps, boolean keep) {}
+  record Plan(Status status, List<List<FieldEdit>> steps, boolean keep, List<FieldEdit> counterPuts) {
+    Plan(Status status, List<List<FieldEdit>> steps, boolean keep) {
+      this(status, steps, keep, List.of());
+    }
+
+    /** Returns {@link #steps}, with {@link #counterPuts} in the first. */
+    List<List<FieldEdit>> listUpdates() {
+      if (counterPuts.isEmpty()) {
+        return steps;
+      }
+      List<List<FieldEdit>> updates = new ArrayList<>(steps);
+      List<FieldEdit> first = new ArrayList<>(updates.isEmpty() ? List.of() : updates.removeFirst());
+      first.addAll(counterPuts);
+      updates.addFirst(first);
+      return updates;
+    }
+  }
 
   private static final List<TypedValue> EMPTY_OBJECT =
       List.of(TypedValue.plain(new Value.ObjectValue(Map.of())));
@@ -59,6 +76,7 @@ final class RowMerge {
   private final SortedMap<FieldPath, List<TypedValue>> refilledFields = new TreeMap<>();
 
   private final List<FieldEdit> edits = new ArrayList<>();
+  private final List<FieldEdit> counterPuts = new ArrayList<>();
   private final Set<FieldPath> emptiedSets = new HashSet<>();
   private boolean addsConflict;
   private boolean isOutdated;
@@ -112,9 +130,9 @@ final class RowMerge {
                     && emptiedSets.containsAll(storedFields.keySet())
                     && !addsValue(steps.getFirst())));
     if (steps.getFirst().isEmpty() && !keep) {
-      return new Plan(isOutdated ? Status.OUTDATED : Status.UNCHANGED, List.of(), false);
+      return new Plan(isOutdated ? Status.OUTDATED : Status.UNCHANGED, List.of(), false, counterPuts);
     }
-    return new Plan(addsConflict ? Status.CONFLICTED : Status.UPDATED, steps, keep);
+    return new Plan(addsConflict ? Status.CONFLICTED : Status.UPDATED, steps, keep, counterPuts);
   }
 
   /**
@@ -260,6 +278,12 @@ final class RowMerge {
 
   private void mergeField(FieldPath path, SortedMap<FieldPath, List<TypedValue>> field) {
     if (isStored(path, field)) {
+      if (ancestor == null
+          && policy.mode() != Mode.RESTORE
+          && findOnlyValue(field, path, TypedValue.Type.COUNTER) != null
+          && !refilledFields.containsKey(path)) {
+        counterPuts.add(new FieldEdit.Put(path, field.firstEntry().getValue().getFirst(), /* isConcurrent= */ false));
+      }
       return;
     }
     if (isInAncestor(field)) {
