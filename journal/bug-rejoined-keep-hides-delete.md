@@ -7,7 +7,4 @@
 - **Cost:** such tombstones stay until `site retire` or `site rejoin`. After a retirement, a record may be marked although its `keep` had seen every delete; keep it again.
 - **Test:** `RejoinTest.salvagedKeepDoesNotHideAConcurrentDelete`.
 
-**Open:** a cut-off site that is restored from an older backup can still keep a record whose delete all sites had seen and pruned (`keepInARestoredSiteDoesNotHideAnEarlierDelete`, expected to fail).
-A backup may be of any age, so no bounded retention of tombstones covers that. Refusing each `keep` until a restored site has caught up was not tried; after the loss of all other sites, it never would.
-Another tester showed that a `keep` in the cluster hides the salvaged delete of a site that had retired the others (`keepDoesNotHideTheSalvagedDeleteOfASiteThatRetiredIt`, expected to fail).
-Recreating that tombstone too was not tried.
+Tombstones were also missing in a [restored site](bug-restored-keep-hides-delete.md) and in a [salvage](bug-keep-hides-salvaged-delete.md).

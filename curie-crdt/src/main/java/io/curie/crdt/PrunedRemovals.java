@@ -3,7 +3,9 @@ package io.curie.crdt;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * Recreates, in a salvaged record, the floors and tombstones that one side pruned because it had
@@ -20,16 +22,20 @@ public record PrunedRemovals(RecordDiff diff, CrdtRecord existing, Dot dot) {
    * @param salvagedFloors by run id, the floors that the salvaged site has pruned
    * @param salvagedSequences the causal context of {@code diff}
    * @param isFromRetiredSite whether the cluster lacks a dot, and has not waited for it
+   * @param isClosedInSalvage whether the salvaged site has not waited for an actor
    */
   public RecordDiff restoreEntries(
       Map<Long, PrunedFloor> salvagedFloors,
       VersionVector salvagedSequences,
-      Predicate<Dot> isFromRetiredSite) {
+      Predicate<Dot> isFromRetiredSite,
+      IntPredicate isClosedInSalvage) {
     List<Entry> added = listFloors(salvagedFloors, salvagedSequences);
-    // The keep may have seen the cluster's last delete, but only a mark is safe if it has not.
-    if (existing.isEmpty()
-        && diff.getNewEntries().stream()
-            .anyMatch(entry -> isConfirmation(entry) && isFromRetiredSite.test(entry.getDot()))) {
+    // The keep may have seen the other side's last delete, but only a mark is safe if it has not.
+    if (existing.isPresent()
+        ? mayLackTombstone(diff.getNewEntries())
+            && mayHaveUnseenKeep(salvagedSequences, isClosedInSalvage)
+        : mayLackTombstone(existing.listStoredEntries())
+            && containsConfirmation(diff.getNewEntries(), isFromRetiredSite)) {
       added.add(Existence.createTombstone(new Stamp(dot, 0), /* remaining= */ null));
     }
     if (added.isEmpty()) {
@@ -84,6 +90,38 @@ public record PrunedRemovals(RecordDiff diff, CrdtRecord existing, Dot dot) {
       }
     }
     return floors;
+  }
+
+  /**
+   * Returns whether a site that the salvaged one had retired has kept {@link #existing}, or may
+   * have.
+   */
+  private boolean mayHaveUnseenKeep(
+      VersionVector salvagedSequences, IntPredicate isClosedInSalvage) {
+    if (!Existence.needsTombstones(existing.openReader())) {
+      return false;
+    }
+    List<Entry> entries = existing.listStoredEntries();
+    if (entries.stream()
+        .anyMatch(entry -> !entry.isFloor() && entry.getDot().isCoveredBy(salvagedSequences))) {
+      // The salvaged site has removed that entry, and a keep may still arrive.
+      return IntStream.range(0, salvagedSequences.size())
+          .map(salvagedSequences::getActor)
+          .anyMatch(isClosedInSalvage);
+    }
+    return containsConfirmation(entries, keep -> isClosedInSalvage.test(keep.actor()));
+  }
+
+  /** Returns whether {@code entries} are those of an absent record without a delete's tombstone. */
+  private static boolean mayLackTombstone(List<Entry> entries) {
+    return entries.stream()
+        .allMatch(
+            entry -> entry.isFloor() && !(entry.isTombstone() && Existence.isFromDelete(entry)));
+  }
+
+  private static boolean containsConfirmation(List<Entry> entries, Predicate<Dot> isSelected) {
+    return entries.stream()
+        .anyMatch(entry -> isConfirmation(entry) && isSelected.test(entry.getDot()));
   }
 
   private static boolean isConfirmation(Entry entry) {

@@ -10,6 +10,7 @@ import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Requirement;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -335,6 +336,29 @@ final class KeepTest {
     }
 
     assertThat(editor.sequences).isEqualTo(deleter.sequences);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void prunedDeleteOfASalvageVoidsAKeepThatReplacedEveryField(boolean arrivesAfterRejoin) {
+    createRecord(/* isMarked= */ true);
+    var salvaged = new Replica(1);
+    var target = new Replica(2);
+    Replica.converge(site, salvaged, target);
+    Dot delete = salvaged.write(Mutation.DELETE, null).getDot();
+    site.save(builder().keep(true).set("name", "Anna"), site.getContext());
+    if (!arrivesAfterRejoin) {
+      target.join(site);
+    }
+
+    RecordDiff diff =
+        new PrunedRemovals(RecordDiff.EMPTY, target.record, delete)
+            .restoreEntries(
+                Map.of(), salvaged.sequences, _ -> false, actor -> actor != salvaged.actor);
+    target.record = target.record.join(target.sequences, diff, salvaged.sequences);
+    target.join(site);
+
+    assertThat(target.read().deletedConcurrently()).isTrue();
   }
 
   private boolean acceptsConditionalWrite(ReadContext read) {

@@ -64,7 +64,7 @@ final class RequestDispatcher {
     this.catalogs = catalogs;
     tokens = renderer.tokens();
     gets = new GetService(siteClient, localExecutor.records());
-    writes = new WriteService(siteClient, renderer.contextAuthenticator());
+    writes = new WriteService(siteClient, directory, renderer.contextAuthenticator());
     queries = new QueryService(siteClient, epochs, tokens, localExecutor.counter());
     catalogService = new CatalogService(siteClient, catalogs, gets, new CatalogWriter(writes));
     drops = new TableDropService(siteClient, catalogService, queries, barrier);

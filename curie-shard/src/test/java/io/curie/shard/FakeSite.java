@@ -117,6 +117,7 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
             1,
             true,
             false,
+            false,
             List.of(nodes, nodes),
             List.of(),
             EndedActors.EMPTY,

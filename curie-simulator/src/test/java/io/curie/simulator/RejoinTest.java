@@ -388,28 +388,54 @@ final class RejoinTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a backup can be older than the pruning of a delete's tombstone",
-      withExceptions = AssertionError.class)
+  void restoredSiteAcceptsAKeepOnceItHasCaughtUpWithOrRetiredEachSite() {
+    markRecord();
+    restoreCutOffSite(backups.createBackup(2));
+    cluster.getNodes(1).forEach(SimulatedNode::crash);
+    cluster.getNodes(2).forEach(SimulatedNode::crash);
+    cluster.getNodes(2).forEach(SimulatedNode::start);
+    sites.heal();
+    sites.runSeconds(20);
+    assertKeepIsRefused();
+
+    retireSite(1, List.of(0, 2));
+    sites.runSeconds(5);
+
+    keepRecord();
+  }
+
+  @Test
   void keepInARestoredSiteDoesNotHideAnEarlierDelete() {
     markRecord();
     Backups.Image backup = backups.createBackup(2);
     sites.delete(0, "case");
     sites.runSeconds(20);
-    sites.isolate(2);
-    cluster.wipeSite(2);
-    cluster.getNodes(2).forEach(SimulatedNode::start);
-    backups.restore(2, backup);
-    keepRecord();
+    restoreCutOffSite(backup);
+    assertKeepIsRefused();
+    sites.update(2, "case", createKeep().keep(false));
     sites.heal();
 
     assertThat(sites.awaitQuiescence().get("case").deletedConcurrently()).as("the mark").isTrue();
+    keepRecord();
+    assertThat(sites.awaitQuiescence().get("case").deletedConcurrently()).isFalse();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a site that has retired the others prunes its tombstones",
-      withExceptions = AssertionError.class)
+  void salvageOfASiteThatRetiredNoOtherVoidsNoKeep() {
+    sites.isolate(0);
+    increment(0, "other", 1);
+    increment(2, "case", 1);
+    Update.Builder edit = createKeep().keep(false);
+    sites.delete(2, "case");
+    sites.update(2, "case", edit);
+    keepRecord();
+
+    salvageAndRejoin(0);
+
+    assertThat(sites.awaitQuiescence().get("case").deletedConcurrently()).isFalse();
+  }
+
+  @Test
   void keepDoesNotHideTheSalvagedDeleteOfASiteThatRetiredIt() {
     markRecord();
     sites.isolate(0);
@@ -607,12 +633,31 @@ final class RejoinTest {
   }
 
   private void keepRecord() {
+    sites.update(2, "case", createKeep());
+  }
+
+  private Update.Builder createKeep() {
     var found =
         (Response.Found) sites.call(2, new Request.Get(ScriptedCluster.TABLE, "case", null));
-    sites.update(
-        2,
-        "case",
-        Update.builder().keep(true).set("phone", "555").context(found.record().context()));
+    return Update.builder().keep(true).set("phone", "555").context(found.record().context());
+  }
+
+  private void assertKeepIsRefused() {
+    assertThat(
+            sites.call(
+                2,
+                new Request.UpdateRecord(
+                    ScriptedCluster.TABLE, "case", createKeep().build(), null)))
+        .isInstanceOfSatisfying(
+            Response.Failure.class,
+            failure -> assertThat(failure.message()).contains("restored from a backup"));
+  }
+
+  private void restoreCutOffSite(Backups.Image backup) {
+    sites.isolate(2);
+    cluster.wipeSite(2);
+    cluster.getNodes(2).forEach(SimulatedNode::start);
+    backups.restore(2, backup);
   }
 
   private void rebuildAllSites() {

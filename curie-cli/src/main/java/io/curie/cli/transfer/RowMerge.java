@@ -36,9 +36,11 @@ final class RowMerge {
    * add values to conflicts.
    *
    * @param keep the {@link io.curie.protocol.Update#keep} of the first update
-   * @param counterPuts the counters that already have the row's number. They change nothing here, but keep this site's increments from adding to another site's import of the row.
+   * @param counterPuts the counters that already have the row's number. They change nothing here,
+   *     but keep this site's increments from adding to another site's import of the row.
    */
-  record Plan(Status status, List<List<FieldEdit>> steps, boolean keep, List<FieldEdit> counterPuts) {
+  record Plan(
+      Status status, List<List<FieldEdit>> steps, boolean keep, List<FieldEdit> counterPuts) {
     Plan(Status status, List<List<FieldEdit>> steps, boolean keep) {
       this(status, steps, keep, List.of());
     }
@@ -49,7 +51,8 @@ final class RowMerge {
         return steps;
       }
       List<List<FieldEdit>> updates = new ArrayList<>(steps);
-      List<FieldEdit> first = new ArrayList<>(updates.isEmpty() ? List.of() : updates.removeFirst());
+      List<FieldEdit> first =
+          new ArrayList<>(updates.isEmpty() ? List.of() : updates.removeFirst());
       first.addAll(counterPuts);
       updates.addFirst(first);
       return updates;
@@ -130,7 +133,8 @@ final class RowMerge {
                     && emptiedSets.containsAll(storedFields.keySet())
                     && !addsValue(steps.getFirst())));
     if (steps.getFirst().isEmpty() && !keep) {
-      return new Plan(isOutdated ? Status.OUTDATED : Status.UNCHANGED, List.of(), false, counterPuts);
+      return new Plan(
+          isOutdated ? Status.OUTDATED : Status.UNCHANGED, List.of(), false, counterPuts);
     }
     return new Plan(addsConflict ? Status.CONFLICTED : Status.UPDATED, steps, keep, counterPuts);
   }
@@ -282,7 +286,9 @@ final class RowMerge {
           && policy.mode() != Mode.RESTORE
           && findOnlyValue(field, path, TypedValue.Type.COUNTER) != null
           && !refilledFields.containsKey(path)) {
-        counterPuts.add(new FieldEdit.Put(path, field.firstEntry().getValue().getFirst(), /* isConcurrent= */ false));
+        counterPuts.add(
+            new FieldEdit.Put(
+                path, field.firstEntry().getValue().getFirst(), /* isConcurrent= */ false));
       }
       return;
     }

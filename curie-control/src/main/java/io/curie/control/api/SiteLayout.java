@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param actor the site's incarnation
  * @param version rises with each change within the incarnation
  * @param isOpen whether the incarnation has had its first sync, and so serves clients
+ * @param mayLackDeletes whether a backup opened the site, and it has not caught up with all others
+ *     since. They may have pruned the tombstones of deletes that the backup lacks.
  * @param isRolledBack whether the incarnation knows that it was rolled back or retired
  * @param siteNodes per site index, its nodes; those of other sites are the last that they reported
  * @param retiredSites the sites for which nothing is retained, until a new incarnation is heard
@@ -30,6 +32,7 @@ public record SiteLayout(
     int actor,
     long version,
     boolean isOpen,
+    boolean mayLackDeletes,
     boolean isRolledBack,
     List<List<Node>> siteNodes,
     List<Integer> retiredSites,
@@ -41,6 +44,7 @@ public record SiteLayout(
     RegisterConfig register) {
   private static final int OPEN_FLAG = 1;
   private static final int ROLLED_BACK_FLAG = 2;
+  private static final int MAY_LACK_DELETES_FLAG = 4;
 
   /**
    * A membership change that the group's leader carries out.
@@ -98,7 +102,10 @@ public record SiteLayout(
 
   public void encode(ByteWriter writer) {
     writer.writeInt(actor).writeVarLong(version);
-    writer.writeByte((isOpen ? OPEN_FLAG : 0) | (isRolledBack ? ROLLED_BACK_FLAG : 0));
+    writer.writeByte(
+        (isOpen ? OPEN_FLAG : 0)
+            | (mayLackDeletes ? MAY_LACK_DELETES_FLAG : 0)
+            | (isRolledBack ? ROLLED_BACK_FLAG : 0));
     writer.writeList(siteNodes, ControlCodecs::writeNodes);
     ControlCodecs.writeIds(retiredSites, writer);
     EndedActorsCodec.encode(endedActors, writer);
@@ -118,6 +125,7 @@ public record SiteLayout(
         actor,
         version,
         (flags & OPEN_FLAG) != 0,
+        (flags & MAY_LACK_DELETES_FLAG) != 0,
         (flags & ROLLED_BACK_FLAG) != 0,
         reader.readList(ControlCodecs::readNodes),
         ControlCodecs.readIds(reader),

@@ -310,10 +310,23 @@ public final class Coordinator {
 
   private void openSiteIfSynced() {
     Epoch published = services.registerClient().getLatestEpoch();
-    if (!layoutManager.getProposedLayout().isOpen()
-        && published != null
+    if (published == null) {
+      return;
+    }
+    SiteLayout layout = layoutManager.getProposedLayout();
+    boolean mayLackDeletes = firstSync.checkMayLackDeletes(published, layout);
+    if (!layout.isOpen()
         && firstSync.checkReadiness(published, nodes.getIndexedEpoch(state.getLayout()))) {
-      layoutManager.commitEdit(LayoutEditor::openSite, term.createListener(this::announceOpening));
+      layoutManager.commitEdit(
+          editor -> {
+            editor.openSite();
+            editor.setMayLackDeletes(mayLackDeletes);
+          },
+          term.createListener(this::announceOpening));
+    } else if (layout.mayLackDeletes() && !mayLackDeletes) {
+      layoutManager.commitEdit(
+          editor -> editor.setMayLackDeletes(false),
+          term.createListener(() -> LOG.info("The restored site has caught up with all sites")));
     }
   }
 

@@ -2,11 +2,14 @@ package io.curie.control.coordinator;
 
 import io.curie.control.api.CatchUp;
 import io.curie.control.api.Epoch;
+import io.curie.control.api.SiteLayout;
 import io.curie.crdt.Actor;
 import io.curie.crdt.VersionVector;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * Decides when a new incarnation may open to clients. Empty disks do not tell a new cluster from a
@@ -17,6 +20,11 @@ final class FirstSync {
 
   /** Per open site, the first of its vectors that postdates the creation of this incarnation. */
   private final Map<Integer, VersionVector> targetsBySite = new TreeMap<>();
+
+  /** Like {@link #targetsBySite}, for any site that a restored one hears. */
+  private final Map<Integer, VersionVector> restoreTargetsBySite = new TreeMap<>();
+
+  private final Set<Integer> caughtUpSites = new TreeSet<>();
 
   /** The first epoch that completed the sync, or {@link Long#MAX_VALUE}. */
   private long syncedEpoch = Long.MAX_VALUE;
@@ -51,18 +59,41 @@ final class FirstSync {
       }
       lacksOwnWrites |= !coversFormerIncarnations(published, update.vector());
       if (update.isOpen() && update.vector().get(published.actor()) > 0) {
-        // The site may have become another incarnation, which lacks a part of the first target.
-        VersionVector target =
-            targetsBySite.merge(
-                link.getSite(),
-                update.vector(),
-                (first, latest) -> latest.covers(first) ? first : latest);
-        coversSomeTarget |= published.vector().covers(target);
+        coversSomeTarget |= coversTarget(published, targetsBySite, link.getSite(), update);
       } else {
         targetsBySite.remove(link.getSite());
       }
     }
     return coversSomeTarget && !lacksOwnWrites;
+  }
+
+  /**
+   * Returns the next value of {@link SiteLayout#mayLackDeletes} for a site that is open or opens.
+   */
+  boolean checkMayLackDeletes(Epoch published, SiteLayout layout) {
+    if (layout.isOpen() ? !layout.mayLackDeletes() : !isRestored(published)) {
+      return false;
+    }
+    for (SiteLink link : links) {
+      PeerUpdate update = link.findLiveUpdate();
+      if (update != null
+          && update.vector().get(published.actor()) > 0
+          && coversTarget(published, restoreTargetsBySite, link.getSite(), update)) {
+        caughtUpSites.add(link.getSite());
+      }
+    }
+    return links.stream()
+        .map(SiteLink::getSite)
+        .anyMatch(site -> !caughtUpSites.contains(site) && !layout.isRetired(site));
+  }
+
+  private static boolean coversTarget(
+      Epoch published, Map<Integer, VersionVector> targets, int site, PeerUpdate update) {
+    // The site may have become another incarnation, which lacks a part of the first target.
+    VersionVector target =
+        targets.merge(
+            site, update.vector(), (first, latest) -> latest.covers(first) ? first : latest);
+    return published.vector().covers(target);
   }
 
   private static boolean isRestored(Epoch published) {

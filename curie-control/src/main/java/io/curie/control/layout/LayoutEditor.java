@@ -27,6 +27,7 @@ public final class LayoutEditor {
   private RegisterConfig register;
   private EndedActors endedActors;
   private boolean isOpen;
+  private boolean mayLackDeletes;
   private boolean isRolledBack;
 
   public LayoutEditor(SiteLayout base) {
@@ -39,6 +40,7 @@ public final class LayoutEditor {
     register = base.register();
     endedActors = base.endedActors();
     isOpen = base.isOpen();
+    mayLackDeletes = base.mayLackDeletes();
     isRolledBack = base.isRolledBack();
     base.moves().forEach(move -> moves.put(move.group(), move));
   }
@@ -75,6 +77,10 @@ public final class LayoutEditor {
 
   public void openSite() {
     isOpen = true;
+  }
+
+  public void setMayLackDeletes(boolean mayLackDeletes) {
+    this.mayLackDeletes = mayLackDeletes;
   }
 
   public void markRolledBack() {
@@ -176,6 +182,7 @@ public final class LayoutEditor {
         base.actor(),
         version,
         isOpen,
+        mayLackDeletes,
         isRolledBack,
         List.copyOf(siteNodes),
         List.copyOf(retiredSites),

@@ -71,6 +71,7 @@ final class ForkPlanner {
             salvageActors,
             renamed,
             salvaged.getPrunedFloors(),
+            salvaged.getClosedActors(),
             replacedSuffix,
             current);
     if (isSuperseded && merge.hasChanges()) {

@@ -38,7 +38,7 @@ public final class PartitionMetadata {
   /** The site of this copy prunes without waiting for the writes of {@code closedActors}. */
   public PartitionMetadata(
       int partition, int partitionCount, VersionVector sequences, List<Integer> closedActors) {
-    this.closedActors = closedActors;
+    this.closedActors = new ArrayList<>(closedActors);
     this.partition = partition;
     this.partitionCount = partitionCount;
     this.sequences = sequences;
@@ -57,6 +57,7 @@ public final class PartitionMetadata {
       }
     } else if (SalvagedRemovals.RECORDS.contains(key)) {
       removals.addAll(SalvagedRemovals.RECORDS.readList(record));
+      closedActors.addAll(SalvagedRemovals.CLOSED_ACTORS.readList(record));
     }
     return !BranchHistory.RECORDS.precedes(key)
         || !FloorArchive.RECORDS.precedes(key)

@@ -1,6 +1,7 @@
 package io.curie.partition.state;
 
 import com.google.common.collect.Lists;
+import io.curie.crdt.Actor;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Dot;
 import io.curie.crdt.Fork;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * @param salvageActors by incarnation, the salvage actor that gets its last writes
  * @param salvagedSequences the causal context of the salvaged records, already renamed
  * @param salvagedFloors by run id, the floors that the salvaged site has pruned
+ * @param salvagedClosedActors the actors that the salvaged site had retired
  * @param replacedSuffix the salvaged replica's writes that a later leader replaced, if any
  */
 public record SalvageMerge(
@@ -42,6 +44,7 @@ public record SalvageMerge(
     Map<Integer, SalvageActor> salvageActors,
     VersionVector salvagedSequences,
     Map<Long, PrunedFloor> salvagedFloors,
+    List<Integer> salvagedClosedActors,
     @Nullable ReplacedSuffix replacedSuffix,
     PartitionMetadata current) {
   /** The deltas of {@code actor} after {@code committedSequence} may have been replaced. */
@@ -162,7 +165,11 @@ public record SalvageMerge(
     if (newDot != null) {
       diff =
           new PrunedRemovals(diff, existing, newDot)
-              .restoreEntries(salvagedFloors, salvagedSequences, this::isNewDotOfClosedActor);
+              .restoreEntries(
+                  salvagedFloors,
+                  salvagedSequences,
+                  this::isNewDotOfClosedActor,
+                  this::isClosedInSalvage);
     }
     if (replacedSuffix != null) {
       diff = replacedSuffix.revert(diff, existing);
@@ -193,6 +200,17 @@ public record SalvageMerge(
             .anyMatch(target -> target != null && target.actor() == dot.actor());
   }
 
+  /**
+   * Returns whether the salvaged site had retired {@code actor}, or a predecessor of an unknown
+   * one.
+   */
+  private boolean isClosedInSalvage(int actor) {
+    return salvagedClosedActors.contains(actor)
+        || (salvagedSequences.get(actor) == 0
+            && salvagedClosedActors.stream()
+                .anyMatch(closed -> Actor.getSite(closed) == Actor.getSite(actor)));
+  }
+
   private @Nullable Dot findAnyNewDot() {
     return forks.stream()
         .map(fork -> findNewDot(fork.newActor()))
@@ -217,6 +235,7 @@ public record SalvageMerge(
 
   private boolean dependsOnUnknownFork(RecordKey key, CrdtRecord salvaged, CrdtRecord existing) {
     return !BranchHistory.RECORDS.contains(key)
+        && !SalvagedRemovals.RECORDS.contains(key)
         && !salvaged.isErased()
         && !existing.isErased()
         && forkRanges.stream()

@@ -3,11 +3,13 @@ package io.curie.partition.state;
 import com.google.common.collect.Lists;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Dot;
+import io.curie.crdt.Mutation;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.RemovedEntries;
 import io.curie.crdt.RemovedEntries.Removal;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.stream.DeltaLogView;
+import io.curie.protocol.ByteReader;
 import io.curie.protocol.FieldPath;
 import io.curie.records.RecordStore;
 import java.util.List;
@@ -25,6 +27,14 @@ public final class SalvagedRemovals {
   static final InternalRecords<Removal> RECORDS =
       new InternalRecords<>(
           "_removals", FieldPath.parse("removals"), Removal::encode, Removal::decode);
+
+  /** The actors without which the salvaged replica has pruned its tombstones. */
+  static final InternalRecords<Integer> CLOSED_ACTORS =
+      new InternalRecords<>(
+          RECORDS.table(),
+          FieldPath.parse("closed_actors"),
+          (actor, writer) -> writer.writeInt(actor),
+          ByteReader::readInt);
 
   private static final int REMOVALS_PER_RECORD = 4096;
 
@@ -59,9 +69,23 @@ public final class SalvagedRemovals {
     }
   }
 
-  /** Adds the removals to the stopped partition's records, once its whole log is applied. */
+  /**
+   * Adds the removals and the closed actors to the stopped partition's records, once its whole log
+   * is applied.
+   */
   public void saveRecords(
       PartitionState state, RecordStore records, int partition, int partitionCount) {
+    VersionVector applied = state.getDeltas().getAppliedSequences();
+    if (!state.getClosedActors().isEmpty() && applied.size() > 0) {
+      RecordKey key = RECORDS.findKey("closed", partition, partitionCount);
+      // The record is never merged, so any applied dot will do.
+      var dot = new Dot(applied.getActor(0), applied.getCounter(0));
+      records.put(
+          partition,
+          key,
+          records.get(partition, key),
+          createRecord(CLOSED_ACTORS.createMutation(state.getClosedActors()), dot));
+    }
     if (entriesByKey.isEmpty()) {
       return;
     }
@@ -95,7 +119,10 @@ public final class SalvagedRemovals {
   }
 
   static CrdtRecord createRecord(List<Removal> removals, Dot dot) {
-    return CrdtRecord.EMPTY.apply(
-        CrdtRecord.EMPTY.evaluate(RECORDS.createMutation(removals), null, dot, 0));
+    return createRecord(RECORDS.createMutation(removals), dot);
+  }
+
+  private static CrdtRecord createRecord(Mutation mutation, Dot dot) {
+    return CrdtRecord.EMPTY.apply(CrdtRecord.EMPTY.evaluate(mutation, null, dot, 0));
   }
 }

@@ -2,6 +2,7 @@ package io.curie.shard.record;
 
 import com.google.common.base.Suppliers;
 import com.google.common.hash.Hashing;
+import io.curie.control.api.SiteDirectory;
 import io.curie.crdt.ContextAuthenticator;
 import io.curie.crdt.Mutation;
 import io.curie.crdt.RecordKey;
@@ -10,8 +11,10 @@ import io.curie.partition.state.WriteCommand;
 import io.curie.partition.state.WriteId;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
 import io.curie.protocol.IdempotencyKey;
 import io.curie.protocol.Request;
+import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
 import io.curie.runtime.Worker;
 import io.curie.shard.admission.RequestSize;
@@ -36,12 +39,15 @@ public final class WriteService {
   private static final WriteId NO_ID = new WriteId(new WriteId.Group(0, 0, 0), 0, 0);
 
   private final SiteClient siteClient;
+  private final SiteDirectory directory;
   private final Worker worker;
   private final WriteCommandFactory commandFactory;
   private final UUID keySource;
   private long nextKeyNumber;
 
-  public WriteService(SiteClient siteClient, ContextAuthenticator contextAuthenticator) {
+  public WriteService(
+      SiteClient siteClient, SiteDirectory directory, ContextAuthenticator contextAuthenticator) {
+    this.directory = directory;
     this.siteClient = siteClient;
     worker = siteClient.environment().worker();
     commandFactory = new WriteCommandFactory(contextAuthenticator);
@@ -103,9 +109,22 @@ public final class WriteService {
   private WriteCommand createDraft(
       Catalog.Table table, RecordKey key, Request.RecordWrite operation) {
     try {
+      checkMayKeep(operation);
       return commandFactory.createCommand(table, key, operation, NO_ID);
     } catch (CurieException e) {
       return new WriteCommand(key, new Mutation.Refuse(e), null, NO_ID);
+    }
+  }
+
+  /** A keep would hide a delete that this site lacks, if the others have pruned its tombstone. */
+  private void checkMayKeep(Request.RecordWrite operation) {
+    if (operation instanceof Request.UpdateRecord request
+        && request.update().keep()
+        && request.update().require() != Requirement.ABSENT
+        && directory.getLayout().mayLackDeletes()) {
+      throw new CurieException(
+          ErrorCode.PRECONDITION_FAILED,
+          "keep=true, but this site was restored from a backup and may lack a later delete; repeat it once the site has caught up with every site that is not retired");
     }
   }
 
