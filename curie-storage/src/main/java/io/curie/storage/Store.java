@@ -470,8 +470,17 @@ public final class Store implements StoreReader, AutoCloseable {
     retainedBytes = retained.stream().mapToLong(WriteBuffer::getSizeBytes).sum();
   }
 
-  private record Snapshot(StoreReader overlay, StoreSnapshot base, Runnable onClosed)
-      implements StoreSnapshot {
+  private static final class Snapshot implements StoreSnapshot {
+    private final StoreSnapshot base;
+    private final Runnable onClosed;
+    private StoreReader overlay;
+
+    Snapshot(StoreReader overlay, StoreSnapshot base, Runnable onClosed) {
+      this.overlay = overlay;
+      this.base = base;
+      this.onClosed = onClosed;
+    }
+
     @Override
     public byte @Nullable [] get(StoreTable table, byte[] key) {
       return overlay.get(table, key);
@@ -491,7 +500,8 @@ public final class Store implements StoreReader, AutoCloseable {
     @Override
     public void close() {
       base.close();
-
+      // Its owner may keep this object, but getRetainedBytes no longer counts its buffers.
+      overlay = base;
       onClosed.run();
     }
   }

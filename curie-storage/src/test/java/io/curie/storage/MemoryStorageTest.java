@@ -3,6 +3,8 @@ package io.curie.storage;
 import static io.curie.storage.StoreTable.METADATA;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.ref.Reference;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -68,6 +70,27 @@ final class MemoryStorageTest {
     assertThat(store.getRetainedBytes()).isEqualTo(bufferBytes);
     second.close();
     assertThat(store.getRetainedBytes()).isZero();
+  }
+
+  @Test
+  void closedSnapshotKeepsNoBufferReachable() {
+    WeakReference<byte[]> value = putDeferredValue();
+    StoreSnapshot snapshot = store.openSnapshot();
+    store.delete(METADATA, KEY);
+    store.checkpoint(() -> {});
+    snapshot.close();
+
+    for (int count = 0; count < 20 && !value.refersTo(null); count++) {
+      System.gc();
+    }
+    assertThat(value.refersTo(null)).isTrue();
+    Reference.reachabilityFence(snapshot);
+  }
+
+  private WeakReference<byte[]> putDeferredValue() {
+    byte[] value = new byte[1000];
+    store.putDeferred(METADATA, KEY, () -> value, value.length, /* isAbsent= */ false);
+    return new WeakReference<>(value);
   }
 
   @Test
