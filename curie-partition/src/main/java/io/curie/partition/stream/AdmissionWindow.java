@@ -101,6 +101,11 @@ final class AdmissionWindow {
         endSequence == stagedSequence
             ? sealedEpoch
             : Math.min(sealedEpoch, deltas.getEpoch(actor, endSequence + 1) - 1);
+    if (endSequence - getAppliedSequence() >= maxDeltaCount) {
+      // An epoch is admitted whole, so credit for more than one admission would only delay it.
+      long firstEpoch = deltas.getEpoch(actor, getAppliedSequence() + 1);
+      endEpoch = Math.max(endEpoch, Math.min(sealedEpoch, firstEpoch));
+    }
     return endSequence - startSequence;
   }
 

@@ -60,6 +60,21 @@ final class AdmissionWindowTest implements Clock {
   }
 
   @Test
+  void newLeaderNeedsCreditForOnlyOneAdmissionOfALargeEpoch() {
+    isCreditWithheld = false;
+    sealedEpoch = 1000;
+    stageDeltas(1, 133_000);
+    // The leader first sees the epoch before its seal, so none of its deltas count as live.
+    assertThat(window.pollAdmissibleEpoch(sealedEpoch - 1, credit)).isLessThan(sealedEpoch);
+
+    while (window.pollAdmissibleEpoch(sealedEpoch, credit) < sealedEpoch) {
+      nowNanos += EPOCH_NANOS / 100;
+      scheduler.runTasks();
+      assertThat(nowNanos).isLessThan(10 * EPOCH_NANOS);
+    }
+  }
+
+  @Test
   void closedCreditDoesNotServeAPendingRequest() {
     stageEpochs(500);
     long epoch = window.pollAdmissibleEpoch(sealedEpoch, credit);
@@ -128,13 +143,16 @@ final class AdmissionWindowTest implements Clock {
 
   private void stageEpochs(int epochCount) {
     for (int count = 0; count < epochCount; count++) {
-      long firstSequence = sealedEpoch * DELTAS_PER_EPOCH + 1;
-      var header = new ByteWriter().writeVarLong(++sealedEpoch).writeVarLong(0);
-      RecordKey.of("cases", "case-1").encode(header);
-      deltas.stage(
-          new DeltaRun(
-              ACTOR, firstSequence, Collections.nCopies(DELTAS_PER_EPOCH, header.toByteArray())));
+      stageDeltas(sealedEpoch * DELTAS_PER_EPOCH + 1, DELTAS_PER_EPOCH);
     }
+  }
+
+  /** Stages and seals the next epoch. */
+  private void stageDeltas(long firstSequence, int deltaCount) {
+    var header = new ByteWriter().writeVarLong(++sealedEpoch).writeVarLong(0);
+    RecordKey.of("cases", "case-1").encode(header);
+    deltas.stage(
+        new DeltaRun(ACTOR, firstSequence, Collections.nCopies(deltaCount, header.toByteArray())));
   }
 
   private long admitEpochs() {
