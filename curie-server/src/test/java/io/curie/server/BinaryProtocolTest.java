@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,7 +46,11 @@ final class BinaryProtocolTest {
   }
 
   private Reply readReply() throws IOException {
-    var input = new DataInputStream(socket.getInputStream());
+    return readReply(socket);
+  }
+
+  private static Reply readReply(Socket source) throws IOException {
+    var input = new DataInputStream(source.getInputStream());
     var frame = new ByteReader(input.readNBytes(input.readInt()));
     return new Reply(frame.readLong(), Response.decode(frame));
   }
@@ -60,6 +65,35 @@ final class BinaryProtocolTest {
     new Hello(FakeNode.TOKEN, 0).encode(output);
     flush();
     assertThat(readReply()).isEqualTo(new Reply(Frames.HELLO_REQUEST_ID, DONE));
+  }
+
+  @Test
+  void refusesARequestThatWaitedTooLongBehindALargeOne() throws Exception {
+    Duration transferTimeout = Duration.ofSeconds(5);
+    var release = new CompletableFuture<Boolean>();
+    try (var busyNode = new FakeNode(transferTimeout);
+        Socket client = busyNode.connect()) {
+      new Hello(FakeNode.TOKEN, 0).encode(output);
+      Update update = Update.builder().set("note", "x".repeat(300_000)).build();
+      Frames.writeRequest(1, new Request.UpdateRecord("cases", "large", update, null), output);
+      Frames.writeRequest(2, new Request.EraseRecord("cases", "small", null), output);
+      busyNode.blockWorker(release);
+      try {
+        client.getOutputStream().write(output.toByteArray());
+        Thread.sleep(transferTimeout.multipliedBy(2));
+      } finally {
+        release.complete(true);
+      }
+
+      assertThat(List.of(readReply(client), readReply(client), readReply(client)))
+          .filteredOn(reply -> reply.requestId() == 2)
+          .singleElement()
+          .extracting(Reply::response)
+          .isInstanceOfSatisfying(
+              Response.Failure.class,
+              failure -> assertThat(failure.code()).isEqualTo(ErrorCode.OVERLOADED));
+      assertThat(busyNode.calls).isEmpty();
+    }
   }
 
   @ParameterizedTest(name = "shardIndex={0}")

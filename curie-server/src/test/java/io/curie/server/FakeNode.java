@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Phaser;
@@ -112,6 +113,13 @@ final class FakeNode implements AutoCloseable {
     } finally {
       barrier.arrive();
     }
+  }
+
+  /** Occupies the worker of shard 0 until {@code release} completes. */
+  void blockWorker(CompletableFuture<Boolean> release) {
+    ShardLoop loop = loops.getFirst();
+    loop.submit(() -> loop.getWorker().<Boolean>submitTask(() -> release::join, _ -> {}))
+        .syncUninterruptibly();
   }
 
   Call takeCall() throws InterruptedException {

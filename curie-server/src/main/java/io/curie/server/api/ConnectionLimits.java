@@ -67,6 +67,10 @@ public final class ConnectionLimits {
     return inputMemory.openAccount();
   }
 
+  public long getTransferTimeoutNanos() {
+    return transferTimeoutNanos;
+  }
+
   /** Returns a cleared deadline that closes {@code channel} when it expires. */
   public Deadline createDeadline(Channel channel) {
     var deadline = new Deadline(channel);

@@ -43,7 +43,7 @@ final class BinaryConnection extends ChannelInboundHandlerAdapter {
           ErrorCode.TOO_LARGE,
           "request frame is longer than " + Frames.MAX_REQUEST_BYTES + " bytes");
 
-  private record RequestFrame(long requestId, byte[] content) {}
+  private record RequestFrame(long requestId, byte[] content, long arrivalNanos) {}
 
   private final Channel channel;
   private final Gateway gateway;
@@ -138,7 +138,7 @@ final class BinaryConnection extends ChannelInboundHandlerAdapter {
 
   private void serve(long requestId, byte[] frame) {
     pendingRequestCount++;
-    waitingFrames.add(new RequestFrame(requestId, frame));
+    waitingFrames.add(new RequestFrame(requestId, frame, gateway.getLoop().getMonotonicNanos()));
     decodeFrames();
   }
 
@@ -156,7 +156,8 @@ final class BinaryConnection extends ChannelInboundHandlerAdapter {
           decoder -> {
             isDecoding = false;
             try {
-              serveDecoded(frame.requestId(), getReservedBytes(frameBytes), decoder);
+              serveDecoded(
+                  frame.requestId(), frame.arrivalNanos(), getReservedBytes(frameBytes), decoder);
             } catch (RuntimeException | OutOfMemoryError e) {
               ClientErrors.closeOnError(channel, e);
             }
@@ -173,9 +174,11 @@ final class BinaryConnection extends ChannelInboundHandlerAdapter {
     channel.config().setAutoRead(hasRoom && channel.isWritable() && !isInputShutdown);
   }
 
-  private void serveDecoded(long requestId, int reservedBytes, Supplier<Request> decoder) {
+  private void serveDecoded(
+      long requestId, long arrivalNanos, int reservedBytes, Supplier<Request> decoder) {
     Request request = null;
     try {
+      checkQueueTime(arrivalNanos);
       request = decoder.get();
     } catch (CurieException e) {
       gateway.auditInvalidRequest(session, e.getCode());
@@ -195,6 +198,16 @@ final class BinaryConnection extends ChannelInboundHandlerAdapter {
           pendingRequestCount--;
           respond(requestId, response);
         });
+  }
+
+  /** The client may have retried elsewhere, so a write must not outlast its idempotency record. */
+  private void checkQueueTime(long arrivalNanos) {
+    long queueNanos = gateway.getLoop().getMonotonicNanos() - arrivalNanos;
+    if (queueNanos > gateway.getLimits().getTransferTimeoutNanos()) {
+      throw new CurieException(
+          ErrorCode.OVERLOADED,
+          "the request waited too long behind its connection's large requests");
+    }
   }
 
   private void respond(long requestId, Response response) {
