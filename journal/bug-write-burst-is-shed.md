@@ -7,6 +7,10 @@
   An overloaded CPU is shed after 100 ms as before, and so is a slow store once a write has expired.
 - **Failed attempts.** Shedding all writes only after 2 s raised the p99 of 60,000 writes/s on three cores from 1.5-2.5 s to 3.4-4.0 s, in three alternating runs.
   A fixed wait of 4 s started again at each new leader.
-- **Still open.** A write that is already in the log cannot be refused. On a saturated machine, the 700 writers got 0, 264 and 153 unknown outcomes before, and 73, 91 and 48 after, in alternating runs. Their cause was not traced.
+- **Second cause.** A gateway repeats an attempt once its leader has been silent for 300 ms, as in a garbage collection. The full log refused the repetition, which ended the write
+  as `outcome_unknown` at once. It is now repeated until the deadline.
+- **Still open.** A write that is already in the log cannot be refused, so it gets `outcome_unknown` if a saturated node does not commit it in time.
+  With 256 MiB of heap, on six cores shared with a test suite, 700 writers got 74 to 1,264 of them in 40 s, and up to 101 `no_quorum` (six runs). Those after a refused repetition
+  were 74 to 560, against 241 to about 1,300 in four earlier runs. Earlier runs also had full collections and elections.
 - **Cost.** In the first seconds of an overloaded disk, accepted writes wait for up to 4 s. The 60,000 writes/s were not measured again.
-- **Tests.** `SlowStoreTest.writeBacklogFailsNoRequest`, `longerWriteBacklogFailsNoRequest` and `burstBeyondTheDeadlineLeavesNoOutcomeUnknown`.
+- **Tests.** `SlowStoreTest.writeBacklogFailsNoRequest`, `longerWriteBacklogFailsNoRequest` and `burstBeyondTheDeadlineLeavesNoOutcomeUnknown`; `WriteTest.refusedRetryIsRepeatedUntilItsDeadlineToLearnTheOutcome`.

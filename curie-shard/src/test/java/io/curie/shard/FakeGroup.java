@@ -121,6 +121,10 @@ final class FakeGroup {
         callback.accept(new ApplyResult.NotLeader());
         return;
       }
+      if (site.areLogsFull) {
+        callback.accept(ApplyResult.reject(ErrorCode.OVERLOADED, "the log is full"));
+        return;
+      }
       Runnable commit =
           () -> {
             ApplyResult result = apply(command);

@@ -71,6 +71,7 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
   double lossProbability;
   double duplicateProbability;
   double leadershipLossProbability;
+  boolean areLogsFull;
   VersionVector remoteEpochs = VersionVector.EMPTY;
 
   /** The calls other than periodic polls. */

@@ -82,6 +82,28 @@ final class WriteTest {
     assertThat(writtenCount).isGreaterThan(200);
   }
 
+  @ParameterizedTest(name = "overloadSeconds={0}")
+  @ValueSource(ints = {1, 7})
+  void refusedRetryIsRepeatedUntilItsDeadlineToLearnTheOutcome(int overloadSeconds) {
+    site.leadershipLossProbability = 1;
+    int proposalCount = site.proposalCount;
+    List<Response> responses = site.submit(0, increment("key", 1, null));
+    site.runUntil(() -> site.proposalCount > proposalCount);
+    site.areLogsFull = true;
+    site.runFor(Duration.ofSeconds(overloadSeconds));
+    site.leadershipLossProbability = 0;
+    site.areLogsFull = false;
+    site.runFor(Duration.ofSeconds(1));
+
+    if (overloadSeconds == 1) {
+      assertThat(responses).singleElement().isInstanceOf(Response.Written.class);
+    } else {
+      assertThat(((Response.Failure) responses.getFirst()).code())
+          .isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    }
+    assertThat(getField(site, "key", "count")).isEqualTo(Value.of(1));
+  }
+
   @Test
   void writesSurviveTheLossOfAnyOneNode() {
     for (int node = 0; node < 5; node++) {

@@ -66,6 +66,10 @@ public final class LeaderWrite {
         }
         callback.accept(new Response.Written(version));
       }
+      case ReplicaReply.Failed(Failure failure)
+          when mayBeApplied && failure.code() == ErrorCode.OVERLOADED && !deadline.hasPassed() ->
+          // Only an attempt that enters the log learns the outcome of the earlier one.
+          siteClient.scheduleRetry(++delayCount, () -> startAttempt(command));
       case ReplicaReply.Failed(Failure failure) -> fail(failure);
       default -> {
         mayBeApplied |= reply instanceof ReplicaReply.Unknown;
