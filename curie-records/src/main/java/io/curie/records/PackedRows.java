@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 record PackedRows(byte[] prefix) {
   private static final int BLOCK_BYTES = 4 << 10;
+  private static final KeyRange ALL_KEYS = new KeyRange(new byte[0], null);
 
   record Row(byte[] key, byte[] value) {
     int getSizeBytes() {
@@ -52,7 +53,7 @@ record PackedRows(byte[] prefix) {
       while (hasBlocks && (rows.isEmpty() || isBelow(rows.element().key(), key))) {
         if (rows.poll() == null) {
           hasBlocks = blocks.next();
-          rows.addAll(hasBlocks ? decodeBlock(blocks) : List.of());
+          rows.addAll(hasBlocks ? decodeBlock(blocks, ALL_KEYS) : List.of());
         }
       }
       return rows.peek();
@@ -104,7 +105,7 @@ record PackedRows(byte[] prefix) {
   void deleteRows(Store store, NavigableSet<byte[]> keys) {
     byte[] nextKey = keys.isEmpty() ? null : keys.first();
     while (nextKey != null) {
-      List<Row> rows = readBlock(store, nextKey);
+      List<Row> rows = readBlock(store, nextKey, ALL_KEYS);
       if (rows.isEmpty()) {
         return;
       }
@@ -142,14 +143,15 @@ record PackedRows(byte[] prefix) {
                 .stream()
                     .filter(row -> !isBelow(row.key(), from) && isBelow(row.key(), toExclusive))
                     .allMatch(visitor);
-    List<Row> endRows = readBlock(store, toExclusive);
+    var keys = new KeyRange(from, toExclusive);
+    List<Row> endRows = readBlock(store, toExclusive, keys);
     if (reverse && !visitBlock.test(endRows)) {
       return false;
     }
     if (endRows.isEmpty() || isBelow(from, endRows.getFirst().key())) {
       try (StoreCursor blocks = range.openCursor(store, StoreTable.STREAMS, reverse)) {
         while (blocks.next()) {
-          if (!visitBlock.test(decodeBlock(blocks))) {
+          if (!visitBlock.test(decodeBlock(blocks, keys))) {
             return false;
           }
         }
@@ -159,9 +161,9 @@ record PackedRows(byte[] prefix) {
   }
 
   /** Returns the rows of the first block that ends at or after {@code key}, or none. */
-  private List<Row> readBlock(StoreReader store, byte[] key) {
+  private List<Row> readBlock(StoreReader store, byte[] key, KeyRange keys) {
     try (StoreCursor blocks = openBlocks(store, key)) {
-      return blocks.next() ? decodeBlock(blocks) : new ArrayList<>();
+      return blocks.next() ? decodeBlock(blocks, keys) : new ArrayList<>();
     }
   }
 
@@ -170,10 +172,18 @@ record PackedRows(byte[] prefix) {
         .openCursor(store, StoreTable.STREAMS, /* reverse= */ false);
   }
 
-  private List<Row> decodeBlock(StoreCursor block) {
+  /** Returns the block's first and last row, and those between them that are in {@code keys}. */
+  private List<Row> decodeBlock(StoreCursor block, KeyRange keys) {
     var reader = new ByteReader(block.getValue());
-    List<Row> rows =
-        new ArrayList<>(reader.readList(input -> new Row(input.readBytes(), input.readBytes())));
+    List<Row> rows = new ArrayList<>();
+    for (int count = reader.readVarInt(); count > 0; count--) {
+      byte[] key = reader.readBytes();
+      if (rows.isEmpty() || (!isBelow(key, keys.from()) && isBelow(key, keys.toExclusive()))) {
+        rows.add(new Row(key, reader.readBytes()));
+      } else {
+        reader.skip(reader.readVarInt());
+      }
+    }
     byte[] blockKey = block.getKey();
     byte[] lastKey = Arrays.copyOfRange(blockKey, prefix.length, blockKey.length);
     rows.add(new Row(lastKey, reader.readBytes()));
