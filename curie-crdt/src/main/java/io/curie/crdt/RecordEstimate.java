@@ -1,24 +1,52 @@
 package io.curie.crdt;
 
+import static java.util.Objects.requireNonNull;
+
 import io.curie.protocol.CurieException;
 import io.curie.protocol.Requirement;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Replays one actor's writes to a record, although their true dots are unknown. */
+/**
+ * Replays one actor's writes to a record, although their true dots are unknown. A context observes
+ * only the writes that its read must have followed, so a value in doubt is kept.
+ */
 public final class RecordEstimate {
-  private final int actor;
-  private final Set<Long> usedTags = new HashSet<>();
-  private CrdtRecord record;
+  /** Upper bounds of the true sequences of a write, and of the lost entries before it. */
+  public record SequenceBounds(long maxSequence, long maxLostSequence) {}
 
-  /** A lower bound of the last write's true sequence. */
-  private long sequence;
+  private record ReplayedWrite(long estimatedSequence, SequenceBounds bounds) {}
+
+  private final int actor;
+  private final CrdtRecord baseRecord;
+  private final long baseSequence;
+  private final List<ReplayedWrite> writes = new ArrayList<>();
+
+  /** By the true sequence in a context's frontier, the least number of observed {@link #writes}. */
+  private final NavigableMap<Long, Integer> observedCounts = new TreeMap<>();
+
+  private final Set<Long> usedTags = new HashSet<>();
+  private int changeCount;
+  private int lastTaggedWriteCount;
+  private CrdtRecord record;
+  private long estimatedSequence;
+
+  /** A lower bound of the true sequence of the last write whose condition was not in doubt. */
+  private long minSequence;
 
   public RecordEstimate(CrdtRecord record, int actor, long sequence) {
     this.record = record;
     this.actor = actor;
-    this.sequence = sequence;
+    baseRecord = record;
+    baseSequence = sequence;
+    estimatedSequence = sequence;
+    observedCounts.put(0L, 0);
   }
 
   public CrdtRecord getRecord() {
@@ -32,36 +60,102 @@ public final class RecordEstimate {
     }
   }
 
-  /** A context names true dots, so it counts as current unless it provably precedes a write. */
-  public void applyWrite(Mutation mutation, @Nullable ReadContext context, long timestampMillis) {
-    if (context != null
-        && (context.isEntityTag()
-            ? !usedTags.contains(context.getStateTag())
-            : context.getSequences().get(actor) >= record.getFrontier().get(actor))) {
-      sequence = Math.max(sequence, context.getSequences().get(actor));
-      long startSequence = sequence;
-      evaluateWrite(
-          dropUnchangedCheck(mutation),
-          record.isPresent() ? context.expandEntityTag(record) : null,
-          timestampMillis);
-      if (context.isEntityTag() && sequence > startSequence) {
-        usedTags.add(context.getStateTag());
-      }
-    } else {
-      evaluateWrite(mutation, context, timestampMillis);
+  public void applyWrite(
+      Mutation mutation,
+      @Nullable ReadContext context,
+      long timestampMillis,
+      SequenceBounds bounds) {
+    boolean isConditional = !dropUnchangedCheck(mutation).equals(mutation);
+    if (context != null && isConditional && isStale(context)) {
+      return;
+    }
+    int observedCount = context == null ? writes.size() : countObservedWrites(context);
+    boolean isInDoubt = isConditional && observedCount < writes.size();
+    boolean isChange =
+        (isInDoubt && mutation instanceof Mutation.Delete)
+            || evaluateWrite(mutation, context, observedCount, timestampMillis);
+    // Even a write without an effect here may have changed a lost value, and so taken a dot.
+    writes.add(new ReplayedWrite(estimatedSequence, bounds));
+    if (!isChange) {
+      return;
+    }
+    changeCount++;
+    if (!isInDoubt) {
+      long readSequence = context == null ? 0 : context.getSequences().get(actor);
+      minSequence = Math.max(minSequence, Math.max(baseSequence, readSequence)) + 1;
+    }
+    if (context != null && context.isEntityTag() && !context.isCurrent(baseRecord)) {
+      usedTags.add(context.getStateTag());
+      lastTaggedWriteCount = writes.size();
     }
   }
 
-  private void evaluateWrite(
-      Mutation mutation, @Nullable ReadContext context, long timestampMillis) {
+  private boolean isStale(ReadContext context) {
+    return context.isEntityTag()
+        ? usedTags.contains(context.getStateTag())
+            || (!writes.isEmpty() && context.isCurrent(baseRecord))
+        : context.getSequences().get(actor) < minSequence;
+  }
+
+  /** Each new entity tag or frontier needs another write. */
+  private int countObservedWrites(ReadContext context) {
+    if (context.isEntityTag()) {
+      return usedTags.size() + 1 >= changeCount ? writes.size() : 0;
+    }
+    long sequence = context.getFrontier().get(actor);
+    Map.Entry<Long, Integer> previous = requireNonNull(observedCounts.floorEntry(sequence));
+    int count = previous.getValue();
+    long maxPreviousSequence = Math.max(previous.getKey(), baseSequence);
+    while (count < writes.size()
+        && sequence > Math.max(maxPreviousSequence, writes.get(count).bounds.maxLostSequence)) {
+      maxPreviousSequence = writes.get(count++).bounds.maxSequence;
+    }
+    observedCounts.put(sequence, count);
+    return count;
+  }
+
+  /** Returns whether {@code mutation} has changed the record. */
+  private boolean evaluateWrite(
+      Mutation mutation, @Nullable ReadContext context, int observedCount, long timestampMillis) {
     try {
       Delta delta =
-          record.evaluate(mutation, context, new Dot(actor, sequence + 1), timestampMillis);
-      sequence += delta.isEmpty() ? 0 : 1;
+          record.evaluate(
+              context == null ? mutation : dropUnchangedCheck(mutation),
+              context == null ? null : translateContext(context, observedCount),
+              new Dot(actor, estimatedSequence + 1),
+              timestampMillis);
+      estimatedSequence += delta.isEmpty() ? 0 : 1;
       record = record.apply(delta);
+      return !delta.isEmpty();
     } catch (CurieException _) {
-      // The replicas have probably refused it too.
+      return false; // The replicas have probably refused it too.
     }
+  }
+
+  /** Returns a context with the estimated dots of the first {@code observedCount} writes. */
+  private @Nullable ReadContext translateContext(ReadContext context, int observedCount) {
+    if (!record.isPresent()) {
+      return null;
+    }
+    if (!context.isEntityTag() && context.getFrontier().get(actor) <= baseSequence) {
+      return context;
+    }
+    // Without this bound, each write without a tag would add a value to a conflict for good.
+    int count =
+        context.isEntityTag() ? Math.max(observedCount, lastTaggedWriteCount) : observedCount;
+    VersionVector frontier =
+        (context.isEntityTag() ? record.getFrontier() : context.getFrontier())
+            .with(actor, count == 0 ? baseSequence : writes.get(count - 1).estimatedSequence);
+    if (frontier.covers(record.getFrontier())) {
+      return context.expandEntityTag(record);
+    }
+    List<Entry> entries =
+        Entries.filter(record.listStoredEntries(), entry -> entry.getDot().isCoveredBy(frontier));
+    return context.expandEntityTag(
+        CrdtRecord.EMPTY.join(
+            VersionVector.EMPTY,
+            RecordDiff.create(entries, frontier, VersionVector.EMPTY),
+            frontier));
   }
 
   private static Mutation dropUnchangedCheck(Mutation mutation) {

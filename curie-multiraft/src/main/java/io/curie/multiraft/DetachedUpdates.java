@@ -13,7 +13,7 @@ import io.curie.storage.StoreTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,11 +59,16 @@ record DetachedUpdates(Store store, int groupId) {
     return offers;
   }
 
-  /** Visits the entries that are more up to date than that entry, by term and then by index. */
-  void forEachEntry(long lastIndex, long lastTerm, Consumer<Entry> visitor) {
+  /**
+   * Visits the entries that are more up to date than that entry, by term and then by index, each
+   * with the number of lost entries just before it.
+   */
+  void forEachEntry(long lastIndex, long lastTerm, ObjLongConsumer<Entry> visitor) {
+    long index = lastIndex;
     try (StoreCursor cursor = openCursor(lastIndex + 1, lastTerm)) {
       for (LogOffer row; (row = readRow(cursor)) != null; ) {
-        row.entries().forEach(visitor);
+        visitor.accept(row.entries().getFirst(), Math.max(0, row.previousIndex() - index));
+        index = row.previousIndex() + 1;
       }
     }
   }

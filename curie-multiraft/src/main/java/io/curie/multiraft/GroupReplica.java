@@ -218,7 +218,10 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
           .forEachEntry(
               getAppliedIndex(),
               term,
-              entry -> {
+              (entry, lostCount) -> {
+                if (lostCount > 0) {
+                  getStateMachine().onEntriesLost(lostCount);
+                }
                 if (entry.type() == Entry.Type.COMMAND) {
                   getStateMachine().onCommandDetached(entry.data());
                 }

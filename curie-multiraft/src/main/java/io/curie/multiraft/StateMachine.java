@@ -45,6 +45,9 @@ public interface StateMachine<R> {
   /** Reports a command after a gap in the log, once a stop has applied all those before the gap. */
   default void onCommandDetached(byte[] command) {}
 
+  /** Reports a gap of {@code entryCount} entries before the next {@link #onCommandDetached}. */
+  default void onEntriesLost(long entryCount) {}
+
   /**
    * Returns whether the last command has left work for {@link #continueCommand}. Saved states and
    * snapshots include that work. Meanwhile only commands that {@link #mayOvertake} are applied.

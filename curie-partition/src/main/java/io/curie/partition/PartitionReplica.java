@@ -250,9 +250,15 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
   }
 
   @Override
+  public void onEntriesLost(long entryCount) {
+    detachedWrites.addGap(entryCount);
+  }
+
+  @Override
   public void onCommandDetached(byte[] bytes) {
     switch (Command.fromBytes(bytes)) {
       case Command.Write write -> detachedWrites.addWrite(state, write);
+      case Command.StartBranch _ -> detachedWrites.addBranch();
       case Command.StageDeltas stage -> detachedWrites.addDeltas(stage);
       default -> {}
     }

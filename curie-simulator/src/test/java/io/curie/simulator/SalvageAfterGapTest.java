@@ -62,6 +62,7 @@ final class SalvageAfterGapTest {
       sites.update(
           0, "plain", Update.builder().set("status", status).context(found.record().context()));
     }
+    deleteAfterAnUnreadWrite();
     List<SimulatedNode> nodes = sites.cluster.getNodes(0);
     sites.runSeconds(0.1);
     nodes.forEach(SimulatedNode::crash);
@@ -105,9 +106,29 @@ final class SalvageAfterGapTest {
                     Map.of("count", 21),
                     "deleted",
                     "absent",
+                    "filler",
+                    Map.of("count", 9),
+                    "spared",
+                    Map.of("lab", "positive"),
                     "plain",
                     Map.of("status", "reopened"),
                     "edited",
                     Map.of("status", "reopened", "name", "A"))));
+  }
+
+  private void deleteAfterAnUnreadWrite() {
+    sites.update(0, "spared", Update.builder().set("status", "open"));
+    // More writes than the refused and lost entries, which leave each dot in doubt.
+    IntStream.range(0, 9)
+        .forEach(_ -> sites.update(0, "filler", Update.builder().increment("count", 1)));
+    sites.update(0, "spared", Update.builder().set("name", "B"));
+    var read = (Response.Found) sites.call(0, new Request.Get(TABLE, "spared", null));
+    sites.update(0, "spared", Update.builder().set("lab", "positive"));
+    assertThat(
+            sites.call(
+                0,
+                new Request.DeleteRecord(
+                    TABLE, "spared", read.record().context(), Requirement.NONE, false, null)))
+        .isInstanceOf(Response.Written.class);
   }
 }

@@ -31,15 +31,34 @@ public final class DetachedWrites {
   private final Set<WriteId> writeIds = new HashSet<>();
   private @Nullable PartitionState stoppedState;
 
+  /** The entries so far that may have taken dots, and their number at the end of the last gap. */
+  private long entryCount;
+
+  private long gapEndCount;
+
+  public void addGap(long lostCount) {
+    entryCount += lostCount;
+    gapEndCount = entryCount;
+  }
+
+  public void addBranch() {
+    entryCount++;
+  }
+
   public void addWrite(PartitionState state, Command.Write command) {
     stoppedState = state;
+    entryCount++;
+    var bounds =
+        new RecordEstimate.SequenceBounds(
+            state.getLocalSequence() + entryCount, state.getLocalSequence() + gapEndCount);
     WriteCommand write = command.write();
     if (!state.hasOutcome(write.id()) && writeIds.add(write.id())) {
       writtenKeys.add(write.key());
       changes.put(
           write.key(),
           estimate ->
-              estimate.applyWrite(write.mutation(), write.context(), command.timestampMillis()));
+              estimate.applyWrite(
+                  write.mutation(), write.context(), command.timestampMillis(), bounds));
     }
   }
 
