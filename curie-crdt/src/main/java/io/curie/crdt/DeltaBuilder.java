@@ -53,6 +53,13 @@ final class DeltaBuilder {
   private VersionVector clearedDots = VersionVector.EMPTY;
   private long addedSize;
   private long removedSize;
+
+  /**
+   * The part of {@link #addedSize} that gives counters their first assignment, of a number that
+   * they had.
+   */
+  private long reassignedSize;
+
   private boolean mayExceedSizeLimit;
 
   /** A null {@code context} observes the whole record. */
@@ -102,7 +109,7 @@ final class DeltaBuilder {
   Delta build() {
     long suppressedSize = suppressedRemovals == null ? 0 : removeSuppressed(suppressedRemovals);
     // The encoded size is an upper bound of the data size, and cheaper to get.
-    long growth = addedSize - removedSize;
+    long growth = addedSize - removedSize - reassignedSize;
     if (growth > 0
         && !mayExceedSizeLimit
         && record.getSizeBytes() + growth > Limits.MAX_RECORD_BYTES) {
@@ -469,7 +476,8 @@ final class DeltaBuilder {
   void assignCounter(byte[] path, List<Entry> observed, BigInteger value) {
     clearResolutions(path);
     List<Entry> includedFloors = List.of();
-    if (Counters.containsValue(observed, value)) {
+    boolean isListed = Counters.containsValue(observed, value);
+    if (isListed) {
       replace(Counters.createAssignmentPrefix(path));
       includedFloors = Counters.createFloors(observed);
     } else {
@@ -477,7 +485,13 @@ final class DeltaBuilder {
       checkCounterRange(observedValue, value.subtract(observedValue));
       replace(EntryKey.appendKind(path, EntryKey.COUNTER));
     }
+    long previousSize = addedSize;
     addAssignment(path, observed, value, includedFloors);
+    if (isListed
+        && reader.findFirst(Counters.createAssignmentPrefix(path)) == null
+        && reader.findFirst(EntryKey.appendKind(path, EntryKey.COUNTER)) != null) {
+      reassignedSize += addedSize - previousSize;
+    }
   }
 
   /** Adds an assignment that also includes any copy of an {@code observed} idempotent increment. */

@@ -382,6 +382,21 @@ final class RecordCopyTest {
         .hasMessageContaining("has become equal");
   }
 
+  @Test
+  void oversizedRecordAcceptsTheChoiceOfItsDisplayedCounter() {
+    Replica[] sites = {new Replica(0), new Replica(1)};
+    sites[0].update(builder().increment("count", 2).set("notes", "x".repeat(2_200_000)));
+    sites[1].update(builder().set("count", 7).set("sequence", "x".repeat(2_200_000)));
+    Replica.converge(sites);
+    ReadContext conflict = sites[0].getContext();
+
+    sites[0].save(builder().set("count", 2), conflict);
+
+    assertThat(sites[0].record.hasConflicts()).isFalse();
+    assertThatThrownBy(() -> sites[0].save(builder().set("count", 2), conflict))
+        .hasMessageContaining("would grow the record");
+  }
+
   private static void incrementOnce(Replica site, long id) {
     FieldEdit edit = new FieldEdit.IdempotentIncrement(FieldPath.of("count"), 1, id);
     site.write(Mutation.of(new Update(List.of(edit), false, null, Requirement.NONE)), null);
