@@ -361,6 +361,26 @@ final class KeepTest {
     assertThat(target.read().deletedConcurrently()).isTrue();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "after pruning, an unset of a marked record's last field looks like a delete",
+      withExceptions = AssertionError.class)
+  void prunedUnsetDoesNotVoidASalvagedKeep() {
+    createRecord(/* isMarked= */ true);
+    var salvaged = new Replica(1);
+    salvaged.join(site);
+    site.save(builder().unset("name"), site.getContext());
+    site.record = site.record.pruneFloors((_, _) -> true);
+    Dot keep = salvaged.save(builder().keep(true), salvaged.getContext()).getDot();
+
+    RecordDiff diff =
+        new PrunedRemovals(salvaged.record.diff(VersionVector.EMPTY), site.record, keep)
+            .restoreEntries(Map.of(), salvaged.sequences, keep::equals, _ -> false);
+    site.record = site.record.join(site.sequences, diff, salvaged.sequences);
+
+    assertThat(site.read().deletedConcurrently()).isFalse();
+  }
+
   private boolean acceptsConditionalWrite(ReadContext read) {
     try {
       site.copy().write(new Mutation.Delete(Requirement.UNCHANGED, Protection.VALUES), read);
