@@ -9,12 +9,15 @@
 - **Second fix.** A tester of that fix found that a retry skipped the wait. The request now decides, not its changes.
 - **Third fix.** The same tester found two more ways. A gateway that missed a heal's announcement returned the heal's records on its old copy. Replies now carry
   their shard's highest epoch number, and an unannounced number, from a reply or a local log, expires the copy. And while the definitions' partition did not answer,
-  the control members' copies counted as current. Each now names the epoch whose definitions it has, and every shard reads them as soon as a heal is announced.
+  the control members' copies counted as current. Each now names the epoch whose definitions it has, and counts only if that lacks at most 10 s of another site's writes.
+  Every shard also reads the definitions as soon as a heal is announced.
+- **Failed attempt.** Allowing those copies only the 1.5 s. It passed 300 simulated losses of the partition, but a tester of the fix stopped an idle site in 4 of 12 on real processes,
+  with no heal: one more epoch starts after the loss, and no node can read its definitions.
 - **Still open.**
   - A gateway that has missed the announcement, and has had no reply or log entry since, checks a write with its old copy for up to a second. The third fix
     does not reach it, because the reply comes after the write. Closing it takes a read of the epoch register before each write, or a second check in the leader; neither is built.
-  - If the definitions' partition fails between a heal and the first read of it, and all control members then restart, they accept their copies. Their disks are the same as after
-    a power loss without a heal, where the other partitions must serve. Telling the two apart takes a durable record on the members before each admission, which is not built.
+  - If the definitions' partition fails between a heal and the first read of it, the copies still count if the split was under 10 s, or all control members restart. They then look as after
+    a failure without a heal, where the other partitions must serve. Telling the two apart takes a durable record on the members before each admission, which is not built.
 - **Cost.** These commands take 2 s. After a heal's admission, and when a reply overtakes an announcement, requests wait for one read of the definitions.
-  If that partition is unreadable just after a heal, the site answers `no_quorum` until it returns. In 300 simulated losses of it without a heal, the other partitions always served.
+  If that partition is unreadable just after a heal, the site answers `no_quorum` until it returns.
 - **Tests.** `RemoteRestrictionTest`, `CatalogFreshnessTest.copyStaysStaleWhileTheSystemPartitionIsUnreadableAfterAHeal`.

@@ -211,6 +211,14 @@ final class CatalogFreshnessTest {
   }
 
   @Test
+  void copyStaysFreshIfTheLastEpochsFollowTheLossOfTheSystemPartition() {
+    site.damagedReplicas.addAll(List.of(List.of(0, 0), List.of(1, 0), List.of(2, 0)));
+    site.remoteEpochs = VersionVector.EMPTY.with(FakeSite.ACTOR + 1, 3);
+    site.runFor(Duration.ofSeconds(3));
+    assertThat(acceptsToken(3)).isTrue();
+  }
+
+  @Test
   @ExpectedToFail("restarted members cannot tell that their copies lack a heal's revocation")
   void copyStaysStaleThroughARestartOfAllMembers() {
     site.damagedReplicas.addAll(List.of(List.of(0, 0), List.of(1, 0), List.of(2, 0)));

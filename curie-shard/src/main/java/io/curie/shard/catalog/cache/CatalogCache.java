@@ -144,28 +144,22 @@ public final class CatalogCache {
     return !siteClient.hasPassed(changeExpiryNanos);
   }
 
-  private boolean isQuorumReadDue() {
-    return siteClient.getDeadlineNanos(QUORUM_READ_MARGIN) >= expiryNanos
-        || (siteClient.hasPassed(overdueNanos) && !remoteWindow.coversLatestEpoch());
-  }
-
   private void extendIfOverdue() {
-    if (isReadingQuorum || !directory.hasLayout() || !isQuorumReadDue()) {
+    if (isReadingQuorum
+        || !directory.hasLayout()
+        || siteClient.getDeadlineNanos(QUORUM_READ_MARGIN) < expiryNanos) {
       return;
     }
     isReadingQuorum = true;
     long newExpiryNanos = siteClient.getDeadlineNanos(MAX_AGE);
-    Runnable advanceWindow = remoteWindow.prepareAdvance();
+    Runnable advanceWindow = remoteWindow.prepareExtension();
     quorum.readCopies(
         checkedVersion,
         copies -> {
           isReadingQuorum = false;
           if (!copies.isEmpty()) {
             copies.forEach(this::adoptCopy);
-            // All members have restarted, so none can tell whether its copy lacks an admission.
-            if (copies.stream().allMatch(copy -> copy.checkedEpoch() == null)) {
-              advanceWindow.run();
-            }
+            advanceWindow.run();
             expiryNanos = Math.max(expiryNanos, newExpiryNanos);
           }
         });
@@ -175,7 +169,7 @@ public final class CatalogCache {
     if (copy.definitions() != null) {
       installIfNewer(new CatalogCopy(copy.version(), copy.definitions()));
     }
-    remoteWindow.advanceTo(copy.checkedEpoch());
+    remoteWindow.recordRead(copy.checkedEpoch());
   }
 
   /** Tells {@code callback} whether the quorum has stored this copy, or a newer one. */
@@ -185,13 +179,10 @@ public final class CatalogCache {
 
   /** Answers as a member of the quorum. */
   public ReplicaReply readCopy(ReplicaRequest.ReadCatalogCopy request) {
-    if (!remoteWindow.coversLatestEpoch()) {
-      startRefresh(); // The caller's next read needs a later epoch.
-    }
     return new ReplicaReply.Definitions(
         checkedVersion,
         checkedVersion > request.knownVersion() ? stored.definitions() : null,
-        remoteWindow.getCheckedEpoch());
+        remoteWindow.getReadEpoch());
   }
 
   /** Runs {@code onDurable} once {@code copy}, or a newer one, would survive a restart. */

@@ -16,13 +16,25 @@ final class RemoteWriteWindow {
   /** Between the refresh period and {@link CatalogCache#MAX_AGE}. */
   private static final long WINDOW_MILLIS = 1500;
 
+  /**
+   * A site can admit a few epochs after the loss of its system partition, but only a heal admits
+   * this span.
+   */
+  private static final long MAX_UNREAD_MILLIS = 10_000;
+
+  /** The most epochs that a site starts in that time, for an origin whose time stands still. */
+  private static final long MAX_UNREAD_EPOCH_COUNT = 100;
+
   private final EpochService epochs;
   private final EpochWatermark watermark;
 
   /** The copy has the definitions of this epoch. */
+  private @Nullable Epoch readEpoch;
+
+  /** The start of the window. It passes {@link #readEpoch} while the system table is unreadable. */
   private @Nullable Epoch checkedEpoch;
 
-  /** The copy also has those of this epoch, whose announcement may be missing. */
+  /** Like {@link #checkedEpoch}, for an epoch whose announcement may be missing. */
   private long checkedNumber;
 
   /** The number of the epoch that {@link #isExceeded} describes. */
@@ -47,15 +59,28 @@ final class RemoteWriteWindow {
   /** Returns the task to run if the read of the catalog that starts now succeeds. */
   Runnable prepareAdvance() {
     Epoch startEpoch = epochs.getLatestEpoch();
-    long startNumber = watermark.getNumber();
+    Runnable extend = prepareExtension();
     return () -> {
-      checkedNumber = Math.max(checkedNumber, startNumber);
-      advanceTo(startEpoch);
+      recordRead(startEpoch);
+      extend.run();
     };
   }
 
-  @Nullable Epoch getCheckedEpoch() {
-    return checkedEpoch;
+  /** Returns the task to run if the read of other shards' copies that starts now succeeds. */
+  Runnable prepareExtension() {
+    Epoch startEpoch = epochs.getLatestEpoch();
+    long startNumber = watermark.getNumber();
+    return () -> {
+      if (startNumber >= checkedNumber && !followsUnreadHeal(startEpoch)) {
+        checkedNumber = startNumber;
+        checkedEpoch = startEpoch;
+        comparedNumber = 0;
+      }
+    };
+  }
+
+  @Nullable Epoch getReadEpoch() {
+    return readEpoch;
   }
 
   /** Returns whether the copy has the definitions of the other sites' {@code required} epochs. */
@@ -64,17 +89,29 @@ final class RemoteWriteWindow {
         && checkedEpoch.vector().with(checkedEpoch.actor(), Long.MAX_VALUE).covers(required);
   }
 
-  boolean coversLatestEpoch() {
-    Epoch latest = epochs.getLatestEpoch();
-    return latest != null && covers(latest.vector());
+  void recordRead(@Nullable Epoch epoch) {
+    if (epoch != null && (readEpoch == null || epoch.number() > readEpoch.number())) {
+      readEpoch = epoch;
+    }
   }
 
-  void advanceTo(@Nullable Epoch epoch) {
-    if (epoch != null && (checkedEpoch == null || epoch.number() > checkedEpoch.number())) {
-      checkedEpoch = epoch;
-      checkedNumber = Math.max(checkedNumber, epoch.number());
-      comparedNumber = 0;
+  /** Returns false if this shard and all members have restarted, and so none can tell. */
+  private boolean followsUnreadHeal(@Nullable Epoch epoch) {
+    if (epoch == null || readEpoch == null) {
+      return false;
     }
+    VersionVector vector = epoch.vector();
+    for (int index = 0; index < vector.size(); index++) {
+      int actor = vector.getActor(index);
+      long epochCount = vector.getCounter(index) - readEpoch.vector().get(actor);
+      long spanMillis = getAsOfMillis(epoch, actor) - getAsOfMillis(readEpoch, actor);
+      if (actor != epoch.actor()
+          && epochCount > 0
+          && (epochCount > MAX_UNREAD_EPOCH_COUNT || spanMillis > MAX_UNREAD_MILLIS)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void compareEpoch(Epoch epoch) {
