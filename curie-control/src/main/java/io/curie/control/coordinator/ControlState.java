@@ -142,7 +142,9 @@ final class ControlState {
     if (terms.getTerms(mark.actor()).stream().allMatch(term -> term.firstEpoch() > mark.epoch())) {
       termId = new TermArchive(store).getTermId(mark.actor(), mark.epoch());
     }
-    return termId != TermHistory.UNKNOWN && termId != mark.termId();
+    // A catch-up does not bring its source's archive.
+    return termId != mark.termId()
+        && (termId != TermHistory.UNKNOWN || terms.mayHaveTrimmed(mark.actor(), mark.epoch()));
   }
 
   TermHistory getTerms() {

@@ -51,6 +51,12 @@ public record TermHistory(SortedMap<@Fixed Integer, List<Term>> termsByActor) {
     return dropTerms(admittedEverywhere, MIN_RETAINED_TERM_COUNT);
   }
 
+  /** Returns whether so many terms follow {@code epoch} that any site may have dropped its term. */
+  boolean mayHaveTrimmed(int actor, long epoch) {
+    return getTerms(actor).stream().filter(term -> term.firstEpoch() > epoch).count()
+        >= MIN_RETAINED_TERM_COUNT;
+  }
+
   private TermHistory dropTerms(VersionVector vector, int minRetainedCount) {
     SortedMap<Integer, List<Term>> kept = new TreeMap<>(termsByActor);
     kept.replaceAll(

@@ -1,0 +1,84 @@
+package io.curie.simulator;
+
+import static io.curie.simulator.ScriptedCluster.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.protocol.Update;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A rebuilt site gets a version that saw a write which another site's rollback has lost. */
+final class LostVersionTest {
+  private final ScriptedCluster sites = new ScriptedCluster(1, 2, ScriptedCluster.SMALL_BOUNDS);
+  private final SimulatedCluster cluster = sites.cluster;
+  private final String key = sites.findKey(1);
+
+  @Test
+  void rebuiltSiteRefusesAVersionOfADroppedTerm() {
+    byte[] version = createLostVersion();
+    for (int round = 0; round < 70; round++) {
+      cluster.getNodes(0).forEach(SimulatedNode::crash);
+      assertThat(cluster.startNodes()).isTrue();
+      sites.runSeconds(0.2);
+    }
+    sites.runSeconds(10);
+
+    cluster.wipeSite(1);
+    assertThat(cluster.startNodes()).isTrue();
+
+    verifyVersionIsRefused(version);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a backup holds no coordinator terms",
+      withExceptions = AssertionError.class)
+  void restoredSiteRefusesAVersionFromBeforeItsBackup() {
+    byte[] version = createLostVersion();
+    var backups = new Backups(cluster, new AdminCalls(cluster));
+    Backups.Image backup = backups.createBackup(1);
+    sites.isolate(1);
+
+    cluster.wipeSite(1);
+    cluster.getNodes(1).forEach(SimulatedNode::start);
+    backups.restore(1, backup);
+
+    verifyVersionIsRefused(version);
+  }
+
+  private byte[] createLostVersion() {
+    String otherKey = sites.findKey(2);
+    sites.update(0, otherKey, Update.builder().set("status", "old"));
+    sites.awaitQuiescence();
+    sites.isolate(1);
+    sites.runSeconds(5);
+    var image = cluster.copySite(0);
+    Update update = Update.builder().set("status", "lost").build();
+    var written =
+        (Response.Written) sites.call(0, new Request.UpdateRecord(TABLE, key, update, null));
+    sites.runSeconds(3);
+    var found = (Response.Found) readAfter(0, otherKey, written.version());
+    cluster.restoreSite(0, image);
+    assertThat(cluster.startNodes()).isTrue();
+    sites.heal();
+    sites.runSeconds(20);
+    return found.record().version();
+  }
+
+  private void verifyVersionIsRefused(byte[] version) {
+    sites.runSeconds(10);
+    assertThat(readAfter(1, key, version))
+        .isInstanceOfSatisfying(
+            Response.Failure.class,
+            failure -> assertThat(failure.code()).isEqualTo(ErrorCode.SITE_BEHIND));
+  }
+
+  private Response readAfter(int site, String recordKey, byte[] version) {
+    return sites.call(
+        site, new Request.After(List.of(version), new Request.Get(TABLE, recordKey, null)));
+  }
+}
