@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -114,6 +115,29 @@ final class SalvageAfterGapTest {
                     Map.of("status", "reopened"),
                     "edited",
                     Map.of("status", "reopened", "name", "A"))));
+  }
+
+  @Test
+  void repeatedRevocationSparesALaterTokenOfItsName() {
+    var operator = new SiteOperator(sites, 0);
+    operator.execute(
+        "credential.create", Map.of("name", "lab", "role", "read", "token_hash", "a".repeat(64)));
+    sites.runSeconds(3);
+    sites.isolate(1);
+    new SiteOperator(sites, 1).execute("credential.revoke", Map.of("name", "lab"));
+    List<String> lineages =
+        backups.createBackup(1).partitions().getFirst().records().keySet().stream()
+            .filter(key -> key.getKey().startsWith("revocation/"))
+            .map(key -> key.getKey().replace("revocation/", ""))
+            .toList();
+
+    operator.execute("credential.revoke", Map.of("lineages", lineages));
+    assertThat(operator.listTokenStates()).isEmpty();
+    operator.execute(
+        "credential.create", Map.of("name", "lab", "role", "read", "token_hash", "b".repeat(64)));
+    operator.execute("credential.revoke", Map.of("lineages", lineages));
+
+    assertThat(operator.listTokenStates()).containsExactly("lab=valid");
   }
 
   private void deleteAfterAnUnreadWrite() {

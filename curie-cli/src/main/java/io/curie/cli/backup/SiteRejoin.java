@@ -3,6 +3,7 @@ package io.curie.cli.backup;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Stopwatch;
 import io.curie.cli.api.ApiClient;
+import io.curie.cli.api.ApiException;
 import io.curie.cli.api.ApiRequest;
 import io.curie.control.api.AdminArguments;
 import io.curie.crdt.Actor;
@@ -15,7 +16,9 @@ import io.curie.partition.state.RejoinPlan;
 import io.curie.partition.state.SalvageMerge;
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.CurieException;
+import io.curie.protocol.Limits;
 import io.curie.records.KeyedRecord;
+import io.curie.shard.catalog.Credentials;
 import io.curie.support.FileTrees;
 import io.curie.support.Parallel;
 import io.curie.support.Polling;
@@ -51,6 +54,12 @@ public final class SiteRejoin {
   private final SiteRestore restore;
   private final AtomicLong changedCount = new AtomicLong();
   private final Set<RecordKey> incompleteKeys = new ConcurrentSkipListSet<>();
+
+  /** The erasures and revocations in estimates. No lost entry can have changed their results. */
+  private final Set<RecordKey> erasedKeys = new ConcurrentSkipListSet<>();
+
+  private final Set<String> revokedLineages = new ConcurrentSkipListSet<>();
+
   private List<Integer> finalActors = List.of();
   private String lastPendingStep = "";
   private final Stopwatch divergenceTime = Stopwatch.createUnstarted();
@@ -120,12 +129,43 @@ public final class SiteRejoin {
       waitForAgreement(salvage, progress);
     }
     FileTrees.deleteTree(workDirectory.root());
+    repeatErasuresAndRevocations();
     return changedCount.get();
   }
 
   /** Returns the keys that {@link #run} could not merge exactly. */
   public Set<RecordKey> getIncompleteKeys() {
     return incompleteKeys;
+  }
+
+  /** The revocations come last, because they may end this command's token. */
+  private void repeatErasuresAndRevocations() throws IOException {
+    for (RecordKey key : erasedKeys) {
+      try {
+        site.send(ApiRequest.eraseRecord(key.getTable(), key.getKey()));
+      } catch (ApiException e) {
+        // The table's definition may be lost too.
+        if (!e.getCode().equals("unknown_table")) {
+          throw e;
+        }
+      }
+    }
+    if (!revokedLineages.isEmpty()) {
+      site.send(
+          ApiRequest.administer(
+              AdminOperation.CREDENTIAL_REVOKE, Map.of("lineages", revokedLineages)));
+    }
+  }
+
+  private void addEstimate(KeyedRecord estimate) {
+    RecordKey key = estimate.key();
+    incompleteKeys.add(key);
+    String prefix = Credentials.getRevocationKey("");
+    if (estimate.record().isErased()) {
+      erasedKeys.add(key);
+    } else if (key.getTable().equals(Limits.SYSTEM_TABLE) && key.getKey().startsWith(prefix)) {
+      revokedLineages.add(key.getKey().substring(prefix.length()));
+    }
   }
 
   private void addEstimatedKeys(Manifest estimate, Consumer<String> progress) throws IOException {
@@ -136,7 +176,7 @@ public final class SiteRejoin {
         estimate,
         reader -> {
           for (KeyedRecord next = reader.readRecord(); next != null; next = reader.readRecord()) {
-            incompleteKeys.add(next.key());
+            addEstimate(next);
           }
         });
   }
@@ -147,6 +187,7 @@ public final class SiteRejoin {
    */
   private List<Manifest> fenceIncarnations(List<Manifest> salvages, Consumer<String> progress)
       throws IOException {
+    Polling.waitUntil("the site checks tokens", SYNC_TIMEOUT, () -> checksTokens(progress));
     String siteName = site.send(ApiRequest.getStatus()).path("site").asText();
     List<Manifest> fenced = new ArrayList<>();
     for (Manifest salvage :
@@ -163,6 +204,20 @@ public final class SiteRejoin {
       }
     }
     return fenced;
+  }
+
+  /** Before its first sync, a site knows only the bootstrap token. */
+  private boolean checksTokens(Consumer<String> progress) throws IOException {
+    try {
+      site.send(ApiRequest.getStatus());
+      return true;
+    } catch (ApiException e) {
+      if (!e.getCode().equals("no_quorum")) {
+        throw e;
+      }
+      reportPendingStep("its first sync, or a majority, to check the token", progress);
+      return false;
+    }
   }
 
   private static void reportMissingPartitions(List<Manifest> salvages, Consumer<String> progress) {
@@ -299,11 +354,15 @@ public final class SiteRejoin {
               + fence.path("pending_sites")
               + "; a site that is lost for good must be retired";
     }
+    reportPendingStep(pendingStep, progress);
+    return false;
+  }
+
+  private void reportPendingStep(String pendingStep, Consumer<String> progress) {
     if (!pendingStep.equals(lastPendingStep)) {
       lastPendingStep = pendingStep;
       progress.accept("The site waits for " + pendingStep + ".");
     }
-    return false;
   }
 
   /** A site with another branch never agrees, so the wait for it must end. */

@@ -4,29 +4,40 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import com.google.common.collect.Maps;
 import com.sun.net.httpserver.HttpServer;
 import io.curie.cli.api.ApiClient;
 import io.curie.cli.api.Json;
 import io.curie.control.api.AdminArguments;
 import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.Dot;
+import io.curie.crdt.Mutation;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.BackupPage;
 import io.curie.partition.catchup.BackupPageCodec;
+import io.curie.protocol.Limits;
+import io.curie.protocol.Update;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 final class BackupWriterTest {
   private final List<HttpServer> servers = new ArrayList<>();
+  private final List<String> requests = new CopyOnWriteArrayList<>();
+  private final AtomicBoolean checksTokens = new AtomicBoolean(true);
 
   @AfterEach
   void stopServers() {
@@ -89,6 +100,55 @@ final class BackupWriterTest {
     assertThat(rejoin.getIncompleteKeys()).containsExactly(deletedKey);
   }
 
+  @Test
+  void rejoinRepeatsTheErasuresAndRevocationsOfAnEstimate(@TempDir Path root) throws IOException {
+    createRejoin(root).run(_ -> {});
+
+    assertThat(requests)
+        .anyMatch(request -> request.startsWith("/v1/tables/cases/records/erased/erase"))
+        .contains("/v1/admin/credential.revoke {\"lineages\":[\"abc-1\"]}");
+  }
+
+  @Test
+  void rejoinWaitsBeyondItsTimeoutUntilTheSiteChecksTokens(@TempDir Path root) throws IOException {
+    SiteRejoin rejoin = createRejoin(root);
+    checksTokens.set(false);
+
+    rejoin.run(remark -> checksTokens.compareAndSet(false, remark.contains("to check the token")));
+
+    assertThat(requests).anyMatch(request -> request.startsWith("/v1/admin/site.retire"));
+  }
+
+  /** One mock answers for the salvaged site and for the rebuilt one. */
+  private SiteRejoin createRejoin(Path root) throws IOException {
+    Map<RecordKey, Mutation> writes =
+        Map.of(
+            RecordKey.of("cases", "erased"),
+            new Mutation.Erase(),
+            RecordKey.of(Limits.SYSTEM_TABLE, "revocation/abc-1"),
+            Mutation.of(Update.builder().set("value", List.of()).build()));
+    BackupPage page =
+        BackupPage.readAll(
+            Maps.transformValues(
+                new TreeMap<>(writes),
+                write ->
+                    CrdtRecord.EMPTY.apply(
+                        CrdtRecord.EMPTY.evaluate(write, null, new Dot(2, 1), 0))),
+            VersionVector.EMPTY);
+    Map<String, Object> response =
+        new HashMap<>(
+            Map.of("actor", 2, "incarnation", "4", "site", "east", "awaiting_first_sync", false));
+    response.put("source_nodes", List.of(-1));
+    response.put("detached_nodes", List.of(List.of(0)));
+    response.put("partition_count", 1);
+    response.put("vector", AdminArguments.encode(VersionVector.EMPTY::encode));
+    response.put("page", AdminArguments.encode(writer -> BackupPageCodec.encode(page, writer)));
+    ApiClient node = startNode(response, Duration.ofSeconds(5));
+    var directory = new BackupDirectory(root);
+    BackupWriter.createSalvages(List.of(node), directory, _ -> {});
+    return new SiteRejoin(node, directory);
+  }
+
   /** Starts a mock node of the incarnation {@code actor}, which holds no replica. */
   private ApiClient startNode(int actor, int layoutVersion) throws IOException {
     return startNode(
@@ -106,18 +166,28 @@ final class BackupWriterTest {
   }
 
   private ApiClient startNode(Map<String, ?> response) throws IOException {
-    byte[] body = Json.toTree(response).toString().getBytes(UTF_8);
+    return startNode(response, ApiClient.DEFAULT_TIMEOUT);
+  }
+
+  private ApiClient startNode(Map<String, ?> response, Duration timeout) throws IOException {
+    Map<String, ?> refusal = Map.of("error", Map.of("code", "no_quorum"));
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext(
         "/",
         exchange -> {
-          exchange.sendResponseHeaders(200, body.length);
+          requests.add(
+              exchange.getRequestURI().getPath()
+                  + " "
+                  + new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+          boolean isReady = checksTokens.get();
+          byte[] body = Json.toTree(isReady ? response : refusal).toString().getBytes(UTF_8);
+          exchange.sendResponseHeaders(isReady ? 200 : 503, body.length);
           exchange.getResponseBody().write(body);
           exchange.close();
         });
     server.start();
     servers.add(server);
     String url = "http://127.0.0.1:" + server.getAddress().getPort();
-    return new ApiClient(List.of(url), "token", null, ApiClient.DEFAULT_TIMEOUT);
+    return new ApiClient(List.of(url), "token", null, timeout);
   }
 }

@@ -285,35 +285,49 @@ public final class CredentialService {
     return template;
   }
 
-  /** The lineages end first, because a retry would not find them after the deletion. */
   private static Plan planRevocation(Credentials current, AdminArguments arguments) {
-    Plan deletion = planDeletion(current, arguments, current::getKeys);
-    List<CatalogChange> changes = new ArrayList<>();
-    for (String lineage : current.getLineages(getName(arguments))) {
-      changes.add(CatalogChange.put(Credentials.getRevocationKey(lineage), Value.from(List.of())));
+    if (arguments.contains("lineages")) {
+      arguments.checkNames("lineages");
+      List<String> lineages = arguments.getStrings("lineages");
+      lineages.forEach(lineage -> checkHash(lineage.replaceFirst("-[0-9]{1,19}$", "")));
+      return new Plan(
+          listRevocations(current, lineages, current.listWithLineages(lineages)), Map.of());
     }
-    changes.addAll(deletion.changes());
-    return new Plan(changes, Map.of("name", getName(arguments)));
+    arguments.checkNames("name");
+    String name = getName(arguments);
+    return new Plan(
+        listRevocations(current, current.getLineages(name), getNamed(current, arguments)),
+        Map.of("name", name));
   }
 
-  private static Plan planDeletion(
-      Credentials current, AdminArguments arguments, Function<String, List<String>> keysByHash) {
-    arguments.checkNames("name");
-    List<Credential> named = getNamed(current, arguments);
-    // In key order, a token's restrictions are deleted only after its credential.
-    return new Plan(
-        named.stream()
-            .flatMap(credential -> keysByHash.apply(credential.tokenHash()).stream())
-            .distinct()
-            .sorted()
-            .map(CatalogChange::delete)
-            .toList(),
-        describe(named.getFirst()));
+  /** The lineages end first, because a retry would not find them after the deletion. */
+  private static List<CatalogChange> listRevocations(
+      Credentials current, List<String> lineages, List<Credential> revoked) {
+    List<CatalogChange> changes = new ArrayList<>();
+    for (String lineage : lineages) {
+      changes.add(CatalogChange.put(Credentials.getRevocationKey(lineage), Value.from(List.of())));
+    }
+    changes.addAll(listDeletions(revoked, current::getKeys));
+    return changes;
+  }
+
+  /** In key order, a token's restrictions are deleted only after its credential. */
+  private static List<CatalogChange> listDeletions(
+      List<Credential> credentials, Function<String, List<String>> keysByHash) {
+    return credentials.stream()
+        .flatMap(credential -> keysByHash.apply(credential.tokenHash()).stream())
+        .distinct()
+        .sorted()
+        .map(CatalogChange::delete)
+        .toList();
   }
 
   private Plan planEnabling(Credentials current, AdminArguments arguments) {
+    arguments.checkNames("name");
+    List<Credential> named = getNamed(current, arguments);
     return addApprovals(
-        planDeletion(current, arguments, current::getSuspensionKeys), getNamed(current, arguments));
+        new Plan(listDeletions(named, current::getSuspensionKeys), describe(named.getFirst())),
+        named);
   }
 
   /** Exempts {@code credentials} from the suspension of all tokens in a rolled-back site. */

@@ -151,6 +151,12 @@ public final class Credentials {
     return lineagesByHash.containsKey(tokenHash);
   }
 
+  public List<Credential> listWithLineages(List<String> lineages) {
+    return getAll().stream()
+        .filter(each -> lineages.stream().anyMatch(lineagesByHash.get(each.tokenHash())::contains))
+        .toList();
+  }
+
   public List<String> getLineages(String name) {
     return getNamed(name).stream()
         .flatMap(credential -> lineagesByHash.get(credential.tokenHash()).stream())
