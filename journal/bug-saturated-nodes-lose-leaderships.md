@@ -14,6 +14,8 @@
 - **Results**, from single runs on shared cores: the start of five sites lost 17,000 leaderships with the first fix, and 7,000 with the first two. With all four, the three sites
   lost none in their load, which took 55 s instead of 90. Their heal lost 194 instead of 1,258, and its slowest query took 1.7 s.
 - **Failed attempt:** equal parts of an admission left a hot partition one epoch at a time, so that it fell behind (`HotKeyTest`). The results above had them.
+- **Failed attempts at a bound by time:** scaling the 4,096 deltas by the measured time of a merge still held a simulated query for 2.7 s, probably because the first admission precedes
+  any measurement. Admitting one epoch at a time passed `SaturatedHealTest`, but failed `HotKeyTest`.
 - **Cost:** a slow shard with 1,024 replicas keeps its load for 11 s instead of 1.
 - **Unchanged:** a node that is silent for the election timeout loses its leaderships, because its peers cannot tell it from a failed one.
 - **Still open:** an admission is bounded by deltas and holds at least one epoch, so on a starved node it holds queries for seconds.
