@@ -10,7 +10,7 @@ No run of 100,000 seeds has passed yet. The two seeds that [failed](simulation-c
 ## Weak tests
 
 - `curie check` excuses a catch-up's first second in queries, because its clients cannot tell which changes came in one; `PromisesTest` checks that instead. The heal benchmark waits a second before it checks its cohort.
-- `LiveValuesModel` does not check the mark in the README's known issue on first deletes. `CounterPropertyTest` asks the record which writes concurrent discards have restored.
+- `LiveValuesModel` does not check the mark in the README's known issue on first deletes.
 - The simulator limits the time of an event and the number of events, but not a seed's total time.
 - `SlowNodeTest` charges 360 µs per store write instead of 600, because the history of index terms raised the writes per update from 2.8 to 4.8.
 
@@ -23,11 +23,10 @@ None of these has been reproduced with a control, and none has a test.
 - A request for a key with a large pending merge merges it on the shard's thread, and a queued large get can finish an admission's listing in one step.
 - In a salvage, a pin or catch-up step after a deferred admission still merges that admission in memory.
 - An erasure or revocation after a gap in a log exists only in a salvage's estimate, and nothing tells which of two estimates is newer.
-- A restore repeats no retirement that pruned only tombstones, nor any if its command dies just after the admission.
 - A rebuilt site lacks the archived coordinator terms, and a restored cluster of one site may keep tombstones for good.
 - A pipelined write on a binary connection gets its deadline only at the head of the queue.
-- An import misses a second header with a renamed key if a title starts with a digit, or the key's title has one. A record without digits that repeats most titles counts as a header.
-- A newly elected replica with a low commit index may take reads during a long replay. `site retire` refuses a salvaged site whose nodes still answer, if an earlier incarnation of it is retired.
+- `site retire` refuses a salvaged site whose nodes still answer, if an earlier incarnation of it is retired.
+- A site that is opened with `site open` before a restore accepts a `keep` that can hide a delete after its backup.
 
 ## Unexplained failures
 
@@ -37,7 +36,6 @@ Each counts as a bug until its cause is known.
 - On a saturated machine, 700 writers of 40 KB still got 48 to 91 `outcome_unknown` per run, and up to 126 `no_quorum`.
 - A load of 5 x 3 nodes on 6 cores had 60 `outcome_unknown` writes, a site of 40 nodes had 2,919 client timeouts, and one scheduler trial stalled for 5 s.
 - Epochs of 133,000 and 40,000 changes took 69 s and 34 s to be admitted, against 2 s in another run. Both slow runs had moved leaders, whose admission window may need credit for the whole epoch.
-- In each of two histories under faults, an independent checker found three keys not linearizable. The two that were examined had a 412 after a delete that removed nothing from a marked record, probably because of its tombstone.
 
 ## Disks and misconfigured nodes
 
