@@ -67,7 +67,7 @@ final class TermHistoryTest {
 
   @Test
   void expiryOfASourceDeletesItsUnfinishedMerge() {
-    for (int changeCount = 2400; changeCount < 2700; changeCount += 10) {
+    for (int changeCount = 2400; changeCount < 3400; changeCount += 25) {
       store = new MemoryStorage().openStore(Runnable::run);
       trackIndexes(new TermHistory.Bounds(1 << 20, 4 << 10));
       for (int count = 0; count < changeCount; count++) {
