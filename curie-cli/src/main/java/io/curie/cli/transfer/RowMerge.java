@@ -320,7 +320,8 @@ final class RowMerge {
       return;
     }
     boolean completesConflict =
-        policy.mode() == Mode.RESTORE && isPartlyWritten(path, field, overlap);
+        policy.mode() == Mode.RESTORE
+            && (isPartlyWritten(path, field, overlap) || hasOnlyNestedValues(path, field, overlap));
     if (ancestor == null && policy.mode() != Mode.REPLACE && !completesConflict) {
       checkBaselineIsNotMissing(path);
       if (!overlap.isEmpty() && policy.mode() != Mode.OVERWRITE) {
@@ -380,6 +381,19 @@ final class RowMerge {
         && part.getValue() instanceof Value.ArrayValue written
         && whole.getValue() instanceof Value.ArrayValue all
         && new HashSet<>(all.elements()).containsAll(written.elements());
+  }
+
+  /** A conflict's nested sets and counters are written first, and may be all that it displays. */
+  private static boolean hasOnlyNestedValues(
+      FieldPath path,
+      SortedMap<FieldPath, List<TypedValue>> field,
+      SortedMap<FieldPath, List<TypedValue>> stored) {
+    return field.firstEntry().getValue().size() > 1
+        && !stored.containsKey(path)
+        && stored.entrySet().stream()
+            .allMatch(
+                nested ->
+                    field.getOrDefault(nested.getKey(), List.of()).containsAll(nested.getValue()));
   }
 
   /** The displayed value is written last, so by itself it is a resolution of the conflict. */
