@@ -13,3 +13,4 @@
   table. Their rejected rows keep their keys under any prefix; their file needs a key column to be imported again.
 - **Test:** `ImportedRowTest.ambiguousOptionsAreRefused`, `keyPrefixThatEndsWithADigitWritesNothing`, `grownFileChangesNoRecordOfAnotherKeyPrefix`,
   `pipeChangesNoRecordOfALongerKeyPrefix`, `importFillsAnAbsentTenthRow`, `OfflineCommandsTest`.
+  `UneditedValuesTest.keyPrefixChangesNoRecordOfAnEarlierReleasesPrefix` is expected to fail.

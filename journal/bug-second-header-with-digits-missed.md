@@ -6,7 +6,7 @@
   whose checkboxes were all selected was skipped as a repeated header.
 - **Cause:** Any digit in those positions made a row a record, even inside one of the first header's own titles.
 - **Fix:** A row of mostly titles is a record only if its key differs from the previous one just in digits, or if it has a number of its own, each title is in its own column,
-  and it looks like checkboxes: it has a blank, is the first row, or follows such values. Otherwise the import stops and names both readings. It also stops if it has skipped a header
+  and it looks like checkboxes: it has a blank, is the first row, follows such values, or has a number like the one above it. Otherwise the import stops and names both readings. It also stops if it has skipped a header
   in a file whose records consist only of titles. An empty column `_error` declares all rows to be records.
 - **What cannot be decided:** `id2,fever,cough,` is both a possible header and an ordinary row of checkboxes, and is read as the latter. A header with a new key and mostly new titles
   has nothing that tells it from a record.

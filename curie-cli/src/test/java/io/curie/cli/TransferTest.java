@@ -26,7 +26,9 @@ import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -505,6 +507,38 @@ final class TransferTest extends TransferFixture {
     Files.writeString(paths.checkpoint(), checkpoint);
 
     execute("import " + name + " " + file).assertFailure(2, "no longer has");
+  }
+
+  @Test
+  void interruptedPipeWritesNoTruncatedRow() {
+    Table table = createTable("truncated");
+    var policy = new WritePolicy(WritePolicy.Mode.MERGE, null);
+    var options =
+        new ImportOptions("truncated", Format.CSV, UTF_8, ColumnOptions.DEFAULT, policy, false);
+    var paths = new Importer.Paths(null, directory.resolve("truncated.rejected.csv"), null);
+    var progress = new Progress(new PrintWriter(Writer.nullWriter()), false);
+    var importer = new Importer(client, options, paths, progress);
+    var text = new StringBuilder("key,postcode\n");
+    IntStream.range(0, 600).forEach(index -> text.append("k" + index + ",30019\n"));
+    InputStream standardInput = System.in;
+    System.setIn(
+        new ByteArrayInputStream((text + "k600,300").getBytes(UTF_8)) {
+          @Override
+          public synchronized int read(byte[] buffer, int offset, int length) {
+            if (available() == 0) {
+              importer.requestStop();
+            }
+            return super.read(buffer, offset, length);
+          }
+        });
+    try {
+      assertThatThrownBy(() -> importer.importRows(1)).hasMessageContaining("interrupted");
+    } finally {
+      System.setIn(standardInput);
+    }
+
+    assertThat(table.get("k0")).isPresent();
+    assertThat(table.get("k600")).isEmpty();
   }
 
   @Test

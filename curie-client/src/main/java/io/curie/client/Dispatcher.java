@@ -91,6 +91,9 @@ final class Dispatcher implements EventLoop.Handler {
       sites.get(currentSiteIndex).refreshTopologyIfDue(nowNanos);
       for (int index = 0; index < sites.size(); index++) {
         versionProbes.get(index).sendIfDue(history.getUnconfirmedVersions(index), nowNanos);
+        if (versionProbes.get(index).acquireDeferredReport()) {
+          reportFailover(FailoverEvent.Type.CHANGES_MISSING, index);
+        }
       }
     }
     while (!delayedExecutions.isEmpty()) {

@@ -17,6 +17,7 @@ final class VersionProbe {
   private List<byte[]> missingVersions = List.of();
   private boolean isRunning;
   private boolean isReported;
+  private boolean isReportDeferred;
   private long dueNanos;
 
   VersionProbe(Site site) {
@@ -38,7 +39,14 @@ final class VersionProbe {
   boolean acquireReport() {
     boolean isDue = !isReported;
     isReported = true;
+    isReportDeferred = !isDue;
     return isDue;
+  }
+
+  /** Returns true when a report that {@link #acquireReport} refused is due. */
+  boolean acquireDeferredReport() {
+    isReported &= isSiteBehind();
+    return isReportDeferred && acquireReport();
   }
 
   /** Prefers {@code newerVersions}, because a rollback may have lost the earlier ones for good. */

@@ -225,6 +225,26 @@ final class FailoverTest {
   }
 
   @Test
+  void reportsAMissingWriteRightAfterAnotherReport() throws InterruptedException {
+    table.update("unreplicated", UPDATE);
+    firstSite.handler = exchange -> exchange.fail(ErrorCode.NO_QUORUM);
+    secondSite.handler = handleAwaitingRequests(exchange -> exchange.fail(ErrorCode.SITE_BEHIND));
+    table.update("a", UPDATE);
+    assertThat(events).hasSize(2);
+    firstSite.handler = exchange -> exchange.respond(MockSite.createWritten(9));
+
+    table.update("b", UPDATE, "caller-key");
+    table.update("c", UPDATE);
+
+    for (int count = 0; count < 300 && events.size() == 2; count++) {
+      Thread.sleep(50);
+    }
+    assertThat(events)
+        .hasSize(3)
+        .endsWith(new FailoverEvent(FailoverEvent.Type.CHANGES_MISSING, 1));
+  }
+
+  @Test
   void definitionWithCallerKeyStaysInFirstSite() {
     firstSite.handler = exchange -> exchange.fail(ErrorCode.NO_QUORUM);
     table.update("a", UPDATE);

@@ -307,6 +307,23 @@ final class ServerTest {
   }
 
   @Test
+  void auditsInvalidOperationsOfABulk() throws Exception {
+    send(
+        0,
+        "write",
+        "POST",
+        "/v1/tables/cases/bulk",
+        "{\"operations\": [{\"key\": \"invalid-1\", \"set\": 1}, 7]}");
+    Path auditDirectory = getConfig(0).dataDirectory().resolve("audit");
+    waitUntil(
+        "the bulk is audited",
+        () ->
+            AuditLogTest.readLines(auditDirectory)
+                .toString()
+                .contains("\"result\":\"partial\",\"keys\":[\"invalid-1\"]"));
+  }
+
+  @Test
   void auditsUnroutedAndOversizedRequests() throws Exception {
     send(0, "write", "PUT", "/v1/tables/cases/records/case-1", "{}");
     send(0, "write", "GET", "/v1/tables/cases/records/case/1", "");

@@ -147,6 +147,13 @@ final class ColumnRules {
         markers);
   }
 
+  /** Returns whether {@code --skip} names {@code path} or an object around it, in any spelling. */
+  boolean isSkipped(FieldPath path) {
+    return !skippedNames.isEmpty()
+        && FieldPaths.listPrefixes(path).stream()
+            .anyMatch(prefix -> skippedNames.contains(getMatchKey(prefix.toString())));
+  }
+
   /** Ignores letter case, except in what may be a name, such as Na or Null. */
   private static String normalizeMarker(String text) {
     return SHORT_NAME.matcher(text).matches() ? text : text.toLowerCase(Locale.ROOT);

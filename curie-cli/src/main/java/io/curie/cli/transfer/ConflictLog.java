@@ -8,6 +8,8 @@ import io.curie.crdt.ContextAuthenticator;
 import io.curie.protocol.FieldEdit;
 import io.curie.protocol.RecordContent;
 import io.curie.protocol.RecordData;
+import io.curie.protocol.Requirement;
+import io.curie.protocol.Update;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +31,11 @@ interface ConflictLog {
       RecordContent next = null;
       if (!isLast) {
         var simulation = new RecordSimulation(stored.decodeContent());
-        simulation.addValues(edits);
+        if (edits.stream().anyMatch(FieldEdit.Unset.class::isInstance)) {
+          simulation.applyUpdate(new Update(edits, false, null, Requirement.NONE), false);
+        } else {
+          simulation.addValues(edits);
+        }
         next = simulation.getContent();
       }
       return new Entry(getStateTag(stored.context()), next == null ? null : hashContent(next));

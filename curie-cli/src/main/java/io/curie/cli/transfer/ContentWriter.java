@@ -260,7 +260,9 @@ public final class ContentWriter {
 
   private void logFurtherSteps(List<Task> tasks, ConflictLog log) throws IOException {
     List<Task> started =
-        tasks.stream().filter(task -> task.hasWritten && !task.steps.isEmpty()).toList();
+        tasks.stream()
+            .filter(task -> (task.hasWritten || task.loggedEntry != null) && !task.steps.isEmpty())
+            .toList();
     if (started.isEmpty()) {
       return;
     }

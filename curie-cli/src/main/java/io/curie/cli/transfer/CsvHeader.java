@@ -145,7 +145,8 @@ final class CsvHeader {
   }
 
   Absence explainAbsence(FieldPath path) {
-    if (FieldPaths.startsWithAny(path, skippedPaths)) {
+    if (FieldPaths.startsWithAny(path, skippedPaths)
+        || (!columnsByPath.containsKey(path) && rules.isSkipped(path))) {
       return Absence.SKIPPED;
     }
     // In an export, a field below a column has a column of its own, which the user may have
@@ -180,6 +181,10 @@ final class CsvHeader {
       skipColumn(name, titleType != null, rule);
     } else {
       FieldPath path = choosePath(name, titleType != null, rule);
+      // Elsewhere, skipping a column is how a user makes room for the nested ones.
+      if (isExport() && rule.renamedPath() == null && rules.isSkipped(path)) {
+        return;
+      }
       ColumnType type = rule.type();
       if (type == null && titleType != null) {
         boolean isExportedNumber = isExport() && titles.get(index).endsWith(":number(.)");

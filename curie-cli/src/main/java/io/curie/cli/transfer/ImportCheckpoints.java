@@ -4,7 +4,6 @@ import com.google.common.collect.EvictingQueue;
 import io.curie.cli.transfer.ContentWriter.Outcome;
 import io.curie.cli.transfer.ContentWriter.Status;
 import io.curie.client.CurieClient;
-import io.curie.protocol.FieldEdit;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
@@ -59,7 +58,7 @@ final class ImportCheckpoints {
   record Target(
       String originId, Map<String, RowEffect> lastRows, long announcedLineNumber, String cursor) {}
 
-  private record AcceptedRow(KeyedContent record, List<FieldEdit> edits) {}
+  private record AcceptedRow(KeyedContent record, Outcome outcome) {}
 
   private final CurieClient client;
   private final String table;
@@ -184,7 +183,7 @@ final class ImportCheckpoints {
     Status status = outcome.status();
     if (status != Status.REJECTED && status != Status.OUTDATED && row.record() != null) {
       (status == Status.UNCHANGED ? lastUnchangedRows : lastWrittenRows)
-          .add(new AcceptedRow(row.record(), outcome.edits()));
+          .add(new AcceptedRow(row.record(), outcome));
     }
   }
 
@@ -295,13 +294,20 @@ final class ImportCheckpoints {
       KeyedContent row = accepted.record();
       boolean isMerged =
           row.baseline() != null && row.baseline().findAncestor(origin, row.key()) != null;
-      effects.put(row.key(), RowEffect.create(row.content(), accepted.edits(), isMerged));
+      effects.put(
+          row.key(),
+          RowEffect.create(
+              row.content(),
+              accepted.outcome().edits(),
+              isMerged,
+              accepted.outcome().status() == Status.CONFLICTED));
     }
     return effects;
   }
 
   private IllegalArgumentException createRefusal(String cause) {
     return new IllegalArgumentException(
-        "%s %s; delete it to import all rows again".formatted(paths.checkpoint(), cause));
+        "%s %s; delete it to import all rows again, which can undo later edits and deletes"
+            .formatted(paths.checkpoint(), cause));
   }
 }

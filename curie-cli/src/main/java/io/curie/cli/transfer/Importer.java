@@ -191,7 +191,8 @@ public final class Importer {
           && rows.size() < MAX_BATCH_ROW_COUNT
           && charCount < MAX_BATCH_CHAR_COUNT) {
         Row.Unparsed row = reader.readRow(checkpoints.getStart().lineNumber());
-        if (row == null) {
+        // The signal also ends a pipe's producer, perhaps inside this row.
+        if (row == null || isStopRequested) {
           break;
         }
         rows.add(row);

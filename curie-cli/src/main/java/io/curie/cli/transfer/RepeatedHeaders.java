@@ -19,6 +19,8 @@ final class RepeatedHeaders {
   private static final CharMatcher ALPHANUMERIC =
       DIGITS.or(CharMatcher.inRange('a', 'z')).precomputed();
 
+  private static final int MIN_RANDOM_ID_LENGTH = 4;
+
   /** A title that is as likely a value, such as the number of a question. */
   private static final Pattern SMALL_NUMBER = Pattern.compile("-?[0-9]{1,3}([.,][0-9]+)?");
 
@@ -75,8 +77,14 @@ final class RepeatedHeaders {
     return isRepeated;
   }
 
-  /** Exported and rejected rows are records, whatever their values. */
+  /** Exported and rejected rows are records, but a file may have been appended to them. */
   private boolean isMarkedRecord(List<String> cells) {
+    if (header.getReservedIndex(RowBaseline.NAME) < 0
+        && getKeyIndexes()
+            .anyMatch(
+                index -> normalizeCell(getCell(cells, index)).equals(getCell(titles, index)))) {
+      return false;
+    }
     return Stream.of(RowReader.ERROR_NAME, CsvHeader.EXTRA_NAME)
         .map(header::getReservedIndex)
         .anyMatch(
@@ -102,11 +110,16 @@ final class RepeatedHeaders {
     return titleCount > 1 && 2 * titleCount > countFilledCells(texts);
   }
 
-  /** Beside a key with a digit, the title may be a value. */
+  /** Beside an id, the title may be a value. */
   private boolean hasFirstTitle(List<String> texts) {
     return !knownTitles.isEmpty()
         && texts.contains(knownTitles.getFirst())
-        && getKeyIndexes().noneMatch(index -> DIGITS.matchesAnyOf(getCell(texts, index)));
+        && getKeyIndexes()
+            .noneMatch(
+                index ->
+                    previousRecord.isEmpty()
+                        ? DIGITS.matchesAnyOf(getCell(texts, index))
+                        : isSimilarId(getCell(texts, index), getCell(previousRecord, index)));
   }
 
   /** In another column, the title may be a value, as {@code ID} is a state. */
@@ -139,7 +152,22 @@ final class RepeatedHeaders {
       }
       hasBlank |= text.isEmpty() && !getCell(titles, index).isEmpty();
     }
-    return hasBlank || hasTitlesAsValues || previousRecord.isEmpty();
+    return hasBlank
+        || hasTitlesAsValues
+        || previousRecord.isEmpty()
+        || IntStream.range(0, texts.size())
+            .anyMatch(index -> resemblesValueAbove(texts.get(index), index));
+  }
+
+  private boolean resemblesValueAbove(String text, int index) {
+    String above = getCell(previousRecord, index);
+    boolean mayBeRandomId =
+        text.length() == above.length()
+            && text.length() >= MIN_RANDOM_ID_LENGTH
+            && DIGITS.matchesAnyOf(text)
+            && DIGITS.matchesAnyOf(above);
+    return (mayBeRandomId || isSimilarId(text, above))
+        && !isSimilarId(text, getCell(titles, index));
   }
 
   /** Returns whether a cell other than a title starts with a digit, or is a key with one. */

@@ -57,6 +57,8 @@ final class RowBaseline {
   /** Occurs among the digests of a row that names the creations of its record. */
   private static final long CREATIONS_MARKER = 2;
 
+  private static final String CONFLICT_TRAIT = "conflict";
+
   /** One table of one cluster. */
   record Origin(long secret, long clusterSecret) {
     Origin(String clusterFingerprint, String table) {
@@ -85,13 +87,27 @@ final class RowBaseline {
       return contains(digester.digestValues(path, values));
     }
 
+    /** Like {@link #hasValues}, but compares numbers by value. */
+    boolean hasEqualValues(FieldPath path, List<TypedValue> values) {
+      List<TypedValue> normalized = NumberSpellings.normalizeValues(values);
+      return hasValues(path, values)
+          || hasValues(path, normalized)
+          || contains(digester.digestNormalizedValues(path, normalized));
+    }
+
+    /** Is always false in an export of an earlier release. */
+    boolean hasConflict(FieldPath path) {
+      return contains(digester.digestTrait(path, CONFLICT_TRAIT));
+    }
+
     /** Is always false in an export of version 0.1.0. */
     boolean hasField(FieldPath path) {
       return hasValues(path, List.of());
     }
 
     boolean hasElement(FieldPath path, Value element) {
-      return contains(digester.digestElement(path, element));
+      return contains(digester.digestElement(path, element))
+          || contains(digester.digestElement(path, NumberSpellings.normalizeValue(element)));
     }
 
     /** Returns whether the record with {@code context} has been deleted since the export. */
@@ -128,6 +144,10 @@ final class RowBaseline {
         value.value().encode(writer.writeByte(value.type().name().charAt(0)));
       }
       return computeDigest(keyedHash, writer);
+    }
+
+    private long digestNormalizedValues(FieldPath path, List<TypedValue> values) {
+      return digestTrait(path, "normalized " + digestValues(path, values));
     }
 
     /** A record that survived a delete has no creation id, and gets 0. */
@@ -183,6 +203,13 @@ final class RowBaseline {
               digests
                   .add(digester.digestValues(path, values))
                   .add(digester.digestValues(path, List.of()));
+              if (values.size() > 1) {
+                digests.add(digester.digestTrait(path, CONFLICT_TRAIT));
+              }
+              List<TypedValue> normalized = NumberSpellings.normalizeValues(values);
+              if (!normalized.equals(values)) {
+                digests.add(digester.digestNormalizedValues(path, normalized));
+              }
               if (hasTraits) {
                 SpreadsheetConversions.listTraits(EditedCells.formatText(values.getFirst()))
                     .forEach(trait -> digests.add(digester.digestTrait(path, trait)));
@@ -190,6 +217,10 @@ final class RowBaseline {
               if (values.getFirst().type() == TypedValue.Type.SET) {
                 for (Value element : values.getFirst().value().asList()) {
                   digests.add(digester.digestElement(path, element));
+                  Value normalizedElement = NumberSpellings.normalizeValue(element);
+                  if (!normalizedElement.equals(element)) {
+                    digests.add(digester.digestElement(path, normalizedElement));
+                  }
                 }
               }
             });

@@ -4,7 +4,6 @@ import io.curie.protocol.FieldEdit;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordContent;
 import io.curie.protocol.TypedValue;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -17,18 +16,26 @@ record RowEffect(List<Integer> valueHashes, List<Integer> clearedPathHashes) {
   private static final int MAX_HASH_COUNT = 100;
 
   /**
-   * A row that {@code isMerged} with its export equals its record only where it has {@code edits}.
+   * Hashes the fields of {@code edits}, or without any, all fields of {@code row}.
+   *
+   * @param isMerged whether the row equals its record only where it has edits
+   * @param isConflicted whether its values may be hidden ones of conflicts
    */
-  static RowEffect create(RecordContent row, List<FieldEdit> edits, boolean isMerged) {
+  static RowEffect create(
+      RecordContent row, List<FieldEdit> edits, boolean isMerged, boolean isConflicted) {
     Set<FieldPath> editedPaths = new TreeSet<>();
     edits.forEach(edit -> editedPaths.add(edit.path()));
     return new RowEffect(
         row.fields().entrySet().stream()
-            .filter(field -> !isMerged || FieldPaths.startsWithAny(field.getKey(), editedPaths))
-            .sorted(
-                Comparator.comparing(
-                    field -> !FieldPaths.startsWithAny(field.getKey(), editedPaths)))
-            .map(field -> hashValue(field.getKey(), field.getValue().getFirst()))
+            .filter(
+                field ->
+                    (!isMerged && edits.isEmpty())
+                        || FieldPaths.startsWithAny(field.getKey(), editedPaths))
+            .map(
+                field ->
+                    isConflicted
+                        ? hashValue(field.getKey(), field.getValue().getFirst())
+                        : hashField(field.getKey(), field.getValue()))
             .limit(MAX_HASH_COUNT)
             .toList(),
         editedPaths.stream()
@@ -38,7 +45,6 @@ record RowEffect(List<Integer> valueHashes, List<Integer> clearedPathHashes) {
             .toList());
   }
 
-  /** A value may be any of a conflict's. */
   boolean isVisibleIn(RecordContent stored) {
     Set<Integer> storedValueHashes = new HashSet<>();
     stored
@@ -46,10 +52,16 @@ record RowEffect(List<Integer> valueHashes, List<Integer> clearedPathHashes) {
         .forEach(
             (path, values) ->
                 values.forEach(value -> storedValueHashes.add(hashValue(path, value))));
+    stored.fields().forEach((path, values) -> storedValueHashes.add(hashField(path, values)));
     return storedValueHashes.containsAll(valueHashes)
         && stored.fields().keySet().stream()
             .flatMap(path -> FieldPaths.listPrefixes(path).stream())
             .noneMatch(path -> clearedPathHashes.contains(hashPath(path)));
+  }
+
+  private static int hashField(FieldPath path, List<TypedValue> values) {
+    return ((values.size() > 1 ? "conflict " : "single ") + hashValue(path, values.getFirst()))
+        .hashCode();
   }
 
   /** An edited cell is stored without its padding. */

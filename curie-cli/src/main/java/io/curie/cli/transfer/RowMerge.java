@@ -3,6 +3,7 @@ package io.curie.cli.transfer;
 import static io.curie.cli.transfer.FieldPaths.getSubtree;
 import static io.curie.cli.transfer.FieldPaths.listPrefixes;
 
+import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Sets;
 import io.curie.cli.transfer.ContentWriter.Status;
 import io.curie.cli.transfer.KeyedContent.Absence;
@@ -292,9 +293,20 @@ final class RowMerge {
       }
       return;
     }
-    if (isInAncestor(field)) {
-      isOutdated = true;
+    if (isUnedited(field)) {
+      isOutdated |=
+          !storedFields.keySet().containsAll(field.keySet())
+              || !isInAncestor(findOverlap(storedFields, path));
       return;
+    }
+    for (FieldPath prefix : listPrefixes(path)) {
+      // The value that the row chose may be one that the table has since replaced.
+      if (ancestor != null
+          && ancestor.hasConflict(prefix)
+          && !(storedFields.containsKey(prefix)
+              && ancestor.hasValues(prefix, storedFields.get(prefix)))) {
+        throw createDoubleChangeError("conflict", prefix);
+      }
     }
     SortedMap<FieldPath, List<TypedValue>> overlap = findOverlap(storedFields, path);
     Value rowSet = findOnlyValue(field, path, TypedValue.Type.SET);
@@ -417,10 +429,7 @@ final class RowMerge {
         || (stored.contains(TypedValue.plain(value)) && hasExportedConflict(path, stored))) {
       // Adding the difference to a counter would count twice if the import were repeated.
       boolean isCounter = findOnlyValue(field, path, TypedValue.Type.COUNTER) != null;
-      throw CurieException.invalidRequest(
-          ("the %s %s changed both in the file and in the table, so this row was not written;"
-                  + " edit a new export, or set --skip %2$s to import the other fields")
-              .formatted(isCounter ? "counter" : "set or conflict", path));
+      throw createDoubleChangeError(isCounter ? "counter" : "set or conflict", path);
     }
     if (stored.contains(TypedValue.plain(value))) {
       isOutdated = true;
@@ -428,6 +437,13 @@ final class RowMerge {
       edits.add(new FieldEdit.Put(path, TypedValue.plain(value), /* isConcurrent= */ true));
       addsConflict = true;
     }
+  }
+
+  private static CurieException createDoubleChangeError(String fieldKind, FieldPath path) {
+    return CurieException.invalidRequest(
+        ("the %s %s changed both in the file and in the table, so this row was not written;"
+                + " edit a new export, or set --skip %2$s to import the other fields")
+            .formatted(fieldKind, path));
   }
 
   /** The export has one digest of all values of a conflict, so this tries each subset. */
@@ -440,10 +456,10 @@ final class RowMerge {
 
   private void mergeElements(FieldPath path, List<Value> rowElements, List<Value> storedElements) {
     List<Value> added = new ArrayList<>(rowElements);
-    added.removeAll(new HashSet<>(storedElements));
+    added.removeIf(ImmutableSortedSet.copyOf(Value::compareScalars, storedElements)::contains);
     added.removeIf(element -> isElementInAncestor(path, element));
     List<Value> removed = new ArrayList<>(storedElements);
-    removed.removeAll(new HashSet<>(rowElements));
+    removed.removeIf(ImmutableSortedSet.copyOf(Value::compareScalars, rowElements)::contains);
     isOutdated |= removed.removeIf(element -> !isElementInAncestor(path, element));
     if (!added.isEmpty() || !removed.isEmpty()) {
       edits.add(new FieldEdit.EditElements(path, added, removed));
@@ -538,6 +554,13 @@ final class RowMerge {
     return baseline != null
         && fields.entrySet().stream()
             .allMatch(field -> baseline.hasValues(field.getKey(), field.getValue()));
+  }
+
+  private boolean isUnedited(Map<FieldPath, List<TypedValue>> field) {
+    RowBaseline.Ancestor baseline = ancestor;
+    return baseline != null
+        && field.entrySet().stream()
+            .allMatch(entry -> baseline.hasEqualValues(entry.getKey(), entry.getValue()));
   }
 
   private boolean isElementInAncestor(FieldPath path, Value element) {

@@ -468,10 +468,14 @@ final class RowReaderTest {
           --key case_id      | case_id,address1,town/c1,Elm St,Leeds/address1,town,patient_id
           --key case_id      | case_id,age:number,bed:number/c1,34,7/patient_id,bed,age
           --key region       | region,2025,2026/Nord,4,5/area,2026,2025
+          --key region       | region,2023,2024,2025,2026/Nord,4,5,6,7/area,2023,2024,2025,2027
           --key region       | region,0-4,5-14/Nord,4,5/area,5-14,0-4
           --generate-keys m- | name,sex,1st_dose,2nd_dose/Ann,f,yes,no/patient,2nd_dose,1st_dose,sex
           --generate-keys m- | name,sex,2025,town/Ann,f,yes,Leeds/name,sex,2026,
           --generate-keys m- | region,1,2,3/Nord,7,7,7/region,2,3,4
+          --key id           | id,first,last,_extra/c1,Ann,Lee,/id,last,first,
+          --key id           | _error,id,first,last/line 7,c1,Ann,Lee/town,id,last,first
+          --key id           | first,last,fever,id,phone/Ann,Lee,fever,c3,5/first,last,fever,phone1,patient
           --key id           | _error,id,a,b/line 7,c1,x,y/_error,id,b,a
           """)
   void secondHeaderWithDigitsOrARenamedKeyEndsTheFile(String option, String lines) {
@@ -493,6 +497,8 @@ final class RowReaderTest {
           --key id           | id,fever,cough/3f2a,Fever,/b77e,Fever,Cough
           --key name         | name,age,fever,cough,rash/Bo,7,,cough,/Ann,34,fever,cough,rash
           --key id           | id,mother,father,contact1,contact2/c1,,,,/c2,,,mother,father
+          --key id           | id,fever,cough/3f2a,,/b77e,fever,cough
+          --generate-keys m- | date,fever,cough/2026-01-02,,/2026-01-03,fever,cough
           --key name         | name,1,2,3/Bo,2,2,2/Ann,3,1,2
           --generate-keys m- | age,fever,cough,rash/7,,,/34,fever,cough,
           """)

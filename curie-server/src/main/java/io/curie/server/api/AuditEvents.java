@@ -13,6 +13,7 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Value;
 import io.curie.server.audit.AuditEvent;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +34,9 @@ final class AuditEvents {
       String client,
       Operation operation,
       Request request,
+      List<Value> invalidKeys,
       @Nullable Response response) {
-    return listAccesses(request, response).stream()
+    return listAccesses(request, invalidKeys, response).stream()
         .map(
             access ->
                 new AuditEvent(
@@ -44,20 +46,23 @@ final class AuditEvents {
                     operation.label,
                     access.table(),
                     getTarget(request),
-                    getResult(response),
+                    getResult(response, invalidKeys.size()),
                     access.keys(),
                     0,
                     access.isTransfer()))
         .toList();
   }
 
-  private static List<Access> listAccesses(Request request, @Nullable Response response) {
+  private static List<Access> listAccesses(
+      Request request, List<Value> invalidKeys, @Nullable Response response) {
     List<RecordKey> keys =
         request instanceof Request.Admin admin && response instanceof Response.Admin(Value result)
             ? listTransferredKeys(admin, result)
             : List.of();
     if (keys.isEmpty()) {
-      return List.of(new Access(getTable(request), getKeys(request, response), false));
+      List<String> namedKeys = new ArrayList<>(getKeys(request, response));
+      invalidKeys.forEach(key -> namedKeys.addAll(getValidStrings(key, "key", Limits::checkKey)));
+      return List.of(new Access(getTable(request), namedKeys, false));
     }
     return Multimaps.index(keys, RecordKey::getTable).asMap().entrySet().stream()
         .map(
@@ -101,9 +106,11 @@ final class AuditEvents {
       Request.Admin admin, String argument, Consumer<String> check) {
     Value value =
         admin.arguments() instanceof Value.ObjectValue arguments ? arguments.get(argument) : null;
-    if (value == null) {
-      return List.of();
-    }
+    return value == null ? List.of() : getValidStrings(value, argument, check);
+  }
+
+  private static List<String> getValidStrings(
+      Value value, String argument, Consumer<String> check) {
     try {
       List<Value> elements =
           value instanceof Value.ArrayValue array ? array.elements() : List.of(value);
@@ -132,14 +139,14 @@ final class AuditEvents {
     };
   }
 
-  private static String getResult(@Nullable Response response) {
+  private static String getResult(@Nullable Response response, int invalidCount) {
     if (response == null) {
       return "started";
     }
     if (response instanceof Response.Failure failure) {
       return failure.code().getWireName();
     }
-    return response instanceof Response.BulkResults bulk && bulk.countFailures() > 0
+    return response instanceof Response.BulkResults bulk && bulk.countFailures() + invalidCount > 0
         ? "partial"
         : "ok";
   }

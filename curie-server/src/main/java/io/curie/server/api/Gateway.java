@@ -109,24 +109,36 @@ public final class Gateway {
    * must not throw or call this method.
    */
   public void serve(Session session, Request request, Consumer<Response> callback) {
+    serve(session, request, List.of(), callback);
+  }
+
+  /** Also audits {@code invalidKeys}, one for each operation that was left out of a bulk. */
+  public void serve(
+      Session session, Request request, List<Value> invalidKeys, Consumer<Response> callback) {
     Credential credential = findFreshCredential(session);
     if (credential != null) {
-      startCall(session, credential, request, callback);
+      startCall(session, credential, request, invalidKeys, callback);
     } else {
       refreshCredential(
-          session, current -> startCall(session, current, request, callback), callback::accept);
+          session,
+          current -> startCall(session, current, request, invalidKeys, callback),
+          callback::accept);
     }
   }
 
   private void startCall(
-      Session session, Credential credential, Request request, Consumer<Response> callback) {
+      Session session,
+      Credential credential,
+      Request request,
+      List<Value> invalidKeys,
+      Consumer<Response> callback) {
     if (StallDetector.isStale(session.getChannel())) {
       // The client may have retried the request elsewhere so long ago that no partition knows.
       session.getChannel().close();
       callback.accept(CallServer.EXPIRED);
       return;
     }
-    var call = new Call(session, credential, request.unwrap(), callback);
+    var call = new Call(session, credential, request.unwrap(), invalidKeys, callback);
     activeRequestCount++;
     Failure refusal = call.findRefusal();
     if (refusal != null) {
@@ -202,14 +214,21 @@ public final class Gateway {
     private final Session session;
     private final Credential credential;
     private final Request request;
+    private final List<Value> invalidKeys;
     private final Operation operation;
     private final Consumer<Response> callback;
     private final long startNanos = loop.getMonotonicNanos();
 
-    Call(Session session, Credential credential, Request request, Consumer<Response> callback) {
+    Call(
+        Session session,
+        Credential credential,
+        Request request,
+        List<Value> invalidKeys,
+        Consumer<Response> callback) {
       this.session = session;
       this.credential = credential;
       this.request = request;
+      this.invalidKeys = invalidKeys;
       this.callback = callback;
       operation = Operation.of(request);
     }
@@ -292,6 +311,7 @@ public final class Gateway {
           session.getClientAddress(),
           operation,
           request,
+          invalidKeys,
           response);
     }
 

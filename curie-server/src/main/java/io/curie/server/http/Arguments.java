@@ -33,6 +33,7 @@ final class Arguments {
   private final ByteBuffer body;
   private final int maxTokenCount;
   private final Map<Integer, Response.Failure> invalidBulkOperations = new TreeMap<>();
+  private final List<Value> invalidBulkKeys = new ArrayList<>();
 
   Arguments(
       Route route, RequestTarget target, HttpHeaders headers, ByteBuffer body, int maxTokenCount) {
@@ -77,9 +78,19 @@ final class Arguments {
         writes.add(JsonWrites.parseBulkOperation(table, operations.get(i)));
       } catch (CurieException e) {
         invalidBulkOperations.put(i, Response.Failure.of(e));
+        invalidBulkKeys.add(
+            operations.get(i) instanceof Value.ObjectValue operation
+                    && operation.get("key") instanceof Value.StringValue key
+                ? key
+                : Value.NULL);
       }
     }
     return writes;
+  }
+
+  /** Returns the unvalidated key of each invalid operation of a bulk. */
+  List<Value> getInvalidBulkKeys() {
+    return invalidBulkKeys;
   }
 
   Request parseUpdate() {

@@ -376,6 +376,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
         gateway.serve(
             authenticatedCaller,
             parsed.request(),
+            arguments.getInvalidBulkKeys(),
             response -> respond(arguments.completeResponse(response)));
       } catch (CurieException e) {
         auditRefusal(e.getCode());

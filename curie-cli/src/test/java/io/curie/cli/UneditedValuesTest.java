@@ -1,0 +1,138 @@
+package io.curie.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.curie.client.CurieRecord;
+import io.curie.client.Table;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.RecordContent;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.protocol.Update;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** An import changes no value that its user has skipped or left alone. */
+final class UneditedValuesTest extends TransferFixture {
+  @Test
+  void replaceKeepsASkippedFieldWithCapitalLetters() throws IOException {
+    createTable("notes")
+        .update("k", Update.builder().set("status", "open").set("caseNotes", "allergy").build());
+    RecordContent expected = readRecord("notes", "k");
+    Path file =
+        Files.writeString(directory.resolve("notes.csv"), "key,status,caseNotes\nk,open,old\n");
+
+    execute("import notes " + file + " --replace --skip caseNotes").assertSuccess();
+
+    assertThat(readRecord("notes", "k")).isEqualTo(expected);
+  }
+
+  @Test
+  void skippedObjectOfAnExportIncludesItsMembersColumns() {
+    Table table = createTable("labs");
+    table.update("a", Update.builder().set("lab.result", "pending").build());
+    table.update("b", Update.builder().set("lab", "none").build());
+    Path file = directory.resolve("labs.csv");
+    execute("export labs " + file).assertSuccess();
+    table.get("a").orElseThrow().edit().set("lab.result", "positive").save();
+    Map<String, RecordContent> expected = readTable("labs");
+
+    execute("import labs " + file + " --replace --skip lab").assertSuccess();
+
+    assertThat(readTable("labs")).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"deceased", "open", "unset"})
+  void resolutionRevivesNoReplacedValue(String change) throws IOException {
+    Table table = createTable(change);
+    table.update("k", Update.builder().set("name", "Ann").set("status", "new").build());
+    CurieRecord read = table.get("k").orElseThrow();
+    read.edit().set("status", "open").save();
+    read.edit().set("status", "recovered").save();
+    var row = (ObjectNode) execute("export " + change + " - --format jsonl").parseJson();
+    row.remove("conflicts");
+    row.withObjectProperty("fields").put("status", "recovered");
+    var edit = table.get("k").orElseThrow().edit();
+    (change.equals("unset") ? edit.unset("status") : edit.set("status", change)).save();
+    RecordContent expected = readRecord(change, "k");
+    Path file = Files.writeString(directory.resolve(change + ".jsonl"), row.toString());
+
+    execute("import " + change + " " + file).assertFailure(2, "conflict status changed both");
+
+    assertThat(readRecord(change, "k")).isEqualTo(expected);
+  }
+
+  @Test
+  void respelledNumberIsNoEdit() throws IOException {
+    Table table = createTable("numbers");
+    execute(
+            "update numbers k {\"set\":{\"a\":38.50,\"b\":70.10,\"c\":[1e3]},\"add\":{\"doses\":[1.50,2.50]}}")
+        .assertSuccess();
+    Path file = directory.resolve("numbers.jsonl");
+    execute("export numbers " + file).assertSuccess();
+    replaceInFile(file, "(\\.[15])0(?=[,\\]])", "$1");
+    replaceInFile(file, "\\[1e3]", "[1000.0]");
+    assertThat(execute("import numbers " + file).getLines())
+        .containsExactly("0 created, 0 updated, 1 unchanged, 0 rejected");
+    table.get("k").orElseThrow().edit().set("a", 40).unset("b").remove("doses", 1.5).save();
+    RecordContent expected = readRecord("numbers", "k");
+
+    execute("import numbers " + file).assertSuccess();
+
+    assertThat(readRecord("numbers", "k")).isEqualTo(expected);
+  }
+
+  @Test
+  void conflictIsCompletedAfterTwoInterruptions() throws IOException {
+    createTable("resumed");
+    Path file =
+        Files.writeString(
+            directory.resolve("resumed.jsonl"),
+            """
+            {"key":"k","fields":{"a":1},"conflicts":{"a":[{"value":1},{"value":2},{"value":3}]}}""");
+    for (int bulkCount : List.of(2, 1)) {
+      var remainingCount = new AtomicInteger(bulkCount);
+      Function<Request, Response> handler =
+          request -> {
+            Response response = client.execute(request);
+            return request.unwrap() instanceof Request.Bulk && remainingCount.decrementAndGet() == 0
+                ? new Response.Failure(ErrorCode.INTERNAL, "injected")
+                : response;
+          };
+      try (var node = new ScriptedNode(handler)) {
+        node.execute("import resumed " + file, directory).assertFailure(5, "injected");
+      }
+    }
+
+    try (var node = new ScriptedNode(client::execute)) {
+      node.execute("import resumed " + file, directory).assertSuccess();
+    }
+
+    assertThat(readRecord("resumed", "k").fields().get(FieldPath.of("a"))).hasSize(3);
+  }
+
+  @Test
+  @ExpectedToFail("no record shows that an earlier release generated its key with a longer prefix")
+  void keyPrefixChangesNoRecordOfAnEarlierReleasesPrefix() throws IOException {
+    // Row 1 of --generate-keys lab2.
+    createTable("legacy").update("lab21", Update.builder().set("name", "Ann").build());
+    RecordContent expected = readRecord("legacy", "lab21");
+    Path file = Files.writeString(directory.resolve("legacy.jsonl"), "{\"n\": 2}\n".repeat(25));
+
+    execute("import legacy " + file + " --generate-keys lab");
+
+    assertThat(readRecord("legacy", "lab21")).isEqualTo(expected);
+  }
+}

@@ -1,0 +1,8 @@
+# `--skip` ignored an object's columns
+
+- **Found by** an independent tester of the clients.
+- **Symptoms:** `--replace --skip lab` of a CSV export reverted `lab.result`.
+- **Cause:** Only a column's own name was looked up.
+- **Fix:** An export's columns below a skipped name are skipped too.
+- **Cost:** None known.
+- **Test:** `UneditedValuesTest.skippedObjectOfAnExportIncludesItsMembersColumns`.
