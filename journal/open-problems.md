@@ -12,30 +12,35 @@ No run of 100,000 seeds has passed yet. The two seeds that [failed](simulation-c
 - `curie check` excuses a catch-up's first second in queries, because its clients cannot tell which changes came in one; `PromisesTest` checks that instead. The heal benchmark waits a second before it checks its cohort.
 - `LiveValuesModel` does not check the mark in the README's known issue on first deletes.
 - The simulator limits the time of an event and the number of events, but not a seed's total time.
-- `SlowNodeTest` charges 360 µs per store write instead of 600, because the history of index terms raised the writes per update from 2.8 to 4.8.
+- `SlowStoreTest` passes with its seed, but failed 7 of 32 runs with seeds 1 to 12, by slow reads or failed writes.
 
 ## Suspected from the code
 
 None of these has been reproduced with a control, and none has a test.
 
 - A disk on which 480df3e4 overwrote a staged row of format version 1 cannot be repaired locally.
-- A counter that both sides of diverged nodes continued is listed by the rejoin, not merged.
 - A request for a key with a large pending merge merges it on the shard's thread, and a queued large get can finish an admission's listing in one step.
 - In a salvage, a pin or catch-up step after a deferred admission still merges that admission in memory.
-- An erasure or revocation after a gap in a log exists only in a salvage's estimate, and nothing tells which of two estimates is newer.
-- A rebuilt site lacks the archived coordinator terms, and a restored cluster of one site may keep tombstones for good.
-- A pipelined write on a binary connection gets its deadline only at the head of the queue.
+- Nothing tells which of two estimates is newer.
+- A restored cluster of one site may keep tombstones for good.
 - `site retire` refuses a salvaged site whose nodes still answer, if an earlier incarnation of it is retired.
-- A site that is opened with `site open` before a restore accepts a `keep` that can hide a delete after its backup.
+- A site that is opened with `site open` before a restore, or filled by a cut-off restored site, accepts a `keep` that can hide a delete after the backup.
+- A cut-off restored site rejects the marked rows of `import --replace`, which sends `keep`. After a site's second rebuild, a rejoin may void its keeps.
+- The 60 s that a binary request may wait omit its time in the socket's buffer.
+- Two exports can share a `_base`, so their equal edits of a counter count once. A checkpoint identifies its file only by size and modification time.
 
 ## Unexplained failures
 
 Each counts as a bug until its cause is known.
 
 - On saturated cores, once each: two sites served almost nothing for 200 s after one's restart, `curie check` reported 4 violations of availability, and a diverged node gave no status for 60 s.
-- On a saturated machine, 700 writers of 40 KB still got 48 to 91 `outcome_unknown` per run, and up to 126 `no_quorum`.
+- On saturated cores, 700 writers of 40 KB [still get](bug-write-burst-is-shed.md) 74 to 1,264 `outcome_unknown` in 40 s, and up to 101 `no_quorum`. Nodes pause for full collections and lose leaderships meanwhile.
 - A load of 5 x 3 nodes on 6 cores had 60 `outcome_unknown` writes, a site of 40 nodes had 2,919 client timeouts, and one scheduler trial stalled for 5 s.
-- Epochs of 133,000 and 40,000 changes took 69 s and 34 s to be admitted, against 2 s in another run. Both slow runs had moved leaders, whose admission window may need credit for the whole epoch.
+- Epochs of 133,000 and 40,000 changes once took 69 s and 34 s to be admitted. [One cause](bug-large-epoch-waits-for-credit.md) is fixed, but those times were not reproduced.
+- Two loads of 5 x 7 nodes with 1,024 partitions on 9 cores each had 4 bulks end with `outcome_unknown`.
+- In one simulator run with other timing, a removed node whose `node remove` reply was lost kept asking a former coordinator.
+- 13 of 663 copies of a counter's own number changed the record's ETag, with no wrong value.
+- Once each: a count on seven nodes was 0 just after a get had shown a rejoined record, a node reported a second process that did not exist, and `--skip rh` also dropped `Rh` from JSON Lines.
 
 ## Disks and misconfigured nodes
 
