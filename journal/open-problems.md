@@ -41,6 +41,7 @@ Each counts as a bug until its cause is known.
 - In one simulator run with other timing, a removed node whose `node remove` reply was lost kept asking a former coordinator.
 - 13 of 663 copies of a counter's own number changed the record's ETag, with no wrong value.
 - Once each: a count on seven nodes was 0 just after a get had shown a rejoined record, a node reported a second process that did not exist, and `--skip rh` also dropped `Rh` from JSON Lines.
+- With 150 ms between a site's nodes, 1 of 36 queries with `Curie-After` used a replaced index. `CatalogCache.awaitDefinitions` skips its wait once a read is 200 ms overdue; two simulations of that did not fail.
 
 ## Disks and misconfigured nodes
 

@@ -19,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class RowReaderTest {
   private static final String EXPECTED_RECORD =
@@ -506,6 +507,13 @@ final class RowReaderTest {
     assertThat(readRows(Format.CSV, lines.replace('/', '\n').getBytes(UTF_8), option.split(" ")))
         .hasSize(2)
         .allMatch(row -> row.startsWith("{"));
+  }
+
+  @Test
+  @ExpectedToFail("a row of titles beside a random id counts as a possible header")
+  void recordMayHaveATitleInAnotherColumn() throws IOException {
+    recordWithANumberMayRepeatColumnTitles(
+        "--key id", "id,fever,cough,rash,main/4f2a,fever,,,fever/c77e,fever,cough,,rash");
   }
 
   @ParameterizedTest
