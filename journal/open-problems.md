@@ -42,6 +42,8 @@ Each counts as a bug until its cause is known.
 - 13 of 663 copies of a counter's own number changed the record's ETag, with no wrong value.
 - Once each: a count on seven nodes was 0 just after a get had shown a rejoined record, a node reported a second process that did not exist, and `--skip rh` also dropped `Rh` from JSON Lines.
 - With 150 ms between a site's nodes, 1 of 36 queries with `Curie-After` used a replaced index. `CatalogCache.awaitDefinitions` skips its wait once a read is 200 ms overdue; two simulations of that did not fail.
+- On a busy machine, `RecoveryTest.rejoinMergesEverySalvageInItsDirectory` once found a token `valid` in another site. Its suspension may not have replicated yet.
+- An independent history check of 8ef57f02 on a busy machine had 6 failed requests without a local fault. The four that were examined were queries that timed out.
 
 ## Disks and misconfigured nodes
 
