@@ -28,6 +28,7 @@ None of these has been reproduced with a control, and none has a test.
 - A cut-off restored site rejects the marked rows of `import --replace`, which sends `keep`. After a site's second rebuild, a rejoin may void its keeps.
 - The 60 s that a binary request may wait omit its time in the socket's buffer.
 - Two exports can share a `_base`, so their equal edits of a counter count once. A checkpoint identifies its file only by size and modification time.
+- Sites of a chain may keep selecting each other as relays if a link fails during their catch-up.
 
 ## Unexplained failures
 
@@ -42,7 +43,6 @@ Each counts as a bug until its cause is known.
 - 13 of 663 copies of a counter's own number changed the record's ETag, with no wrong value.
 - Once each: a count on seven nodes was 0 just after a get had shown a rejoined record, a node reported a second process that did not exist, and `--skip rh` also dropped `Rh` from JSON Lines.
 - With 150 ms between a site's nodes, 1 of 36 queries with `Curie-After` used a replaced index. `CatalogCache.awaitDefinitions` skips its wait once a read is 200 ms overdue; two simulations of that did not fail.
-- On a busy machine, `RecoveryTest.rejoinMergesEverySalvageInItsDirectory` once found a token `valid` in another site. Its suspension may not have replicated yet.
 - An independent history check of 8ef57f02 on a busy machine had 6 failed requests without a local fault. The four that were examined were queries that timed out.
 
 ## Disks and misconfigured nodes

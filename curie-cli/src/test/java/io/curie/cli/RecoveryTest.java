@@ -304,6 +304,9 @@ final class RecoveryTest {
 
     // Only the other sites know that a rejoin has merged the writes of this backup.
     cluster.cutGroups(List.of(List.of(2)));
+    // A heal delivers what was sent on a cut connection, even if its sender has been wiped.
+    cluster.kill(cluster.listNodes(2));
+    cluster.start(RunOptions.SMALL);
     execute("delete cases case2 -s 2").assertSuccess();
     execute("token create lab --role read -s 2").assertSuccess();
     String id = execute("backup create -s 2 " + backups).getLines().getFirst();

@@ -75,6 +75,17 @@ final class UneditedValuesTest extends TransferFixture {
   }
 
   @Test
+  @ExpectedToFail("--skip must name a column")
+  void skippedObjectNeedsNoColumnOfItsOwn() {
+    createTable("members")
+        .update("a", Update.builder().set("name", "Ann").set("lab.result", "pending").build());
+    Path file = directory.resolve("members.csv");
+    execute("export members " + file).assertSuccess();
+
+    execute("import members " + file + " --replace --skip lab").assertSuccess();
+  }
+
+  @Test
   void respelledNumberIsNoEdit() throws IOException {
     Table table = createTable("numbers");
     execute(

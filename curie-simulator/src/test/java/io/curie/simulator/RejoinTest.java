@@ -436,6 +436,46 @@ final class RejoinTest {
   }
 
   @Test
+  @ExpectedToFail("a site that a restored site has filled accepts a keep")
+  void siteFilledByARestoredSiteRefusesAKeep() {
+    markRecord();
+    Backups.Image backup = backups.createBackup(1);
+    sites.delete(0, "case");
+    sites.runSeconds(20);
+    sites.isolate(0);
+    for (int site : List.of(1, 2)) {
+      cluster.wipeSite(site);
+      cluster.getNodes(site).forEach(SimulatedNode::start);
+    }
+    backups.restore(1, backup);
+    sites.runSeconds(20);
+
+    assertKeepIsRefused();
+  }
+
+  @Test
+  @ExpectedToFail("a keep hides the delete of a salvage whose site had retired the keeping one")
+  void firstWriteOfARetiredSiteDoesNotHideASalvagedDelete() {
+    sites.update(0, "case", Update.builder().set("status", "open"));
+    var read = (Response.Found) sites.call(0, new Request.Get(ScriptedCluster.TABLE, "case", null));
+    sites.update(0, "case", Update.builder().set("note", "called"));
+    sites.call(
+        0, new Request.DeleteRecord(ScriptedCluster.TABLE, "case", read.record().context(), null));
+    sites.awaitQuiescence();
+    sites.isolate(0);
+    sites.delete(0, "case");
+    keepRecord();
+    List.of(1, 2).forEach(site -> cluster.getNodes(site).forEach(SimulatedNode::crash));
+    sites.runSeconds(4);
+    List.of(1, 2).forEach(site -> retireSite(site, List.of(0)));
+    sites.runSeconds(8);
+
+    salvageAndRejoin(0);
+
+    assertThat(sites.awaitQuiescence().get("case").deletedConcurrently()).as("the mark").isTrue();
+  }
+
+  @Test
   void keepDoesNotHideTheSalvagedDeleteOfASiteThatRetiredIt() {
     markRecord();
     sites.isolate(0);
