@@ -5,4 +5,4 @@
 - **Causes.** A site that a cut-off restored site has filled does not inherit its refusal of `keep`. And a rejoin seems to look for retired sites
   only among those that had written to the salvaged partition, in `PrunedRemovals.mayHaveUnseenKeep`.
 - **Still open.** No fix has been tried, so there is no cost.
-- **Tests,** expected to fail: `RejoinTest.siteFilledByARestoredSiteRefusesAKeep`, `firstWriteOfARetiredSiteDoesNotHideASalvagedDelete`.
+- **Tests,** expected to fail: `RecoveredKeepTest.siteFilledByARestoredSiteRefusesAKeep`, `firstWriteOfARetiredSiteDoesNotHideASalvagedDelete`.

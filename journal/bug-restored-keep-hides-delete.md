@@ -6,4 +6,4 @@
 - **Fix:** A site that a restore opens refuses `keep` with 412, until it has caught up with every site that is not retired. One site is not enough, because it may be restored too.
 - **Not covered:** A site that was opened with `site open` before the restore. That command waives the first sync, and its layout does not tell it from a synced site.
 - **Cost:** No `keep` in such a site while another is unreachable; retire a site that is lost. A flag in the layout, in format version 3.
-- **Tests:** `RejoinTest.keepInARestoredSiteDoesNotHideAnEarlierDelete`, `restoredSiteAcceptsAKeepOnceItHasCaughtUpWithOrRetiredEachSite`.
+- **Tests:** `RecoveredKeepTest.keepInARestoredSiteDoesNotHideAnEarlierDelete`, `restoredSiteAcceptsAKeepOnceItHasCaughtUpWithOrRetiredEachSite`.

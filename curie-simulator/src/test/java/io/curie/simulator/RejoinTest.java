@@ -7,9 +7,7 @@ import io.curie.control.api.AdminArguments;
 import io.curie.crdt.Actor;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.RecordBody;
-import io.curie.protocol.Request;
 import io.curie.protocol.Response;
-import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import java.util.List;
 import java.util.Map;
@@ -21,11 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sequences of several salvages, rejoins, retirements and restores. */
-final class RejoinTest {
-  private final ScriptedCluster sites = new ScriptedCluster(1, 3, ScriptedCluster.SMALL_BOUNDS);
-  private final SimulatedCluster cluster = sites.cluster;
-  private final Backups backups = new Backups(cluster, new AdminCalls(cluster));
-
+final class RejoinTest extends RejoinTestBase {
   @Test
   void newerSalvageAddsItsWritesToAnOlderOne() {
     increment(2, "deleted", 1);
@@ -346,26 +340,6 @@ final class RejoinTest {
     assertThat(awaitCounts()).isEqualTo(Map.of("counted", 5L));
   }
 
-  @ParameterizedTest(name = "isRetired={0}")
-  @ValueSource(booleans = {false, true})
-  void salvagedKeepDoesNotHideAConcurrentDelete(boolean isRetired) {
-    markRecord();
-    sites.isolate(2);
-    keepRecord();
-    sites.delete(0, "case");
-    Backups.Salvage salvage = backups.createSalvage(2);
-    if (isRetired) {
-      sites.runSeconds(5);
-      retireSite(2, List.of(0, 1));
-    }
-    rebuildSites(2);
-    sites.runSeconds(20);
-
-    backups.rejoin(2, salvage);
-
-    assertThat(sites.awaitQuiescence().get("case").deletedConcurrently()).isTrue();
-  }
-
   @Test
   void commandOfAnEarlierReleaseCannotRejoin() {
     Backups.Salvage salvage = backups.createSalvage(2);
@@ -385,109 +359,6 @@ final class RejoinTest {
                         salvage.image().vector())))
         .isInstanceOfSatisfying(
             Response.Failure.class, failure -> assertThat(failure.message()).contains("0.2.0"));
-  }
-
-  @Test
-  void restoredSiteAcceptsAKeepOnceItHasCaughtUpWithOrRetiredEachSite() {
-    markRecord();
-    restoreCutOffSite(backups.createBackup(2));
-    cluster.getNodes(1).forEach(SimulatedNode::crash);
-    cluster.getNodes(2).forEach(SimulatedNode::crash);
-    cluster.getNodes(2).forEach(SimulatedNode::start);
-    sites.heal();
-    sites.runSeconds(20);
-    assertKeepIsRefused();
-
-    retireSite(1, List.of(0, 2));
-    sites.runSeconds(5);
-
-    keepRecord();
-  }
-
-  @Test
-  void keepInARestoredSiteDoesNotHideAnEarlierDelete() {
-    markRecord();
-    Backups.Image backup = backups.createBackup(2);
-    sites.delete(0, "case");
-    sites.runSeconds(20);
-    restoreCutOffSite(backup);
-    assertKeepIsRefused();
-    sites.update(2, "case", createKeep().keep(false));
-    sites.heal();
-
-    assertThat(sites.awaitQuiescence().get("case").deletedConcurrently()).as("the mark").isTrue();
-    keepRecord();
-    assertThat(sites.awaitQuiescence().get("case").deletedConcurrently()).isFalse();
-  }
-
-  @Test
-  void salvageOfASiteThatRetiredNoOtherVoidsNoKeep() {
-    sites.isolate(0);
-    increment(0, "other", 1);
-    increment(2, "case", 1);
-    Update.Builder edit = createKeep().keep(false);
-    sites.delete(2, "case");
-    sites.update(2, "case", edit);
-    keepRecord();
-
-    salvageAndRejoin(0);
-
-    assertThat(sites.awaitQuiescence().get("case").deletedConcurrently()).isFalse();
-  }
-
-  @Test
-  @ExpectedToFail("a site that a restored site has filled accepts a keep")
-  void siteFilledByARestoredSiteRefusesAKeep() {
-    markRecord();
-    Backups.Image backup = backups.createBackup(1);
-    sites.delete(0, "case");
-    sites.runSeconds(20);
-    sites.isolate(0);
-    for (int site : List.of(1, 2)) {
-      cluster.wipeSite(site);
-      cluster.getNodes(site).forEach(SimulatedNode::start);
-    }
-    backups.restore(1, backup);
-    sites.runSeconds(20);
-
-    assertKeepIsRefused();
-  }
-
-  @Test
-  @ExpectedToFail("a keep hides the delete of a salvage whose site had retired the keeping one")
-  void firstWriteOfARetiredSiteDoesNotHideASalvagedDelete() {
-    sites.update(0, "case", Update.builder().set("status", "open"));
-    var read = (Response.Found) sites.call(0, new Request.Get(ScriptedCluster.TABLE, "case", null));
-    sites.update(0, "case", Update.builder().set("note", "called"));
-    sites.call(
-        0, new Request.DeleteRecord(ScriptedCluster.TABLE, "case", read.record().context(), null));
-    sites.awaitQuiescence();
-    sites.isolate(0);
-    sites.delete(0, "case");
-    keepRecord();
-    List.of(1, 2).forEach(site -> cluster.getNodes(site).forEach(SimulatedNode::crash));
-    sites.runSeconds(4);
-    List.of(1, 2).forEach(site -> retireSite(site, List.of(0)));
-    sites.runSeconds(8);
-
-    salvageAndRejoin(0);
-
-    assertThat(sites.awaitQuiescence().get("case").deletedConcurrently()).as("the mark").isTrue();
-  }
-
-  @Test
-  void keepDoesNotHideTheSalvagedDeleteOfASiteThatRetiredIt() {
-    markRecord();
-    sites.isolate(0);
-    keepRecord();
-    sites.delete(0, "case");
-    sites.runSeconds(5);
-    List.of(1, 2).forEach(site -> retireSite(site, List.of(0)));
-    sites.runSeconds(20);
-
-    salvageAndRejoin(0);
-
-    assertThat(sites.awaitQuiescence().get("case").deletedConcurrently()).as("the mark").isTrue();
   }
 
   @Test
@@ -638,82 +509,10 @@ final class RejoinTest {
         .callUntil(site, "backup.restore", arguments, result -> result.containsKey("id"));
   }
 
-  private void retireSite(int site, List<Integer> survivors) {
-    var admin = new AdminCalls(cluster);
-    String name = "site" + site;
-    List<Map<String, Value>> descriptions =
-        survivors.stream()
-            .map(survivor -> admin.call(survivor, "site.describe", Map.of("name", name)))
-            .toList();
-    Map<String, ?> arguments =
-        Map.of(
-            "name",
-            name,
-            "actors",
-            descriptions.getFirst().get("actors"),
-            "surviving_actors",
-            descriptions.stream().map(description -> description.get("local_actor")).toList());
-    survivors.forEach(survivor -> admin.call(survivor, "site.retire", arguments));
-  }
-
-  private void salvageAndRejoin(int site) {
-    Backups.Salvage salvage = backups.createSalvage(site);
-    rebuildSites(site);
-    backups.rejoin(site, salvage);
-  }
-
-  private void markRecord() {
-    increment(0, "case", 1);
-    sites.awaitQuiescence();
-    sites.isolate(2);
-    sites.delete(0, "case");
-    sites.update(2, "case", Update.builder().set("status", "open"));
-    sites.heal();
-    sites.awaitQuiescence();
-  }
-
-  private void keepRecord() {
-    sites.update(2, "case", createKeep());
-  }
-
-  private Update.Builder createKeep() {
-    var found =
-        (Response.Found) sites.call(2, new Request.Get(ScriptedCluster.TABLE, "case", null));
-    return Update.builder().keep(true).set("phone", "555").context(found.record().context());
-  }
-
-  private void assertKeepIsRefused() {
-    assertThat(
-            sites.call(
-                2,
-                new Request.UpdateRecord(
-                    ScriptedCluster.TABLE, "case", createKeep().build(), null)))
-        .isInstanceOfSatisfying(
-            Response.Failure.class,
-            failure -> assertThat(failure.message()).contains("restored from a backup"));
-  }
-
-  private void restoreCutOffSite(Backups.Image backup) {
-    sites.isolate(2);
-    cluster.wipeSite(2);
-    cluster.getNodes(2).forEach(SimulatedNode::start);
-    backups.restore(2, backup);
-  }
-
   private void rebuildAllSites() {
     IntStream.range(0, 3).forEach(cluster::wipeSite);
     sites.runSeconds(2);
     rebuildSites();
-  }
-
-  private void rebuildSites(int... indexes) {
-    IntStream.of(indexes).forEach(cluster::wipeSite);
-    sites.heal();
-    assertThat(cluster.startNodes()).isTrue();
-  }
-
-  private void increment(int site, String key, long amount) {
-    sites.update(site, key, Update.builder().increment("count", amount));
   }
 
   private Map<String, Long> awaitCounts() {

@@ -1,0 +1,149 @@
+package io.curie.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.protocol.Update;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A keep must not hide a delete that a restore, a retirement or a rejoin kept from it. */
+final class RecoveredKeepTest extends RejoinTestBase {
+  @ParameterizedTest(name = "isRetired={0}")
+  @ValueSource(booleans = {false, true})
+  void salvagedKeepDoesNotHideAConcurrentDelete(boolean isRetired) {
+    markRecord();
+    sites.isolate(2);
+    keepRecord();
+    sites.delete(0, "case");
+    Backups.Salvage salvage = backups.createSalvage(2);
+    if (isRetired) {
+      sites.runSeconds(5);
+      retireSite(2, List.of(0, 1));
+    }
+    rebuildSites(2);
+    sites.runSeconds(20);
+
+    backups.rejoin(2, salvage);
+
+    assertThat(sites.awaitQuiescence().get("case").deletedConcurrently()).isTrue();
+  }
+
+  @Test
+  void restoredSiteAcceptsAKeepOnceItHasCaughtUpWithOrRetiredEachSite() {
+    markRecord();
+    restoreCutOffSite(backups.createBackup(2));
+    cluster.getNodes(1).forEach(SimulatedNode::crash);
+    cluster.getNodes(2).forEach(SimulatedNode::crash);
+    cluster.getNodes(2).forEach(SimulatedNode::start);
+    sites.heal();
+    sites.runSeconds(20);
+    assertKeepIsRefused();
+
+    retireSite(1, List.of(0, 2));
+    sites.runSeconds(5);
+
+    keepRecord();
+  }
+
+  @Test
+  void keepInARestoredSiteDoesNotHideAnEarlierDelete() {
+    markRecord();
+    Backups.Image backup = backups.createBackup(2);
+    sites.delete(0, "case");
+    sites.runSeconds(20);
+    restoreCutOffSite(backup);
+    assertKeepIsRefused();
+    sites.update(2, "case", createKeep().keep(false));
+    sites.heal();
+
+    assertThat(sites.awaitQuiescence().get("case").deletedConcurrently()).as("the mark").isTrue();
+    keepRecord();
+    assertThat(sites.awaitQuiescence().get("case").deletedConcurrently()).isFalse();
+  }
+
+  @Test
+  void salvageOfASiteThatRetiredNoOtherVoidsNoKeep() {
+    sites.isolate(0);
+    increment(0, "other", 1);
+    increment(2, "case", 1);
+    Update.Builder edit = createKeep().keep(false);
+    sites.delete(2, "case");
+    sites.update(2, "case", edit);
+    keepRecord();
+
+    salvageAndRejoin(0);
+
+    assertThat(sites.awaitQuiescence().get("case").deletedConcurrently()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail("a site that a restored site has filled accepts a keep")
+  void siteFilledByARestoredSiteRefusesAKeep() {
+    markRecord();
+    Backups.Image backup = backups.createBackup(1);
+    sites.delete(0, "case");
+    sites.runSeconds(20);
+    sites.isolate(0);
+    for (int site : List.of(1, 2)) {
+      cluster.wipeSite(site);
+      cluster.getNodes(site).forEach(SimulatedNode::start);
+    }
+    backups.restore(1, backup);
+    sites.runSeconds(20);
+
+    assertKeepIsRefused();
+  }
+
+  @Test
+  @ExpectedToFail("a keep hides the delete of a salvage whose site had retired the keeping one")
+  void firstWriteOfARetiredSiteDoesNotHideASalvagedDelete() {
+    sites.update(0, "case", Update.builder().set("status", "open"));
+    var read = (Response.Found) sites.call(0, new Request.Get(ScriptedCluster.TABLE, "case", null));
+    sites.update(0, "case", Update.builder().set("note", "called"));
+    sites.call(
+        0, new Request.DeleteRecord(ScriptedCluster.TABLE, "case", read.record().context(), null));
+    sites.awaitQuiescence();
+    sites.isolate(0);
+    sites.delete(0, "case");
+    keepRecord();
+    List.of(1, 2).forEach(site -> cluster.getNodes(site).forEach(SimulatedNode::crash));
+    sites.runSeconds(4);
+    List.of(1, 2).forEach(site -> retireSite(site, List.of(0)));
+    sites.runSeconds(8);
+
+    salvageAndRejoin(0);
+
+    assertThat(sites.awaitQuiescence().get("case").deletedConcurrently()).as("the mark").isTrue();
+  }
+
+  @Test
+  void keepDoesNotHideTheSalvagedDeleteOfASiteThatRetiredIt() {
+    markRecord();
+    sites.isolate(0);
+    keepRecord();
+    sites.delete(0, "case");
+    sites.runSeconds(5);
+    List.of(1, 2).forEach(site -> retireSite(site, List.of(0)));
+    sites.runSeconds(20);
+
+    salvageAndRejoin(0);
+
+    assertThat(sites.awaitQuiescence().get("case").deletedConcurrently()).as("the mark").isTrue();
+  }
+
+  private void assertKeepIsRefused() {
+    assertThat(
+            sites.call(
+                2,
+                new Request.UpdateRecord(
+                    ScriptedCluster.TABLE, "case", createKeep().build(), null)))
+        .isInstanceOfSatisfying(
+            Response.Failure.class,
+            failure -> assertThat(failure.message()).contains("restored from a backup"));
+  }
+}
