@@ -436,7 +436,8 @@ final class ImportedRowTest extends TransferFixture {
     InputStream standardInput = System.in;
     try {
       for (String cell : List.of("first", "1", "second")) {
-        System.setIn(new ByteArrayInputStream(("key,n:number\nk," + cell).getBytes(ISO_8859_1)));
+        System.setIn(
+            new ByteArrayInputStream(("key,n:number\nk," + cell + "\n").getBytes(ISO_8859_1)));
         execute("import piped - --format csv");
       }
       assertThat(files.getFirst()).content().contains("first");

@@ -1,5 +1,6 @@
 package io.curie.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -11,7 +12,9 @@ import io.curie.protocol.RecordContent;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -20,6 +23,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -145,5 +149,44 @@ final class UneditedValuesTest extends TransferFixture {
     execute("import legacy " + file + " --generate-keys lab");
 
     assertThat(readRecord("legacy", "lab21")).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"cut-cell,300", "cut-separator,''", "cut-quote,\"3\""})
+  void pipeThatEndsInsideARowChangesNoValue(String name, String cell) throws IOException {
+    Table table = createTable(name);
+    table.update("b", Update.builder().set("postcode", "30019").build());
+    RecordContent expected = readRecord(name, "b");
+    Path rejects = directory.resolve(name + ".csv");
+    String options = " --overwrite --empty clear";
+
+    importPipe(name, "key,postcode\na,30018\nb," + cell, options + " --rejects " + rejects)
+        .assertFailure(2, "line 3: the pipe ended");
+    execute("import " + name + " " + rejects + options).assertFailure(2, "the pipe ended");
+
+    assertThat(table.get("a")).isPresent();
+    assertThat(readRecord(name, "b")).isEqualTo(expected);
+    replaceInFile(rejects, "line 3[^\"]*", "");
+    execute("import " + name + " " + rejects + options).assertSuccess();
+    assertThat(readRecord(name, "b")).isNotEqualTo(expected);
+  }
+
+  @Test
+  void pipeMayEndWithAnyLineEnd() {
+    createTable("line-ends");
+    for (String lineEnd : List.of("\n", "\r", "\r\n", "\n ")) {
+      importPipe("line-ends", "key,postcode\na,30018" + lineEnd, "").assertSuccess();
+    }
+    assertThat(readTable("line-ends")).containsOnlyKeys("a");
+  }
+
+  private static CommandResult importPipe(String table, String text, String options) {
+    InputStream standardInput = System.in;
+    System.setIn(new ByteArrayInputStream(text.getBytes(UTF_8)));
+    try {
+      return execute("import " + table + " - --format csv" + options);
+    } finally {
+      System.setIn(standardInput);
+    }
   }
 }

@@ -24,9 +24,13 @@ final class CsvReader implements RowReader {
   private static final int MAX_SURPLUS_CELL_COUNT = 1000;
 
   private record SplitRow(
-      long lineNumber, List<String> cells, String rawText, SummaryRows.@Nullable Kind summaryKind) {
+      long lineNumber,
+      List<String> cells,
+      String rawText,
+      boolean mayBeTruncated,
+      SummaryRows.@Nullable Kind summaryKind) {
     SplitRow withKind(SummaryRows.@Nullable Kind kind) {
-      return new SplitRow(lineNumber, cells, rawText, kind);
+      return new SplitRow(lineNumber, cells, rawText, mayBeTruncated, kind);
     }
   }
 
@@ -97,11 +101,12 @@ final class CsvReader implements RowReader {
             header.getKeyColumns().isEmpty() ? rowParser.getGeneratedKey(cells, rowNumber) : null;
         String rawText = hasQuotedHeader && header.isExport() ? row.rawText() : "";
         SummaryRows.Kind kind = row.summaryKind();
+        boolean mayBeTruncated = row.mayBeTruncated();
         return new Row.Unparsed(
             row.lineNumber(),
             cells,
             generatedKey,
-            () -> rowParser.parseRecord(cells, rowNumber, rawText, kind));
+            () -> rowParser.parseRecord(cells, rowNumber, rawText, mayBeTruncated, kind));
       }
     }
   }
@@ -181,6 +186,10 @@ final class CsvReader implements RowReader {
     List<String> cells = record.toList();
     input.finishRow(lineNumber, cells);
     return new SplitRow(
-        lineNumber, cells.stream().map(CsvText::unescape).toList(), rawRows.takeText(record), null);
+        lineNumber,
+        cells.stream().map(CsvText::unescape).toList(),
+        rawRows.takeText(record),
+        input.isPipe() && rawRows.isUnterminated(),
+        null);
   }
 }

@@ -19,6 +19,7 @@ final class CsvRowParser {
   private static final String SHIFT_ERROR =
       "quote values that contain the separator, or remove the last separators";
   private static final String NON_RECORD_ERROR = "this looks like a row of ";
+  private static final String TRUNCATION_ERROR = "the pipe ended without a line end";
 
   /**
    * Text in brackets, an HXL tag, a date pattern, a ratio such as mg/dL or Y/N, or a common unit.
@@ -49,10 +50,20 @@ final class CsvRowParser {
    * Parses the row {@code rowNumber}, which counts the rows with data from 1.
    *
    * @param rawText starts with the row as the file has it; empty if a program has saved the file
+   * @param mayBeTruncated whether a pipe ended before the row's line end
    * @param summaryKind null unless the row is no record
    */
   KeyedContent parseRecord(
-      List<String> cells, long rowNumber, String rawText, SummaryRows.@Nullable Kind summaryKind) {
+      List<String> cells,
+      long rowNumber,
+      String rawText,
+      boolean mayBeTruncated,
+      SummaryRows.@Nullable Kind summaryKind) {
+    if (mayBeTruncated || getReservedCell(RowReader.ERROR_NAME, cells).contains(TRUNCATION_ERROR)) {
+      throw CurieException.invalidRequest(
+          "%s, so this row may be truncated; once it is complete, empty its %s in the file of rejected rows"
+              .formatted(TRUNCATION_ERROR, RowReader.ERROR_NAME));
+    }
     checkShape(cells);
     if (summaryKind != null) {
       throw createCellError(header.getLabelIndex(), describeNonRecord(summaryKind.content));

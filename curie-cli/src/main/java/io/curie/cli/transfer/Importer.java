@@ -75,7 +75,8 @@ public final class Importer {
   public Map<Status, Long> importRows(int batchCount) throws IOException {
     Path file = paths.input();
     try (InputStream bytes = file == null ? System.in : Files.newInputStream(file)) {
-      var input = new TextInput(bytes, options.encoding());
+      boolean isPipe = !Files.isRegularFile(file == null ? Path.of("/dev/stdin") : file);
+      var input = new TextInput(bytes, options.encoding(), isPipe);
       RowReader reader = createReader(input, progress::printRemark);
       Responses.checkTable(client, options.table());
       var checkpoints = new ImportCheckpoints(client, options, paths, progress);

@@ -15,6 +15,7 @@ final class RawRows extends Reader {
   private final Reader source;
   private final StringBuilder text = new StringBuilder();
   private long startPosition;
+  private boolean isAtEnd;
 
   RawRows(Reader source) {
     this.source = source;
@@ -24,7 +25,13 @@ final class RawRows extends Reader {
   public int read(char[] buffer, int offset, int length) throws IOException {
     int charCount = source.read(buffer, offset, length);
     text.append(buffer, offset, Math.max(0, charCount));
+    isAtEnd = charCount < 0;
     return charCount;
+  }
+
+  /** Returns whether the end of the input, and no line end, terminated the last parsed record. */
+  boolean isUnterminated() {
+    return isAtEnd && "\r\n".indexOf(text.charAt(text.length() - 1)) < 0;
   }
 
   /** Returns a text that starts with that of {@code record}. Call it for each record, in order. */

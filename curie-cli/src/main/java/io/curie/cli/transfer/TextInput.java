@@ -31,10 +31,16 @@ final class TextInput {
   private final Charset declaredEncoding;
   private final Charset encoding;
   private final BufferedReader reader;
+  private final boolean isPipe;
   private long rowStartOffset;
   private long lastLineNumber;
 
   TextInput(InputStream input, Charset declaredEncoding) throws IOException {
+    this(input, declaredEncoding, /* isPipe= */ false);
+  }
+
+  TextInput(InputStream input, Charset declaredEncoding, boolean isPipe) throws IOException {
+    this.isPipe = isPipe;
     this.declaredEncoding = declaredEncoding;
     byte[] mark = String.valueOf(BYTE_ORDER_MARK).getBytes(StandardCharsets.UTF_8);
     var pushback = new PushbackInputStream(input, mark.length);
@@ -66,6 +72,11 @@ final class TextInput {
   /** Returns what a UTF-8 file must start with to be readable with the same declared encoding. */
   String getUtf8Mark() {
     return declaredEncoding.equals(StandardCharsets.UTF_8) ? "" : String.valueOf(BYTE_ORDER_MARK);
+  }
+
+  /** Returns whether the input also ends if its producer is interrupted. */
+  boolean isPipe() {
+    return isPipe;
   }
 
   BufferedReader getReader() {
