@@ -16,7 +16,10 @@ import io.curie.protocol.Value;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -108,6 +111,32 @@ final class RowBaseline {
     boolean hasElement(FieldPath path, Value element) {
       return contains(digester.digestElement(path, element))
           || contains(digester.digestElement(path, NumberSpellings.normalizeValue(element)));
+    }
+
+    /**
+     * Returns whether an export of version 0.1.0 has a value that none of {@code records} has. Its
+     * digests show neither that value's field, nor its other spellings, nor a conflict's values.
+     */
+    boolean hasUnidentifiedValue(List<Map<FieldPath, List<TypedValue>>> records) {
+      if (version.length > 0) {
+        return false;
+      }
+      Set<Long> identified = new HashSet<>(List.of(SELECTION_MARKER, digester.digestOrigin()));
+      for (Map<FieldPath, List<TypedValue>> fields : records) {
+        fields.forEach(
+            (path, values) -> {
+              identified.add(digester.digestValues(path, values));
+              for (FieldPath prefix : FieldPaths.listPrefixes(path)) {
+                identified.add(digestSelectedPath(prefix));
+              }
+              if (values.getFirst().type() == TypedValue.Type.SET) {
+                for (Value element : values.getFirst().value().asList()) {
+                  identified.add(digester.digestElement(path, element));
+                }
+              }
+            });
+      }
+      return !Arrays.stream(digests).allMatch(identified::contains);
     }
 
     /** Returns whether the record with {@code context} has been deleted since the export. */
@@ -230,7 +259,7 @@ final class RowBaseline {
     }
     if (selection != null) {
       digests.add(SELECTION_MARKER);
-      selection.forEach(path -> digests.add(computeDigest(UNKEYED_HASH, encodePath(path))));
+      selection.forEach(path -> digests.add(digestSelectedPath(path)));
     }
     return new RowBaseline(digests.build().sorted().toArray(), version);
   }
@@ -328,7 +357,11 @@ final class RowBaseline {
   boolean isSelected(FieldPath path) {
     return !hasSelection()
         || FieldPaths.listPrefixes(path).stream()
-            .anyMatch(prefix -> contains(computeDigest(UNKEYED_HASH, encodePath(prefix))));
+            .anyMatch(prefix -> contains(digestSelectedPath(prefix)));
+  }
+
+  private static long digestSelectedPath(FieldPath path) {
+    return computeDigest(UNKEYED_HASH, encodePath(path));
   }
 
   private boolean contains(long digest) {

@@ -70,6 +70,7 @@ final class RowMerge {
   private final SortedMap<FieldPath, List<TypedValue>> storedFields;
   private final WritePolicy policy;
   private final boolean isSurvivor;
+  private final boolean hasUnidentifiedValue;
 
   /** Null unless this is a three-way merge. */
   private final RowBaseline.@Nullable Ancestor ancestor;
@@ -105,6 +106,8 @@ final class RowMerge {
                 rowFields.put(path, values);
               }
             });
+    hasUnidentifiedValue =
+        ancestor != null && ancestor.hasUnidentifiedValue(List.of(rowFields, storedFields));
   }
 
   /** Returns the plan, or throws {@link CurieException} if the policy forbids the row. */
@@ -346,7 +349,21 @@ final class RowMerge {
       }
     }
     checkMayRemove(path);
+    checkIsNewValue(path);
     writtenFields.putAll(field);
+  }
+
+  /** Throws if the row's value at {@code path} may be an exported one that the table replaced. */
+  private void checkIsNewValue(FieldPath path) {
+    if (!hasUnidentifiedValue) {
+      return;
+    }
+    SortedMap<FieldPath, List<TypedValue>> overlap = findOverlap(storedFields, path);
+    if (overlap.isEmpty() || !isInAncestor(overlap)) {
+      throw CurieException.invalidRequest(
+          "an export of version 0.1.0 does not show whether the table has since replaced this value of %s; edit a new export"
+              .formatted(path));
+    }
   }
 
   /**
@@ -434,6 +451,7 @@ final class RowMerge {
     if (stored.contains(TypedValue.plain(value))) {
       isOutdated = true;
     } else {
+      checkIsNewValue(path);
       edits.add(new FieldEdit.Put(path, TypedValue.plain(value), /* isConcurrent= */ true));
       addsConflict = true;
     }
@@ -458,6 +476,9 @@ final class RowMerge {
     List<Value> added = new ArrayList<>(rowElements);
     added.removeIf(ImmutableSortedSet.copyOf(Value::compareScalars, storedElements)::contains);
     added.removeIf(element -> isElementInAncestor(path, element));
+    if (!added.isEmpty()) {
+      checkIsNewValue(path);
+    }
     List<Value> removed = new ArrayList<>(storedElements);
     removed.removeIf(ImmutableSortedSet.copyOf(Value::compareScalars, rowElements)::contains);
     isOutdated |= removed.removeIf(element -> !isElementInAncestor(path, element));
@@ -560,7 +581,18 @@ final class RowMerge {
     RowBaseline.Ancestor baseline = ancestor;
     return baseline != null
         && field.entrySet().stream()
-            .allMatch(entry -> baseline.hasEqualValues(entry.getKey(), entry.getValue()));
+            .allMatch(
+                entry ->
+                    baseline.hasEqualValues(entry.getKey(), entry.getValue())
+                        || isRespelled(entry.getKey(), entry.getValue()));
+  }
+
+  /** An export of version 0.1.0 has only the digest of the spelling that the table stored. */
+  private boolean isRespelled(FieldPath path, List<TypedValue> values) {
+    List<TypedValue> stored = storedFields.get(path);
+    return stored != null
+        && isInAncestor(Map.of(path, stored))
+        && NumberSpellings.normalizeValues(stored).equals(NumberSpellings.normalizeValues(values));
   }
 
   private boolean isElementInAncestor(FieldPath path, Value element) {

@@ -1,6 +1,7 @@
 package io.curie.cli.transfer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.curie.protocol.FieldEdit;
 import io.curie.protocol.FieldPath;
@@ -11,11 +12,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class RowMergeTest {
   private static final FieldPath LAB = FieldPath.parse("lab");
   private static final TypedValue REFUSED = TypedValue.plain(Value.of("refused"));
+
+  /**
+   * Version 0.1.0 wrote it for the name Ann, the fever 38.50, the set of doses 1.50 and 2, and a
+   * status in conflict between open and well.
+   */
+  private static final RowBaseline LEGACY_BASELINE =
+      RowBaseline.parse("bK1bF7-LSThNxWKMNfLLnaZGejDYoWs41lrODgHwM1hO8L3po9arrsII8mhzPw7fd");
 
   @Test
   void restoreCompletesAConflictThatHasOnlyItsNestedCounter() {
@@ -53,5 +63,81 @@ final class RowMergeTest {
             null);
 
     assertThat(merge.createPlan().status()).isNotEqualTo(ContentWriter.Status.UNCHANGED);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {"fever":38.5}    | {"fever":40}
+          {"fever":38.5}    | {"fever":null}
+          {"doses":[1.5,2]} | {"doses":[2]}
+          {"doses":[1.5,2]} | {"doses":null}
+          {"status":"well"} | {"status":"deceased"}
+          {"status":"well"} | {"status":"open"}
+          {"status":"well"} | {"status":null}
+          """)
+  void legacyExportRevivesNoReplacedValue(String fileEdits, String tableEdits) {
+    assertThatThrownBy(() -> planLegacyMerge(fileEdits, tableEdits))
+        .hasMessageContainingAll("version 0.1.0", "edit a new export");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {"name":"Bo"}                | {"fever":40,"status":null}   | UPDATED
+          {"name":"Bo","town":"Leeds"} | {"fever":null,"doses":[2]}   | UPDATED
+          {"status":"well"}            | {"name":"Bo"}                | UPDATED
+          {"doses":[2,3]}              | {"name":"Bo"}                | UPDATED
+          {"name":"Bo","fever":39}     | {"name":"Bo"}                | UPDATED
+          {"name":"Bo","town":"Leeds"} | {"name":"Bo","town":"Leeds"} | UNCHANGED
+          {"fever":38.5}               | {}                           | UNCHANGED
+          {}                           | {"fever":40}                 | OUTDATED
+          """)
+  void legacyExportMergesEditsOfDifferentFields(
+      String fileEdits, String tableEdits, ContentWriter.Status expected) {
+    assertThat(planLegacyMerge(fileEdits, tableEdits).status()).isEqualTo(expected);
+  }
+
+  private static RowMerge.Plan planLegacyMerge(String fileEdits, String tableEdits) {
+    var row =
+        new KeyedContent(
+            "k",
+            editLegacyRecord(fileEdits),
+            LEGACY_BASELINE,
+            null,
+            false,
+            Map.of(),
+            _ -> KeyedContent.Absence.EMPTY);
+    return new RowMerge(
+            row,
+            editLegacyRecord(tableEdits),
+            new WritePolicy(WritePolicy.Mode.MERGE, null),
+            LEGACY_BASELINE.findAncestor(new RowBaseline.Origin("cluster", "cases"), "k"))
+        .createPlan();
+  }
+
+  /** Applies the JSON merge patch {@code edits} to the record of {@link #LEGACY_BASELINE}. */
+  private static RecordContent editLegacyRecord(String edits) {
+    String exported =
+        """
+        {"fields":{"name":"Ann","status":"open","fever":38.50,"doses":[1.50,2]},
+         "types":{"doses":"set"},"conflicts":{"status":[{"value":"open"},{"value":"well"}]}}""";
+    var fields = new TreeMap<>(RecordJson.parse(RecordJson.parseValue(exported)).fields());
+    RecordJson.parseValue(edits)
+        .asMap()
+        .forEach(
+            (name, value) -> {
+              var type = name.equals("doses") ? TypedValue.Type.SET : TypedValue.Type.PLAIN;
+              if (value instanceof Value.NullValue) {
+                fields.remove(FieldPath.of(name));
+              } else {
+                fields.put(FieldPath.of(name), List.of(new TypedValue(type, value)));
+              }
+            });
+    return new RecordContent(fields, false);
   }
 }
