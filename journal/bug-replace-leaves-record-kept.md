@@ -1,7 +1,9 @@
-# `import --replace` does not undo a `keep`
+# `import --replace` reported a kept record as equal to its marked row
 
 - **Found by** an independent tester of the operator's tools.
-- **Symptom:** a row with `deleted_concurrently` is reported as `unchanged`, although its record was kept since. All values are right.
-- **Cause:** `RowMerge` only plans the removal of the mark. A record gets it only at its creation, or from a concurrent delete.
-- **Fix:** none yet. Deleting and recreating the record would mark it, but an interrupted import would leave it deleted; that was not tried.
-- **Test:** `RowMergeTest.replacementMarksAKeptRecordAgain`, expected to fail.
+- **Symptom:** a row with `deleted_concurrently` was reported as `unchanged`, although its record was kept since. All values were right.
+- **Cause:** `RowMerge` only planned the removal of the mark. A record gets it only at its creation, or from a concurrent delete.
+- **Fix:** the import writes the row's values, lists the row as rejected with the cause, and exits with 2. It does not restore the mark: that takes a delete,
+  which would also remove skipped fields, and an interrupted import would leave the record deleted.
+- **Cost:** such a row is listed by every repetition, until a user deletes the record or removes the mark from the row.
+- **Tests:** `RowMergeTest.replacementMarksAKeptRecordAgain`, which checks only the status, and `UneditedValuesTest.replaceRestoresValuesOfAKeptRecordAndReportsItsMissingMark`.

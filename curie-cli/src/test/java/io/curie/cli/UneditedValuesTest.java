@@ -189,4 +189,28 @@ final class UneditedValuesTest extends TransferFixture {
       System.setIn(standardInput);
     }
   }
+
+  @Test
+  void replaceRestoresValuesOfAKeptRecordAndReportsItsMissingMark() throws IOException {
+    Table table = createTable("kept");
+    Path file =
+        Files.writeString(
+            directory.resolve("kept.jsonl"),
+            "{\"key\":\"k\",\"fields\":{\"a\":1},\"deleted_concurrently\":true}");
+    String command = "import kept " + file + " --replace";
+    execute(command).assertSuccess();
+    RecordContent expected = readRecord("kept", "k");
+    execute("update kept k {\"keep\":true,\"set\":{\"a\":2}}").assertSuccess();
+
+    for (String option : List.of(" --dry-run", "", "")) {
+      execute(command + option).assertFailure(2, "except for deleted_concurrently");
+    }
+
+    assertThat(readRecord("kept", "k").fields()).isEqualTo(expected.fields());
+    execute("delete kept k").assertSuccess();
+    execute(command).assertSuccess();
+    execute(command).assertSuccess();
+    assertThat(readRecord("kept", "k")).isEqualTo(expected);
+    assertThat(table.get("k").orElseThrow().isDeletedConcurrently()).isTrue();
+  }
 }

@@ -83,6 +83,10 @@ public final class ContentWriter {
 
   private static final int MAX_READ_COUNT = 20;
 
+  private static final String MISSING_MARK_ERROR =
+      "--replace applies this row except for deleted_concurrently, which no update can set on an existing record;"
+          + " check whether the record should be deleted";
+
   /** Adds no value, but keeps an update from creating an ordinary record. */
   private static final FieldEdit EMPTY_CONCURRENT_PUT =
       new FieldEdit.Put(
@@ -457,7 +461,9 @@ public final class ContentWriter {
     }
     task.outcome =
         new Outcome(
-            plan.status(), "", plan.steps().isEmpty() ? List.of() : plan.steps().getFirst());
+            plan.status(),
+            plan.status() == Status.REJECTED ? MISSING_MARK_ERROR : "",
+            plan.steps().isEmpty() ? List.of() : plan.steps().getFirst());
     try {
       if (isDryRun
           ? !plan.steps().isEmpty()

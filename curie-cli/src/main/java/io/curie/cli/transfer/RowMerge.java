@@ -36,6 +36,8 @@ final class RowMerge {
    * The edits of successive updates; see {@link RecordContent#toEditSteps}. All but the first only
    * add values to conflicts.
    *
+   * @param status {@code REJECTED} if the steps write all of the row but its {@code
+   *     deleted_concurrently}
    * @param keep the {@link io.curie.protocol.Update#keep} of the first update
    * @param counterPuts the counters that already have the row's number. They change nothing here,
    *     but keep this site's increments from adding to another site's import of the row.
@@ -136,7 +138,13 @@ final class RowMerge {
                 || (!steps.getFirst().isEmpty()
                     && emptiedSets.containsAll(storedFields.keySet())
                     && !addsValue(steps.getFirst())));
-    if (steps.getFirst().isEmpty() && !keep) {
+    boolean needsWrite = !steps.getFirst().isEmpty() || keep;
+    if (policy.mode() == Mode.REPLACE
+        && row.content().deletedConcurrently()
+        && (!isSurvivor || keep)) {
+      return new Plan(Status.REJECTED, needsWrite ? steps : List.of(), keep, counterPuts);
+    }
+    if (!needsWrite) {
       return new Plan(
           isOutdated ? Status.OUTDATED : Status.UNCHANGED, List.of(), false, counterPuts);
     }

@@ -14,7 +14,6 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class RowMergeTest {
   private static final FieldPath LAB = FieldPath.parse("lab");
@@ -49,9 +48,6 @@ final class RowMergeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "no single write marks an existing record",
-      withExceptions = AssertionError.class)
   void replacementMarksAKeptRecordAgain() {
     var fields = new TreeMap<>(Map.of(LAB, List.of(REFUSED)));
 
