@@ -6,4 +6,4 @@
 - **Fix:** An export's columns below a skipped name are skipped too.
 - **Cost:** None known.
 - **Test:** `UneditedValuesTest.skippedObjectOfAnExportIncludesItsMembersColumns`.
-- **Still open.** A tester of the fix found that `--skip lab` is refused unless `lab` has a column of its own (`UneditedValuesTest.skippedObjectNeedsNoColumnOfItsOwn`).
+- **Later fix:** A tester of the fix found that `--skip lab` was refused unless `lab` had a column of its own. A member's column now suffices (`UneditedValuesTest.skippedObjectNeedsNoColumnOfItsOwn`).

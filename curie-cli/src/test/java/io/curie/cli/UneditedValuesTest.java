@@ -79,14 +79,27 @@ final class UneditedValuesTest extends TransferFixture {
   }
 
   @Test
-  @ExpectedToFail("--skip must name a column")
   void skippedObjectNeedsNoColumnOfItsOwn() {
     createTable("members")
         .update("a", Update.builder().set("name", "Ann").set("lab.result", "pending").build());
     Path file = directory.resolve("members.csv");
     execute("export members " + file).assertSuccess();
+    client
+        .getTable("members")
+        .get("a")
+        .orElseThrow()
+        .edit()
+        .set("lab.result", "positive")
+        .set("lab.code", 7)
+        .save();
+    RecordContent expected = readRecord("members", "a");
 
     execute("import members " + file + " --replace --skip lab").assertSuccess();
+    execute("import members " + file + " --replace --skip lab,lab.result").assertSuccess();
+    execute("import members " + file + " --replace --skip la").assertFailure(2, "--skip names la");
+    execute("import members " + file + " --rename lab=x").assertFailure(2, "--rename names lab");
+
+    assertThat(readRecord("members", "a")).isEqualTo(expected);
   }
 
   @Test

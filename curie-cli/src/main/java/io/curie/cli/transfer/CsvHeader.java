@@ -183,6 +183,7 @@ final class CsvHeader {
       FieldPath path = choosePath(name, titleType != null, rule);
       // Elsewhere, skipping a column is how a user makes room for the nested ones.
       if (isExport() && rule.renamedPath() == null && rules.isSkipped(path)) {
+        matchSkippedObjects(path);
         return;
       }
       ColumnType type = rule.type();
@@ -216,10 +217,22 @@ final class CsvHeader {
 
   private void skipColumn(String name, boolean isTyped, ColumnRules.Rule rule) {
     try {
-      skippedPaths.add(choosePath(name, isTyped, rule));
+      FieldPath path = choosePath(name, isTyped, rule);
+      skippedPaths.add(path);
+      if (isExport()) {
+        matchSkippedObjects(path);
+      }
     } catch (IllegalArgumentException _) {
       // The title names no field, so there is none to leave alone.
     }
+  }
+
+  /** In an export, {@code --skip} may name an object that has only its members' columns. */
+  private void matchSkippedObjects(FieldPath member) {
+    FieldPaths.listPrefixes(member).stream()
+        .map(FieldPath::toString)
+        .filter(name -> rules.getRule(name).isSkipped())
+        .forEach(name -> matchKeys.add(getMatchKey(name)));
   }
 
   private FieldPath choosePath(String name, boolean isTyped, ColumnRules.Rule rule) {
