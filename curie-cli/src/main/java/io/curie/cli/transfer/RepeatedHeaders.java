@@ -10,6 +10,7 @@ import java.util.Locale;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -24,6 +25,10 @@ final class RepeatedHeaders {
   /** A title that is as likely a value, such as the number of a question. */
   private static final Pattern SMALL_NUMBER = Pattern.compile("-?[0-9]{1,3}([.,][0-9]+)?");
 
+  /** A hexadecimal id or UUID. Unlike in the title {@code bed1}, a letter follows a digit. */
+  private static final Pattern HEXADECIMAL_ID =
+      Pattern.compile("(?i)(?=.*[0-9][a-f])[0-9a-f-]{4,}");
+
   private final CsvHeader header;
   private final List<String> titles;
 
@@ -31,6 +36,10 @@ final class RepeatedHeaders {
   private final SequencedSet<String> knownTitles = new LinkedHashSet<>();
 
   private final Set<String> titleSignatures = new HashSet<>();
+
+  /** The columns in which a record has had the title of another column as its value. */
+  private final Set<Integer> titleValuedIndexes = new HashSet<>();
+
   private List<String> previousRecord = List.of();
   private boolean hasTitlesAsValues;
   private boolean hasRecordOfOnlyTitles;
@@ -147,6 +156,7 @@ final class RepeatedHeaders {
     for (int index = 0; index < texts.size(); index++) {
       String text = texts.get(index);
       if (knownTitles.contains(text)
+          && !(titleValuedIndexes.contains(index) && hasHexadecimalKey(texts))
           && getOwnTitleIndexes(texts).noneMatch(ownIndex -> texts.get(ownIndex).equals(text))) {
         return false;
       }
@@ -157,6 +167,18 @@ final class RepeatedHeaders {
         || previousRecord.isEmpty()
         || IntStream.range(0, texts.size())
             .anyMatch(index -> resemblesValueAbove(texts.get(index), index));
+  }
+
+  /** Returns whether this row and the previous record have hexadecimal keys of one length. */
+  private boolean hasHexadecimalKey(List<String> texts) {
+    return getKeyIndexes()
+        .anyMatch(
+            index -> {
+              String key = getCell(texts, index);
+              String above = getCell(previousRecord, index);
+              return key.length() == above.length()
+                  && Stream.of(key, above).allMatch(HEXADECIMAL_ID.asMatchPredicate());
+            });
   }
 
   private boolean resemblesValueAbove(String text, int index) {
@@ -186,7 +208,11 @@ final class RepeatedHeaders {
 
   private void addRecord(List<String> texts) {
     previousRecord = texts;
-    long ownTitleCount = getOwnTitleIndexes(texts).count();
+    Set<Integer> ownIndexes = getOwnTitleIndexes(texts).boxed().collect(Collectors.toSet());
+    IntStream.range(0, texts.size())
+        .filter(index -> knownTitles.contains(texts.get(index)) && !ownIndexes.contains(index))
+        .forEach(titleValuedIndexes::add);
+    int ownTitleCount = ownIndexes.size();
     if (ownTitleCount > 0) {
       hasTitlesAsValues = true;
       hasRecordOfOnlyTitles |=

@@ -19,7 +19,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class RowReaderTest {
   private static final String EXPECTED_RECORD =
@@ -478,6 +477,9 @@ final class RowReaderTest {
           --key id           | _error,id,first,last/line 7,c1,Ann,Lee/town,id,last,first
           --key id           | first,last,fever,id,phone/Ann,Lee,fever,c3,5/first,last,fever,phone1,patient
           --key id           | _error,id,a,b/line 7,c1,x,y/_error,id,b,a
+          --key id           | id,fever,cough,rash,main/4f2a,fever,,,fever/bed1,fever,cough,,rash
+          --key id           | id,fever,cough,rash,main/4f2a,fever,,,fever/c77e,cough,fever,,rash
+          --key id           | id,1dec,2dec/4f2a,5,6/3dec,2dec,1dec
           """)
   void secondHeaderWithDigitsOrARenamedKeyEndsTheFile(String option, String lines) {
     byte[] bytes = lines.replace('/', '\n').getBytes(UTF_8);
@@ -510,7 +512,6 @@ final class RowReaderTest {
   }
 
   @Test
-  @ExpectedToFail("a row of titles beside a random id counts as a possible header")
   void recordMayHaveATitleInAnotherColumn() throws IOException {
     recordWithANumberMayRepeatColumnTitles(
         "--key id", "id,fever,cough,rash,main/4f2a,fever,,,fever/c77e,fever,cough,,rash");
