@@ -213,14 +213,14 @@ final class UneditedValuesTest extends TransferFixture {
     String command = "import kept " + file + " --replace";
     execute(command).assertSuccess();
     RecordContent expected = readRecord("kept", "k");
-    execute("update kept k {\"keep\":true,\"set\":{\"a\":2}}").assertSuccess();
+    table.get("k").orElseThrow().edit().keep().set("a", 2).save();
 
     for (String option : List.of(" --dry-run", "", "")) {
       execute(command + option).assertFailure(2, "except for deleted_concurrently");
     }
 
     assertThat(readRecord("kept", "k").fields()).isEqualTo(expected.fields());
-    execute("delete kept k").assertSuccess();
+    table.get("k").orElseThrow().delete();
     execute(command).assertSuccess();
     execute(command).assertSuccess();
     assertThat(readRecord("kept", "k")).isEqualTo(expected);
