@@ -29,9 +29,8 @@
   Such a page reports `indexing`, and still lists unchanged keys once. The Java iterator then repeats the query and skips the keys that it has returned, the console shows a notice,
   and `curie query` exits with 1.
   - A rebuild, a rollback or an index build loses the history in the same way.
-  - An ordered query also reports `indexing` if it needs former terms of an overflowing record, which has no postings for them. Keeping a copy of that record's indexed values
-    for each write would fix it. That was not built: a few such writes would evict the history of all other keys.
+  - [Overflowing records](bug-moved-overflowing-record.md) have limits of their own.
 - **Cost:** About 0.2 store writes for each change of a record's postings, none for a creation or a delete; up to about 24 MiB of disk per partition, plus 64 MiB after a catch-up; up to 16 MiB of heap per shard; about 4 bytes
   of cursor per partition. Merges read their blocks on the shard's thread. A page of an old query takes a snapshot, and seeks each key in up to about 20 segments.
   After 12 moves of each of 20,000 keys, such a page of 1,000 keys took 3.8 s, against 1.4 s without blocks (one run each, on busy cores, without the optimizing compiler).
-- **Test:** `MovedKeyTest` (`movesBeyondTheHistoryAreListedOnce` and `orderedQueryListsAMovedOverflowingRecordOnce` are expected to fail), `TermHistoryTest`, `QueryModelTest.keyThatMatchesThroughoutIsListedOnce`, `CurieClientTest.iteratorRepeatsQueryThatMayHaveMissedAKey`.
+- **Test:** `MovedKeyTest` (`movesBeyondTheHistoryAreListedOnce` is expected to fail), `TermHistoryTest`, `QueryModelTest.keyThatMatchesThroughoutIsListedOnce`, `CurieClientTest.iteratorRepeatsQueryThatMayHaveMissedAKey`.

@@ -82,6 +82,19 @@ public final class IndexTerms {
     return new RecordTerms(displayed, addsTerms ? concurrent : List.of());
   }
 
+  /**
+   * Returns up to {@code limit} distinct values of one field, in ascending order.
+   *
+   * @param includesHidden whether the conflicting values that are not displayed count too
+   */
+  public List<byte[]> listValues(
+      CrdtRecord record, int fieldIndex, boolean includesHidden, int limit) {
+    byte[] path = paths.get(fieldIndex);
+    return includesHidden
+        ? FieldTerms.listConcurrent(record.openReader(), path, TermCodec.ALL, limit)
+        : FieldTerms.list(record.openReader(), path, TermCodec.ALL, limit);
+  }
+
   /** Returns the product of the fields' values. */
   private static List<byte[]> combineValues(List<List<byte[]>> valuesByField, int maxTermCount) {
     List<byte[]> terms = List.of(new byte[0]);

@@ -8,6 +8,7 @@ import io.curie.protocol.Where;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +71,11 @@ public final class TermQuery {
     return true;
   }
 
+  /** Returns whether the index's field at {@code fieldIndex} matches by {@code value}. */
+  public boolean containsValue(int fieldIndex, byte[] value) {
+    return getMatcher(fieldIndex).containsValue(value);
+  }
+
   /** Returns the start of all matching terms. The first {@code fieldCount} fields need equality. */
   public byte[] getPrefix(int fieldCount) {
     return concatenateValues(
@@ -120,15 +126,16 @@ public final class TermQuery {
    */
   public List<List<byte[]>> listValues(CrdtRecord record, boolean includesHidden) {
     EntryReader reader = record.openReader();
+    return collectValues(
+        index -> getMatcher(index).listValues(reader, includesHidden && record.hasConflicts()));
+  }
+
+  /** Like {@link #listValues}. {@code matchingValues} returns those of the field at an index. */
+  public List<List<byte[]>> collectValues(IntFunction<List<byte[]>> matchingValues) {
     List<List<byte[]>> valuesByField = new ArrayList<>(paths.size());
     for (int index = 0; index < paths.size(); index++) {
-      boolean hasCondition = index < matchers.size();
-      FieldMatcher matcher =
-          hasCondition
-              ? matchers.get(index)
-              : new FieldMatcher(paths.get(index), List.of(TermCodec.ALL));
-      List<byte[]> values = matcher.listValues(reader, includesHidden && record.hasConflicts());
-      if (values.isEmpty() && (hasCondition || index == 0)) {
+      List<byte[]> values = matchingValues.apply(index);
+      if (values.isEmpty() && (index < matchers.size() || index == 0)) {
         return List.of();
       }
       valuesByField.add(values.isEmpty() ? FieldTerms.MISSING : values);
@@ -146,6 +153,12 @@ public final class TermQuery {
     valuesByField.forEach(
         values -> term.writeRaw(isDescending ? values.getLast() : values.getFirst()));
     return term.toByteArray();
+  }
+
+  private FieldMatcher getMatcher(int fieldIndex) {
+    return fieldIndex < matchers.size()
+        ? matchers.get(fieldIndex)
+        : new FieldMatcher(paths.get(fieldIndex), List.of(TermCodec.ALL));
   }
 
   /** All but the last of {@code ranges} have one value. */

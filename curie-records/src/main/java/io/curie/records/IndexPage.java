@@ -206,11 +206,9 @@ public final class IndexPage implements IndexTask {
     byte[] firstTerm =
         addIfMoved(posting, budget) ? null : findFirstTerm(posting, isConflictPosting, budget);
     if (firstTerm != null) {
-      byte[] hitTerm =
-          movedKeys == null
-              ? firstTerm
-              : movedKeys.getOverflowTerm(posting.getPartition(), firstTerm);
-      addUnsortedHit(createHit(hitTerm, posting));
+      // An unordered query thus needs no OverflowValues.
+      boolean usesOverflowTerm = movedKeys != null && order == HitOrder.UNORDERED;
+      addUnsortedHit(createHit(usesOverflowTerm ? IndexTerms.OVERFLOW_TERM : firstTerm, posting));
     }
   }
 
@@ -218,8 +216,9 @@ public final class IndexPage implements IndexTask {
   private boolean addIfMoved(Posting posting, StepBudget budget) {
     MovedKeys.Placement placement =
         movedKeys == null ? MovedKeys.Placement.UNMOVED : movedKeys.findPlacement(posting, budget);
-    if (placement.term() != null && posting.hasTerm(placement.term())) {
-      IndexHit hit = createHit(placement.term(), posting);
+    byte[] hitTerm = placement.findHitTerm(posting);
+    if (hitTerm != null) {
+      IndexHit hit = createHit(hitTerm, posting);
       if (listedMovedKeys.add(hit.key())) {
         addUnsortedHit(hit);
       }

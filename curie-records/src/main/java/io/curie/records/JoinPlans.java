@@ -57,9 +57,13 @@ public record JoinPlans(
    * Encodes the plan of a record that has a row. {@code layouts} stands for the {@link #indexes}.
    */
   static byte[] encodePlan(JoinPlan plan, List<IndexLayout> layouts) {
+    DerivedChange change = plan.change();
+    if (change != null
+        && change.postings().stream().anyMatch(each -> each.pendingValueChanges() != null)) {
+      return NO_PLAN; // Each replica computes the changes of OverflowValues itself.
+    }
     var writer = new ByteWriter(256);
     writer.writeByte((plan.isErased() ? IS_ERASED : 0) | (plan.needsRewrite() ? NEEDS_REWRITE : 0));
-    DerivedChange change = plan.change();
     if (change != null) {
       change.conflict().encode(writer);
       change.orphanFloor().encode(writer);

@@ -1,14 +1,15 @@
 package io.curie.records;
 
 import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.BoundType;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.SortedMultiset;
 import com.google.common.collect.TreeMultiset;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.IndexTerms;
 import io.curie.crdt.RecordKey;
+import io.curie.crdt.TermQuery;
 import io.curie.crdt.TermRange;
+import io.curie.records.OverflowValues.Version;
 import io.curie.storage.StoreKeys;
 import io.curie.storage.StoreReader;
 import java.util.ArrayDeque;
@@ -34,9 +35,17 @@ final class MovedKeys {
 
   /**
    * @param term the term under which a moved key is listed, or null if it is not listed
+   * @param overflows whether the version with that term had an overflow posting in its place
    */
-  record Placement(boolean isMoved, byte @Nullable [] term) {
-    static final Placement UNMOVED = new Placement(false, null);
+  record Placement(boolean isMoved, byte @Nullable [] term, boolean overflows) {
+    static final Placement UNMOVED = new Placement(false, null, false);
+
+    /** Returns the term under which the present or former {@code posting} lists its key, if any. */
+    byte @Nullable [] findHitTerm(Posting posting) {
+      return term != null && posting.hasTerm(overflows ? IndexTerms.OVERFLOW_TERM : term)
+          ? term
+          : null;
+    }
   }
 
   /** {@code segments} hold those of the partition's changes that precede {@link #cachedChanges}. */
@@ -157,7 +166,8 @@ final class MovedKeys {
   /**
    * Returns where the key of {@code posting} is listed.
    *
-   * @throws io.curie.protocol.CurieException if an ordered query needs a former overflowing term
+   * @throws io.curie.protocol.CurieException if an ordered query needs unknown {@link
+   *     OverflowValues}
    */
   Placement findPlacement(Posting posting, StepBudget budget) {
     ChangedPartition changed = partitions.get(posting.getPartition());
@@ -180,22 +190,6 @@ final class MovedKeys {
 
   long getHeldBytes() {
     return placementBytes;
-  }
-
-  /**
-   * Returns where an overflowing record that has not moved is listed. Its terms have no history.
-   *
-   * @throws io.curie.protocol.CurieException if that depends on terms that may have changed
-   */
-  byte[] getOverflowTerm(int partition, byte[] firstTerm) {
-    if (order == HitOrder.UNORDERED) {
-      return IndexTerms.OVERFLOW_TERM;
-    }
-    ChangedPartition changed = partitions.get(partition);
-    if (changed != null && changed.segments().stream().anyMatch(TermSegment::isCatchUp)) {
-      throw IndexQuery.HISTORY_MISSING.toException();
-    }
-    return firstTerm;
   }
 
   private void addRemovalRanges(ChangedPartition changed, TermRange keys) {
@@ -226,7 +220,8 @@ final class MovedKeys {
   }
 
   private boolean mayMatch(Posting posting) {
-    if (ConflictPostings.isConflictPosting(posting) && !reader.includesConflicts()) {
+    if (OverflowValues.isEntry(posting)
+        || (ConflictPostings.isConflictPosting(posting) && !reader.includesConflicts())) {
       return false;
     }
     Posting unprefixed = ConflictPostings.removePrefix(posting);
@@ -250,10 +245,16 @@ final class MovedKeys {
     final SortedMultiset<byte[]> terms = TreeMultiset.create(Arrays::compareUnsigned);
 
     /** The changes of one position are stored in no order, so additions are undone last. */
-    final List<byte[]> addedTerms = new ArrayList<>();
+    final List<Posting> additions = new ArrayList<>();
+
+    /** Only an ordered query needs them; others list an overflowing version under that term. */
+    final OverflowValues overflowValues = new OverflowValues(reader.getQuery());
 
     long position;
     byte @Nullable [] oldestTerm;
+
+    /** The first values of the oldest matching version that overflows; empty if unknown. */
+    List<List<byte[]>> oldestValues = List.of();
 
     VersionSearch(Posting posting, RecordKey key, ChangedPartition changed, StepBudget budget) {
       this.posting = posting;
@@ -269,10 +270,13 @@ final class MovedKeys {
         return Placement.UNMOVED;
       }
       completeVersion();
-      if (order != HitOrder.UNORDERED && Arrays.equals(oldestTerm, IndexTerms.OVERFLOW_TERM)) {
+      if (order == HitOrder.UNORDERED || !Arrays.equals(oldestTerm, IndexTerms.OVERFLOW_TERM)) {
+        return new Placement(true, oldestTerm, false);
+      }
+      if (oldestValues.isEmpty()) {
         throw IndexQuery.HISTORY_MISSING.toException();
       }
-      return new Placement(true, oldestTerm);
+      return new Placement(true, TermQuery.selectFirstTerm(oldestValues, reverse), true);
     }
 
     void undoChanges() {
@@ -304,10 +308,12 @@ final class MovedKeys {
         }
         completeVersion();
       }
-      budget.chargePostings(change.postings().size());
       for (Posting each : change.postings()) {
-        if (mayMatch(each)) {
-          (each.isRemoval() ? terms : addedTerms).add(each.copyTerm());
+        budget.chargeSeek(each.key().length);
+        if (each.isRemoval()) {
+          addPosting(each);
+        } else {
+          additions.add(each);
         }
       }
       return true;
@@ -319,28 +325,66 @@ final class MovedKeys {
       if (reader.getQuery().listValues(record, reader.includesConflicts()).isEmpty()) {
         return false;
       }
-      reader.getLayout().listPostings(storeKey, record).stream()
-          .filter(MovedKeys.this::mayMatch)
-          .forEach(each -> terms.add(each.copyTerm()));
+      var version = new Version(record, reader.getLayout().listPostings(storeKey, record));
+      version.postings().forEach(this::addPosting);
+      if (order != HitOrder.UNORDERED) {
+        overflowValues.addVersion(reader.getLayout(), version);
+      }
       return true;
+    }
+
+    void addPosting(Posting added) {
+      if (mayMatch(added)) {
+        terms.add(added.copyTerm());
+      } else if (order != HitOrder.UNORDERED && OverflowValues.isEntry(added)) {
+        overflowValues.addEntry(added);
+      }
+    }
+
+    void removePosting(Posting removed) {
+      if (OverflowValues.isEntry(removed)) {
+        overflowValues.removeEntry(removed);
+      } else {
+        terms.remove(removed.copyTerm());
+      }
     }
 
     /** Notes the first term of the version that the search has reached, if that matches. */
     void completeVersion() {
-      addedTerms.forEach(terms::remove);
-      addedTerms.clear();
-      if (terms.contains(IndexTerms.OVERFLOW_TERM)) {
-        oldestTerm = IndexTerms.OVERFLOW_TERM;
-        return;
+      additions.forEach(this::removePosting);
+      additions.clear();
+      if (!trySelectTerm(/* isConflict= */ false)) {
+        trySelectTerm(/* isConflict= */ true);
       }
-      SortedMultiset<byte[]> displayed =
-          terms.headMultiset(ConflictPostings.PREFIX, BoundType.OPEN);
-      NavigableSet<byte[]> candidates = (displayed.isEmpty() ? terms : displayed).elementSet();
-      if (!candidates.isEmpty()) {
-        byte[] term = reverse ? candidates.getLast() : candidates.getFirst();
-        int prefixLength = displayed.isEmpty() ? ConflictPostings.PREFIX.length : 0;
-        oldestTerm = Arrays.copyOfRange(term, prefixLength, term.length);
+    }
+
+    /** Returns whether the version matches by its conflict postings, or else by its others. */
+    boolean trySelectTerm(boolean isConflict) {
+      byte[] prefix = isConflict ? ConflictPostings.PREFIX : new byte[0];
+      if (terms.contains(StoreKeys.concatenate(prefix, IndexTerms.OVERFLOW_TERM))) {
+        return trySelectOverflowTerm(isConflict);
       }
+      byte[] end = isConflict ? IndexTerms.OVERFLOW_TERM : ConflictPostings.PREFIX;
+      NavigableSet<byte[]> candidates = terms.elementSet().subSet(prefix, true, end, false);
+      if (candidates.isEmpty()) {
+        return false;
+      }
+      byte[] term = reverse ? candidates.getLast() : candidates.getFirst();
+      oldestTerm = Arrays.copyOfRange(term, prefix.length, term.length);
+      return true;
+    }
+
+    /** A version whose values are unknown may match. */
+    boolean trySelectOverflowTerm(boolean isConflict) {
+      boolean isKnown = order != HitOrder.UNORDERED && overflowValues.isKnown();
+      List<List<byte[]>> values =
+          isKnown ? overflowValues.listFirstValues(isConflict, reverse) : List.of();
+      if (isKnown && values.isEmpty()) {
+        return false;
+      }
+      oldestTerm = IndexTerms.OVERFLOW_TERM;
+      oldestValues = values;
+      return true;
     }
   }
 }

@@ -69,6 +69,14 @@ record PackedRows(byte[] prefix) {
     return new Cursor(openBlocks(store, from));
   }
 
+  /** Returns the lowest key that is above all rows. */
+  byte[] readEndKey(StoreReader store) {
+    var range = new KeyRange(prefix, StoreKeys.getPrefixEnd(prefix));
+    try (StoreCursor blocks = range.openCursor(store, StoreTable.STREAMS, /* reverse= */ true)) {
+      return blocks.next() ? StoreKeys.getSuccessor(copyLastKey(blocks)) : new byte[0];
+    }
+  }
+
   /** Writes ascending {@code rows}, whose range must not overlap that of a stored block. */
   void putRows(Store store, List<Row> rows) {
     int start = 0;
@@ -95,6 +103,13 @@ record PackedRows(byte[] prefix) {
                 (row, writer) -> writer.writeBytes(row.key()).writeBytes(row.value()))
             .writeBytes(rows.getLast().value());
     store.put(StoreTable.STREAMS, concatenate(prefix, rows.getLast().key()), value.toByteArray());
+  }
+
+  /** Like {@link #putBlock} for one {@code row}; returns by how many bytes the blocks grow. */
+  long replaceBlock(Store store, Row row) {
+    long oldBytes = getBlockBytes(store, row.key());
+    putBlock(store, List.of(row));
+    return getBlockBytes(store, row.key()) - oldBytes;
   }
 
   void deleteBlock(Store store, byte[] lastKey) {
@@ -160,6 +175,11 @@ record PackedRows(byte[] prefix) {
     return reverse || visitBlock.test(endRows);
   }
 
+  private long getBlockBytes(StoreReader store, byte[] lastKey) {
+    byte[] value = store.get(StoreTable.STREAMS, concatenate(prefix, lastKey));
+    return value == null ? 0 : (long) lastKey.length + value.length;
+  }
+
   /** Returns the rows of the first block that ends at or after {@code key}, or none. */
   private List<Row> readBlock(StoreReader store, byte[] key, KeyRange keys) {
     try (StoreCursor blocks = openBlocks(store, key)) {
@@ -184,9 +204,12 @@ record PackedRows(byte[] prefix) {
         reader.skip(reader.readVarInt());
       }
     }
-    byte[] blockKey = block.getKey();
-    byte[] lastKey = Arrays.copyOfRange(blockKey, prefix.length, blockKey.length);
-    rows.add(new Row(lastKey, reader.readBytes()));
+    rows.add(new Row(copyLastKey(block), reader.readBytes()));
     return rows;
+  }
+
+  private byte[] copyLastKey(StoreCursor block) {
+    byte[] blockKey = block.getKey();
+    return Arrays.copyOfRange(blockKey, prefix.length, blockKey.length);
   }
 }

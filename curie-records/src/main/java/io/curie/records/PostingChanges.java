@@ -4,19 +4,30 @@ import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.IndexTerms;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import io.curie.records.OverflowValues.Version;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a change of one record does to one index. Any thread may compute it.
  *
  * @param changes the removals, then the additions
- * @param mayChangeOverflow whether the visible record's overflowing terms may change, which no
- *     posting shows
+ * @param valueChanges what happens to the {@link OverflowValues} of the visible record
+ * @param pendingValueChanges all that the publication will do to those afterward, or null if that
+ *     was and is nothing
  */
-record PostingChanges(List<Posting> changes, boolean mayChangeOverflow) {
-  private static final PostingChanges NONE = new PostingChanges(List.of(), false);
+record PostingChanges(
+    List<Posting> changes,
+    List<Posting> valueChanges,
+    @Nullable List<Posting> pendingValueChanges) {
+  private static final PostingChanges NONE = new PostingChanges(List.of());
+
+  PostingChanges(List<Posting> changes) {
+    this(changes, List.of(), null);
+  }
 
   static PostingChanges compute(
       IndexLayout layout, byte[] storeKey, RecordVersions before, RecordVersions after) {
@@ -26,33 +37,31 @@ record PostingChanges(List<Posting> changes, boolean mayChangeOverflow) {
         && !terms.mayDiffer(before.prepared(), after.prepared())) {
       return NONE;
     }
-    List<Posting> currentBefore = layout.listPostings(storeKey, base);
-    List<Posting> currentAfter =
-        terms.mayDiffer(base, after.current())
-            ? layout.listPostings(storeKey, after.current())
-            : currentBefore;
-    List<Posting> stored = addPendingChanges(layout, storeKey, before, currentBefore);
-    List<Posting> next = addPendingChanges(layout, storeKey, after, currentAfter);
-    boolean mayChangeOverflow = terms.mayDiffer(base, after.current()) && overflows(currentAfter);
-    return new PostingChanges(between(stored, next).changes(), mayChangeOverflow);
+    var currentBefore = new Version(base, layout.listPostings(storeKey, base));
+    Version currentAfter = createVersion(layout, storeKey, currentBefore, after.current());
+    Version preparedBefore = createVersion(layout, storeKey, currentBefore, before.prepared());
+    Version preparedAfter = createVersion(layout, storeKey, currentAfter, after.prepared());
+    List<Posting> stored = addPendingChanges(layout, currentBefore, preparedBefore);
+    List<Posting> next = addPendingChanges(layout, currentAfter, preparedAfter);
+    return new PostingChanges(
+        between(stored, next).changes(),
+        listValueChanges(layout, currentBefore, currentAfter),
+        mayChangeValues(layout, currentBefore, preparedBefore)
+                || mayChangeValues(layout, currentAfter, preparedAfter)
+            ? listValueChanges(layout, currentAfter, preparedAfter)
+            : null);
   }
 
   boolean isEmpty() {
-    return changes.isEmpty() && !mayChangeOverflow;
-  }
-
-  /** An overflow posting, displayed or conflicting, is the last of a record's {@code postings}. */
-  private static boolean overflows(List<Posting> postings) {
-    return !postings.isEmpty()
-        && ConflictPostings.removePrefix(postings.getLast()).hasTerm(IndexTerms.OVERFLOW_TERM);
+    return changes.isEmpty() && valueChanges.isEmpty();
   }
 
   /** Returns the changes that turn {@code stored} into {@code next}. Both are sorted. */
   static PostingChanges between(List<Posting> stored, List<Posting> next) {
     List<Posting> changes = new ArrayList<>();
-    forEachMissing(stored, next, posting -> changes.add(posting.toRemoval()));
-    forEachMissing(next, stored, changes::add);
-    return new PostingChanges(changes, false);
+    forEachMissing(stored, next, Posting::compareTo, posting -> changes.add(posting.toRemoval()));
+    forEachMissing(next, stored, Posting::compareTo, changes::add);
+    return new PostingChanges(changes);
   }
 
   /** Writes the terms and flags, without the record's key. */
@@ -68,39 +77,64 @@ record PostingChanges(List<Posting> changes, boolean mayChangeOverflow) {
             input -> {
               byte[] term = input.readBytes();
               return new Posting(layout.encodeKey(term, storeKey), term.length, input.readVarInt());
-            }),
-        false);
+            }));
   }
 
-  /** Returns, in order, the {@code current} postings and the tagged ones of {@code versions}. */
-  private static List<Posting> addPendingChanges(
-      IndexLayout layout, byte[] storeKey, RecordVersions versions, List<Posting> current) {
-    if (!layout.getTerms().mayDiffer(versions.current(), versions.prepared())) {
-      return current;
-    }
-    List<Posting> prepared = layout.listPostings(storeKey, versions.prepared());
-    List<Posting> postings = new ArrayList<>(current);
-    forEachMissing(
-        current, prepared, posting -> postings.add(posting.withTag(Posting.PENDING_REMOVAL)));
-    forEachMissing(
-        prepared, current, posting -> postings.add(posting.withTag(Posting.PENDING_ADDITION)));
-    postings.sort(null);
-    return postings;
-  }
-
-  /** Visits the {@code postings} that {@code others} lacks. Both lists are sorted. */
-  private static void forEachMissing(
-      List<Posting> postings, List<Posting> others, Consumer<Posting> visitor) {
+  /** Visits the {@code elements} that {@code others} lacks. Both lists are sorted. */
+  static <T> void forEachMissing(
+      List<T> elements, List<T> others, Comparator<T> comparator, Consumer<T> visitor) {
     int index = 0;
-    for (Posting posting : postings) {
+    for (T element : elements) {
       int order = -1;
       while (order < 0 && index < others.size()) {
-        order = others.get(index).compareTo(posting);
+        order = comparator.compare(others.get(index), element);
         index += order <= 0 ? 1 : 0;
       }
       if (order != 0) {
-        visitor.accept(posting);
+        visitor.accept(element);
       }
     }
+  }
+
+  /** Reuses the postings of {@code base} if those of {@code record} cannot differ. */
+  private static Version createVersion(
+      IndexLayout layout, byte[] storeKey, Version base, CrdtRecord record) {
+    boolean mayDiffer = layout.getTerms().mayDiffer(base.record(), record);
+    return new Version(record, mayDiffer ? layout.listPostings(storeKey, record) : base.postings());
+  }
+
+  /** The {@link TermHistory} omits creations and deletes. */
+  private static boolean mayChangeValues(IndexLayout layout, Version before, Version after) {
+    return layout.getTerms().mayDiffer(before.record(), after.record())
+        && (before.overflows() || after.overflows())
+        && before.record().isPresent()
+        && after.record().isPresent();
+  }
+
+  private static List<Posting> listValueChanges(IndexLayout layout, Version before, Version after) {
+    return mayChangeValues(layout, before, after)
+        ? OverflowValues.listChanges(layout, before, after)
+        : List.of();
+  }
+
+  /** Returns, in order, the {@code current} postings and the tagged ones of both versions. */
+  private static List<Posting> addPendingChanges(
+      IndexLayout layout, Version current, Version prepared) {
+    if (!layout.getTerms().mayDiffer(current.record(), prepared.record())) {
+      return current.postings();
+    }
+    List<Posting> postings = new ArrayList<>(current.postings());
+    forEachMissing(
+        current.postings(),
+        prepared.postings(),
+        Posting::compareTo,
+        posting -> postings.add(posting.withTag(Posting.PENDING_REMOVAL)));
+    forEachMissing(
+        prepared.postings(),
+        current.postings(),
+        Posting::compareTo,
+        posting -> postings.add(posting.withTag(Posting.PENDING_ADDITION)));
+    postings.sort(null);
+    return postings;
   }
 }

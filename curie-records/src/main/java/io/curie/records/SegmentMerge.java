@@ -6,16 +6,16 @@ import io.curie.storage.Store;
 import io.curie.storage.StoreKeys;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A merge of consecutive {@link TermSegment}s, in steps. Queries read the sources until it ends.
  *
- * @param nextKey the rows below it are in {@code target}; null if all are
+ * <p>A step resumes after the last row of {@code target}. A copy of that key would outlive an
+ * erasure of its term.
  */
 @Encoded
-record SegmentMerge(List<TermSegment> sources, TermSegment target, byte @Nullable [] nextKey) {
+record SegmentMerge(List<TermSegment> sources, TermSegment target) {
   /** Each row is thus copied a logarithmic number of times. */
   private static final int MIN_GROWTH_FACTOR = 3;
 
@@ -50,14 +50,14 @@ record SegmentMerge(List<TermSegment> sources, TermSegment target, byte @Nullabl
     TermSegment last = sources.getLast();
     long sizeBytes = sources.stream().mapToLong(TermSegment::sizeBytes).sum();
     var target = new TermSegment(last.partition(), targetId, false, sizeBytes, last.lastPosition());
-    return new SegmentMerge(sources, target, new byte[0]);
+    return new SegmentMerge(sources, target);
   }
 
-  /** Copies about {@code maxBytes} of rows, and returns the remaining merge. */
-  SegmentMerge copyRows(Store store, long maxBytes) {
+  /** Copies about {@code maxBytes} of rows; returns true if none is left. */
+  boolean copyRows(Store store, long maxBytes) {
     List<PackedRows.Cursor> cursors = new ArrayList<>();
     List<Row> rows = new ArrayList<>();
-    byte[] key = Objects.requireNonNull(nextKey);
+    byte[] key = target.getRows().readEndKey(store);
     try {
       for (TermSegment source : sources) {
         cursors.add(source.getRows().openCursor(store, key));
@@ -74,7 +74,7 @@ record SegmentMerge(List<TermSegment> sources, TermSegment target, byte @Nullabl
       cursors.forEach(PackedRows.Cursor::close);
     }
     target.getRows().putRows(store, rows);
-    return new SegmentMerge(sources, target, key);
+    return key == null;
   }
 
   /** Returns the first row at or after {@code from}. Of equal keys, the newest source's wins. */

@@ -6,7 +6,7 @@ import java.util.List;
  * A change of one record's postings in one index.
  *
  * @param position that of the change feed
- * @param postings the removals and additions; none if only overflowing terms may have changed
+ * @param postings the removals and additions, also of the entries of {@link OverflowValues}
  */
 record TermChange(long indexFingerprint, byte[] storeKey, long position, List<Posting> postings) {
   private static final long OVERHEAD_BYTES = 112;

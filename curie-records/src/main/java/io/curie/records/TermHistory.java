@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -183,7 +184,6 @@ public final class TermHistory {
     indexes.replaceAll(
         (_, index) ->
             index.lacksPrepared() ? index.raiseFloor(position).withLacksPrepared(false) : index);
-    // Even an empty one shows that overflowing terms may have changed.
     segments.add(openPreparedSegment().withLastPosition(position));
     prepared = null;
     maxPosition = position;
@@ -223,7 +223,8 @@ public final class TermHistory {
     }
     List<Posting> postings = new ArrayList<>(changes.changes());
     postings.removeIf(Posting::hasTag);
-    if (postings.isEmpty() && !changes.mayChangeOverflow()) {
+    postings.addAll(changes.valueChanges());
+    if (postings.isEmpty()) {
       return;
     }
     long position = isMerging ? admissionPosition : feedPosition.getAsLong() + 1;
@@ -242,17 +243,19 @@ public final class TermHistory {
     }
   }
 
-  /** Records the tagged {@code changes}. */
+  /** Records the tagged {@code changes}, and the pending ones of {@link OverflowValues}. */
   void recordPreparedChanges(IndexLayout layout, byte[] storeKey, PostingChanges changes) {
+    long fingerprint = layout.getFingerprint();
     for (Posting posting : changes.changes()) {
-      TrackedIndex index = posting.hasTag() ? indexes.get(layout.getFingerprint()) : null;
-      if (index != null && !index.lacksPrepared()) {
-        prepared =
-            openPreparedSegment().addTagChange(store, index.fingerprint(), storeKey, posting);
-        if (prepared.sizeBytes() > CATCH_UP_SIZE_FACTOR * bounds.retainedBytes()) {
-          deletePreparedSegment(/* lacksPrepared= */ true);
-        }
+      if (posting.hasTag()) {
+        updatePreparedSegment(
+            fingerprint, segment -> segment.addTagChange(store, fingerprint, storeKey, posting));
       }
+    }
+    List<Posting> entries = changes.pendingValueChanges();
+    if (entries != null) {
+      updatePreparedSegment(
+          fingerprint, segment -> segment.putValueChanges(store, fingerprint, storeKey, entries));
     }
   }
 
@@ -348,10 +351,9 @@ public final class TermHistory {
     mergeBudgetBytes = 0;
     startDueMerge();
     while (!merges.isEmpty() && hasBudget.getAsBoolean()) {
-      SegmentMerge merge = merges.removeLast().copyRows(store, MERGE_STEP_BYTES);
-      if (merge.nextKey() != null) {
-        merges.add(merge);
-      } else {
+      SegmentMerge merge = merges.getLast();
+      if (merge.copyRows(store, MERGE_STEP_BYTES)) {
+        merges.removeLast();
         segments.add(segments.indexOf(merge.sources().getFirst()), merge.target());
         segments.removeAll(merge.sources());
         merge.sources().forEach(source -> source.delete(store));
@@ -390,6 +392,16 @@ public final class TermHistory {
       }
       sizeBytes -= oldest.sizeBytes();
       indexes.replaceAll((_, index) -> index.raiseFloor(oldest.lastPosition()));
+    }
+  }
+
+  private void updatePreparedSegment(long indexFingerprint, UnaryOperator<TermSegment> update) {
+    TrackedIndex index = indexes.get(indexFingerprint);
+    if (index != null && !index.lacksPrepared()) {
+      prepared = update.apply(openPreparedSegment());
+      if (prepared.sizeBytes() > CATCH_UP_SIZE_FACTOR * bounds.retainedBytes()) {
+        deletePreparedSegment(/* lacksPrepared= */ true);
+      }
     }
   }
 

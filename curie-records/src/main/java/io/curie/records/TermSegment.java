@@ -79,6 +79,15 @@ record TermSegment(int partition, long id, boolean isCatchUp, long sizeBytes, lo
     return addSize(rows);
   }
 
+  /** Replaces what the publication will do to a record's {@link OverflowValues}. */
+  TermSegment putValueChanges(
+      Store store, long indexFingerprint, byte[] storeKey, List<Posting> entries) {
+    var change = new TermChange(indexFingerprint, storeKey, 0, entries);
+    Row row = encodeRows(change, /* suffix= */ new byte[0]).getFirst();
+    long addedBytes = getRows().replaceBlock(store, row);
+    return new TermSegment(partition, id, isCatchUp, sizeBytes + addedBytes, lastPosition);
+  }
+
   PackedRows getRows() {
     return new PackedRows(openKey().toByteArray());
   }
@@ -181,7 +190,7 @@ record TermSegment(int partition, long id, boolean isCatchUp, long sizeBytes, lo
 
   private static List<Posting> listRemovals(List<Posting> postings) {
     List<Posting> removals = new ArrayList<>(postings);
-    removals.removeIf(posting -> !posting.isRemoval());
+    removals.removeIf(posting -> !posting.isRemoval() || OverflowValues.isEntry(posting));
     return removals;
   }
 

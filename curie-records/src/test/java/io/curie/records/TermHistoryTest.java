@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -80,6 +81,30 @@ final class TermHistoryTest {
     }
   }
 
+  @ParameterizedTest(name = "dropsIndexes={0}")
+  @ValueSource(booleans = {false, true})
+  void unfinishedMergeKeepsNoDeletedTerm(boolean dropsIndexes) {
+    for (int changeCount = 2400; changeCount < 3400; changeCount += 25) {
+      store = new MemoryStorage().openStore(Runnable::run);
+      trackIndexes(new TermHistory.Bounds(1 << 20, 4 << 10));
+      for (int count = 0; count < changeCount; count++) {
+        recordChange(/* keyCount= */ 5);
+      }
+
+      if (dropsIndexes) {
+        history.trackIndexes(Set.of(), false);
+      } else {
+        IntStream.range(0, 5).mapToObj(TermHistoryTest::createStoreKey).forEach(this::eraseKey);
+      }
+
+      assertThat(readStoredText().contains("case-")).isFalse();
+    }
+  }
+
+  private static byte[] createStoreKey(int index) {
+    return RecordKeys.encode(0, RecordKey.of("cases", "case-" + (100 + index)));
+  }
+
   private static IndexLayout createLayout(String field) {
     return new IndexLayout(new IndexDefinition("cases", field, List.of(FieldPath.of(field))), 16);
   }
@@ -96,12 +121,15 @@ final class TermHistoryTest {
   }
 
   private void recordChange() {
+    recordChange(KEY_COUNT);
+  }
+
+  private void recordChange(int keyCount) {
     IndexLayout layout = LAYOUTS.get(random.nextInt(2));
-    String key = "case-" + (100 + random.nextInt(KEY_COUNT));
-    byte[] storeKey = RecordKeys.encode(0, RecordKey.of("cases", key));
+    byte[] storeKey = createStoreKey(random.nextInt(keyCount));
     List<Posting> postings =
         List.of(drawPosting(layout, storeKey).toRemoval(), drawPosting(layout, storeKey));
-    history.recordVisibleChanges(layout, storeKey, new PostingChanges(postings, false));
+    history.recordVisibleChanges(layout, storeKey, new PostingChanges(postings));
     changes.add(new TermChange(layout.getFingerprint(), storeKey, ++position, postings));
   }
 

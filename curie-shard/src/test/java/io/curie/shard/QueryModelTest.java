@@ -98,10 +98,7 @@ final class QueryModelTest {
       int limit = 1 + random.nextInt(30);
       var request = new Request.Query(TABLE, fields.getFirst(), where, order, limit, cursor, null);
       var page = site.execute(request, Response.QueryPage.class);
-      if (page.indexing()) {
-        assertThat(hasOverflow && order != Order.ANY).as("%s reports indexing", request).isTrue();
-        return 0;
-      }
+      assertThat(page.indexing()).as("%s reports indexing", request).isFalse();
       assertThat(page.keys()).allMatch(matching::contains);
       keys.addAll(page.keys());
       cursor = page.cursor();

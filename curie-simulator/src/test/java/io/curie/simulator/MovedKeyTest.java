@@ -78,12 +78,7 @@ final class MovedKeyTest {
   void movesOfACatchUpAreListedOnce() {
     startCluster(1, 2, 1 << 20);
     List<PagedQuery> queries = startQueries();
-    var hasCatchUp = new AtomicBoolean();
-    sites
-        .cluster
-        .getNetwork()
-        .addObserver(
-            (_, _, message) -> hasCatchUp.compareAndSet(false, message instanceof RowChunk));
+    AtomicBoolean hasCatchUp = observeCatchUps();
     sites.isolate(0);
     sites.runSeconds(5);
     reverseTerms(1);
@@ -204,7 +199,6 @@ final class MovedKeyTest {
   }
 
   @Test
-  @ExpectedToFail("the terms of an overflowing record have no history")
   void orderedQueryListsAMovedOverflowingRecordOnce() {
     startCluster(1, 1, 1 << 20);
     setStatus(0, KEYS.getLast(), "z".repeat(9000));
@@ -213,6 +207,69 @@ final class MovedKeyTest {
     setStatus(0, KEYS.getLast(), "a".repeat(9000));
 
     assertThat(query.readRest(0)).containsExactlyInAnyOrderElementsOf(KEYS);
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(ints = {1, 2, 3})
+  void overflowingRecordsKeepTheirOrderThroughACatchUp(int seed) {
+    startCluster(seed, 2, 16 << 20);
+    writeOverflowingTerms(100);
+    sites.awaitQuiescence();
+    List<PagedQuery> queries = new ArrayList<>();
+    List<List<String>> expectedKeys = new ArrayList<>();
+    for (Order order : List.of(Order.ASCENDING, Order.DESCENDING)) {
+      for (boolean includesConflicts : List.of(false, true)) {
+        expectedKeys.add(new PagedQuery(order, includesConflicts).readRest(0));
+        queries.add(new PagedQuery(order, includesConflicts));
+        queries.getLast().readPage(0, KEYS.size() / 3);
+      }
+    }
+    AtomicBoolean hasCatchUp = observeCatchUps();
+
+    writeOverflowingTerms(30);
+    sites.isolate(0);
+    sites.runSeconds(5);
+    writeOverflowingTerms(100);
+    sites.heal();
+    writeOverflowingTerms(150);
+    sites.awaitQuiescence();
+
+    assertThat(hasCatchUp).isTrue();
+    assertThat(queries).map(query -> query.readRest(0)).isEqualTo(expectedKeys);
+    assertThat(queries).noneMatch(query -> query.reportsIndexing);
+  }
+
+  @ParameterizedTest(name = "hasManyValues={0}")
+  @ValueSource(booleans = {false, true})
+  void pageReportsAMoveBeyondTheLimitsOfAChange(boolean hasManyValues) {
+    assertThat(readAcrossHugeMove(hasManyValues).reportsIndexing).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("the term history omits a change of over 256 KiB")
+  void moveBeyondTheLimitsOfAChangeIsListedOnce() {
+    assertThat(readAcrossHugeMove(false).keys).containsExactlyInAnyOrderElementsOf(KEYS);
+  }
+
+  @Test
+  void erasureDeletesFormerOverflowingValues() {
+    startCluster(1, 2, 1 << 20);
+    setStatus(0, "erased", "a".repeat(9000));
+    setStatus(0, "erased", "c".repeat(9000));
+    sites.awaitQuiescence();
+    sites.isolate(0);
+    sites.runSeconds(5);
+    setStatus(1, "erased", "x".repeat(9000));
+    reverseTerms(1);
+    sites.heal();
+    sites.awaitQuiescence();
+    assertThat(listRows()).anyMatch(row -> row.contains("bbbbbb"));
+    assertThat(listRows()).anyMatch(row -> row.contains("yyyyyy"));
+
+    sites.call(0, new Request.EraseRecord(TABLE, "erased", null));
+    sites.runSeconds(1);
+
+    assertThat(listRows()).noneMatch(row -> row.contains("bbbbbb") || row.contains("yyyyyy"));
   }
 
   @Test
@@ -278,6 +335,47 @@ final class MovedKeyTest {
     }
     sites.awaitConvergence();
     sites.runSeconds(1);
+  }
+
+  private AtomicBoolean observeCatchUps() {
+    var hasCatchUp = new AtomicBoolean();
+    sites
+        .cluster
+        .getNetwork()
+        .addObserver(
+            (_, _, message) -> hasCatchUp.compareAndSet(false, message instanceof RowChunk));
+    return hasCatchUp;
+  }
+
+  /** Writes in both sites. Some values overflow by their length or count, and others do not. */
+  private void writeOverflowingTerms(int writeCount) {
+    for (int count = 0; count < writeCount; count++) {
+      String term = drawTerm();
+      Object status =
+          switch (random.nextInt(8)) {
+            case 0 -> IntStream.range(0, 1100).mapToObj(number -> term + number).toList();
+            case 1, 2 -> List.of(term, drawTerm().repeat(2100));
+            case 3, 4, 5 -> term.repeat(2100);
+            default -> term;
+          };
+      String key = KEYS.get(random.nextInt(KEYS.size()));
+      sites.update(random.nextInt(2), key, Update.builder().set("status", status));
+      sites.runSeconds(random.nextDouble(0.06));
+    }
+  }
+
+  private PagedQuery readAcrossHugeMove(boolean hasManyValues) {
+    startCluster(1, 1, 16 << 20);
+    Object status =
+        hasManyValues
+            ? IntStream.rangeClosed(0, 10_000).mapToObj(number -> "z" + number).toList()
+            : "z".repeat(257 << 10);
+    sites.update(0, KEYS.getLast(), Update.builder().set("status", status));
+    var query = new PagedQuery(Order.ASCENDING, false);
+    query.readPage(0, KEYS.size() / 3);
+    setStatus(0, KEYS.getLast(), "a");
+    query.readRest(0);
+    return query;
   }
 
   private void startNodes() {
