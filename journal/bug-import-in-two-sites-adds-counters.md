@@ -13,5 +13,5 @@
     even in one site, so it was undone.
 - **Later fixes:** [A counter that has the row's number](bug-import-adds-to-equal-counter.md), and [an edit that was assigned over](bug-imported-edit-counts-after-assignment.md).
 - **Cost:** A new edit on the wire. Each imported edit keeps a run of about 40 bytes until its counter is removed, because a duplicate may be on its
-  way. Two exports with an equal `_base`, as from one idle site, count as copies of one.
+  way.
 - **Tests:** `RecordCopyTest`, `CounterPropertyTest`, `ImportedRowTest.importInTwoSitesSetsCounter`.

@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -225,5 +226,34 @@ final class UneditedValuesTest extends TransferFixture {
     execute(command).assertSuccess();
     assertThat(readRecord("kept", "k")).isEqualTo(expected);
     assertThat(table.get("k").orElseThrow().isDeletedConcurrently()).isTrue();
+  }
+
+  @Test
+  void equalCounterEditsOfTwoExportsBothCount() throws IOException {
+    createTable("visits").update("k", Update.builder().increment("n", 5).build());
+    // An idle site answers each scan with the same version.
+    Map<Request, Response> responses = new ConcurrentHashMap<>();
+    try (var node =
+        new ScriptedNode(request -> responses.computeIfAbsent(request.unwrap(), client::execute))) {
+      for (int site = 0; site < 2; site++) {
+        Path file = directory.resolve("visits" + site + ".jsonl");
+        node.execute("export visits " + file, directory).assertSuccess();
+        replaceInFile(file, "\"n\":5", "\"n\":6");
+      }
+    }
+    execute("verify --wait 60").assertSuccess();
+
+    execute("dev cut 0").assertSuccess();
+    try {
+      for (int site = 0; site < 2; site++) {
+        execute("import visits %s/visits%d.jsonl -s %2$d".formatted(directory, site))
+            .assertSuccess();
+      }
+    } finally {
+      execute("dev heal").assertSuccess();
+    }
+
+    execute("verify --scan visits --wait 60").assertSuccess();
+    assertThat(execute("get visits k").parseJson().at("/fields/n").asInt()).isEqualTo(7);
   }
 }

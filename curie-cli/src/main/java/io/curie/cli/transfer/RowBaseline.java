@@ -14,6 +14,7 @@ import io.curie.protocol.RecordContent;
 import io.curie.protocol.TypedValue;
 import io.curie.protocol.Value;
 import java.nio.ByteBuffer;
+import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashSet;
@@ -50,6 +51,7 @@ final class RowBaseline {
 
   private static final int DIGEST_BYTES = 6;
   private static final HashFunction UNKEYED_HASH = Hashing.sipHash24();
+  private static final SecureRandom RANDOM = new SecureRandom();
 
   /** Occurs among the digests if the export was limited to some fields. */
   private static final long SELECTION_MARKER = 0;
@@ -253,6 +255,12 @@ final class RowBaseline {
                 }
               }
             });
+    if (content.fields().values().stream()
+        .flatMap(List::stream)
+        .anyMatch(value -> value.type() == TypedValue.Type.COUNTER)) {
+      // A nonce, so that computeId differs between two exports of one version.
+      digests.add(RANDOM.nextLong(CREATIONS_MARKER + 1, 1L << (Byte.SIZE * DIGEST_BYTES)));
+    }
     if (creationIds != null) {
       digests.add(CREATIONS_MARKER);
       digester.digestCreations(creationIds).forEach(digests);
