@@ -17,11 +17,14 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -255,5 +258,33 @@ final class UneditedValuesTest extends TransferFixture {
 
     execute("verify --scan visits --wait 60").assertSuccess();
     assertThat(execute("get visits k").parseJson().at("/fields/n").asInt()).isEqualTo(7);
+  }
+
+  @Test
+  void checkpointSkipsNoRowOfAnotherFileWithEqualSizeAndTime() throws IOException {
+    Table table = createTable("swapped");
+    Path file =
+        Files.writeString(
+            directory.resolve("swapped.jsonl"),
+            IntStream.range(0, 5500)
+                .mapToObj("{\"key\":\"a%d\"}\n"::formatted)
+                .collect(Collectors.joining()));
+    FileTime modificationTime = Files.getLastModifiedTime(file);
+    String command = "import swapped " + file + " --parallel 1";
+    var bulkCount = new AtomicInteger();
+    try (var node =
+        new ScriptedNode(
+            request ->
+                request.unwrap() instanceof Request.Bulk && bulkCount.incrementAndGet() == 11
+                    ? new Response.Failure(ErrorCode.INTERNAL, "injected")
+                    : client.execute(request))) {
+      node.execute(command, directory).assertFailure(5, "injected");
+      replaceInFile(file, "\"a", "\"b");
+      Files.setLastModifiedTime(file, modificationTime);
+
+      node.execute(command, directory).assertSuccess();
+    }
+
+    assertThat(table.get("b0")).isPresent();
   }
 }

@@ -1,6 +1,8 @@
 package io.curie.cli.transfer;
 
 import com.google.common.collect.EvictingQueue;
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
 import io.curie.cli.transfer.ContentWriter.Outcome;
 import io.curie.cli.transfer.ContentWriter.Status;
 import io.curie.client.CurieClient;
@@ -237,10 +239,14 @@ final class ImportCheckpoints {
     Checkpoint saved = file.read();
     String site = Responses.fetchSiteName(client);
     Path input = paths.input();
-    String job =
+    String legacyJob =
         input == null
             ? ""
             : Files.size(input) + " " + Files.getLastModifiedTime(input) + " " + options;
+    String job =
+        input == null || paths.checkpoint() == null
+            ? ""
+            : legacyJob + " " + MoreFiles.asByteSource(input).hash(Hashing.sha256());
     if (saved != null && !site.equals(saved.site())) {
       throw new IllegalArgumentException(
           ("%s is from an import into site %s; resume it there. Deleting it is safe only once site"
@@ -248,7 +254,8 @@ final class ImportCheckpoints {
               .formatted(paths.checkpoint(), saved.site(), site));
     }
     if (saved != null) {
-      if (job.equals(saved.job())) {
+      // A checkpoint of version 0.1.0 has no hash of its input.
+      if (job.equals(saved.job()) || legacyJob.equals(saved.job())) {
         checkTarget(saved);
         progress.printRemark("resuming after line " + saved.lineNumber());
         return saved;
