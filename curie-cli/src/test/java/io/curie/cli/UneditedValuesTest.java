@@ -287,4 +287,22 @@ final class UneditedValuesTest extends TransferFixture {
 
     assertThat(table.get("b0")).isPresent();
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"csv", "jsonl"})
+  void skipDropsNoSecondFieldWithAnotherSpelling(String format) {
+    String name = "spellings-" + format;
+    createTable(name)
+        .update("k", Update.builder().set("rh", 60).set("Rh", "+").set("n", 1).build());
+    Table copy = createTable(name + "-copy");
+    Path file = directory.resolve(name + "." + format);
+    execute("export " + name + " " + file).assertSuccess();
+    String command = "import " + name + "-copy " + file + " --skip ";
+
+    execute(command + "rh").assertFailure(2, "--skip matches both Rh and rh");
+
+    assertThat(copy.get("k")).isEmpty();
+    execute(command + "rh,Rh").assertSuccess();
+    assertThat(readRecord(name + "-copy", "k").fields()).containsOnlyKeys(FieldPath.of("n"));
+  }
 }

@@ -5,6 +5,7 @@ import static io.curie.cli.transfer.ColumnNames.getMatchKey;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Value;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -152,6 +153,28 @@ final class ColumnRules {
     return !skippedNames.isEmpty()
         && FieldPaths.listPrefixes(path).stream()
             .anyMatch(prefix -> skippedNames.contains(getMatchKey(prefix.toString())));
+  }
+
+  /**
+   * Returns an error message if a name in {@code --skip} matches two spellings among {@code paths}
+   * and their prefixes, unless the option lists both.
+   */
+  @Nullable String findSkipAmbiguity(Collection<FieldPath> paths) {
+    Map<String, String> spellings = new HashMap<>();
+    for (FieldPath path : paths) {
+      for (FieldPath prefix : FieldPaths.listPrefixes(path)) {
+        String name = prefix.toString();
+        String matchKey = getMatchKey(name);
+        if (skippedNames.contains(matchKey)) {
+          String first = spellings.computeIfAbsent(matchKey, _ -> name);
+          if (!first.equals(name) && !options.skippedNames().containsAll(List.of(first, name))) {
+            return "--skip matches both %s and %s; name both, or neither".formatted(first, name);
+          }
+          break;
+        }
+      }
+    }
+    return null;
   }
 
   /** Ignores letter case, except in what may be a name, such as Na or Null. */

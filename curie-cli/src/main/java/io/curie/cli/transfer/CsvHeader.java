@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,7 @@ final class CsvHeader {
   private final Map<FieldPath, Column> columnsByPath = new HashMap<>();
   private final List<Column> unconvertedColumns = new ArrayList<>();
   private final Set<FieldPath> skippedPaths = new HashSet<>();
+  private final Set<FieldPath> skippedExportPaths = new TreeSet<>();
   private final Set<String> matchKeys = new HashSet<>();
 
   /**
@@ -59,6 +61,10 @@ final class CsvHeader {
               .formatted(EXTRA_NAME));
     }
     dataIndexes.stream().filter(this::isTitled).forEach(this::addColumn);
+    String ambiguity = rules.findSkipAmbiguity(skippedExportPaths);
+    if (ambiguity != null) {
+      throw new IllegalArgumentException(ambiguity);
+    }
     rules
         .getOptionsByName()
         .forEach(
@@ -229,6 +235,7 @@ final class CsvHeader {
 
   /** In an export, {@code --skip} may name an object that has only its members' columns. */
   private void matchSkippedObjects(FieldPath member) {
+    skippedExportPaths.add(member);
     FieldPaths.listPrefixes(member).stream()
         .map(FieldPath::toString)
         .filter(name -> rules.getRule(name).isSkipped())

@@ -81,6 +81,14 @@ final class MemberMapper {
     if (!rules.changesFields()) {
       return content;
     }
+    String ambiguity =
+        rules.findSkipAmbiguity(
+            content.fields().keySet().stream()
+                .filter(path -> mappings.getUnchecked(path).target() == null)
+                .toList());
+    if (ambiguity != null) {
+      throw CurieException.invalidRequest(ambiguity);
+    }
     SortedMap<FieldPath, List<TypedValue>> fields = new TreeMap<>();
     content
         .fields()
