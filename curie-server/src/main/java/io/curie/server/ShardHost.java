@@ -115,6 +115,11 @@ final class ShardHost implements Backend {
   }
 
   @Override
+  public boolean isAwaitingFirstSync() {
+    return shard.isAwaitingFirstSync();
+  }
+
+  @Override
   public boolean isReady() {
     return shard.isReady();
   }

@@ -19,12 +19,12 @@ import java.util.function.Consumer;
  * Decides the requests that reach a shard whose layout awaits the first sync. Shards learn of the
  * opening at different times, so only the coordinator can confirm that no other one serves yet.
  */
-final class FirstSyncGate {
+public final class FirstSyncGate {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
   private static final Request.Admin STATUS =
       new Request.Admin(AdminOperation.STATUS, Value.from(Map.of()));
-  private static final Failure NOT_OPEN =
+  public static final Failure NOT_OPEN =
       new Failure(
           ErrorCode.SITE_BEHIND,
           "this site started with empty disks and awaits its first sync from another site; to serve without that data, run `curie site open`");

@@ -176,6 +176,11 @@ public final class Shard {
     return !groups.isStopped() && control.isReady() && majorityMonitor.hasMajority();
   }
 
+  public boolean isAwaitingFirstSync() {
+    SiteDirectory directory = control.getDirectory();
+    return directory.hasLayout() && !directory.getLayout().isOpen();
+  }
+
   /**
    * Returns whether clients should use other nodes, because this shard is slower than its peers.
    */

@@ -29,6 +29,11 @@ public interface Backend {
 
   boolean isReady();
 
+  /** Returns whether the site still lacks the other sites' data, and so their tokens. */
+  default boolean isAwaitingFirstSync() {
+    return false;
+  }
+
   /** Returns whether clients should use other nodes, although this one still serves. */
   boolean isSlow();
 }

@@ -12,6 +12,7 @@ import io.curie.server.audit.AuditBuffer;
 import io.curie.server.audit.AuditEvent;
 import io.curie.server.net.ShardLoop;
 import io.curie.server.net.StallDetector;
+import io.curie.shard.FirstSyncGate;
 import io.curie.shard.catalog.Credential;
 import io.curie.shard.catalog.Role;
 import io.curie.shard.rpc.CallServer;
@@ -95,6 +96,8 @@ public final class Gateway {
               isCurrent ? findCredential(session) : findFreshCredential(session);
           if (credential != null) {
             onSuccess.accept(credential);
+          } else if (backend.isAwaitingFirstSync()) {
+            onFailure.accept(FirstSyncGate.NOT_OPEN);
           } else {
             onFailure.accept(isCurrent && backend.isReady() ? UNAUTHENTICATED : NOT_READY);
           }

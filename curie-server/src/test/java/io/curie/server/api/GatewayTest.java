@@ -58,6 +58,7 @@ final class GatewayTest implements Backend {
   private Role role = Role.ADMIN;
   private List<String> tables = List.of();
   private boolean isCatalogFresh = true;
+  private boolean isAwaitingFirstSync;
   private Consumer<Response> responder;
   private Consumer<Boolean> refreshCallback;
 
@@ -122,6 +123,22 @@ final class GatewayTest implements Backend {
         .<Object>map(
             response -> response instanceof Response.Failure failure ? failure.code() : response)
         .containsExactly(expectedError == null ? PAGE : expectedError);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unknownTokenGetsSiteBehindBeforeTheFirstSync(boolean isRefreshed) {
+    isAwaitingFirstSync = true;
+    role = null;
+    runOnLoop(() -> gateway.authenticate(session, responses::add));
+    runOnLoop(() -> refreshCallback.accept(isRefreshed));
+    startRequest(new Request.Get("cases", "case-17", null));
+    runOnLoop(() -> refreshCallback.accept(isRefreshed));
+
+    assertThat(responder).isNull();
+    assertThat(responses)
+        .map(response -> ((Response.Failure) response).code())
+        .containsExactly(ErrorCode.SITE_BEHIND, ErrorCode.SITE_BEHIND);
   }
 
   @Test
@@ -300,7 +317,12 @@ final class GatewayTest implements Backend {
 
   @Override
   public boolean isReady() {
-    return true;
+    return !isAwaitingFirstSync;
+  }
+
+  @Override
+  public boolean isAwaitingFirstSync() {
+    return isAwaitingFirstSync;
   }
 
   @Override
