@@ -74,7 +74,7 @@ final class VersionWaiter {
             checkTerms(
                 versions,
                 Math.max(deadlineNanos, siteClient.getDeadlineNanos(MIN_TERM_TIMEOUT)),
-                () -> catalogs.awaitDefinitions(required, onCovered),
+                () -> catalogs.awaitDefinitions(required, onCovered, onFailure),
                 onFailure),
         onFailure);
   }

@@ -144,6 +144,10 @@ final class FakeGroup {
 
     @Override
     public void awaitEpoch(long minEpoch, Consumer<Freshness> callback) {
+      if (id == 0 && site.isSystemPartitionStalled) {
+        site.runAfterLatency(() -> awaitEpoch(minEpoch, callback));
+        return;
+      }
       awaitReadable(
           null,
           isReadable -> callback.accept(isReadable ? Freshness.CURRENT : Freshness.UNREADABLE));

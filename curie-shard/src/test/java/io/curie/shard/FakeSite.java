@@ -72,6 +72,10 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
   double duplicateProbability;
   double leadershipLossProbability;
   boolean areLogsFull;
+
+  /** Whether scans of partition 0 wait, without a refusal. */
+  boolean isSystemPartitionStalled;
+
   VersionVector remoteEpochs = VersionVector.EMPTY;
 
   /** The calls other than periodic polls. */

@@ -1,11 +1,14 @@
 package io.curie.shard.catalog.cache;
 
+import io.curie.control.api.Epoch;
 import io.curie.control.api.EpochService;
 import io.curie.control.api.SiteDirectory;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import io.curie.protocol.ErrorCode;
 import io.curie.protocol.MalformedDataException;
+import io.curie.protocol.Response.Failure;
 import io.curie.protocol.Value;
 import io.curie.shard.catalog.Catalog;
 import io.curie.shard.rpc.CatalogCopy;
@@ -18,10 +21,12 @@ import io.curie.storage.Store;
 import io.curie.storage.StoreTable;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's copy of the catalog. It is persisted, so a restarted shard maintains its indexes from
@@ -49,6 +54,9 @@ public final class CatalogCache {
   private static final Duration MIN_REFRESH_INTERVAL = Duration.ofMillis(5);
 
   private static final int MAX_WAITER_COUNT = 1 << 15;
+  private static final Failure DEFINITIONS_TIMEOUT =
+      new Failure(
+          ErrorCode.OVERLOADED, "the definitions that the version saw were not read in time");
 
   private final SiteClient siteClient;
   private final SiteDirectory directory;
@@ -72,8 +80,14 @@ public final class CatalogCache {
   private boolean isReadingQuorum;
   private long changeExpiryNanos;
 
-  /** The time from which the next read of the system table is overdue. */
-  private long overdueNanos = Long.MIN_VALUE;
+  /** The last epoch whose definitions were unreadable because their partition had no majority. */
+  private @Nullable Epoch unreadableEpoch;
+
+  /** The time from which the site's epochs count as stopped, unless another one arrives. */
+  private long epochDeadlineNanos;
+
+  /** The tasks of {@link #awaitDefinitions}, with the epochs that they require. */
+  private final Map<Runnable, VersionVector> requiredEpochsByTask = new LinkedHashMap<>();
 
   private long expiryNanos = Long.MIN_VALUE;
   private List<Consumer<Boolean>> waiters = new ArrayList<>();
@@ -123,6 +137,7 @@ public final class CatalogCache {
     siteClient.environment().scheduler().repeat(QUORUM_READ_PERIOD, this::extendIfOverdue);
     epochs.addListener(
         _ -> {
+          epochDeadlineNanos = siteClient.getDeadlineNanos(MAX_AGE);
           if (remoteWindow.isExceeded()) {
             refresh(_ -> {});
           }
@@ -161,6 +176,7 @@ public final class CatalogCache {
             copies.forEach(this::adoptCopy);
             advanceWindow.run();
             expiryNanos = Math.max(expiryNanos, newExpiryNanos);
+            runUnblockedTasks();
           }
         });
   }
@@ -227,13 +243,42 @@ public final class CatalogCache {
 
   /**
    * Runs {@code task} once the copy has the definitions of the admitted epochs {@code required}, or
-   * the system table has failed to answer.
+   * their partition has no majority, in which case the other partitions must serve. If the read
+   * fails for another reason, {@code onFailure} runs instead. Each call needs a distinct {@code
+   * task}.
    */
-  public void awaitDefinitions(VersionVector required, Runnable task) {
-    if (remoteWindow.covers(required) || siteClient.hasPassed(overdueNanos)) {
+  public void awaitDefinitions(
+      VersionVector required, Runnable task, Consumer<? super Failure> onFailure) {
+    if (!needsRead(required)) {
       task.run();
-    } else {
-      refresh(_ -> task.run());
+      return;
+    }
+    requiredEpochsByTask.put(task, required);
+    refresh(
+        isCurrent -> {
+          if (requiredEpochsByTask.remove(task) == null) {
+            return;
+          }
+          if (isCurrent) {
+            task.run();
+          } else {
+            onFailure.accept(DEFINITIONS_TIMEOUT);
+          }
+        });
+  }
+
+  private boolean needsRead(VersionVector required) {
+    return !remoteWindow.covers(required)
+        && !RemoteWriteWindow.coversRemoteEpochs(unreadableEpoch, required);
+  }
+
+  private void runUnblockedTasks() {
+    for (Runnable task : List.copyOf(requiredEpochsByTask.keySet())) {
+      VersionVector required = requiredEpochsByTask.get(task);
+      if (required != null && !needsRead(required)) {
+        requiredEpochsByTask.remove(task);
+        task.run();
+      }
     }
   }
 
@@ -248,6 +293,7 @@ public final class CatalogCache {
     long newExpiryNanos = siteClient.getDeadlineNanos(MAX_AGE);
     Runnable advanceWindow = remoteWindow.prepareAdvance();
     CatalogCopy known = stored;
+    Epoch startEpoch = epochs.getLatestEpoch();
     Scatter.start(
         siteClient,
         SYSTEM_PARTITION,
@@ -261,11 +307,17 @@ public final class CatalogCache {
             updateCopy(new CatalogCopy(reply.version(), definitions));
           }
           expiryNanos = Math.max(expiryNanos, newExpiryNanos);
-          overdueNanos = newExpiryNanos - QUORUM_READ_MARGIN.toNanos();
           advanceWindow.run();
           finishRefresh(batch, true);
         },
-        _ -> finishRefresh(batch, false));
+        failure -> {
+          if (failure.code() == ErrorCode.NO_QUORUM) {
+            // A recent epoch shows that the partition had a majority after the start of the read.
+            unreadableEpoch =
+                siteClient.hasPassed(epochDeadlineNanos) ? epochs.getLatestEpoch() : startEpoch;
+          }
+          finishRefresh(batch, false);
+        });
   }
 
   private void installIfNewer(CatalogCopy copy) {
@@ -307,6 +359,7 @@ public final class CatalogCache {
             startRefresh();
           }
         });
+    runUnblockedTasks();
     batch.forEach(waiter -> waiter.accept(isCurrent));
   }
 }

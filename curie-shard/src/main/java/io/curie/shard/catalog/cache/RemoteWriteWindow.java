@@ -85,8 +85,11 @@ final class RemoteWriteWindow {
 
   /** Returns whether the copy has the definitions of the other sites' {@code required} epochs. */
   boolean covers(VersionVector required) {
-    return checkedEpoch != null
-        && checkedEpoch.vector().with(checkedEpoch.actor(), Long.MAX_VALUE).covers(required);
+    return coversRemoteEpochs(readEpoch, required);
+  }
+
+  static boolean coversRemoteEpochs(@Nullable Epoch epoch, VersionVector required) {
+    return epoch != null && epoch.vector().with(epoch.actor(), Long.MAX_VALUE).covers(required);
   }
 
   void recordRead(@Nullable Epoch epoch) {

@@ -1,0 +1,103 @@
+package io.curie.shard;
+
+import static io.curie.shard.FakeSite.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.crdt.Mutation;
+import io.curie.crdt.RecordKey;
+import io.curie.crdt.VersionVector;
+import io.curie.partition.state.WriteCommand;
+import io.curie.partition.state.WriteId;
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.IdempotencyKey;
+import io.curie.protocol.Limits;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.protocol.Update;
+import io.curie.protocol.Value;
+import io.curie.protocol.Where;
+import io.curie.shard.catalog.Catalog;
+import io.curie.shard.replica.Tokens;
+import io.curie.shard.replica.Version;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Requests that race with the admission of another site's definitions. */
+final class RemoteDefinitionTest {
+  private static final int GATEWAY_NODE = 4;
+  private static final VersionVector REMOTE_EPOCHS = VersionVector.EMPTY.with(1 << 27, 1);
+
+  private final FakeSite site = new FakeSite(5, 1, 10, 1);
+
+  @ParameterizedTest
+  @ValueSource(ints = {1300, 2500})
+  void versionAwaitsAnOverdueReadOfTheDefinitions(int stallMillis) {
+    site.putIndex("by_field", "district");
+    site.update("case", Update.builder().set("district", "north").set("status", "open"));
+    site.isSystemPartitionStalled = true;
+    site.runFor(Duration.ofMillis(1250));
+    admitDefinition(
+        Catalog.getIndexKey(TABLE, "by_field"),
+        Catalog.toDefinition(List.of(FieldPath.of("status"))));
+    site.runFor(Duration.ofMillis(stallMillis));
+
+    List<Response> responses =
+        site.submit(
+            GATEWAY_NODE,
+            addVersion(new Request.Count(TABLE, "by_field", Where.equal("status", "open"), null)));
+    site.runFor(Duration.ofMillis(300));
+    assertThat(responses).isEmpty();
+    site.isSystemPartitionStalled = false;
+    site.runUntil(() -> !responses.isEmpty());
+
+    assertThat(responses.getFirst())
+        .isInstanceOfSatisfying(
+            Response.Counts.class, counts -> assertThat(counts.count()).isOne());
+  }
+
+  @Test
+  void versionDoesNotWaitOnceTheSystemPartitionIsKnownToLackAMajority() {
+    Request write = addVersion(createWrite());
+    site.stoppedNodes.addAll(List.of(0, 1));
+    site.remoteEpochs = REMOTE_EPOCHS;
+    assertThat(site.execute(GATEWAY_NODE, write)).isInstanceOf(Response.Written.class);
+
+    List<Response> responses = site.submit(GATEWAY_NODE, write);
+    site.runFor(Duration.ofMillis(50));
+    assertThat(responses).singleElement().isInstanceOf(Response.Written.class);
+  }
+
+  /** Returns a write to partition 2, whose replicas are on nodes 2 to 4. */
+  private Request.UpdateRecord createWrite() {
+    int index = 0;
+    while (site.getPartition("case-" + index) != 2) {
+      index++;
+    }
+    Update update = Update.builder().set("result", site.random.nextInt()).build();
+    return new Request.UpdateRecord(TABLE, "case-" + index, update, null);
+  }
+
+  private Request addVersion(Request request) {
+    var tokens = new Tokens(site.cluster.secrets().current());
+    return new Request.After(
+        List.of(tokens.signVersion(new Version(REMOTE_EPOCHS, 0, null))), request);
+  }
+
+  /** Changes the system table without notifying any shard, as an admission does. */
+  private void admitDefinition(String key, Value definition) {
+    Update update = Update.builder().set(Catalog.DEFINITION_FIELD, definition).build();
+    site.groups
+        .getFirst()
+        .apply(
+            new WriteCommand(
+                RecordKey.of(Limits.SYSTEM_TABLE, key),
+                Mutation.of(update, Mutation.Protection.NONE),
+                null,
+                WriteId.of(new IdempotencyKey.Serial(new UUID(1, 1), 0), 0)));
+    site.remoteEpochs = REMOTE_EPOCHS;
+  }
+}
