@@ -13,11 +13,14 @@
   Every shard also reads the definitions as soon as a heal is announced.
 - **Failed attempt.** Allowing those copies only the 1.5 s. It passed 300 simulated losses of the partition, but a tester of the fix stopped an idle site in 4 of 12 on real processes,
   with no heal: one more epoch starts after the loss, and no node can read its definitions.
+- **Fourth fix.** A gateway that had missed the announcement, and had had no reply or log entry since, still checked writes with its old copy. A write now names the epoch of that
+  copy, and its leader, which knows the current epoch, refuses it if the window is exceeded. The gateway then reads the definitions, checks the token and the table again, and resends it.
+  It also checks the token again after a wait for `Curie-After`. Administrative changes read the epoch register before their authorization.
+- **Rejected design.** Reading the register before every write, which would load the control members with each shard's write rate.
 - **Still open.**
-  - A gateway that has missed the announcement, and has had no reply or log entry since, checks a write with its old copy for up to a second. The third fix
-    does not reach it, because the reply comes after the write. Closing it takes a read of the epoch register before each write, or a second check in the leader; neither is built.
   - If the definitions' partition fails between a heal and the first read of it, the copies still count if the split was under 10 s, or all control members restart. They then look as after
     a failure without a heal, where the other partitions must serve. Telling the two apart takes a durable record on the members before each admission, which is not built.
 - **Cost.** These commands take 2 s. After a heal's admission, and when a reply overtakes an announcement, requests wait for one read of the definitions.
+  Writes in flight at a heal are sent twice. Without a control majority, an administrative change with any but the bootstrap token waits a second longer.
   If that partition is unreadable just after a heal, the site answers `no_quorum` until it returns.
-- **Tests.** `RemoteRestrictionTest`, `CatalogFreshnessTest.copyStaysStaleWhileTheSystemPartitionIsUnreadableAfterAHeal`.
+- **Tests.** `RemoteRestrictionTest`, `RemoteDefinitionTest`, `GatewayTest.refusesAdministrationWithATokenThatAMissedHealHasRevoked`, `CatalogFreshnessTest.copyStaysStaleWhileTheSystemPartitionIsUnreadableAfterAHeal`.

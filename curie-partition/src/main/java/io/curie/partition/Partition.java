@@ -1,5 +1,6 @@
 package io.curie.partition;
 
+import io.curie.control.api.Epoch;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Dot;
 import io.curie.crdt.RecordKey;
@@ -8,10 +9,13 @@ import io.curie.partition.leader.WriteHolds;
 import io.curie.partition.state.ApplyResult;
 import io.curie.partition.state.EncodedWrite;
 import io.curie.partition.stream.BranchTip;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Response.Failure;
 import io.curie.records.RecordBatch;
 import io.curie.storage.StoreReader;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 public interface Partition {
   /** Makes {@link #awaitEpoch} wait for {@link Freshness#CURRENT}. */
   long CURRENT_EPOCH = Long.MAX_VALUE;
+
+  Failure EPOCH_REFUSED =
+      new Failure(ErrorCode.OVERLOADED, "the write was checked with outdated definitions");
 
   int getId();
 
@@ -62,8 +69,15 @@ public interface Partition {
   /**
    * Replicates and applies {@code command} if this replica is the leader. It refuses a write that a
    * backlog keeps out of the log for {@code maxQueueNanos}.
+   *
+   * @param acceptsEpoch tests an epoch that includes all that the site showed before this call; if
+   *     it returns false, the write is rejected with {@link #EPOCH_REFUSED}
    */
-  void write(EncodedWrite command, long maxQueueNanos, Consumer<ApplyResult> callback);
+  void write(
+      EncodedWrite command,
+      long maxQueueNanos,
+      Predicate<Epoch> acceptsEpoch,
+      Consumer<ApplyResult> callback);
 
   /**
    * Waits until this replica, leader or follower, holds every change to {@code key} that was

@@ -45,6 +45,7 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Connects a partition's Raft group to its state, its reads and, while it leads, its leader. */
@@ -416,9 +417,13 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
   }
 
   @Override
-  public void write(EncodedWrite command, long maxQueueNanos, Consumer<ApplyResult> callback) {
+  public void write(
+      EncodedWrite command,
+      long maxQueueNanos,
+      Predicate<Epoch> acceptsEpoch,
+      Consumer<ApplyResult> callback) {
     long deadlineNanos = getNowNanos() + maxQueueNanos;
-    Runnable write = () -> writeIfLeader(command, deadlineNanos, callback);
+    Runnable write = () -> writeIfLeader(command, deadlineNanos, acceptsEpoch, callback);
     group.awaitElection(
         () -> {
           if (retryFilter == null) {
@@ -435,7 +440,10 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
   }
 
   private void writeIfLeader(
-      EncodedWrite command, long deadlineNanos, Consumer<ApplyResult> callback) {
+      EncodedWrite command,
+      long deadlineNanos,
+      Predicate<Epoch> acceptsEpoch,
+      Consumer<ApplyResult> callback) {
     if (group.isBlockedByFullDisk()) {
       callback.accept(
           ApplyResult.reject(
@@ -444,7 +452,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
     } else if (leader == null) {
       callback.accept(new ApplyResult.NotLeader());
     } else {
-      leader.write(command, deadlineNanos, measureDelay(callback));
+      leader.write(command, deadlineNanos, acceptsEpoch, measureDelay(callback));
     }
   }
 

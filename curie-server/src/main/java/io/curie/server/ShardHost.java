@@ -110,6 +110,12 @@ final class ShardHost implements Backend {
   }
 
   @Override
+  public void refreshEpoch(Runnable onDone) {
+    ShardLoop loop = gateway.getLoop();
+    loop.runGuarded(() -> shard.refreshEpoch(() -> loop.execute(onDone)));
+  }
+
+  @Override
   public boolean isSlow() {
     return shard.isSlow();
   }

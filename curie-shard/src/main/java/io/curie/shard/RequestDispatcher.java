@@ -28,6 +28,7 @@ import io.curie.shard.record.WriteService;
 import io.curie.shard.replica.RecordRenderer;
 import io.curie.shard.replica.Tokens;
 import io.curie.shard.rpc.CallServer;
+import io.curie.shard.rpc.ClientCallback;
 import io.curie.shard.rpc.LeaderWrite;
 import io.curie.shard.rpc.SiteClient;
 import java.util.List;
@@ -64,7 +65,7 @@ final class RequestDispatcher {
     this.catalogs = catalogs;
     tokens = renderer.tokens();
     gets = new GetService(siteClient, localExecutor.records());
-    writes = new WriteService(siteClient, directory, renderer.contextAuthenticator());
+    writes = new WriteService(siteClient, directory, catalogs, renderer.contextAuthenticator());
     queries = new QueryService(siteClient, epochs, tokens, localExecutor.counter());
     catalogService = new CatalogService(siteClient, catalogs, gets, new CatalogWriter(writes));
     drops = new TableDropService(siteClient, catalogService, queries, barrier);
@@ -232,6 +233,11 @@ final class RequestDispatcher {
       Request.TableRequest request,
       boolean allowsStaleness,
       Consumer<Response> callback) {
+    // A wait for versions or definitions may have brought the token's revocation.
+    if (request instanceof Request.Write && ClientCallback.hasInvalidToken(callback)) {
+      callback.accept(ClientCallback.TOKEN_INVALIDATED);
+      return;
+    }
     Catalog.Table table = catalog.getTable(request.table());
     switch (request) {
       case Request.Get get -> gets.getRecord(get, callback);

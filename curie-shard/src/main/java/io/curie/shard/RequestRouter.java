@@ -152,7 +152,8 @@ public final class RequestRouter {
     var readBatcher = new ReadBatcher(environment, monitor);
     executor =
         new ReplicaExecutor(
-            new RecordExecutor(environment, partitions, monitor, readBatcher, renderer, limits),
+            new RecordExecutor(
+                environment, partitions, monitor, readBatcher, renderer, catalogs, limits),
             new QueryExecutor(scheduler, work, readBatcher, renderer, records, catalogs, limits),
             new SiteCounter(siteClient, epochs),
             new TermDirectory(siteClient, epochs),
@@ -208,6 +209,18 @@ public final class RequestRouter {
   /** Brings {@link #getCatalog} up to date, and tells {@code callback} whether that succeeded. */
   public void refreshCatalog(Consumer<Boolean> callback) {
     catalogs.refresh(callback);
+  }
+
+  /**
+   * Runs {@code onDone} once {@link #isCatalogFresh} reflects every admission before this call, or
+   * the control members have failed to answer.
+   */
+  public void refreshEpoch(Runnable onDone) {
+    if (directory.hasLayout() && environment.cluster().sites().size() > 1) {
+      epochs.readCurrentEpoch(_ -> onDone.run());
+    } else {
+      onDone.run();
+    }
   }
 
   /** Builds this shard's copy of {@code index} again. Meanwhile queries use other replicas. */
@@ -291,13 +304,15 @@ public final class RequestRouter {
         request instanceof Request.RecordRequest || request instanceof Request.Query;
     dispatch(
         request,
-        response -> {
-          admission.release(sizeBytes, isWrite);
-          if (isSampled && !(response instanceof Failure)) {
-            admission.recordLatency(startNanos, environment.clock().getMonotonicNanos());
-          }
-          callback.accept(response);
-        });
+        ClientCallback.wrapCallback(
+            callback,
+            response -> {
+              admission.release(sizeBytes, isWrite);
+              if (isSampled && !(response instanceof Failure)) {
+                admission.recordLatency(startNanos, environment.clock().getMonotonicNanos());
+              }
+              callback.accept(response);
+            }));
   }
 
   /** Long polls mostly wait, so they have their own bound and take no slot from other requests. */
@@ -309,12 +324,12 @@ public final class RequestRouter {
     longPollCount++;
     dispatch(
         request,
-        new ClientCallback(
+        ClientCallback.wrapCallback(
+            callback,
             response -> {
               longPollCount--;
               callback.accept(response);
-            },
-            () -> ClientCallback.hasClientClosed(callback)));
+            }));
   }
 
   private void dispatch(Request request, Consumer<Response> callback) {
@@ -345,7 +360,8 @@ public final class RequestRouter {
               operation,
               /* allowsStaleness= */ false,
               deadlineNanos,
-              response -> callback.accept(raiser.raiseVersions(response)));
+              ClientCallback.wrapCallback(
+                  callback, response -> callback.accept(raiser.raiseVersions(response))));
         },
         callback);
   }

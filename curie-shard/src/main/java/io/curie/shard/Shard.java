@@ -213,6 +213,11 @@ public final class Shard {
     router.refreshCatalog(callback);
   }
 
+  /** See {@link RequestRouter#refreshEpoch}. */
+  public void refreshEpoch(Runnable onDone) {
+    router.refreshEpoch(onDone);
+  }
+
   /**
    * Gives up this shard's leaderships before a stop, for at most 2 s, syncs the log, and runs
    * {@code onDone}.

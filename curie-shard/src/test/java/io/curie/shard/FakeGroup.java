@@ -1,5 +1,6 @@
 package io.curie.shard;
 
+import io.curie.control.api.Epoch;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Dot;
 import io.curie.crdt.RecordKey;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** A partition without consensus: a write changes every replica's real store in one step. */
 final class FakeGroup {
@@ -114,7 +116,11 @@ final class FakeGroup {
     }
 
     @Override
-    public void write(EncodedWrite encoded, long maxQueueNanos, Consumer<ApplyResult> callback) {
+    public void write(
+        EncodedWrite encoded,
+        long maxQueueNanos,
+        Predicate<Epoch> acceptsEpoch,
+        Consumer<ApplyResult> callback) {
       WriteCommand command = ((Command.Write) Command.fromBytes(encoded.toLogEntry(0))).write();
       site.proposalCount++;
       if (!isLeader() || site.proposalCount > site.maxProposalCount) {
@@ -123,6 +129,10 @@ final class FakeGroup {
       }
       if (site.areLogsFull) {
         callback.accept(ApplyResult.reject(ErrorCode.OVERLOADED, "the log is full"));
+        return;
+      }
+      if (!acceptsEpoch.test(site.getLatestEpoch())) {
+        callback.accept(new ApplyResult.Rejected(EPOCH_REFUSED.toException()));
         return;
       }
       Runnable commit =

@@ -19,17 +19,22 @@ import io.curie.protocol.Where;
 import io.curie.shard.catalog.Catalog;
 import io.curie.shard.replica.Tokens;
 import io.curie.shard.replica.Version;
+import io.curie.shard.rpc.ClientCallback;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests that race with the admission of another site's definitions. */
 final class RemoteDefinitionTest {
   private static final int GATEWAY_NODE = 4;
-  private static final VersionVector REMOTE_EPOCHS = VersionVector.EMPTY.with(1 << 27, 1);
+  private static final VersionVector REMOTE_EPOCHS =
+      VersionVector.EMPTY.with(FakeSite.ACTOR + 1, 1);
 
   private final FakeSite site = new FakeSite(5, 1, 10, 1);
 
@@ -69,6 +74,48 @@ final class RemoteDefinitionTest {
     List<Response> responses = site.submit(GATEWAY_NODE, write);
     site.runFor(Duration.ofMillis(50));
     assertThat(responses).singleElement().isInstanceOf(Response.Written.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void writeIsCheckedAgainIfItsLeaderKnowsAHeal(boolean isBulk, boolean isRevoked) {
+    site.runFor(Duration.ofMillis(100)); // The heal needs a later epoch number than the copy.
+    Request.UpdateRecord write = createWrite();
+    var isTokenInvalid = new AtomicBoolean();
+    List<Response> responses =
+        submitAsClient(
+            isBulk ? new Request.Bulk(TABLE, List.of(write), null) : write, isTokenInvalid);
+    site.runUntil(() -> true);
+    site.remoteEpochs = REMOTE_EPOCHS;
+    isTokenInvalid.set(isRevoked);
+    site.runUntil(() -> !responses.isEmpty());
+
+    Response result =
+        responses.getFirst() instanceof Response.BulkResults bulk
+            ? bulk.results().getFirst()
+            : responses.getFirst();
+    assertThat(result.equals(ClientCallback.TOKEN_INVALIDATED)).isEqualTo(isRevoked);
+    assertThat(site.groups.get(2).changes).hasSize(isRevoked ? 0 : 1);
+  }
+
+  @Test
+  void writeIsCheckedAgainAfterItsVersionArrives() {
+    var isTokenInvalid = new AtomicBoolean();
+    List<Response> responses = submitAsClient(addVersion(createWrite()), isTokenInvalid);
+    site.runFor(Duration.ofSeconds(1));
+    site.remoteEpochs = REMOTE_EPOCHS;
+    isTokenInvalid.set(true);
+    site.runUntil(() -> !responses.isEmpty());
+
+    assertThat(responses).containsExactly(ClientCallback.TOKEN_INVALIDATED);
+    assertThat(site.groups.get(2).changes).isEmpty();
+  }
+
+  private List<Response> submitAsClient(Request request, AtomicBoolean isTokenInvalid) {
+    List<Response> responses = new ArrayList<>();
+    site.getRouter(GATEWAY_NODE)
+        .submit(request, new ClientCallback(responses::add, () -> false, isTokenInvalid::get));
+    return responses;
   }
 
   /** Returns a write to partition 2, whose replicas are on nodes 2 to 4. */

@@ -15,7 +15,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class RemoteRestrictionTest {
   private ScriptedCluster script = new ScriptedCluster(1, 2, ScriptedCluster.SMALL_BOUNDS);
@@ -32,9 +31,6 @@ final class RemoteRestrictionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a gateway that has seen nothing of a heal checks writes with its old definitions",
-      withExceptions = AssertionError.class)
   void gatewayThatMissesTheEpochOfAHealEnforcesItsRestrictions() {
     // Node 5 has no replica, and is no control member.
     script = new ScriptedCluster(1, ClusterSettings.of(2, 6, 1, 1, ScriptedCluster.SMALL_BOUNDS));

@@ -7,6 +7,7 @@ import io.curie.control.api.TransferSize;
 import io.curie.crdt.VersionVector;
 import io.curie.multiraft.Group;
 import io.curie.multiraft.ProposalListener;
+import io.curie.partition.Partition;
 import io.curie.partition.catchup.CatchUpMessage.PinLost;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.catchup.CatchUpMessage.RowProbe;
@@ -33,6 +34,7 @@ import io.curie.runtime.PartitionMessage;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,7 +98,8 @@ public final class PartitionLeader implements ChunkProposer.Host {
         new FloorArchive(
             services.environment(),
             group.getId(),
-            (command, callback) -> write(EncodedWrite.of(command), Long.MAX_VALUE, callback));
+            (command, callback) ->
+                write(EncodedWrite.of(command), Long.MAX_VALUE, _ -> true, callback));
     floorPruner = new FloorPruner(services, group, state, floorArchive);
     branchMatcher =
         new BranchMatcher(
@@ -129,7 +132,11 @@ public final class PartitionLeader implements ChunkProposer.Host {
     writeHolds.releaseAll();
   }
 
-  public void write(EncodedWrite command, long deadlineNanos, Consumer<ApplyResult> callback) {
+  public void write(
+      EncodedWrite command,
+      long deadlineNanos,
+      Predicate<Epoch> acceptsEpoch,
+      Consumer<ApplyResult> callback) {
     if (!group.hasDiskSpace()) {
       callback.accept(
           ApplyResult.reject(
@@ -141,7 +148,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
           command.readKey(),
           () ->
               grant.awaitCurrentEpoch(
-                  epoch -> proposeWrite(epoch, command, deadlineNanos, callback)));
+                  epoch -> proposeWrite(epoch, command, deadlineNanos, acceptsEpoch, callback)));
     }
   }
 
@@ -275,11 +282,14 @@ public final class PartitionLeader implements ChunkProposer.Host {
       @Nullable Epoch epoch,
       EncodedWrite command,
       long deadlineNanos,
+      Predicate<Epoch> acceptsEpoch,
       Consumer<ApplyResult> callback) {
     if (isClosed) {
       callback.accept(new ApplyResult.NotLeader());
     } else if (epoch == null) {
       callback.accept(new ApplyResult.NoQuorum());
+    } else if (!acceptsEpoch.test(epoch)) {
+      callback.accept(new ApplyResult.Rejected(Partition.EPOCH_REFUSED.toException()));
     } else {
       byte[] entry = command.toLogEntry(services.environment().clock().getWallMillis());
       if (group.hasLogCapacity(backpressure.getDeferredBytes() + entry.length)) {

@@ -27,6 +27,11 @@ public interface Backend {
   /** Fetches the site's latest catalog, and tells {@code callback} whether that succeeded. */
   void refreshCatalog(Consumer<Boolean> callback);
 
+  /** Runs {@code onDone} once {@link #isCatalogFresh} reflects every heal before this call. */
+  default void refreshEpoch(Runnable onDone) {
+    onDone.run();
+  }
+
   boolean isReady();
 
   /** Returns whether the site still lacks the other sites' data, and so their tokens. */

@@ -118,6 +118,23 @@ public final class Gateway {
   /** Also audits {@code invalidKeys}, one for each operation that was left out of a bulk. */
   public void serve(
       Session session, Request request, List<Value> invalidKeys, Consumer<Response> callback) {
+    Request operation = request.unwrap();
+    // A missed heal shows in the reply to a read, and in a leader's refusal of a write.
+    if (operation instanceof Request.Write || isReadOnly(operation) || isBootstrap(session)) {
+      authorizeRequest(session, request, invalidKeys, callback);
+    } else {
+      backend.refreshEpoch(() -> authorizeRequest(session, request, invalidKeys, callback));
+    }
+  }
+
+  private static boolean isReadOnly(Request request) {
+    return request instanceof Request.Admin admin
+        ? ReadOnlyOperations.containsName(admin.operation())
+        : Operation.of(request).requiredRole.compareTo(Role.READ) <= 0;
+  }
+
+  private void authorizeRequest(
+      Session session, Request request, List<Value> invalidKeys, Consumer<Response> callback) {
     Credential credential = findFreshCredential(session);
     if (credential != null) {
       startCall(session, credential, request, invalidKeys, callback);
@@ -150,7 +167,9 @@ public final class Gateway {
       if (audit != null && !call.isReadOnly()) {
         audit.startWrite(call, () -> call.createEvents(null));
       }
-      loop.runGuarded(() -> backend.submit(request, new ClientCallback(call, session::isClosed)));
+      var client =
+          new ClientCallback(call, session::isClosed, () -> findCredential(session) == null);
+      loop.runGuarded(() -> backend.submit(request, client));
     }
   }
 
@@ -273,14 +292,12 @@ public final class Gateway {
       if (isReadOnly() && findFreshCredential(session) == null) {
         refreshCredential(session, _ -> respond(result), this::respond);
       } else {
-        respond(result);
+        respond(ClientCallback.TOKEN_INVALIDATED.equals(result) ? UNAUTHENTICATED : result);
       }
     }
 
     boolean isReadOnly() {
-      return request instanceof Request.Admin admin
-          ? ReadOnlyOperations.containsName(admin.operation())
-          : operation.requiredRole.compareTo(Role.READ) <= 0;
+      return Gateway.isReadOnly(request);
     }
 
     private void respond(Response result) {

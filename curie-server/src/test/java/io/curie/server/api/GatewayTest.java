@@ -25,6 +25,7 @@ import io.curie.server.net.ShardLoop;
 import io.curie.server.net.StallDetector;
 import io.curie.shard.catalog.Credential;
 import io.curie.shard.catalog.Role;
+import io.curie.shard.rpc.ClientCallback;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
@@ -59,6 +60,7 @@ final class GatewayTest implements Backend {
   private List<String> tables = List.of();
   private boolean isCatalogFresh = true;
   private boolean isAwaitingFirstSync;
+  private Runnable epochListener = () -> {};
   private Consumer<Response> responder;
   private Consumer<Boolean> refreshCallback;
 
@@ -139,6 +141,32 @@ final class GatewayTest implements Backend {
     assertThat(responses)
         .map(response -> ((Response.Failure) response).code())
         .containsExactly(ErrorCode.SITE_BEHIND, ErrorCode.SITE_BEHIND);
+  }
+
+  @Test
+  void refusesAdministrationWithATokenThatAMissedHealHasRevoked() {
+    epochListener = () -> isCatalogFresh = false;
+    startRequest(new Request.PutTable("cases", false));
+    assertThat(responder).isNull();
+
+    role = null;
+    runOnLoop(() -> refreshCallback.accept(true));
+    assertThat(responses)
+        .map(response -> ((Response.Failure) response).code())
+        .containsExactly(ErrorCode.UNAUTHENTICATED);
+  }
+
+  @Test
+  void writeThatARevocationHasStoppedIsUnauthenticated() {
+    startRequest(new Request.DeleteRecord("cases", "case-17", null, null));
+    assertThat(ClientCallback.hasInvalidToken(responder)).isFalse();
+    role = null;
+    assertThat(ClientCallback.hasInvalidToken(responder)).isTrue();
+
+    runOnLoop(() -> responder.accept(ClientCallback.TOKEN_INVALIDATED));
+    assertThat(responses)
+        .map(response -> ((Response.Failure) response).code())
+        .containsExactly(ErrorCode.UNAUTHENTICATED);
   }
 
   @Test
@@ -313,6 +341,12 @@ final class GatewayTest implements Backend {
   @Override
   public void refreshCatalog(Consumer<Boolean> callback) {
     refreshCallback = callback;
+  }
+
+  @Override
+  public void refreshEpoch(Runnable onDone) {
+    epochListener.run();
+    onDone.run();
   }
 
   @Override

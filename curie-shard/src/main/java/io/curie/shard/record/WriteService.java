@@ -19,6 +19,7 @@ import io.curie.protocol.Response;
 import io.curie.runtime.Worker;
 import io.curie.shard.admission.RequestSize;
 import io.curie.shard.catalog.Catalog;
+import io.curie.shard.catalog.cache.CatalogCache;
 import io.curie.shard.rpc.LeaderWrite;
 import io.curie.shard.rpc.SiteClient;
 import java.util.HashMap;
@@ -40,14 +41,19 @@ public final class WriteService {
 
   private final SiteClient siteClient;
   private final SiteDirectory directory;
+  private final CatalogCache catalogs;
   private final Worker worker;
   private final WriteCommandFactory commandFactory;
   private final UUID keySource;
   private long nextKeyNumber;
 
   public WriteService(
-      SiteClient siteClient, SiteDirectory directory, ContextAuthenticator contextAuthenticator) {
+      SiteClient siteClient,
+      SiteDirectory directory,
+      CatalogCache catalogs,
+      ContextAuthenticator contextAuthenticator) {
     this.directory = directory;
+    this.catalogs = catalogs;
     this.siteClient = siteClient;
     worker = siteClient.environment().worker();
     commandFactory = new WriteCommandFactory(contextAuthenticator);
@@ -59,7 +65,12 @@ public final class WriteService {
       Catalog.Table table,
       Request.RecordWrite request,
       Consumer<? super Response.WriteResult> callback) {
-    writeOperation(table, request, assignWriteIds(request, 1), 0, callback);
+    writeOperation(
+        new WriteGuard(catalogs, table, callback),
+        request,
+        assignWriteIds(request, 1),
+        0,
+        callback);
   }
 
   /** Writes {@code request} under {@code id} instead of an idempotency key of its own. */
@@ -68,7 +79,7 @@ public final class WriteService {
       Request.RecordWrite request,
       WriteId id,
       Consumer<? super Response.WriteResult> callback) {
-    writeOperation(table, request, (_, _) -> id, 0, callback);
+    writeOperation(new WriteGuard(catalogs, table, callback), request, (_, _) -> id, 0, callback);
   }
 
   public void writeBulk(Catalog.Table table, Request.Bulk bulk, Consumer<Response> callback) {
@@ -76,9 +87,18 @@ public final class WriteService {
         bulk.idempotencyKey() instanceof IdempotencyKey.Named named
             ? Suppliers.memoize(() -> assignBulkIds(named, bulk))
             : Suppliers.ofInstance(assignWriteIds(bulk, bulk.operations().size()));
+    var guard = new WriteGuard(catalogs, table, callback);
     BulkWrite.OperationWriter writer =
         (index, onResult) ->
-            writeOperation(table, bulk.operations().get(index), ids.get(), index, onResult);
+            writeOperation(
+                guard,
+                bulk.operations().get(index),
+                ids.get(),
+                index,
+                result -> {
+                  guard.recordResult(result);
+                  onResult.accept(result);
+                });
     var write = new BulkWrite(siteClient, bulk, writer, callback);
     long hashedBytes =
         bulk.idempotencyKey() instanceof IdempotencyKey.Named
@@ -88,21 +108,37 @@ public final class WriteService {
   }
 
   private void writeOperation(
-      Catalog.Table table,
+      WriteGuard guard,
       Request.RecordWrite operation,
       WriteIds ids,
       int operationIndex,
       Consumer<? super Response.WriteResult> callback) {
-    var key = RecordKey.of(table.name(), operation.key());
-    WriteCommand draft = createDraft(table, key, operation);
-    int partition = siteClient.getPartition(table.name(), operation.key());
+    int partition = siteClient.getPartition(guard.getTable().name(), operation.key());
+    sendOperation(
+        guard, operation, ids, operationIndex, new LeaderWrite(siteClient, partition, callback));
+  }
+
+  private void sendOperation(
+      WriteGuard guard,
+      Request.RecordWrite operation,
+      WriteIds ids,
+      int operationIndex,
+      LeaderWrite write) {
+    var key = RecordKey.of(guard.getTable().name(), operation.key());
+    WriteCommand draft = createDraft(guard.getTable(), key, operation);
+    long epochNumber = guard.getEpochNumber();
+    Runnable onOutdated =
+        () ->
+            guard.repeatChecks(
+                () -> sendOperation(guard, operation, ids, operationIndex, write), write::fail);
     worker.computeResult(
         RequestSize.of(operation).getExpandedBytes(),
         () ->
             EncodedWrite.of(
                 new WriteCommand(
                     key, draft.mutation(), draft.context(), ids.get(operationIndex, key))),
-        new LeaderWrite(siteClient, partition, callback)::startAttempt);
+        command ->
+            write.startAttempt(new LeaderWrite.CheckedWrite(command, epochNumber, onOutdated)));
   }
 
   /** Returns the command without its id, whose digest takes as long as the encoding. */

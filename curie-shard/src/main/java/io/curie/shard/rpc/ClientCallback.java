@@ -1,15 +1,43 @@
 package io.curie.shard.rpc;
 
+import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Response;
+import io.curie.protocol.Response.Failure;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
  * A request's callback that also tells whether its client has closed the connection, or its sending
  * half. A long poll then answers without further waiting.
+ *
+ * @param isTokenInvalid checks the request's token with the shard's latest copy of the catalog
  */
-public record ClientCallback(Consumer<Response> callback, BooleanSupplier isClosed)
+public record ClientCallback(
+    Consumer<Response> callback, BooleanSupplier isClosed, BooleanSupplier isTokenInvalid)
     implements Consumer<Response> {
+  /**
+   * It is transient, so that it ends the rest of a bulk, whose retry is then refused as a whole.
+   */
+  public static final Failure TOKEN_INVALIDATED =
+      new Failure(ErrorCode.OVERLOADED, "the bearer token became invalid before the write");
+
+  public ClientCallback(Consumer<Response> callback, BooleanSupplier isClosed) {
+    this(callback, isClosed, () -> false);
+  }
+
+  /** Returns {@code wrapper} with the client of {@code callback}, if that has one. */
+  public static Consumer<Response> wrapCallback(
+      Consumer<Response> callback, Consumer<Response> wrapper) {
+    return callback instanceof ClientCallback client
+        ? new ClientCallback(wrapper, client.isClosed, client.isTokenInvalid)
+        : wrapper;
+  }
+
+  /** Returns false for any other kind of {@code callback}. */
+  public static boolean hasInvalidToken(Consumer<?> callback) {
+    return callback instanceof ClientCallback client && client.isTokenInvalid.getAsBoolean();
+  }
+
   /** Returns false for any other kind of {@code callback}. */
   public static boolean hasClientClosed(Consumer<Response> callback) {
     return callback instanceof ClientCallback client && client.isClosed.getAsBoolean();

@@ -1,5 +1,6 @@
 package io.curie.shard.rpc;
 
+import io.curie.partition.Partition;
 import io.curie.partition.state.EncodedWrite;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Response;
@@ -13,6 +14,14 @@ import java.util.function.Consumer;
  * makes the attempts apply once. The write is reported as not applied only if that is certain.
  */
 public final class LeaderWrite {
+  /**
+   * A command that follows the definitions of the epoch {@code epochNumber}.
+   *
+   * @param onOutdated runs if the leader has refused that epoch; it must start another attempt, or
+   *     fail the write
+   */
+  public record CheckedWrite(EncodedWrite encoded, long epochNumber, Runnable onOutdated) {}
+
   private final SiteClient siteClient;
   private final int partition;
   private final Consumer<? super Response.WriteResult> callback;
@@ -41,7 +50,7 @@ public final class LeaderWrite {
   }
 
   /** Sends {@code command}. Its deadlines count from the creation of this object. */
-  public void startAttempt(EncodedWrite command) {
+  public void startAttempt(CheckedWrite command) {
     if (siteClient.hasPassed(callDeadlineNanos)) {
       fail(deadline.createFailure(partition));
       return;
@@ -52,13 +61,17 @@ public final class LeaderWrite {
     long remainingNanos = callDeadlineNanos - siteClient.getDeadlineNanos(Duration.ZERO);
     // The last third is for the commit. A later proposal would likely get an unknown outcome.
     var request =
-        new ReplicaRequest.WriteRecord(partition, command, Math.max(0, remainingNanos * 2 / 3));
+        new ReplicaRequest.WriteRecord(
+            partition,
+            command.encoded(),
+            Math.max(0, remainingNanos * 2 / 3),
+            command.epochNumber());
     siteClient
         .calls()
         .call(leader, request, callDeadlineNanos, reply -> onReply(command, leader, reply));
   }
 
-  private void onReply(EncodedWrite command, Address leader, ReplicaReply reply) {
+  private void onReply(CheckedWrite command, Address leader, ReplicaReply reply) {
     switch (reply) {
       case ReplicaReply.Written(byte[] version, boolean isInBurst) -> {
         if (isInBurst) {
@@ -66,6 +79,8 @@ public final class LeaderWrite {
         }
         callback.accept(new Response.Written(version));
       }
+      case ReplicaReply.Failed(Failure failure) when failure.equals(Partition.EPOCH_REFUSED) ->
+          command.onOutdated().run();
       case ReplicaReply.Failed(Failure failure)
           when mayBeApplied && failure.code() == ErrorCode.OVERLOADED && !deadline.hasPassed() ->
           // Only an attempt that enters the log learns the outcome of the earlier one.
@@ -99,7 +114,7 @@ public final class LeaderWrite {
    * A partition remembers a permanent rejection under the idempotency key, so it holds for every
    * attempt. A transient one says nothing about earlier attempts.
    */
-  private void fail(Failure failure) {
+  public void fail(Failure failure) {
     callback.accept(
         mayBeApplied && isTransient(failure.code())
             ? new Failure(

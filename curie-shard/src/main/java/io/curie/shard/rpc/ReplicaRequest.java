@@ -26,9 +26,14 @@ public sealed interface ReplicaRequest {
   /** A record's key and its partition. */
   record PartitionKey(int partition, RecordKey key) {}
 
-  /** Asks the leader to apply a write; {@link ReplicaReply.Written}. */
+  /**
+   * Asks the leader to apply a write; {@link ReplicaReply.Written}.
+   *
+   * @param checkedEpochNumber the epoch with whose definitions the gateway has checked the write
+   */
   @Tag(0)
-  record WriteRecord(int partition, EncodedWrite command, long maxQueueNanos)
+  record WriteRecord(
+      int partition, EncodedWrite command, long maxQueueNanos, long checkedEpochNumber)
       implements ReplicaRequest {}
 
   /** Reads one record; {@link ReplicaReply.Found}, or {@code not_found}. */

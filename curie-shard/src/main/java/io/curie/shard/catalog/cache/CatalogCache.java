@@ -136,7 +136,8 @@ public final class CatalogCache {
     siteClient.environment().scheduler().repeat(REFRESH_PERIOD, this::startRefresh);
     siteClient.environment().scheduler().repeat(QUORUM_READ_PERIOD, this::extendIfOverdue);
     epochs.addListener(
-        _ -> {
+        epoch -> {
+          remoteWindow.recordEpoch(epoch);
           epochDeadlineNanos = siteClient.getDeadlineNanos(MAX_AGE);
           if (remoteWindow.isExceeded()) {
             refresh(_ -> {});
@@ -147,6 +148,18 @@ public final class CatalogCache {
   /** Returns whether requests may use {@link #get} without a {@link #refresh}. */
   public boolean isFresh() {
     return !hasExpired() && !remoteWindow.isExceeded();
+  }
+
+  /** Returns the number of the epoch at which the copy's window starts, or 0. */
+  public long getCheckedEpochNumber() {
+    return remoteWindow.getCheckedEpochNumber();
+  }
+
+  /**
+   * Returns whether any shard's copy with {@code checkedEpochNumber} is usable in {@code epoch}.
+   */
+  public boolean isWithinWindow(long checkedEpochNumber, Epoch epoch) {
+    return remoteWindow.isWithinWindow(checkedEpochNumber, epoch);
   }
 
   /** Returns whether no refresh has succeeded for {@link #MAX_AGE}. */

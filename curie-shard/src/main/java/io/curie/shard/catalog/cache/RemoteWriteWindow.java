@@ -5,6 +5,9 @@ import io.curie.control.api.EpochService;
 import io.curie.crdt.Actor;
 import io.curie.crdt.VersionVector;
 import io.curie.shard.rpc.EpochWatermark;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +28,10 @@ final class RemoteWriteWindow {
   /** The most epochs that a site starts in that time, for an origin whose time stands still. */
   private static final long MAX_UNREAD_EPOCH_COUNT = 100;
 
+  /** Exceeds the epochs that a site starts in {@link CatalogCache#MAX_AGE}. */
+  private static final int RECENT_EPOCH_COUNT = 32;
+
+  private final NavigableMap<Long, Epoch> recentEpochs = new TreeMap<>();
   private final EpochService epochs;
   private final EpochWatermark watermark;
 
@@ -50,7 +57,8 @@ final class RemoteWriteWindow {
   boolean isExceeded() {
     Epoch latest = epochs.getLatestEpoch();
     if (latest != null && latest.number() != comparedNumber) {
-      compareEpoch(latest);
+      comparedNumber = latest.number();
+      isExceeded = exceedsWindow(checkedEpoch, latest);
     }
     // An epoch that is known only by its number may have admitted any span.
     return isExceeded || watermark.getNumber() > Math.max(checkedNumber, comparedNumber);
@@ -117,11 +125,32 @@ final class RemoteWriteWindow {
     return false;
   }
 
-  private void compareEpoch(Epoch epoch) {
-    comparedNumber = epoch.number();
+  void recordEpoch(Epoch epoch) {
+    recentEpochs.put(epoch.number(), epoch);
+    if (recentEpochs.size() > RECENT_EPOCH_COUNT) {
+      recentEpochs.pollFirstEntry();
+    }
+  }
+
+  long getCheckedEpochNumber() {
+    return checkedEpoch == null ? 0 : checkedEpoch.number();
+  }
+
+  /**
+   * If this shard has missed the epoch {@code startNumber}, the window starts at an earlier one.
+   */
+  boolean isWithinWindow(long startNumber, Epoch epoch) {
+    if (startNumber >= epoch.number()) {
+      return true;
+    }
+    Map.Entry<Long, Epoch> start = recentEpochs.floorEntry(startNumber);
+    return !exceedsWindow(start == null ? null : start.getValue(), epoch);
+  }
+
+  private static boolean exceedsWindow(@Nullable Epoch checkedEpoch, Epoch epoch) {
     VersionVector vector = epoch.vector();
     VersionVector checked = checkedEpoch == null ? VersionVector.EMPTY : checkedEpoch.vector();
-    isExceeded = false;
+    boolean isExceeded = false;
     for (int index = 0; index < vector.size(); index++) {
       int actor = vector.getActor(index);
       if (actor != epoch.actor() && vector.getCounter(index) > checked.get(actor)) {
@@ -130,6 +159,7 @@ final class RemoteWriteWindow {
         isExceeded |= spanMillis <= 0 || spanMillis > WINDOW_MILLIS;
       }
     }
+    return isExceeded;
   }
 
   private static long getAsOfMillis(@Nullable Epoch epoch, int actor) {
