@@ -85,6 +85,14 @@ final class CsvReader implements RowReader {
   }
 
   @Override
+  public void requireSavedKeys() {
+    if (header.getKeyColumns().isEmpty()
+        && header.getReservedIndex(ColumnRules.GENERATED_KEY_NAME) < 0) {
+      throw new IllegalArgumentException(UNSAVED_KEY_ERROR);
+    }
+  }
+
+  @Override
   public Row.@Nullable Unparsed readRow(long afterLineNumber) throws IOException {
     while (true) {
       if (classifiedRows.isEmpty()) {

@@ -107,10 +107,16 @@ public final class Importer {
 
   private RowReader createReader(TextInput input, Consumer<String> remarks) throws IOException {
     var rules = new ColumnRules(options.columns());
-    return switch (options.format()) {
-      case CSV -> new CsvReader(input, rules, remarks);
-      case JSONL -> new JsonLinesReader(input, rules);
-    };
+    RowReader reader =
+        switch (options.format()) {
+          case CSV -> new CsvReader(input, rules, remarks);
+          case JSONL -> new JsonLinesReader(input, rules);
+        };
+    Path file = paths.input();
+    if (file != null && file.toString().endsWith(".rejected." + options.format().getExtension())) {
+      reader.requireSavedKeys();
+    }
+    return reader;
   }
 
   /** Returns the keys of several rows, and a few others. */

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads one object per line: an exported record, or a flat object with a key member. */
 final class JsonLinesReader implements RowReader {
-  private static final String ERROR_PREFIX = "{\"" + ERROR_NAME + "\":\"line ";
+  private static final String QUOTED_ERROR_NAME = "\"" + ERROR_NAME + "\"";
 
   private final TextInput input;
   private final ColumnRules rules;
@@ -28,14 +28,21 @@ final class JsonLinesReader implements RowReader {
   private long lineNumber;
   private long rowCount;
 
-  /** The error line before the next row, if the file holds rejected rows. */
-  private @Nullable String errorLine;
+  private boolean requiresSavedKeys;
+
+  /** The members of the error line before the next row; empty without one. */
+  private Map<String, Value> errorMembers = Map.of();
 
   JsonLinesReader(TextInput input, ColumnRules rules) {
     this.input = input;
     this.rules = rules;
     mapper = new MemberMapper(rules);
     usesBaseline = !rules.getRule(RowBaseline.NAME).isSkipped();
+  }
+
+  @Override
+  public void requireSavedKeys() {
+    requiresSavedKeys = true;
   }
 
   @Override
@@ -52,8 +59,11 @@ final class JsonLinesReader implements RowReader {
             "line 1 is not a whole JSON object; JSON Lines has one object per line. Convert an"
                 + " array with jq -c '.[]', and indented objects with jq -c .");
       }
-      if (isErrorLine(line)) {
-        errorLine = line;
+      Map<String, Value> members = parseErrorLine(line);
+      if (!members.isEmpty()) {
+        errorMembers = members;
+        requiresSavedKeys |=
+            members.containsKey(ColumnRules.GENERATED_KEY_NAME) || line.contains(UNSAVED_KEY_ERROR);
       } else if (!line.isBlank()) {
         String generatedKey = rules.getKeyNames().isEmpty() ? generateKey() : null;
         if (lineNumber > afterLineNumber) {
@@ -87,28 +97,41 @@ final class JsonLinesReader implements RowReader {
     return RecordJson.formatValue(Value.from(members)) + "\n" + row.source().getFirst() + "\n";
   }
 
-  /** Returns whether {@link #formatRejectedRow} has written {@code line} above a row. */
-  private static boolean isErrorLine(String line) {
+  /** Returns no members unless {@link #formatRejectedRow} has written {@code line} above a row. */
+  private Map<String, Value> parseErrorLine(String line) {
+    if (!line.contains(QUOTED_ERROR_NAME)) {
+      return Map.of();
+    }
     try {
-      return line.startsWith(ERROR_PREFIX)
-          && Set.of(ERROR_NAME, ColumnRules.GENERATED_KEY_NAME)
-              .containsAll(RecordJson.parseValue(line).asMap().keySet());
+      Map<String, Value> members = RecordJson.toMembers("the line", RecordJson.parseValue(line));
+      boolean hasSavedKey =
+          rules.getKeyNames().isEmpty() && members.containsKey(ColumnRules.GENERATED_KEY_NAME);
+      boolean isErrorLine =
+          Set.of(ERROR_NAME, ColumnRules.GENERATED_KEY_NAME).containsAll(members.keySet())
+              && (hasSavedKey
+                  || (members.get(ERROR_NAME) instanceof Value.StringValue error
+                      && error.value().startsWith("line ")));
+      return isErrorLine ? members : Map.of();
     } catch (CurieException _) {
-      return false; // It is rejected as a row.
+      return Map.of(); // It is rejected as a row.
     }
   }
 
-  private String generateKey() {
-    Value savedKey =
-        errorLine == null
-            ? null
-            : RecordJson.parseValue(errorLine).asMap().get(ColumnRules.GENERATED_KEY_NAME);
-    errorLine = null;
+  /** Returns null for a rejected row without a saved key. */
+  private @Nullable String generateKey() {
+    Value savedKey = errorMembers.get(ColumnRules.GENERATED_KEY_NAME);
+    errorMembers = Map.of();
     rowCount++;
-    return savedKey == null ? rules.generateKey(rowCount) : savedKey.asString();
+    if (savedKey != null) {
+      return savedKey.asString();
+    }
+    return requiresSavedKeys ? null : rules.generateKey(rowCount);
   }
 
   private KeyedContent parseRecord(Value object, @Nullable String generatedKey) {
+    if (generatedKey == null && rules.getKeyNames().isEmpty()) {
+      throw CurieException.invalidRequest(UNSAVED_KEY_ERROR);
+    }
     Map<String, Value> members = new HashMap<>(RecordJson.toMembers("the line", object));
     String key = generatedKey == null ? extractKey(members) : generatedKey;
     boolean isExport =

@@ -9,6 +9,14 @@ interface RowReader {
   /** The column or member that holds a rejected row's error, and that an import ignores. */
   String ERROR_NAME = "_error";
 
+  /** A rejected row's number differs from the original one, so it must not generate the key. */
+  String UNSAVED_KEY_ERROR =
+      "a rejected row has no saved _key, so --generate-keys could give it another row's key;"
+          + " restore its _key, or import only the row from a new file with a new prefix";
+
+  /** Declares that the input holds rejected rows. Call it before {@link #readRow}. */
+  void requireSavedKeys();
+
   /**
    * Returns the next row that is not blank and starts after {@code afterLineNumber}, or null at the
    * end of the file.
