@@ -2,13 +2,17 @@ package io.curie.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.client.Table;
 import io.curie.protocol.RecordContent;
+import io.curie.protocol.Update;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Imports of edited exports and of corrected rejected rows. */
 final class ReimportedFileTest extends TransferFixture {
@@ -53,5 +57,57 @@ final class ReimportedFileTest extends TransferFixture {
             .assertFailure(2, error);
       }
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the merge compares values, not writes",
+      withExceptions = AssertionError.class)
+  void removalKeepsAnElementThatWasAddedAgain() throws IOException {
+    Table table = createTable("readded");
+    Path file = exportCase("readded", "jsonl");
+    replaceInFile(file, ",\"fever\"", "");
+    table.get("k").orElseThrow().edit().remove("symptoms", "fever").save();
+    table.update("k", Update.builder().add("symptoms", "fever").build());
+
+    execute("import readded " + file);
+
+    assertThat(execute("get readded k").output()).contains("fever");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the merge compares values, not writes",
+      withExceptions = AssertionError.class)
+  void counterEditCountsOnceAroundADecrement() throws IOException {
+    Table table = createTable("decremented");
+    Path file = exportCase("decremented", "jsonl");
+    replaceInFile(file, "\"contacts\":2", "\"contacts\":3");
+    execute("import decremented " + file).assertSuccess();
+    table.update("k", Update.builder().increment("contacts", -1).build());
+
+    execute("import decremented " + file);
+
+    assertThat(execute("get decremented k").parseJson().at("/fields/contacts").asInt())
+        .isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "_base lacks the conflict around a selected member",
+      withExceptions = AssertionError.class)
+  void editOfASelectedMemberReplacesItsValueInAConflict() throws IOException {
+    Table table = createTable("selected");
+    table.update("k", Update.builder().set("name", "Ann").build());
+    var read = table.get("k").orElseThrow();
+    read.edit().set("address", Map.of("street", "Elm")).save();
+    read.edit().set("address", Map.of("city", "Bostn", "street", "Oak")).save();
+    Path file = directory.resolve("selected.csv");
+    execute("export selected " + file + " --fields address.city").assertSuccess();
+    replaceInFile(file, "Bostn", "Boston");
+
+    execute("import selected " + file).assertSuccess();
+
+    assertThat(execute("get selected k").output()).contains("Boston").doesNotContain("Bostn");
   }
 }
