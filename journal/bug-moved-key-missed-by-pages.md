@@ -32,5 +32,5 @@
   - [Overflowing records](bug-moved-overflowing-record.md) have limits of their own.
 - **Cost:** About 0.2 store writes for each change of a record's postings, none for a creation or a delete; up to about 24 MiB of disk per partition, plus 64 MiB after a catch-up; up to 16 MiB of heap per shard; about 4 bytes
   of cursor per partition. Merges read their blocks on the shard's thread. A page of an old query takes a snapshot, and seeks each key in up to about 20 segments.
-  After 12 moves of each of 20,000 keys, such a page of 1,000 keys took 3.8 s, against 1.4 s without blocks (one run each, on busy cores, without the optimizing compiler).
+  A [filter](bug-old-cursor-times-out.md) spares most of those seeks for keys that are not on the page.
 - **Test:** `MovedKeyTest` (`movesBeyondTheHistoryAreListedOnce` is expected to fail), `TermHistoryTest`, `QueryModelTest.keyThatMatchesThroughoutIsListedOnce`, `CurieClientTest.iteratorRepeatsQueryThatMayHaveMissedAKey`.

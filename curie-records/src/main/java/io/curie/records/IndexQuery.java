@@ -33,6 +33,7 @@ public final class IndexQuery {
   private final IndexReader reader;
   private final IntFunction<@Nullable TermHistory> histories;
   private final List<TermBaseline> baselines = new ArrayList<>();
+  private long maxFilterBytes = Long.MAX_VALUE;
 
   IndexQuery(
       IndexLayout layout,
@@ -60,6 +61,11 @@ public final class IndexQuery {
       store.requireLoaded(StoreTable.POSTING_BLOCKS, blockKeys);
     }
     reader.setView(tree.getView().withStore(store));
+  }
+
+  /** Keeps a page's {@link PlacementFilter}s to a third of {@code maxHeldBytes}. */
+  public void setMemoryLimit(long maxHeldBytes) {
+    maxFilterBytes = maxHeldBytes / 3;
   }
 
   /** Makes all further steps read the state of this moment, so that any thread can run them. */
@@ -133,7 +139,7 @@ public final class IndexQuery {
       reader.close();
       throw CurieException.invalidRequest("cursor has baselines of other partitions");
     }
-    var movedKeys = new MovedKeys(reader, order);
+    var movedKeys = new MovedKeys(reader, order, maxFilterBytes);
     for (int partition : reader.getPartitions().stream().toArray()) {
       TermHistory history = Objects.requireNonNull(histories.apply(partition));
       TermBaseline baseline =

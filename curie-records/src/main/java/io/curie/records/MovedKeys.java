@@ -33,12 +33,16 @@ import org.jspecify.annotations.Nullable;
 final class MovedKeys {
   private static final int MAX_PLACEMENT_BYTES = 2 << 20;
 
+  /** Most pages need no more, and so no {@link PlacementFilter}. */
+  private static final int MAX_UNFILTERED_MISS_COUNT = 16;
+
   /**
    * @param term the term under which a moved key is listed, or null if it is not listed
    * @param overflows whether the version with that term had an overflow posting in its place
    */
   record Placement(boolean isMoved, byte @Nullable [] term, boolean overflows) {
     static final Placement UNMOVED = new Placement(false, null, false);
+    static final Placement UNLISTED = new Placement(true, null, false);
 
     /** Returns the term under which the present or former {@code posting} lists its key, if any. */
     byte @Nullable [] findHitTerm(Posting posting) {
@@ -66,9 +70,16 @@ final class MovedKeys {
   /** Spares a record with many present or former terms one search for each of them. */
   private final Map<RecordKey, Placement> placements = new HashMap<>();
 
+  private final Map<Integer, PlacementFilter> filters = new HashMap<>();
+  private final long maxFilterBytes;
   private long placementBytes;
+  private long filterBytes;
 
-  MovedKeys(IndexReader reader, HitOrder order) {
+  /** The number of searches for postings that did not list their moved keys. */
+  private long missCount;
+
+  MovedKeys(IndexReader reader, HitOrder order, long maxFilterBytes) {
+    this.maxFilterBytes = maxFilterBytes;
     this.reader = reader;
     this.order = order;
     reverse = order == HitOrder.DESCENDING;
@@ -164,7 +175,7 @@ final class MovedKeys {
   }
 
   /**
-   * Returns where the key of {@code posting} is listed.
+   * Returns where the key of {@code posting} is listed. It may omit a term of another posting.
    *
    * @throws io.curie.protocol.CurieException if an ordered query needs unknown {@link
    *     OverflowValues}
@@ -178,18 +189,44 @@ final class MovedKeys {
       placements.clear();
       placementBytes = 0;
     }
-    return placements.computeIfAbsent(
-        reader.getLayout().decodeRecordKey(posting),
-        key -> {
-          Placement placement = new VersionSearch(posting, key, changed, budget).findPlacement();
-          placementBytes += IndexTask.ENTRY_OVERHEAD_BYTES + key.getSizeBytes();
-          placementBytes += placement.term() == null ? 0 : placement.term().length;
-          return placement;
-        });
+    RecordKey key = reader.getLayout().decodeRecordKey(posting);
+    Placement placement = placements.get(key);
+    if (placement != null) {
+      return placement;
+    }
+    PlacementFilter filter = filters.get(posting.getPartition());
+    if (filter != null
+        && (filter.excludesPosting(key, posting)
+            || (posting.isRemoval() && !matchesRecord(reader.readRecord(posting, budget))))) {
+      return Placement.UNLISTED;
+    }
+    placement = new VersionSearch(posting, key, changed, budget).findPlacement();
+    placements.put(key, placement);
+    placementBytes += IndexTask.ENTRY_OVERHEAD_BYTES + key.getSizeBytes();
+    placementBytes += placement.term() == null ? 0 : placement.term().length;
+    if (placement.isMoved() && placement.findHitTerm(posting) == null) {
+      extendFilter(posting.getPartition(), changed, budget);
+    }
+    return placement;
   }
 
   long getHeldBytes() {
-    return placementBytes;
+    return placementBytes + filterBytes;
+  }
+
+  /** Each miss pays for one step, so that scans take about as long as the misses at most. */
+  private void extendFilter(int partition, ChangedPartition changed, StepBudget budget) {
+    if (!changed.segments().isEmpty() && ++missCount > MAX_UNFILTERED_MISS_COUNT) {
+      PlacementFilter filter =
+          filters.computeIfAbsent(
+              partition,
+              _ -> new PlacementFilter(reader, reverse, changed.baseline(), changed.segments()));
+      filterBytes += filter.scanStep(maxFilterBytes - filterBytes, budget);
+    }
+  }
+
+  private boolean matchesRecord(CrdtRecord record) {
+    return !reader.getQuery().listValues(record, reader.includesConflicts()).isEmpty();
   }
 
   private void addRemovalRanges(ChangedPartition changed, TermRange keys) {
@@ -322,7 +359,7 @@ final class MovedKeys {
     /** Returns false if the record no longer matches. */
     boolean loadCurrentTerms() {
       CrdtRecord record = reader.readRecord(posting, budget);
-      if (reader.getQuery().listValues(record, reader.includesConflicts()).isEmpty()) {
+      if (!matchesRecord(record)) {
         return false;
       }
       var version = new Version(record, reader.getLayout().listPostings(storeKey, record));

@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A consecutive part of a partition's {@link TermHistory}, which is deleted as a whole. Each change
@@ -134,17 +135,30 @@ record TermSegment(int partition, long id, boolean isCatchUp, long sizeBytes, lo
     ByteWriter from = openChangeKey(indexFingerprint, storeKey);
     byte[] prefix = from.toByteArray();
     from.writeLong(isCatchUp ? 0 : afterPosition + 1);
-    Predicate<Row> onRow =
-        row -> {
-          long position =
-              isCatchUp
-                  ? lastPosition
-                  : new ByteReader(row.key(), prefix.length, Long.BYTES).readLong();
-          List<Posting> postings = decodePostings(row.value());
-          return visitor.test(new TermChange(indexFingerprint, storeKey, position, postings));
-        };
+    Predicate<Row> onRow = row -> visitor.test(decodeChange(row));
     return getRows()
         .visitRows(store, from.toByteArray(), getEnd(prefix), /* reverse= */ true, onRow);
+  }
+
+  /**
+   * Like {@link #visitChanges}, for all records, and each one's changes from the oldest.
+   *
+   * @param from a change of this segment, at whose record and position the visit starts, or null
+   */
+  boolean visitAllChanges(
+      StoreReader store,
+      long indexFingerprint,
+      @Nullable TermChange from,
+      Predicate<TermChange> visitor) {
+    byte[] prefix = openChangePrefix(indexFingerprint).toByteArray();
+    byte[] fromKey =
+        from == null
+            ? prefix
+            : openChangeKey(indexFingerprint, from.storeKey())
+                .writeLong(isCatchUp ? 0 : from.position())
+                .toByteArray();
+    Predicate<Row> onRow = row -> visitor.test(decodeChange(row));
+    return getRows().visitRows(store, fromKey, getEnd(prefix), /* reverse= */ false, onRow);
   }
 
   /** Visits the removed postings with keys in {@code range}, while {@code visitor} returns true. */
@@ -169,6 +183,15 @@ record TermSegment(int partition, long id, boolean isCatchUp, long sizeBytes, lo
   private TermSegment addSize(List<Row> rows) {
     long addedBytes = rows.stream().mapToLong(Row::getSizeBytes).sum();
     return new TermSegment(partition, id, isCatchUp, sizeBytes + addedBytes, lastPosition);
+  }
+
+  private TermChange decodeChange(Row row) {
+    var key = new ByteReader(row.key());
+    long indexFingerprint = key.readLong();
+    key.skip(1);
+    byte[] storeKey = key.readBytes();
+    long position = isCatchUp ? lastPosition : key.readLong();
+    return new TermChange(indexFingerprint, storeKey, position, decodePostings(row.value()));
   }
 
   private static List<Row> encodeRows(TermChange change, byte[] suffix) {
@@ -199,7 +222,11 @@ record TermSegment(int partition, long id, boolean isCatchUp, long sizeBytes, lo
   }
 
   private static ByteWriter openChangeKey(long indexFingerprint, byte[] storeKey) {
-    return new ByteWriter().writeLong(indexFingerprint).writeByte('k').writeBytes(storeKey);
+    return openChangePrefix(indexFingerprint).writeBytes(storeKey);
+  }
+
+  private static ByteWriter openChangePrefix(long indexFingerprint) {
+    return new ByteWriter().writeLong(indexFingerprint).writeByte('k');
   }
 
   private static byte[] getChangeKey(TermChange change, byte[] suffix) {

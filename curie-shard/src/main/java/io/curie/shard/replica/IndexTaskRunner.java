@@ -200,6 +200,7 @@ final class IndexTaskRunner {
       try {
         IndexQuery query =
             indexes.createQuery(selection.index(), selection.where(), selection.partitions());
+        query.setMemoryLimit(taskMemory.getLimits().maxResponseBytes());
         if (reader.getAbortCount() < MAX_ABORT_COUNT) {
           query.setReader(reader);
         } else {

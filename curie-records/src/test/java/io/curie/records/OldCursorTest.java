@@ -1,0 +1,144 @@
+package io.curie.records;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.RecordKey;
+import io.curie.protocol.Update;
+import io.curie.protocol.Where;
+import io.curie.storage.MemoryStorage;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Pages of a query whose keys have moved so often that their history is in several segments. */
+final class OldCursorTest {
+  private static final IndexDefinition INDEX = RecordWriter.defineIndex("updated");
+
+  private final RecordStore records =
+      new RecordStore(new MemoryStorage().openStore(Runnable::run), 16 << 20);
+  private final RecordWriter writer = new RecordWriter(1);
+  private final Random random = new Random(1);
+  private long position;
+
+  @BeforeEach
+  void openHistory() {
+    RecordWriter.buildIndexes(records, INDEX);
+    var bounds = new TermHistory.Bounds(16 << 20, 64 << 10);
+    var _ = records.getIndexes().openHistory(0, bounds, () -> position, () -> false);
+  }
+
+  @ParameterizedTest(name = "moveCount={0}")
+  @ValueSource(ints = {1, 4})
+  void lastPageDoesNotSearchForEachKeyThatPassedTheCursor(int moveCount) {
+    verifyLastPage(moveCount, /* maxHeldBytes= */ 1 << 20);
+  }
+
+  @Test
+  @ExpectedToFail("each moved key that does not fit in the filter needs a search")
+  void lastPageNeedsFewStepsBeyondTheCapacityOfItsFilter() {
+    verifyLastPage(/* moveCount= */ 1, /* maxHeldBytes= */ 64 << 10);
+  }
+
+  private void verifyLastPage(int moveCount, long maxHeldBytes) {
+    int keyCount = 10_000;
+    for (int number = 0; number < keyCount; number++) {
+      writeValue(number, number);
+    }
+    List<IndexHit> hits =
+        RecordWriter.readPage(
+            createQuery(Where.ALL.andRange("updated", keyCount - 50, null)),
+            HitOrder.ASCENDING,
+            null,
+            100);
+    List<TermBaseline> baselines = List.of(new TermBaseline(position, 0));
+    for (int number = 0; number < moveCount * keyCount; number++) {
+      writeValue(number % keyCount, keyCount + number);
+    }
+
+    IndexQuery query = createQuery(Where.ALL);
+    query.setMemoryLimit(maxHeldBytes);
+    try (IndexPage page = query.startPage(HitOrder.ASCENDING, hits.getFirst(), 100, baselines)) {
+      int stepCount = 1;
+      while (!page.step()) {
+        stepCount++;
+      }
+
+      assertThat(listKeys(page.getHits())).isEqualTo(listKeys(hits.subList(1, 50)));
+      // A step has the budget for 128 seeks or reads, and a search needs several.
+      assertThat(stepCount).isLessThan(keyCount / 128);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void keysAreListedUnderTheirOldestMatchingVersion(HitOrder order) {
+    Where where = Where.ALL.andRange("updated", 300, null);
+    Map<RecordKey, List<CrdtRecord>> versions = new HashMap<>();
+    for (int number = 0; number < 1000; number++) {
+      versions.put(createKey(number), new ArrayList<>(List.of(writeValue(number, drawValue()))));
+    }
+    List<TermBaseline> baselines = List.of(new TermBaseline(position + 2000, 0));
+    for (int count = 0; count < 6000; count++) {
+      int number = random.nextInt(1000);
+      if (count < 2000) {
+        versions.get(createKey(number)).clear();
+      }
+      versions.get(createKey(number)).add(writeValue(number, drawValue()));
+    }
+    var query = createQuery(where).getTermQuery();
+    List<IndexHit> expected = new ArrayList<>();
+    versions.values().removeIf(list -> !query.matches(list.getLast()));
+    versions.forEach(
+        (key, list) ->
+            list.stream()
+                .map(record -> query.findFirstTerm(record, order == HitOrder.DESCENDING))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .ifPresent(term -> expected.add(new IndexHit(term, 0, key))));
+    expected.sort(order);
+
+    List<IndexHit> hits = new ArrayList<>();
+    IndexHit end = null;
+    do {
+      IndexPage page =
+          RecordWriter.runTask(createQuery(where).startPage(order, end, 50, baselines));
+      hits.addAll(page.getHits());
+      end = page.getEnd();
+    } while (end != null);
+
+    assertThat(listKeys(hits)).isEqualTo(listKeys(expected));
+  }
+
+  private Object drawValue() {
+    return random.nextBoolean() ? random.nextInt(1000) : random.ints(3, 0, 1000).boxed().toList();
+  }
+
+  private CrdtRecord writeValue(int keyNumber, Object value) {
+    CrdtRecord record =
+        writer.write(records, createKey(keyNumber), Update.builder().set("updated", value));
+    position++;
+    return record;
+  }
+
+  private IndexQuery createQuery(Where where) {
+    return records.getIndexes().createQuery(INDEX, where, writer.getAllPartitions());
+  }
+
+  private static RecordKey createKey(int number) {
+    return RecordKey.of(RecordWriter.TABLE, "case-" + number);
+  }
+
+  private static List<RecordKey> listKeys(List<IndexHit> hits) {
+    return hits.stream().map(IndexHit::key).toList();
+  }
+}
