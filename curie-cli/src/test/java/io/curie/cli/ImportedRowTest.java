@@ -603,6 +603,8 @@ final class ImportedRowTest extends TransferFixture {
           execute("import twice " + each + " --site " + site).assertSuccess();
         }
       }
+      // Both sites already display equal values, so only this record makes verify await the merge.
+      execute("update twice marker --increment n=1 --site 1").assertSuccess();
     } finally {
       execute("dev heal").assertSuccess();
     }
@@ -623,6 +625,8 @@ final class ImportedRowTest extends TransferFixture {
       for (int site = 0; site < 2; site++) {
         execute("import split " + file + " --site " + site).assertSuccess();
       }
+      // Both sites already display equal values, so only this record makes verify await the merge.
+      execute("update split marker --increment n=1 --site 1").assertSuccess();
     } finally {
       execute("dev heal").assertSuccess();
     }

@@ -127,6 +127,20 @@ final class UneditedValuesTest extends TransferFixture {
   }
 
   @Test
+  void editedSetRevivesNoRespelledElement() throws IOException {
+    Table table = createTable("doses");
+    table.update("k", Update.builder().add("doses", 1, 2).build());
+    Path file = directory.resolve("doses.jsonl");
+    execute("export doses " + file).assertSuccess();
+    replaceInFile(file, "\\[1,2]", "[1.0,2.0,3]");
+    table.get("k").orElseThrow().edit().remove("doses", 1).save();
+
+    execute("import doses " + file).assertSuccess();
+
+    assertThat(execute("get doses k").parseJson().at("/fields/doses")).hasToString("[2,3]");
+  }
+
+  @Test
   void conflictIsCompletedAfterTwoInterruptions() throws IOException {
     createTable("resumed");
     Path file =

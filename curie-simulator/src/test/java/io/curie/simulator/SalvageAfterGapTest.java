@@ -34,6 +34,7 @@ final class SalvageAfterGapTest {
       sites.update(0, key, Update.builder().increment("count", 1));
     }
     sites.update(0, "damaged", Update.builder().set("status", "open"));
+    deleteOnlyLostEntry();
     sites.update(0, "counted", Update.builder().increment("count", 20));
     sites.delete(0, "deleted");
     sites.update(1, "edited", Update.builder().set("status", "open").set("name", "A"));
@@ -105,6 +106,8 @@ final class SalvageAfterGapTest {
                 Map.of(
                     "counted",
                     Map.of("count", 21),
+                    "damaged",
+                    Map.of("lab", "positive"),
                     "deleted",
                     "absent",
                     "filler",
@@ -154,5 +157,13 @@ final class SalvageAfterGapTest {
                 new Request.DeleteRecord(
                     TABLE, "spared", read.record().context(), Requirement.NONE, false, null)))
         .isInstanceOf(Response.Written.class);
+  }
+
+  /** Deletes with a context that observes only the entry that the log loses. */
+  private void deleteOnlyLostEntry() {
+    var lostRead = (Response.Found) sites.call(0, new Request.Get(TABLE, "damaged", null));
+    sites.update(0, "damaged", Update.builder().set("lab", "positive"));
+    var delete = new Request.DeleteRecord(TABLE, "damaged", lostRead.record().context(), null);
+    assertThat(sites.call(0, delete)).isInstanceOf(Response.Written.class);
   }
 }

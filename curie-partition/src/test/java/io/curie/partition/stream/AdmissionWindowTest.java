@@ -72,6 +72,7 @@ final class AdmissionWindowTest implements Clock {
       scheduler.runTasks();
       assertThat(nowNanos).isLessThan(10 * EPOCH_NANOS);
     }
+    assertThat(work.getWorkNanos(WorkClass.REPLAY)).isGreaterThan(4096 * 40_000L);
   }
 
   @Test
