@@ -415,6 +415,24 @@ test("a choice on an outdated page discards nothing", async () => {
   assert.equal((await readRecord("case-5")).conflicts.lab?.length, 2);
 });
 
+test("a choice of an object discards no later edit of another object", async () => {
+  const { context } = await readRecord("case-4");
+  for (const address of [{ city: "Aston", phone: "old" }, { city: "Boston" }]) {
+    await updateRecord(0, "case-4", JSON.stringify({ set: { address }, context }));
+  }
+  await clickButton("case-4");
+  await waitForText("Conflict in address");
+  const shown = await readRecord("case-4");
+  const edit = { set: { "address.phone": "new" }, context: shown.context };
+  await updateRecord(0, "case-4", JSON.stringify(edit));
+  const button = page.getByRole("row", { name: /Aston/ }).getByRole("button", { name: /^Keep/ });
+  await button.click();
+  await page.getByText(/"new"/).first().waitFor();
+  assert.equal((await readRecord("case-4")).conflicts.address?.length, 2);
+  await button.click();
+  await page.getByText("Conflict in address", { exact: true }).waitFor({ state: "detached" });
+});
+
 test("a delete on an outdated page removes nothing", async () => {
   const { context } = await readRecord("case-6");
   await cluster.send(0, "DELETE", `${TABLE}/records/case-6?overwrite=true`);

@@ -174,14 +174,9 @@ export class RecordView {
     if (!current || listValueIds(current, path).join() !== ids.join()) {
       throw new Error(CHANGED_MESSAGE);
     }
-    // A value keeps its id when it is edited. Objects share their edits, so a kept one has them too.
-    const keepsObject = isObject(record.conflicts[path].find(({ id }) => id === keptId)?.value);
+    // A value keeps its id when it is edited.
     const listOthers = (/** @type {CurieRecord} */ { conflicts }) =>
-      JSON.stringify(
-        conflicts[path].filter(
-          ({ id, value }) => id !== keptId && !(keepsObject && isObject(value)),
-        ),
-      );
+      JSON.stringify(conflicts[path].filter(({ id }) => id !== keptId));
     if (listOthers(current) !== listOthers(record)) {
       throw new Error(CHANGED_MESSAGE);
     }
@@ -210,14 +205,6 @@ export class RecordView {
     }
     await this.#onWritten();
   }
-}
-
-/**
- * An exact number is an object without a prototype.
- * @param {unknown} value
- */
-function isObject(value) {
-  return value instanceof Object && !Array.isArray(value);
 }
 
 /**
