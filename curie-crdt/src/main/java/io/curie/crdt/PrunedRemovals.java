@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 
 /**
  * Recreates, in a salvaged record, the floors and tombstones that one side pruned because it had
@@ -23,17 +22,19 @@ public record PrunedRemovals(RecordDiff diff, CrdtRecord existing, Dot dot) {
    * @param salvagedSequences the causal context of {@code diff}
    * @param isFromRetiredSite whether the cluster lacks a dot, and has not waited for it
    * @param isClosedInSalvage whether the salvaged site has not waited for an actor
+   * @param hasClosedActors whether there is such an actor, even one without a salvaged write
    */
   public RecordDiff restoreEntries(
       Map<Long, PrunedFloor> salvagedFloors,
       VersionVector salvagedSequences,
       Predicate<Dot> isFromRetiredSite,
-      IntPredicate isClosedInSalvage) {
+      IntPredicate isClosedInSalvage,
+      boolean hasClosedActors) {
     List<Entry> added = listFloors(salvagedFloors, salvagedSequences);
     // The keep may have seen the other side's last delete, but only a mark is safe if it has not.
     if (existing.isPresent()
         ? mayLackTombstone(diff.getNewEntries())
-            && mayHaveUnseenKeep(salvagedSequences, isClosedInSalvage)
+            && mayHaveUnseenKeep(salvagedSequences, isClosedInSalvage, hasClosedActors)
         : mayLackTombstone(existing.listStoredEntries())
             && containsConfirmation(diff.getNewEntries(), isFromRetiredSite)) {
       added.add(Existence.createTombstone(new Stamp(dot, 0), /* remaining= */ null));
@@ -97,7 +98,7 @@ public record PrunedRemovals(RecordDiff diff, CrdtRecord existing, Dot dot) {
    * have.
    */
   private boolean mayHaveUnseenKeep(
-      VersionVector salvagedSequences, IntPredicate isClosedInSalvage) {
+      VersionVector salvagedSequences, IntPredicate isClosedInSalvage, boolean hasClosedActors) {
     if (!Existence.needsTombstones(existing.openReader())) {
       return false;
     }
@@ -105,9 +106,7 @@ public record PrunedRemovals(RecordDiff diff, CrdtRecord existing, Dot dot) {
     if (entries.stream()
         .anyMatch(entry -> !entry.isFloor() && entry.getDot().isCoveredBy(salvagedSequences))) {
       // The salvaged site has removed that entry, and a keep may still arrive.
-      return IntStream.range(0, salvagedSequences.size())
-          .map(salvagedSequences::getActor)
-          .anyMatch(isClosedInSalvage);
+      return hasClosedActors;
     }
     return containsConfirmation(entries, keep -> isClosedInSalvage.test(keep.actor()));
   }

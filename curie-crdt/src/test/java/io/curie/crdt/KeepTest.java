@@ -354,7 +354,7 @@ final class KeepTest {
     RecordDiff diff =
         new PrunedRemovals(RecordDiff.EMPTY, target.record, delete)
             .restoreEntries(
-                Map.of(), salvaged.sequences, _ -> false, actor -> actor != salvaged.actor);
+                Map.of(), salvaged.sequences, _ -> false, actor -> actor != salvaged.actor, true);
     target.record = target.record.join(target.sequences, diff, salvaged.sequences);
     target.join(site);
 
@@ -375,7 +375,7 @@ final class KeepTest {
 
     RecordDiff diff =
         new PrunedRemovals(salvaged.record.diff(VersionVector.EMPTY), site.record, keep)
-            .restoreEntries(Map.of(), salvaged.sequences, keep::equals, _ -> false);
+            .restoreEntries(Map.of(), salvaged.sequences, keep::equals, _ -> false, false);
     site.record = site.record.join(site.sequences, diff, salvaged.sequences);
 
     assertThat(site.read().deletedConcurrently()).isFalse();

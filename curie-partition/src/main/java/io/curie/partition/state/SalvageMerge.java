@@ -169,7 +169,8 @@ public record SalvageMerge(
                   salvagedFloors,
                   salvagedSequences,
                   this::isNewDotOfClosedActor,
-                  this::isClosedInSalvage);
+                  this::isClosedInSalvage,
+                  !salvagedClosedActors.isEmpty());
     }
     if (replacedSuffix != null) {
       diff = replacedSuffix.revert(diff, existing);
