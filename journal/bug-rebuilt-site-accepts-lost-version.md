@@ -5,7 +5,7 @@
 - **Cause:** a catch-up does not bring the [archived terms](bug-version-hides-lost-write.md), and an unknown term counted as a match.
 - **Fix:** an unknown term is a mismatch if 64 known ones follow it.
 - **Cost:** a rebuilt or added site also refuses valid versions of that age; read the record again.
-- **Test:** `LostVersionTest.rebuiltSiteRefusesAVersionOfADroppedTerm`; expected to fail: `restoredSiteRefusesAVersionFromBeforeItsBackup`
+- **Test:** `LostVersionTest.rebuiltSiteRefusesAVersionOfADroppedTerm`, `restoredSiteRefusesAVersionFromBeforeItsBackup`
 
-**Open:** a backup holds no terms, so a restored site has the same bug. Refusing every unknown term would refuse other sites' current versions too, because those name the last epochs of ended incarnations.
-Saving the terms in the manifest should fix it, and was not tried.
+A restored site had the same bug, because a backup held no terms. The manifest now has them, and a restore admits them as a catch-up does. The cost: a cut-off site that is restored from a lost branch of a rollback now becomes `diverged` even if that branch had no write.
+A backup of 0.1.0 has none, and neither have the versions of that release. Refusing every unknown term would refuse other sites' current versions too, because those name the last epochs of ended incarnations.

@@ -37,7 +37,8 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
   private static final Value NO_SOURCE_NODE = Value.of(-1);
 
   /** A backup or a salvage. */
-  record Image(String vector, List<Integer> closedActors, List<PartitionImage> partitions) {
+  record Image(
+      String vector, List<Integer> closedActors, Value terms, List<PartitionImage> partitions) {
     PartitionMetadata toMetadata(int partition) {
       PartitionImage image = partitions.get(partition);
       var copy =
@@ -92,7 +93,13 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
   void restore(int site, Image backup) {
     restore(
         site,
-        Map.of("vector", backup.vector(), "closed_actors", backup.closedActors()),
+        Map.of(
+            "vector",
+            backup.vector(),
+            "closed_actors",
+            backup.closedActors(),
+            "terms",
+            backup.terms()),
         backup::toChunks);
   }
 
@@ -321,6 +328,10 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
         source.getOrDefault("closed_actors", Value.from(List.of())).asList().stream()
             .map(actor -> (int) actor.asLong())
             .toList();
-    return new Image(getMember(source, "vector").asString(), closedActors, partitions);
+    return new Image(
+        getMember(source, "vector").asString(),
+        closedActors,
+        source.getOrDefault("terms", Value.NULL),
+        partitions);
   }
 }

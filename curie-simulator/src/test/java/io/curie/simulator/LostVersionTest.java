@@ -9,7 +9,6 @@ import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rebuilt site gets a version that saw a write which another site's rollback has lost. */
 final class LostVersionTest {
@@ -34,20 +33,33 @@ final class LostVersionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a backup holds no coordinator terms",
-      withExceptions = AssertionError.class)
   void restoredSiteRefusesAVersionFromBeforeItsBackup() {
     byte[] version = createLostVersion();
+
+    restoreCutOffSite();
+
+    verifyVersionIsRefused(version);
+  }
+
+  @Test
+  void restoredSiteAcceptsAVersionOfItsBackup() {
+    sites.update(0, key, Update.builder().set("status", "open"));
+    sites.awaitQuiescence();
+    var found = (Response.Found) sites.call(0, new Request.Get(TABLE, key, null));
+    sites.runSeconds(3);
+
+    restoreCutOffSite();
+
+    assertThat(readAfter(1, key, found.record().version())).isInstanceOf(Response.Found.class);
+  }
+
+  private void restoreCutOffSite() {
     var backups = new Backups(cluster, new AdminCalls(cluster));
     Backups.Image backup = backups.createBackup(1);
     sites.isolate(1);
-
     cluster.wipeSite(1);
     cluster.getNodes(1).forEach(SimulatedNode::start);
     backups.restore(1, backup);
-
-    verifyVersionIsRefused(version);
   }
 
   private byte[] createLostVersion() {

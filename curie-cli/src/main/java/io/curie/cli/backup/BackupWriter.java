@@ -221,7 +221,8 @@ public record BackupWriter(ApiClient site, BackupDirectory directory, Consumer<S
         salvage == null ? source.path("actor").asInt() : null,
         salvage == null
             ? source.path("closed_actors").valueStream().map(JsonNode::asInt).toList()
-            : null);
+            : null,
+        salvage == null ? source.path("terms").textValue() : null);
   }
 
   /** Writes each partition for which {@code requests} has the request of its first page. */

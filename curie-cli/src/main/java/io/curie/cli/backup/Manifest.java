@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  *     they must be renamed before they are joined with a site's
  * @param actor the incarnation that was backed up; null in a salvage, and before format version 3
  * @param closedActors the incarnations that the site had retired; null like {@code actor}
+ * @param terms the coordinator terms of the epochs, which identify their branch; null like {@code
+ *     actor}
  * @param files one per partition, except those that a salvage could not read
  */
 public record Manifest(
@@ -28,7 +30,8 @@ public record Manifest(
     int partitionCount,
     List<PartitionFile> files,
     @Nullable Integer actor,
-    @Nullable List<Integer> closedActors) {
+    @Nullable List<Integer> closedActors,
+    @Nullable String terms) {
   /** Version 1 has the same fields, but its readers would misread the records. */
   static final int FORMAT_VERSION = 3;
 
@@ -85,7 +88,8 @@ public record Manifest(
         partitionCount,
         files,
         actor,
-        closedActors);
+        closedActors,
+        terms);
   }
 
   /** Returns this backup as a salvage of {@code siteActor}, all of whose writes are committed. */
@@ -101,7 +105,8 @@ public record Manifest(
         partitionCount,
         files,
         actor,
-        closedActors);
+        closedActors,
+        terms);
   }
 
   List<Integer> listClosedActors() {

@@ -18,6 +18,7 @@ import io.curie.support.Parallel;
 import io.curie.support.Polling;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
@@ -122,14 +123,13 @@ public record SiteRestore(ApiClient site, BackupDirectory directory) {
     var comparison = BackupComparison.read(site, directory, manifest);
     comparison.checkMergeable();
     checkOtherSites(manifest, comparison, otherSites, warnings);
-    Map<String, ?> arguments =
-        Map.of(
-            "cluster",
-            manifest.cluster(),
-            "vector",
-            manifest.vector(),
-            "closed_actors",
-            manifest.listClosedActors());
+    Map<String, Object> arguments = new HashMap<>();
+    arguments.put("cluster", manifest.cluster());
+    arguments.put("vector", manifest.vector());
+    arguments.put("closed_actors", manifest.listClosedActors());
+    if (manifest.terms() != null) {
+      arguments.put("terms", manifest.terms());
+    }
     boolean hasChanged =
         restore(
             arguments,

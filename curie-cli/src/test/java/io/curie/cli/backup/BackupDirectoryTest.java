@@ -61,7 +61,18 @@ final class BackupDirectoryTest {
     Files.createDirectory(root.resolve(id));
     directory.writeManifest(
         new Manifest(
-            Manifest.FORMAT_VERSION, id, parent, "east", "", "", null, 0, List.of(), null, null));
+            Manifest.FORMAT_VERSION,
+            id,
+            parent,
+            "east",
+            "",
+            "",
+            null,
+            0,
+            List.of(),
+            null,
+            null,
+            null));
     return id;
   }
 }

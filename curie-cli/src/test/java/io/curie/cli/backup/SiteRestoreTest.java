@@ -111,6 +111,7 @@ final class SiteRestoreTest {
                 0,
                 List.of(),
                 null,
+                null,
                 null),
             new BackupComparison(site, Map.of()),
             Map.of("west", connect(urls)),

@@ -29,8 +29,9 @@ final class BackupOperations {
   private static final long CLIENT_TIMEOUT_NANOS = Duration.ofSeconds(60).toNanos();
   private static final long MAX_ID = 1L << 62;
 
-  /** The epochs of a backup, and the actors that its site had closed at them. */
-  private record RestoreSource(VersionVector vector, List<Integer> closedActors) {}
+  /** The epochs of a backup, the actors that its site had closed at them, and their terms. */
+  private record RestoreSource(
+      VersionVector vector, List<Integer> closedActors, TermHistory terms) {}
 
   private final Environment environment;
   private final ControlState state;
@@ -138,6 +139,11 @@ final class BackupOperations {
         .toList();
   }
 
+  /** Returns the terms of the backup whose restore is being admitted. */
+  TermHistory getBackupTerms() {
+    return Objects.requireNonNull(restoreSource).terms;
+  }
+
   boolean isRestoreAbandoned() {
     return getNowNanos() - restoreUseNanos > CLIENT_TIMEOUT_NANOS;
   }
@@ -175,6 +181,8 @@ final class BackupOperations {
         state.getEpoch().closedActors().stream()
             .filter(actor -> pin.vector().get(actor) == state.getEpoch().vector().get(actor))
             .toList(),
+        "terms",
+        AdminArguments.encode(writer -> TermHistoryCodec.encode(state.getTerms(), writer)),
         "partition_count",
         cluster.partitionCount());
   }
@@ -234,6 +242,10 @@ final class BackupOperations {
 
     List<Integer> closedActors =
         arguments.contains("closed_actors") ? arguments.getIds("closed_actors") : List.of();
+    TermHistory terms =
+        arguments.contains("terms")
+            ? arguments.decode("terms", TermHistoryCodec::decode)
+            : TermHistory.EMPTY;
     retirements.checkClosedActors(closedActors, vector);
     if (base != null && !base.covers(Actor.selectSalvageActors(epoch.vector()))) {
       throw createConflict("another rejoin has just ended; repeat this one");
@@ -246,7 +258,7 @@ final class BackupOperations {
         return describeWait();
       }
       restoreUseNanos = getNowNanos();
-      restoreSource = new RestoreSource(vector, closedActors);
+      restoreSource = new RestoreSource(vector, closedActors, terms);
       List<String> pendingSites = base == null ? List.of() : listPendingSites(restore, retirements);
       return pendingSites.isEmpty()
           ? Map.of("state", "transferring", "id", restore.id())

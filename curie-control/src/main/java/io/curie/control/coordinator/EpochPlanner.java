@@ -163,7 +163,11 @@ final class EpochPlanner {
           catchUp.isRestore()
               ? backups.listClosedByBackup(catchUp)
               : retirements.listClosedBySource(catchUp);
-      terms = terms.append(catchUp, catchUpPlanner.getSourceTerms(), actor);
+      terms =
+          terms.append(
+              catchUp,
+              catchUp.isRestore() ? backups.getBackupTerms() : catchUpPlanner.getSourceTerms(),
+              actor);
       // A catch-up brings no summaries, so those before it would precede a gap.
       for (int index = 0; index < vector.size(); index++) {
         int origin = vector.getActor(index);
