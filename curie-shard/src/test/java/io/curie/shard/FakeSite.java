@@ -121,7 +121,7 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
             ACTOR,
             1,
             true,
-            false,
+            SiteLayout.SyncState.SYNCED,
             false,
             List.of(nodes, nodes),
             List.of(),

@@ -6,10 +6,10 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A keep must not hide a delete that a restore, a retirement or a rejoin kept from it. */
 final class RecoveredKeepTest extends RejoinTestBase {
@@ -81,26 +81,53 @@ final class RecoveredKeepTest extends RejoinTestBase {
     assertThat(sites.awaitQuiescence().get("case").deletedConcurrently()).isFalse();
   }
 
-  @Test
-  @ExpectedToFail("a site that a restored site has filled accepts a keep")
-  void siteFilledByARestoredSiteRefusesAKeep() {
-    markRecord();
-    Backups.Image backup = backups.createBackup(1);
-    sites.delete(0, "case");
+  @ParameterizedTest(name = "restoredSite={0}")
+  @ValueSource(ints = {1, 2})
+  void restoreAfterSiteOpenRefusesAKeepUntilTheHeal(int restoredSite) {
+    Backups.Image backup = wipeSitesAfterADelete();
+    backups.admin().call(1, "site.open", Map.of());
+    sites.runSeconds(10);
+    backups.restore(restoredSite, backup);
     sites.runSeconds(20);
+
+    assertKeepIsRefused();
+    sites.update(2, "case", createKeep().keep(false));
+    sites.heal();
+    assertThat(sites.awaitQuiescence().get("case").deletedConcurrently()).as("the mark").isTrue();
+    keepRecord();
+  }
+
+  @Test
+  void siteOpenWithoutARestoreRefusesNoKeep() {
+    wipeSitesAfterADelete();
+    backups.admin().call(2, "site.open", Map.of());
+    sites.runSeconds(10);
+    sites.call(2, new Request.PutTable(ScriptedCluster.TABLE, false));
+    increment(2, "case", 1);
+
+    keepRecord();
+  }
+
+  @Test
+  void siteFilledByASyncedSiteAcceptsAKeepWhileAnotherIsCutOff() {
+    markRecord();
     sites.isolate(0);
-    for (int site : List.of(1, 2)) {
-      cluster.wipeSite(site);
-      cluster.getNodes(site).forEach(SimulatedNode::start);
-    }
-    backups.restore(1, backup);
+    cluster.wipeSite(2);
+    cluster.getNodes(2).forEach(SimulatedNode::start);
+    sites.runSeconds(20);
+
+    keepRecord();
+  }
+
+  @Test
+  void siteFilledByARestoredSiteRefusesAKeep() {
+    backups.restore(1, wipeSitesAfterADelete());
     sites.runSeconds(20);
 
     assertKeepIsRefused();
   }
 
   @Test
-  @ExpectedToFail("a keep hides the delete of a salvage whose site had retired the keeping one")
   void firstWriteOfARetiredSiteDoesNotHideASalvagedDelete() {
     sites.update(0, "case", Update.builder().set("status", "open"));
     var read = (Response.Found) sites.call(0, new Request.Get(ScriptedCluster.TABLE, "case", null));
@@ -134,6 +161,20 @@ final class RecoveredKeepTest extends RejoinTestBase {
     salvageAndRejoin(0);
 
     assertThat(sites.awaitQuiescence().get("case").deletedConcurrently()).as("the mark").isTrue();
+  }
+
+  /** Wipes sites 1 and 2 while site 0 is cut off, and returns a backup from before the delete. */
+  private Backups.Image wipeSitesAfterADelete() {
+    markRecord();
+    Backups.Image backup = backups.createBackup(1);
+    sites.delete(0, "case");
+    sites.runSeconds(20);
+    sites.isolate(0);
+    for (int site : List.of(1, 2)) {
+      cluster.wipeSite(site);
+      cluster.getNodes(site).forEach(SimulatedNode::start);
+    }
+    return backup;
   }
 
   private void assertKeepIsRefused() {

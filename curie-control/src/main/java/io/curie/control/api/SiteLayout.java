@@ -16,8 +16,6 @@ import org.jspecify.annotations.Nullable;
  * @param actor the site's incarnation
  * @param version rises with each change within the incarnation
  * @param isOpen whether the incarnation has had its first sync, and so serves clients
- * @param mayLackDeletes whether a backup opened the site, and it has not caught up with all others
- *     since. They may have pruned the tombstones of deletes that the backup lacks.
  * @param isRolledBack whether the incarnation knows that it was rolled back or retired
  * @param siteNodes per site index, its nodes; those of other sites are the last that they reported
  * @param retiredSites the sites for which nothing is retained, until a new incarnation is heard
@@ -32,7 +30,7 @@ public record SiteLayout(
     int actor,
     long version,
     boolean isOpen,
-    boolean mayLackDeletes,
+    SyncState syncState,
     boolean isRolledBack,
     List<List<Node>> siteNodes,
     List<Integer> retiredSites,
@@ -45,6 +43,19 @@ public record SiteLayout(
   private static final int OPEN_FLAG = 1;
   private static final int ROLLED_BACK_FLAG = 2;
   private static final int MAY_LACK_DELETES_FLAG = 4;
+  private static final int UNSYNCED_FLAG = 8;
+
+  /**
+   * The origin of a site's records. A first sync inherits its source's state, and catching up with
+   * every site that is not retired leads to {@link #SYNCED}.
+   */
+  public enum SyncState {
+    SYNCED,
+    /** The site awaits its first sync, or an operator has opened it without one. */
+    UNSYNCED,
+    /** The site may have got a backup's records while it was {@link #UNSYNCED}. */
+    RESTORED
+  }
 
   /**
    * A membership change that the group's leader carries out.
@@ -67,6 +78,11 @@ public record SiteLayout(
   /** Returns the nodes of the local site. */
   public List<Node> nodes() {
     return siteNodes.get(Actor.getSite(actor));
+  }
+
+  /** Returns whether other sites may have pruned the tombstone of a record that this one holds. */
+  public boolean mayLackDeletes() {
+    return syncState == SyncState.RESTORED;
   }
 
   public boolean isRetired(int site) {
@@ -104,7 +120,8 @@ public record SiteLayout(
     writer.writeInt(actor).writeVarLong(version);
     writer.writeByte(
         (isOpen ? OPEN_FLAG : 0)
-            | (mayLackDeletes ? MAY_LACK_DELETES_FLAG : 0)
+            | (mayLackDeletes() ? MAY_LACK_DELETES_FLAG : 0)
+            | (syncState == SyncState.UNSYNCED ? UNSYNCED_FLAG : 0)
             | (isRolledBack ? ROLLED_BACK_FLAG : 0));
     writer.writeList(siteNodes, ControlCodecs::writeNodes);
     ControlCodecs.writeIds(retiredSites, writer);
@@ -117,6 +134,13 @@ public record SiteLayout(
     SiteLayoutRegisterConfigCodec.encode(register, writer);
   }
 
+  private static SyncState decodeSyncState(int flags) {
+    if ((flags & MAY_LACK_DELETES_FLAG) != 0) {
+      return SyncState.RESTORED;
+    }
+    return (flags & UNSYNCED_FLAG) != 0 ? SyncState.UNSYNCED : SyncState.SYNCED;
+  }
+
   public static SiteLayout decode(ByteReader reader) {
     int actor = reader.readInt();
     long version = reader.readVarLong();
@@ -125,7 +149,7 @@ public record SiteLayout(
         actor,
         version,
         (flags & OPEN_FLAG) != 0,
-        (flags & MAY_LACK_DELETES_FLAG) != 0,
+        decodeSyncState(flags),
         (flags & ROLLED_BACK_FLAG) != 0,
         reader.readList(ControlCodecs::readNodes),
         ControlCodecs.readIds(reader),

@@ -314,19 +314,21 @@ public final class Coordinator {
       return;
     }
     SiteLayout layout = layoutManager.getProposedLayout();
-    boolean mayLackDeletes = firstSync.checkMayLackDeletes(published, layout);
-    if (!layout.isOpen()
-        && firstSync.checkReadiness(published, nodes.getIndexedEpoch(state.getLayout()))) {
+    boolean isOpening =
+        !layout.isOpen()
+            && firstSync.checkReadiness(published, nodes.getIndexedEpoch(state.getLayout()));
+    SiteLayout.SyncState syncState = firstSync.planSyncState(published, layout, isOpening);
+    if (isOpening) {
       layoutManager.commitEdit(
           editor -> {
             editor.openSite();
-            editor.setMayLackDeletes(mayLackDeletes);
+            editor.setSyncState(syncState);
           },
           term.createListener(this::announceOpening));
-    } else if (layout.mayLackDeletes() && !mayLackDeletes) {
+    } else if (syncState != layout.syncState()) {
       layoutManager.commitEdit(
-          editor -> editor.setMayLackDeletes(false),
-          term.createListener(() -> LOG.info("The restored site has caught up with all sites")));
+          editor -> editor.setSyncState(syncState),
+          term.createListener(() -> LOG.info("The site has sync_state={}", syncState)));
     }
   }
 

@@ -1,8 +1,10 @@
 package io.curie.control.coordinator;
 
+import com.google.common.collect.Comparators;
 import io.curie.control.api.CatchUp;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.SiteLayout;
+import io.curie.control.api.SiteLayout.SyncState;
 import io.curie.crdt.Actor;
 import io.curie.crdt.VersionVector;
 import java.util.List;
@@ -18,16 +20,19 @@ import java.util.TreeSet;
 final class FirstSync {
   private final List<SiteLink> links;
 
-  /** Per open site, the first of its vectors that postdates the creation of this incarnation. */
-  private final Map<Integer, VersionVector> targetsBySite = new TreeMap<>();
+  /** Per open site, the first of its updates that postdates the creation of this incarnation. */
+  private final Map<Integer, PeerUpdate> targetsBySite = new TreeMap<>();
 
-  /** Like {@link #targetsBySite}, for any site that a restored one hears. */
-  private final Map<Integer, VersionVector> restoreTargetsBySite = new TreeMap<>();
+  /** Like {@link #targetsBySite}, for any site that is heard until this one is synced. */
+  private final Map<Integer, PeerUpdate> restoreTargetsBySite = new TreeMap<>();
 
   private final Set<Integer> caughtUpSites = new TreeSet<>();
 
   /** The first epoch that completed the sync, or {@link Long#MAX_VALUE}. */
   private long syncedEpoch = Long.MAX_VALUE;
+
+  /** The best state of the sites whose targets the last {@link #checkCompletion} found covered. */
+  private SyncState sourceState = SyncState.RESTORED;
 
   FirstSync(List<SiteLink> links) {
     this.links = links;
@@ -47,8 +52,10 @@ final class FirstSync {
   /** Returns whether {@code published} has the records and definitions of the first sync. */
   boolean checkCompletion(Epoch published) {
     if (isRestored(published) || isClusterNew()) {
+      sourceState = isRestored(published) ? SyncState.RESTORED : SyncState.SYNCED;
       return true;
     }
+    sourceState = SyncState.RESTORED;
     boolean coversSomeTarget = false;
     boolean lacksOwnWrites = false;
     for (SiteLink link : links) {
@@ -59,7 +66,10 @@ final class FirstSync {
       }
       lacksOwnWrites |= !coversFormerIncarnations(published, update.vector());
       if (update.isOpen() && update.vector().get(published.actor()) > 0) {
-        coversSomeTarget |= coversTarget(published, targetsBySite, link.getSite(), update);
+        if (coversTarget(published, targetsBySite, link.getSite(), update)) {
+          coversSomeTarget = true;
+          sourceState = Comparators.min(sourceState, update.syncState());
+        }
       } else {
         targetsBySite.remove(link.getSite());
       }
@@ -68,12 +78,32 @@ final class FirstSync {
   }
 
   /**
-   * Returns the next value of {@link SiteLayout#mayLackDeletes} for a site that is open or opens.
+   * Returns the next value of {@link SiteLayout#syncState}.
+   *
+   * @param isOpening whether {@link #checkReadiness} has just returned true
    */
-  boolean checkMayLackDeletes(Epoch published, SiteLayout layout) {
-    if (layout.isOpen() ? !layout.mayLackDeletes() : !isRestored(published)) {
-      return false;
+  SyncState planSyncState(Epoch published, SiteLayout layout, boolean isOpening) {
+    SyncState state = isOpening ? sourceState : layout.syncState();
+    boolean isOpen = isOpening || layout.isOpen();
+    if ((isOpen && state == SyncState.SYNCED)
+        || ((isOpen || isRestored(published)) && checkCaughtUpWithAll(published, layout))) {
+      return SyncState.SYNCED;
     }
+    return state == SyncState.RESTORED || layout.mayLackDeletes() || mayReceiveBackup(published)
+        ? SyncState.RESTORED
+        : SyncState.UNSYNCED;
+  }
+
+  /** Becomes true before the transfer, so that the layout reaches the shards before the records. */
+  private boolean mayReceiveBackup(Epoch published) {
+    CatchUp catchUp = published.catchUp();
+    return (catchUp != null && catchUp.isRestore())
+        || links.stream()
+            .map(SiteLink::findLastUpdate)
+            .anyMatch(update -> update != null && update.syncState() == SyncState.RESTORED);
+  }
+
+  private boolean checkCaughtUpWithAll(Epoch published, SiteLayout layout) {
     for (SiteLink link : links) {
       PeerUpdate update = link.findLiveUpdate();
       if (update != null
@@ -84,16 +114,22 @@ final class FirstSync {
     }
     return links.stream()
         .map(SiteLink::getSite)
-        .anyMatch(site -> !caughtUpSites.contains(site) && !layout.isRetired(site));
+        .allMatch(site -> caughtUpSites.contains(site) || layout.isRetired(site));
   }
 
   private static boolean coversTarget(
-      Epoch published, Map<Integer, VersionVector> targets, int site, PeerUpdate update) {
+      Epoch published, Map<Integer, PeerUpdate> targets, int site, PeerUpdate update) {
     // The site may have become another incarnation, which lacks a part of the first target.
-    VersionVector target =
+    // A new sync state does not describe the site's earlier vectors.
+    PeerUpdate target =
         targets.merge(
-            site, update.vector(), (first, latest) -> latest.covers(first) ? first : latest);
-    return published.vector().covers(target);
+            site,
+            update,
+            (first, latest) ->
+                latest.vector().covers(first.vector()) && latest.syncState() == first.syncState()
+                    ? first
+                    : latest);
+    return published.vector().covers(target.vector());
   }
 
   private static boolean isRestored(Epoch published) {

@@ -4,6 +4,7 @@ import io.curie.control.api.CatchUp;
 import io.curie.control.api.ControlMessage;
 import io.curie.control.api.EndedActors;
 import io.curie.control.api.Pin;
+import io.curie.control.api.SiteLayout.SyncState;
 import io.curie.crdt.Actor;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.Encoded.Fixed;
@@ -39,6 +40,7 @@ public record PeerUpdate(
     boolean isRolledBack,
     boolean seesDivergence,
     boolean isOpen,
+    SyncState syncState,
     VersionVector vector,
     History history,
     CatchUpState catchUp,

@@ -82,6 +82,7 @@ final class PeerUpdateSender {
               state.isRolledBack(),
               link.seesDivergence(),
               layout.isOpen(),
+              layout.syncState(),
               epoch.vector(),
               exchange.createHistory(link, requests.getOrDefault(site, VersionVector.EMPTY)),
               new PeerUpdate.CatchUpState(

@@ -27,7 +27,7 @@ public final class LayoutEditor {
   private RegisterConfig register;
   private EndedActors endedActors;
   private boolean isOpen;
-  private boolean mayLackDeletes;
+  private SiteLayout.SyncState syncState;
   private boolean isRolledBack;
 
   public LayoutEditor(SiteLayout base) {
@@ -40,7 +40,7 @@ public final class LayoutEditor {
     register = base.register();
     endedActors = base.endedActors();
     isOpen = base.isOpen();
-    mayLackDeletes = base.mayLackDeletes();
+    syncState = base.syncState();
     isRolledBack = base.isRolledBack();
     base.moves().forEach(move -> moves.put(move.group(), move));
   }
@@ -79,8 +79,8 @@ public final class LayoutEditor {
     isOpen = true;
   }
 
-  public void setMayLackDeletes(boolean mayLackDeletes) {
-    this.mayLackDeletes = mayLackDeletes;
+  public void setSyncState(SiteLayout.SyncState syncState) {
+    this.syncState = syncState;
   }
 
   public void markRolledBack() {
@@ -182,7 +182,7 @@ public final class LayoutEditor {
         base.actor(),
         version,
         isOpen,
-        mayLackDeletes,
+        syncState,
         isRolledBack,
         List.copyOf(siteNodes),
         List.copyOf(retiredSites),

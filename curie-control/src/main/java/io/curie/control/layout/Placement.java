@@ -45,7 +45,7 @@ public final class Placement {
             actor,
             0,
             cluster.sites().size() == 1,
-            /* mayLackDeletes= */ false,
+            SiteLayout.SyncState.UNSYNCED,
             /* isRolledBack= */ false,
             cluster.sites().stream().map(Site::nodes).toList(),
             List.of(),

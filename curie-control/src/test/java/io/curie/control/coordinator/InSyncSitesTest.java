@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.control.api.EndedActors;
 import io.curie.control.api.Epoch;
+import io.curie.control.api.SiteLayout.SyncState;
 import io.curie.crdt.Actor;
 import io.curie.crdt.VersionVector;
 import io.curie.runtime.Clock;
@@ -134,6 +135,7 @@ final class InSyncSitesTest implements Clock {
         false,
         false,
         false,
+        SyncState.SYNCED,
         vector,
         null,
         catchUp,

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.control.api.EndedActors;
 import io.curie.control.api.Epoch;
+import io.curie.control.api.SiteLayout.SyncState;
 import io.curie.crdt.Actor;
 import io.curie.crdt.VersionVector;
 import io.curie.runtime.Address;
@@ -85,6 +86,7 @@ final class ReplacedPeerTest implements Clock {
             false,
             false,
             true,
+            SyncState.SYNCED,
             vector,
             history,
             null,
