@@ -45,7 +45,9 @@ public final class Placement {
             actor,
             0,
             cluster.sites().size() == 1,
-            SiteLayout.SyncState.UNSYNCED,
+            cluster.sites().size() == 1
+                ? SiteLayout.SyncState.SYNCED
+                : SiteLayout.SyncState.UNSYNCED,
             /* isRolledBack= */ false,
             cluster.sites().stream().map(Site::nodes).toList(),
             List.of(),
