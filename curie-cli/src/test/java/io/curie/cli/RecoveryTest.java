@@ -123,6 +123,27 @@ final class RecoveryTest {
   }
 
   @Test
+  void onlySiteRetiresItsFormerIncarnation() throws IOException {
+    cluster.close();
+    cluster = DevCluster.create(directory.resolve("single"), ClusterShape.of(1, 3));
+    cluster.start(RunOptions.SMALL);
+    cluster.connectToSite(0).send(ApiRequest.createTable("cases", false));
+    update(0, "x", "{'set':{'status':'open'}}");
+    String name = cluster.connectToSite(0).send(ApiRequest.getStatus()).path("site").asText();
+    execute("backup create " + backups).assertSuccess();
+    assertThat(new BackupDirectory(backups).readManifest(null).terms()).isNotEmpty();
+    wipeSite(0);
+    execute("backup restore " + backups).assertSuccess();
+
+    assertThat(execute("site retire --yes " + name).assertSuccess().output())
+        .contains("Retired the former incarnations");
+
+    execute("site retire --yes " + name).assertFailure(1, "no other site is reachable");
+    update(0, "y", "{'set':{'status':'open'}}");
+    assertThat(scanFields(0)).hasSize(2);
+  }
+
+  @Test
   void damagedBackupIsRefusedAndChangesNothing() throws IOException {
     writeFiller(200);
     String id = execute("backup create " + backups).getLines().getFirst();

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -43,8 +44,11 @@ public record SiteRetirement(
     Set<Integer> retiredActors = new TreeSet<>();
     String reportingSite = "this command";
     Instant replicatedUntil = Instant.MIN;
+    // Nothing else can retire the former incarnations of a cluster's only site.
+    boolean isOnlySite =
+        sites.keySet().equals(Set.of(name)) && !hasPeers(Objects.requireNonNull(sites.get(name)));
     for (Map.Entry<String, ApiClient> site : sites.entrySet()) {
-      if (site.getKey().equals(name)) {
+      if (site.getKey().equals(name) && !isOnlySite) {
         continue;
       }
       try {
@@ -84,7 +88,7 @@ public record SiteRetirement(
       }
     }
     actors.removeAll(runningActors);
-    if (survivors.isEmpty()) {
+    if (survivors.isEmpty() || (isOnlySite && actors.isEmpty())) {
       throw new IOException("no other site is reachable");
     }
     if (actors.isEmpty() && !runningActors.isEmpty()) {
@@ -116,6 +120,10 @@ public record SiteRetirement(
     for (ApiClient survivor : survivors) {
       survivor.send(ApiRequest.administer(AdminOperation.SITE_RETIRE, arguments));
     }
+  }
+
+  private static boolean hasPeers(ApiClient site) throws IOException {
+    return !site.send(ApiRequest.getStatus()).path("peers").isEmpty();
   }
 
   private static @Nullable Integer findIncarnation(ApiClient site) throws IOException {
