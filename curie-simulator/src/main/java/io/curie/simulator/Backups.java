@@ -42,7 +42,12 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
     PartitionMetadata toMetadata(int partition) {
       PartitionImage image = partitions.get(partition);
       var copy =
-          new PartitionMetadata(partition, partitions.size(), image.sequences(), closedActors);
+          new PartitionMetadata(
+              partition,
+              partitions.size(),
+              image.sequences(),
+              VersionVector.decode(AdminArguments.openEncoded(vector)),
+              closedActors);
       image.records().forEach(copy::addRecord);
       return copy;
     }

@@ -69,7 +69,10 @@ final class RecoveredKeepTest extends RejoinTestBase {
   @Test
   void salvageOfASiteThatRetiredNoOtherVoidsNoKeep() {
     sites.isolate(0);
-    increment(0, "other", 1);
+    // A rejoin adds a tombstone only in a partition in which the salvage has a new dot.
+    for (int partition = 0; partition < cluster.getConfig().partitionCount(); partition++) {
+      increment(0, sites.findKey(partition), 1);
+    }
     increment(2, "case", 1);
     Update.Builder edit = createKeep().keep(false);
     sites.delete(2, "case");
@@ -79,6 +82,14 @@ final class RecoveredKeepTest extends RejoinTestBase {
     salvageAndRejoin(0);
 
     assertThat(sites.awaitQuiescence().get("case").deletedConcurrently()).isFalse();
+  }
+
+  @Test
+  void retiredPredecessorOfAKnownIncarnationVoidsNoKeep() {
+    salvageAndRejoin(2);
+    sites.runSeconds(10);
+
+    salvageOfASiteThatRetiredNoOtherVoidsNoKeep();
   }
 
   @ParameterizedTest(name = "restoredSite={0}")

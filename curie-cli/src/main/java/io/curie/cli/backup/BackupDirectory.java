@@ -168,6 +168,7 @@ public record BackupDirectory(Path root) {
                   reader.getPartition(),
                   manifest.partitionCount(),
                   reader.getSequences(),
+                  manifest.decodeVector(),
                   manifest.listClosedActors());
           KeyedRecord next = reader.readRecord();
           while (next != null && metadata.addRecord(next.key(), next.record())) {

@@ -71,6 +71,7 @@ final class ForkPlanner {
             salvageActors,
             renamed,
             salvaged.getPrunedFloors(),
+            salvaged.getEpochs(),
             salvaged.getClosedActors(),
             replacedSuffix,
             current);

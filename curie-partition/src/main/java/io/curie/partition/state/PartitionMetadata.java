@@ -26,18 +26,27 @@ public final class PartitionMetadata {
   private final int partition;
   private final int partitionCount;
   private final VersionVector sequences;
+  private final VersionVector epochs;
   private final Map<Integer, List<CrdtRecord>> historyPages = new TreeMap<>();
   private final Map<Long, PrunedFloor> prunedFloors = new HashMap<>();
   private final List<Removal> removals = new ArrayList<>();
   private final List<Integer> closedActors;
 
   public PartitionMetadata(int partition, int partitionCount, VersionVector sequences) {
-    this(partition, partitionCount, sequences, List.of());
+    this(partition, partitionCount, sequences, VersionVector.EMPTY, List.of());
   }
 
-  /** The site of this copy prunes without waiting for the writes of {@code closedActors}. */
+  /**
+   * The site of this copy has admitted {@code epochs}, and prunes without waiting for the writes of
+   * {@code closedActors}.
+   */
   public PartitionMetadata(
-      int partition, int partitionCount, VersionVector sequences, List<Integer> closedActors) {
+      int partition,
+      int partitionCount,
+      VersionVector sequences,
+      VersionVector epochs,
+      List<Integer> closedActors) {
+    this.epochs = epochs;
     this.closedActors = new ArrayList<>(closedActors);
     this.partition = partition;
     this.partitionCount = partitionCount;
@@ -72,6 +81,10 @@ public final class PartitionMetadata {
   public boolean containsTip(BranchTip tip) {
     return tip.sequence() <= sequences.get(tip.actor())
         && getHistory(tip.actor()).findBranchId(tip.sequence()) == tip.branchId();
+  }
+
+  VersionVector getEpochs() {
+    return epochs;
   }
 
   List<Integer> getClosedActors() {

@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * @param salvageActors by incarnation, the salvage actor that gets its last writes
  * @param salvagedSequences the causal context of the salvaged records, already renamed
  * @param salvagedFloors by run id, the floors that the salvaged site has pruned
+ * @param salvagedEpochs the epochs that the salvaged site had admitted
  * @param salvagedClosedActors the actors that the salvaged site had retired
  * @param replacedSuffix the salvaged replica's writes that a later leader replaced, if any
  */
@@ -44,6 +45,7 @@ public record SalvageMerge(
     Map<Integer, SalvageActor> salvageActors,
     VersionVector salvagedSequences,
     Map<Long, PrunedFloor> salvagedFloors,
+    VersionVector salvagedEpochs,
     List<Integer> salvagedClosedActors,
     @Nullable ReplacedSuffix replacedSuffix,
     PartitionMetadata current) {
@@ -208,6 +210,7 @@ public record SalvageMerge(
   private boolean isClosedInSalvage(int actor) {
     return salvagedClosedActors.contains(actor)
         || (salvagedSequences.get(actor) == 0
+            && salvagedEpochs.get(actor) == 0
             && salvagedClosedActors.stream()
                 .anyMatch(closed -> Actor.getSite(closed) == Actor.getSite(actor)));
   }
