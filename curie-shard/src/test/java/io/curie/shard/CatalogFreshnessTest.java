@@ -16,7 +16,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes 0, 1 and 2 hold the system table, and all five are control members. */
 final class CatalogFreshnessTest {
@@ -219,7 +218,6 @@ final class CatalogFreshnessTest {
   }
 
   @Test
-  @ExpectedToFail("restarted members cannot tell that their copies lack a heal's revocation")
   void copyStaysStaleThroughARestartOfAllMembers() {
     site.damagedReplicas.addAll(List.of(List.of(0, 0), List.of(1, 0), List.of(2, 0)));
     site.remoteEpochs = VersionVector.EMPTY.with(FakeSite.ACTOR + 1, 1000);
@@ -228,6 +226,69 @@ final class CatalogFreshnessTest {
     }
     site.runFor(Duration.ofSeconds(3));
     assertThat(acceptsToken(3)).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, true", "150, false"})
+  void restartOfAllMembersKeepsTheirDecision(int epochCount, boolean isAccepted) {
+    site.damagedReplicas.addAll(List.of(List.of(0, 0), List.of(1, 0), List.of(2, 0)));
+    site.remoteEpochs = VersionVector.EMPTY.with(FakeSite.ACTOR + 1, epochCount);
+    site.runFor(Duration.ofSeconds(3));
+    restartAllNodes();
+    assertThat(acceptsToken(3)).isEqualTo(isAccepted);
+
+    site.damagedReplicas.clear();
+    site.runFor(Duration.ofSeconds(3));
+    assertThat(acceptsToken(3)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"30, 10", "1, 1000"})
+  void readEpochsDoNotCountAsAHealAfterARestart(int stepCount, int epochsPerStep) {
+    for (int step = 1; step <= stepCount; step++) {
+      site.remoteEpochs = VersionVector.EMPTY.with(FakeSite.ACTOR + 1, (long) step * epochsPerStep);
+      site.runFor(Duration.ofSeconds(1));
+    }
+    site.stoppedNodes.addAll(List.of(0, 1));
+    restartAllNodes();
+    assertThat(acceptsToken(3)).isTrue();
+  }
+
+  @Test
+  void oldEpochOfTheOnlyRunningMemberDoesNotCountAsAHeal() {
+    site.runFor(Duration.ofSeconds(3));
+    site.stoppedNodes.add(2);
+    site.damagedReplicas.add(List.of(2, 0)); // A stopped fake node still reads its own replica.
+    for (int epochCount = 10; epochCount <= 130; epochCount += 10) {
+      site.remoteEpochs = VersionVector.EMPTY.with(FakeSite.ACTOR + 1, epochCount);
+      site.runFor(Duration.ofSeconds(1));
+    }
+    site.stoppedNodes.addAll(List.of(0, 1));
+    site.crashNode(3, /* isWiped= */ false);
+    site.crashNode(4, /* isWiped= */ false);
+    site.stoppedNodes.remove(2);
+    site.runFor(Duration.ofSeconds(3));
+    assertThat(List.of(2, 3, 4)).allMatch(this::acceptsToken);
+  }
+
+  @Test
+  void memberThatMissedAnUnreadHealDoesNotOverruleTheOthers() {
+    site.stoppedNodes.add(4);
+    site.runFor(Duration.ofSeconds(3));
+    site.damagedReplicas.addAll(List.of(List.of(0, 0), List.of(1, 0), List.of(2, 0)));
+    site.remoteEpochs = VersionVector.EMPTY.with(FakeSite.ACTOR + 1, 150);
+    site.runFor(Duration.ofSeconds(3));
+    site.crashNode(4, /* isWiped= */ false);
+    site.stoppedNodes.clear();
+    site.runFor(Duration.ofSeconds(3));
+    assertThat(List.of(2, 3, 4)).noneMatch(this::acceptsToken);
+  }
+
+  private void restartAllNodes() {
+    for (int node = 0; node < 5; node++) {
+      site.crashNode(node, /* isWiped= */ false);
+    }
+    site.runFor(Duration.ofSeconds(3));
   }
 
   private void revokeWithoutNodes3And4() {

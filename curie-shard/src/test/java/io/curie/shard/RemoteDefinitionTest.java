@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Requests that race with the admission of another site's definitions. */
 final class RemoteDefinitionTest {
@@ -109,6 +110,20 @@ final class RemoteDefinitionTest {
 
     assertThat(responses).containsExactly(ClientCallback.TOKEN_INVALIDATED);
     assertThat(site.groups.get(2).changes).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the members cannot tell a short split from the epochs that follow any loss",
+      withExceptions = AssertionError.class)
+  void restrictionOfAShortSplitSurvivesTheLossOfTheSystemPartition() {
+    site.execute(createWrite(), Response.Written.class);
+    site.stoppedNodes.addAll(List.of(0, 1));
+    admitDefinition(
+        Catalog.getTableKey(TABLE), Catalog.toDefinition(new Catalog.Table(TABLE, true)));
+    site.runFor(Duration.ofSeconds(3));
+
+    assertThat(site.execute(GATEWAY_NODE, createWrite())).isInstanceOf(Response.Failure.class);
   }
 
   private List<Response> submitAsClient(Request request, AtomicBoolean isTokenInvalid) {

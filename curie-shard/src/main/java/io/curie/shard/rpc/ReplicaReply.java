@@ -1,6 +1,5 @@
 package io.curie.shard.rpc;
 
-import io.curie.control.api.Epoch;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.multiraft.StoppedReplica;
@@ -247,7 +246,8 @@ public interface ReplicaReply {
    * @param checkedEpoch the last epoch whose definitions a cached copy is known to have, if any
    */
   @Tag(13)
-  record Definitions(@Fixed long version, @Nullable Value definitions, @Nullable Epoch checkedEpoch)
+  record Definitions(
+      @Fixed long version, @Nullable Value definitions, @Nullable CatalogEpoch checkedEpoch)
       implements ReplicaReply {}
 
   /** The indexes that the shard has yet to build. */

@@ -12,6 +12,8 @@ import io.curie.protocol.Response.Failure;
 import io.curie.protocol.Value;
 import io.curie.shard.catalog.Catalog;
 import io.curie.shard.rpc.CatalogCopy;
+import io.curie.shard.rpc.CatalogEpoch;
+import io.curie.shard.rpc.CatalogEpochCodec;
 import io.curie.shard.rpc.EpochWatermark;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest;
@@ -41,6 +43,10 @@ public final class CatalogCache {
 
   public static final Duration MAX_AGE = Duration.ofSeconds(2);
   private static final byte[] STORE_KEY = {'k'};
+
+  /** A control member's {@link CatalogEpoch}, since format version 3. */
+  private static final byte[] EPOCH_KEY = {'k', 'e'};
+
   private static final int FORMAT = 3;
   private static final int FIRST_VERSIONED_FORMAT = 3;
   private static final Duration REFRESH_PERIOD = Duration.ofSeconds(1);
@@ -72,6 +78,7 @@ public final class CatalogCache {
   /** What the store holds of {@link #catalog}. */
   private CatalogCopy stored;
 
+  private @Nullable CatalogEpoch storedEpoch;
   private boolean isDurable = true;
 
   /** The last version at which {@link #catalog} is known to have been current. */
@@ -116,6 +123,9 @@ public final class CatalogCache {
             ? new CatalogCopy(CatalogCopy.NO_VERSION, Value.from(Map.of()))
             : decode(new ByteReader(bytes));
     catalog = new Catalog(stored.definitions());
+    byte[] epochBytes = store.get(StoreTable.METADATA, EPOCH_KEY);
+    storedEpoch = epochBytes == null ? null : CatalogEpochCodec.decode(new ByteReader(epochBytes));
+    remoteWindow.recordRead(storedEpoch);
     checkedVersion = stored.version();
     changeExpiryNanos = siteClient.getDeadlineNanos(MAX_AGE);
     indexBuilder.setDefinitions(catalog);
@@ -189,9 +199,38 @@ public final class CatalogCache {
             copies.forEach(this::adoptCopy);
             advanceWindow.run();
             expiryNanos = Math.max(expiryNanos, newExpiryNanos);
+            storeReadEpoch(remoteWindow.followsUnreadHeal(epochs.getLatestEpoch()));
             runUnblockedTasks();
           }
         });
+  }
+
+  /** Only a heal, read or unread, takes a checkpoint of its own. */
+  private void storeReadEpoch(boolean hasUnreadHeal) {
+    CatalogEpoch read = remoteWindow.getReadEpoch();
+    if (read == null || !quorum.isLocalShardMember()) {
+      return;
+    }
+    boolean hadUnreadHeal = storedEpoch != null && !storedEpoch.mayLag();
+    boolean hasReadHeal =
+        storedEpoch != null
+            && RemoteWriteWindow.spansHeal(
+                storedEpoch.epoch(), read.epoch(), /* mayStartLag= */ false);
+    boolean needsCheckpoint = hasReadHeal || hasUnreadHeal != hadUnreadHeal;
+    if (needsCheckpoint
+        || storedEpoch == null
+        || !RemoteWriteWindow.coversRemoteEpochs(storedEpoch.epoch(), read.epoch().vector())) {
+      storedEpoch = new CatalogEpoch(read.epoch(), /* mayLag= */ !hasUnreadHeal, hasUnreadHeal);
+      var encoded = new ByteWriter();
+      CatalogEpochCodec.encode(storedEpoch, encoded);
+      store.put(StoreTable.METADATA, EPOCH_KEY, encoded.toByteArray());
+    }
+    if (hasUnreadHeal) {
+      remoteWindow.recordRead(storedEpoch);
+    }
+    if (needsCheckpoint) {
+      checkpointRequester.accept(() -> {});
+    }
   }
 
   private void adoptCopy(ReplicaReply.Definitions copy) {
@@ -321,6 +360,7 @@ public final class CatalogCache {
           }
           expiryNanos = Math.max(expiryNanos, newExpiryNanos);
           advanceWindow.run();
+          storeReadEpoch(/* hasUnreadHeal= */ false);
           finishRefresh(batch, true);
         },
         failure -> {

@@ -4,6 +4,7 @@ import io.curie.control.api.Epoch;
 import io.curie.control.api.EpochService;
 import io.curie.crdt.Actor;
 import io.curie.crdt.VersionVector;
+import io.curie.shard.rpc.CatalogEpoch;
 import io.curie.shard.rpc.EpochWatermark;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -28,6 +29,9 @@ final class RemoteWriteWindow {
   /** The most epochs that a site starts in that time, for an origin whose time stands still. */
   private static final long MAX_UNREAD_EPOCH_COUNT = 100;
 
+  /** Raises both limits to three intervals of the periodic checkpoint. */
+  private static final int CHECKPOINT_LAG_FACTOR = 9;
+
   /** Exceeds the epochs that a site starts in {@link CatalogCache#MAX_AGE}. */
   private static final int RECENT_EPOCH_COUNT = 32;
 
@@ -36,7 +40,7 @@ final class RemoteWriteWindow {
   private final EpochWatermark watermark;
 
   /** The copy has the definitions of this epoch. */
-  private @Nullable Epoch readEpoch;
+  private @Nullable CatalogEpoch readEpoch;
 
   /** The start of the window. It passes {@link #readEpoch} while the system table is unreadable. */
   private @Nullable Epoch checkedEpoch;
@@ -69,7 +73,9 @@ final class RemoteWriteWindow {
     Epoch startEpoch = epochs.getLatestEpoch();
     Runnable extend = prepareExtension();
     return () -> {
-      recordRead(startEpoch);
+      if (startEpoch != null) {
+        recordRead(new CatalogEpoch(startEpoch, /* mayLag= */ false, /* precedesHeal= */ false));
+      }
       extend.run();
     };
   }
@@ -87,38 +93,59 @@ final class RemoteWriteWindow {
     };
   }
 
-  @Nullable Epoch getReadEpoch() {
+  @Nullable CatalogEpoch getReadEpoch() {
     return readEpoch;
   }
 
   /** Returns whether the copy has the definitions of the other sites' {@code required} epochs. */
   boolean covers(VersionVector required) {
-    return coversRemoteEpochs(readEpoch, required);
+    return readEpoch != null && coversRemoteEpochs(readEpoch.epoch(), required);
   }
 
   static boolean coversRemoteEpochs(@Nullable Epoch epoch, VersionVector required) {
     return epoch != null && epoch.vector().with(epoch.actor(), Long.MAX_VALUE).covers(required);
   }
 
-  void recordRead(@Nullable Epoch epoch) {
-    if (epoch != null && (readEpoch == null || epoch.number() > readEpoch.number())) {
+  void recordRead(@Nullable CatalogEpoch epoch) {
+    if (readEpoch == null) {
       readEpoch = epoch;
+    } else if (epoch != null) {
+      readEpoch =
+          epoch.supersedes(readEpoch)
+              ? selectEpoch(readEpoch, epoch)
+              : selectEpoch(epoch, readEpoch);
     }
   }
 
-  /** Returns false if this shard and all members have restarted, and so none can tell. */
-  private boolean followsUnreadHeal(@Nullable Epoch epoch) {
-    if (epoch == null || readEpoch == null) {
-      return false;
-    }
+  /** A restarted member may have read the epochs that a paused one takes for a heal. */
+  private CatalogEpoch selectEpoch(CatalogEpoch older, CatalogEpoch newer) {
+    Epoch latest = epochs.getLatestEpoch();
+    boolean mayHaveReadMore =
+        latest != null
+            && !newer.precedesHeal()
+            && spansHeal(newer.epoch(), latest, newer.mayLag())
+            && !spansHeal(older.epoch(), latest, older.mayLag());
+    return mayHaveReadMore ? older : newer;
+  }
+
+  /** Returns false if neither this shard nor a member has stored an epoch yet. */
+  boolean followsUnreadHeal(@Nullable Epoch epoch) {
+    return epoch != null
+        && readEpoch != null
+        && spansHeal(readEpoch.epoch(), epoch, readEpoch.mayLag());
+  }
+
+  static boolean spansHeal(Epoch start, Epoch epoch, boolean mayStartLag) {
+    int factor = mayStartLag ? CHECKPOINT_LAG_FACTOR : 1;
     VersionVector vector = epoch.vector();
     for (int index = 0; index < vector.size(); index++) {
       int actor = vector.getActor(index);
-      long epochCount = vector.getCounter(index) - readEpoch.vector().get(actor);
-      long spanMillis = getAsOfMillis(epoch, actor) - getAsOfMillis(readEpoch, actor);
+      long epochCount = vector.getCounter(index) - start.vector().get(actor);
+      long spanMillis = getAsOfMillis(epoch, actor) - getAsOfMillis(start, actor);
       if (actor != epoch.actor()
           && epochCount > 0
-          && (epochCount > MAX_UNREAD_EPOCH_COUNT || spanMillis > MAX_UNREAD_MILLIS)) {
+          && (epochCount > factor * MAX_UNREAD_EPOCH_COUNT
+              || spanMillis > factor * MAX_UNREAD_MILLIS)) {
         return true;
       }
     }
