@@ -111,7 +111,7 @@ final class CatchUpPlanner {
       boolean isAborted =
           catchUp.isRestore()
               ? backups.isRestoreAbandoned()
-              : isPinLost(catchUp) && !mayGetNextPin(catchUp);
+              : isPinLost(catchUp) && !mayGetNextPin(catchUp) && !maySourceReconnect(source);
       return isAborted ? null : catchUp;
     }
     Step step = catchUp.isRestore() ? Step.ADMIT : chooseStep(catchUp);
@@ -245,6 +245,13 @@ final class CatchUpPlanner {
                 || hasReleasedPin(source, catchUp)))
         || progress.listCurrent().stream()
             .anyMatch(report -> report.lostPinId() == catchUp.pinId());
+  }
+
+  /** A restarted source's partitions can report a lost pin before it has a coordinator. */
+  private static boolean maySourceReconnect(@Nullable SiteLink source) {
+    return source != null
+        && source.findLiveUpdate() == null
+        && !source.isDisconnectedFor(Duration.ofNanos(REQUEST_TIMEOUT_NANOS));
   }
 
   /** A pin of another branch of a rolled-back site is never accepted, so its request times out. */
