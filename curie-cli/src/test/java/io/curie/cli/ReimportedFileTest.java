@@ -1,11 +1,14 @@
 package io.curie.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.client.Table;
 import io.curie.protocol.RecordContent;
 import io.curie.protocol.Update;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -109,5 +112,18 @@ final class ReimportedFileTest extends TransferFixture {
     execute("import selected " + file).assertSuccess();
 
     assertThat(execute("get selected k").output()).contains("Boston").doesNotContain("Bostn");
+  }
+
+  @Test
+  void pipedTotalWithoutALineEndIsReportedAsATotal() {
+    createTable("total");
+    InputStream standardInput = System.in;
+    System.setIn(new ByteArrayInputStream("key,n\nc1,3\nc2,4\nTotal,7".getBytes(UTF_8)));
+    try {
+      execute("import total - --format csv --rejects " + directory.resolve("total.csv"))
+          .assertFailure(2, "a row of totals");
+    } finally {
+      System.setIn(standardInput);
+    }
   }
 }

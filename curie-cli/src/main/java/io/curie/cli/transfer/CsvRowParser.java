@@ -62,7 +62,8 @@ final class CsvRowParser {
     if (mayBeTruncated || getReservedCell(RowReader.ERROR_NAME, cells).contains(TRUNCATION_ERROR)) {
       throw CurieException.invalidRequest(
           "%s, so this row may be truncated; once it is complete, empty its %s in the file of rejected rows"
-              .formatted(TRUNCATION_ERROR, RowReader.ERROR_NAME));
+                  .formatted(TRUNCATION_ERROR, RowReader.ERROR_NAME)
+              + (summaryKind == null ? "" : ". Also, " + describeNonRecord(summaryKind.content)));
     }
     checkShape(cells);
     if (summaryKind != null) {
