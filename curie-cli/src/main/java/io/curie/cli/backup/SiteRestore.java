@@ -87,7 +87,12 @@ public record SiteRestore(ApiClient site, BackupDirectory directory) {
             .site()
             .send(
                 ApiRequest.administer(
-                    AdminOperation.BACKUP_CHECK, Map.of("vector", manifest.vector())));
+                    AdminOperation.BACKUP_CHECK,
+                    Map.of(
+                        "vector",
+                        manifest.vector(),
+                        "closed_actors",
+                        manifest.listClosedActors())));
     if (check.path("is_rolled_back").asBoolean()) {
       return; // It merges with no site.
     }

@@ -202,10 +202,24 @@ final class BackupOperations {
         "is_rolled_back",
         state.isRolledBack(),
         "has_retired_writes",
-        state.getLayout().endedActors().isFencedAhead(vector, admitted)
-            || Actor.isAheadOfRejoin(vector, admitted),
+        hasFencedWrites(vector, arguments) || Actor.isAheadOfRejoin(vector, admitted),
         "lacks_rejoin",
         Actor.isAheadOfRejoin(admitted, vector));
+  }
+
+  /** Before its first sync, a site knows of fences, but only the backup tells where they ended. */
+  private boolean hasFencedWrites(VersionVector vector, AdminArguments arguments) {
+    VersionVector replicated = state.getEpoch().vector();
+    if (!state.getLayout().isOpen()) {
+      for (int actor : getClosedActors(arguments)) {
+        replicated = replicated.with(actor, vector.get(actor));
+      }
+    }
+    return state.getLayout().endedActors().isFencedAhead(vector, replicated);
+  }
+
+  private static List<Integer> getClosedActors(AdminArguments arguments) {
+    return arguments.contains("closed_actors") ? arguments.getIds("closed_actors") : List.of();
   }
 
   private Map<String, ?> requestRestore(AdminArguments arguments, Retirements retirements) {
@@ -223,7 +237,7 @@ final class BackupOperations {
     if (base != null && !epoch.vector().covers(base)) {
       throw createConflict("the site lacks epochs that the rows are relative to");
     }
-    if (state.getLayout().endedActors().isFencedAhead(vector, epoch.vector())) {
+    if (hasFencedWrites(vector, arguments)) {
       throw createConflict(
           "the backup has writes that no site had, of a retired incarnation or of another branch of a rolled-back site; merge them with `curie site rejoin --id`, or copy them with restore-table");
     }
@@ -240,8 +254,7 @@ final class BackupOperations {
       return Map.of("state", restore != null && restore.isAdmitted() ? "applying" : "done");
     }
 
-    List<Integer> closedActors =
-        arguments.contains("closed_actors") ? arguments.getIds("closed_actors") : List.of();
+    List<Integer> closedActors = getClosedActors(arguments);
     TermHistory terms =
         arguments.contains("terms")
             ? arguments.decode("terms", TermHistoryCodec::decode)
