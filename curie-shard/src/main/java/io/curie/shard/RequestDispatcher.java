@@ -98,6 +98,11 @@ final class RequestDispatcher {
    */
   void dispatch(
       Request request, boolean allowsStaleness, long deadlineNanos, Consumer<Response> callback) {
+    // A wait for versions or the first sync may have brought a restriction of the token.
+    if (ClientCallback.hasInvalidToken(callback)) {
+      callback.accept(ClientCallback.TOKEN_INVALIDATED);
+      return;
+    }
     RequestDispatcher dispatcher =
         Request.Keyed.acceptsRequest(request)
             ? new RequestDispatcher(this, createWriter(request, deadlineNanos))
@@ -233,7 +238,7 @@ final class RequestDispatcher {
       Request.TableRequest request,
       boolean allowsStaleness,
       Consumer<Response> callback) {
-    // A wait for versions or definitions may have brought the token's revocation.
+    // A wait for the definitions may have brought a restriction of the token.
     if (request instanceof Request.Write && ClientCallback.hasInvalidToken(callback)) {
       callback.accept(ClientCallback.TOKEN_INVALIDATED);
       return;

@@ -23,11 +23,13 @@ import io.curie.shard.rpc.ClientCallback;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -112,6 +114,33 @@ final class RemoteDefinitionTest {
     assertThat(site.groups.get(2).changes).isEmpty();
   }
 
+  static List<Request> listAdministrativeRequests() {
+    var putTable = new Request.PutTable("contacts", false);
+    Value credential =
+        Value.from(Map.of("name", "clerk", "role", "admin", "token_hash", "a".repeat(64)));
+    return List.of(
+        putTable,
+        new Request.Keyed("key-1", putTable),
+        new Request.DropIndex(TABLE, "by_field"),
+        new Request.Admin("credential.create", credential));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listAdministrativeRequests")
+  void administrationIsCheckedAgainAfterItsVersionArrives(Request request) {
+    site.putIndex("by_field", "district");
+    int changeCount = site.groups.getFirst().changes.size();
+    var isTokenInvalid = new AtomicBoolean();
+    List<Response> responses = submitAsClient(addVersion(request), isTokenInvalid);
+    site.runFor(Duration.ofSeconds(1));
+    site.remoteEpochs = REMOTE_EPOCHS;
+    isTokenInvalid.set(true);
+    site.runUntil(() -> !responses.isEmpty());
+
+    assertThat(responses).containsExactly(ClientCallback.TOKEN_INVALIDATED);
+    assertThat(site.groups.getFirst().changes).hasSize(changeCount);
+  }
+
   @Test
   @ExpectedToFail(
       value = "the members cannot tell a short split from the epochs that follow any loss",
@@ -124,6 +153,27 @@ final class RemoteDefinitionTest {
     site.runFor(Duration.ofSeconds(3));
 
     assertThat(site.execute(GATEWAY_NODE, createWrite())).isInstanceOf(Response.Failure.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a read of the members' copies does not release the waiters of a refresh",
+      withExceptions = AssertionError.class)
+  void requestAfterAPauseSucceedsWithoutTheSystemPartition() {
+    assertThat(writeAfterPause(Duration.ZERO)).isInstanceOf(Response.Written.class);
+  }
+
+  @Test
+  void requestASecondAfterAPauseSucceedsWithoutTheSystemPartition() {
+    assertThat(writeAfterPause(Duration.ofSeconds(1))).isInstanceOf(Response.Written.class);
+  }
+
+  private Response writeAfterPause(Duration delay) {
+    site.stoppedNodes.addAll(List.of(0, 1));
+    site.runFor(Duration.ofSeconds(6));
+    site.pauseFor(Duration.ofSeconds(3));
+    site.runFor(delay);
+    return site.execute(GATEWAY_NODE, createWrite());
   }
 
   private List<Response> submitAsClient(Request request, AtomicBoolean isTokenInvalid) {

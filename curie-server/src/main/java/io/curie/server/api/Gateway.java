@@ -167,8 +167,7 @@ public final class Gateway {
       if (audit != null && !call.isReadOnly()) {
         audit.startWrite(call, () -> call.createEvents(null));
       }
-      var client =
-          new ClientCallback(call, session::isClosed, () -> findCredential(session) == null);
+      var client = new ClientCallback(call, session::isClosed, call::recheckToken);
       loop.runGuarded(() -> backend.submit(request, client));
     }
   }
@@ -234,12 +233,15 @@ public final class Gateway {
 
   private final class Call implements Consumer<Response> {
     private final Session session;
-    private final Credential credential;
     private final Request request;
     private final List<Value> invalidKeys;
     private final Operation operation;
     private final Consumer<Response> callback;
     private final long startNanos = loop.getMonotonicNanos();
+    private Credential credential;
+
+    /** The response that replaces {@link ClientCallback#TOKEN_INVALIDATED}. */
+    private Failure tokenRefusal = UNAUTHENTICATED;
 
     Call(
         Session session,
@@ -256,16 +258,29 @@ public final class Gateway {
     }
 
     @Nullable Failure findRefusal() {
-      // Whoever may erase in a table may follow the purge. Other administration needs all tables.
-      boolean isClusterWide =
-          request instanceof Request.Admin admin
-              && admin.findOperation() != AdminOperation.ERASURE_STATUS;
-      String table = isClusterWide ? null : AuditEvents.getTable(request);
+      String table = getAuthorizedTable();
       boolean isAllowed = operation.isAllowed(credential, table);
       if (audit != null && (operation != Operation.DESCRIBE || !isAllowed) && audit.isFull()) {
         return OVERLOADED;
       }
-      if (!isAllowed) {
+      if (isAllowed && Limits.SYSTEM_TABLE.equals(table)) {
+        return RESERVED_TABLE;
+      }
+      return isAllowed && isStopping ? STOPPING : findPermissionRefusal(credential);
+    }
+
+    /** Returns the table for which the request needs its role, or null for all tables. */
+    private @Nullable String getAuthorizedTable() {
+      // Whoever may erase in a table may follow the purge. Other administration needs all tables.
+      boolean isClusterWide =
+          request instanceof Request.Admin admin
+              && admin.findOperation() != AdminOperation.ERASURE_STATUS;
+      return isClusterWide ? null : AuditEvents.getTable(request);
+    }
+
+    private @Nullable Failure findPermissionRefusal(Credential current) {
+      String table = getAuthorizedTable();
+      if (!operation.isAllowed(current, table)) {
         return new Failure(
             ErrorCode.FORBIDDEN,
             "%s needs role %s for %s"
@@ -274,26 +289,41 @@ public final class Gateway {
                     operation.requiredRole.getWireName(),
                     table == null ? "all tables" : "table " + table));
       }
-      if (Limits.SYSTEM_TABLE.equals(table)) {
-        return RESERVED_TABLE;
-      }
-      if (isStopping) {
-        return STOPPING;
-      }
-
       return request instanceof Request.Count count
-          ? CountPolicy.findRefusal(credential, count)
+          ? CountPolicy.findRefusal(current, count)
           : null;
+    }
+
+    /** Returns true, and sets {@link #tokenRefusal}, if the token no longer allows the request. */
+    boolean recheckToken() {
+      Credential current = findCredential(session);
+      Failure refusal = current == null ? UNAUTHENTICATED : findPermissionRefusal(current);
+      if (refusal != null) {
+        tokenRefusal = refusal;
+      }
+      return refusal != null;
     }
 
     @Override
     public void accept(Response result) {
-      // A read can wait for minutes, or through a pause, during which its token may be revoked.
-      if (isReadOnly() && findFreshCredential(session) == null) {
-        refreshCredential(session, _ -> respond(result), this::respond);
-      } else {
-        respond(ClientCallback.TOKEN_INVALIDATED.equals(result) ? UNAUTHENTICATED : result);
+      if (!isReadOnly()) {
+        respond(ClientCallback.TOKEN_INVALIDATED.equals(result) ? tokenRefusal : result);
+        return;
       }
+      // A read can wait for minutes, or through a pause, during which its token may be revoked, or
+      // created again with fewer permissions.
+      Credential fresh = findFreshCredential(session);
+      if (fresh != null) {
+        finishRead(fresh, result);
+      } else {
+        refreshCredential(session, current -> finishRead(current, result), this::respond);
+      }
+    }
+
+    private void finishRead(Credential current, Response result) {
+      Failure refusal = current.equals(credential) ? null : findPermissionRefusal(current);
+      credential = current;
+      respond(refusal == null ? result : refusal);
     }
 
     boolean isReadOnly() {

@@ -169,6 +169,46 @@ final class GatewayTest implements Backend {
         .containsExactly(ErrorCode.UNAUTHENTICATED);
   }
 
+  @ParameterizedTest
+  @CsvSource({"READ, cases", "WRITE, other"})
+  void writeThatALostPermissionHasStoppedIsForbidden(Role currentRole, String currentTable) {
+    startRequest(new Request.DeleteRecord("cases", "case-17", null, null));
+    role = Role.WRITE;
+    assertThat(ClientCallback.hasInvalidToken(responder)).isFalse();
+    role = currentRole;
+    tables = List.of(currentTable);
+    assertThat(ClientCallback.hasInvalidToken(responder)).isTrue();
+
+    runOnLoop(() -> responder.accept(ClientCallback.TOKEN_INVALIDATED));
+    assertThat(responses)
+        .map(response -> ((Response.Failure) response).code())
+        .containsExactly(ErrorCode.FORBIDDEN);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "COUNT, cases, true, FORBIDDEN",
+    "COUNT, cases, false, FORBIDDEN",
+    "READ, other, true, FORBIDDEN",
+    "READ, cases, true,"
+  })
+  void resultOfReadNeedsTheCurrentPermission(
+      Role currentRole, String currentTable, boolean isFresh, ErrorCode expectedError) {
+    startRequest(new Request.Scan("cases", 1, null, null));
+    role = currentRole;
+    tables = List.of(currentTable);
+    isCatalogFresh = isFresh;
+    runOnLoop(() -> responder.accept(PAGE));
+    if (!isFresh) {
+      runOnLoop(() -> refreshCallback.accept(true));
+    }
+
+    assertThat(responses)
+        .<Object>map(
+            response -> response instanceof Response.Failure failure ? failure.code() : response)
+        .containsExactly(expectedError == null ? PAGE : expectedError);
+  }
+
   @Test
   void acknowledgesWriteWhoseTokenWasRevokedMeanwhile() {
     startRequest(new Request.PutTable("cases", false));

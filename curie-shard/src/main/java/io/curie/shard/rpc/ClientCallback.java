@@ -10,7 +10,8 @@ import java.util.function.Consumer;
  * A request's callback that also tells whether its client has closed the connection, or its sending
  * half. A long poll then answers without further waiting.
  *
- * @param isTokenInvalid checks the request's token with the shard's latest copy of the catalog
+ * @param isTokenInvalid checks the request's token and its permissions with the shard's latest copy
+ *     of the catalog
  */
 public record ClientCallback(
     Consumer<Response> callback, BooleanSupplier isClosed, BooleanSupplier isTokenInvalid)
@@ -19,7 +20,7 @@ public record ClientCallback(
    * It is transient, so that it ends the rest of a bulk, whose retry is then refused as a whole.
    */
   public static final Failure TOKEN_INVALIDATED =
-      new Failure(ErrorCode.OVERLOADED, "the bearer token became invalid before the write");
+      new Failure(ErrorCode.OVERLOADED, "the bearer token became invalid while the request waited");
 
   public ClientCallback(Consumer<Response> callback, BooleanSupplier isClosed) {
     this(callback, isClosed, () -> false);
