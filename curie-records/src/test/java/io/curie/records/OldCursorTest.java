@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,19 +41,39 @@ final class OldCursorTest {
   @ParameterizedTest(name = "moveCount={0}")
   @ValueSource(ints = {1, 4})
   void lastPageDoesNotSearchForEachKeyThatPassedTheCursor(int moveCount) {
-    verifyLastPage(moveCount, /* maxHeldBytes= */ 1 << 20);
+    verifyLastPage(moveCount, /* maxHeldBytes= */ 1 << 20, this::writeValue);
   }
 
   @Test
   @ExpectedToFail("each moved key that does not fit in the filter needs a search")
   void lastPageNeedsFewStepsBeyondTheCapacityOfItsFilter() {
-    verifyLastPage(/* moveCount= */ 1, /* maxHeldBytes= */ 64 << 10);
+    verifyLastPage(/* moveCount= */ 1, /* maxHeldBytes= */ 64 << 10, this::writeValue);
   }
 
-  private void verifyLastPage(int moveCount, long maxHeldBytes) {
+  @Test
+  @ExpectedToFail(
+      value = "each key whose first change removed no term needs a search",
+      withExceptions = AssertionError.class)
+  void lastPageNeedsFewStepsAfterAdditionsToSets() {
+    verifyLastPage(
+        /* moveCount= */ 1,
+        /* maxHeldBytes= */ 1 << 20,
+        (number, element) -> replaceElements(number, element, /* addsFirst= */ true));
+  }
+
+  @Test
+  void lastPageNeedsFewStepsAfterRemovalsFromSets() {
+    verifyLastPage(
+        /* moveCount= */ 1,
+        /* maxHeldBytes= */ 1 << 20,
+        (number, element) -> replaceElements(number, element, /* addsFirst= */ false));
+  }
+
+  private void verifyLastPage(
+      int moveCount, long maxHeldBytes, BiConsumer<Integer, Integer> termWriter) {
     int keyCount = 10_000;
     for (int number = 0; number < keyCount; number++) {
-      writeValue(number, number);
+      termWriter.accept(number, number);
     }
     List<IndexHit> hits =
         RecordWriter.readPage(
@@ -62,7 +83,7 @@ final class OldCursorTest {
             100);
     List<TermBaseline> baselines = List.of(new TermBaseline(position, 0));
     for (int number = 0; number < moveCount * keyCount; number++) {
-      writeValue(number % keyCount, keyCount + number);
+      termWriter.accept(number % keyCount, keyCount + number);
     }
 
     IndexQuery query = createQuery(Where.ALL);
@@ -128,6 +149,23 @@ final class OldCursorTest {
         writer.write(records, createKey(keyNumber), Update.builder().set("updated", value));
     position++;
     return record;
+  }
+
+  /**
+   * Replaces the key's initial elements, which start at {@code keyNumber}, in two updates. There
+   * are two elements, because an addition would rewrite the posting of a single one with other
+   * flags.
+   */
+  private void replaceElements(int keyNumber, int element, boolean addsFirst) {
+    List<Update.Builder> updates = new ArrayList<>();
+    updates.add(Update.builder().set("status", "open").add("updated", element, element + 0.5));
+    if (element != keyNumber) {
+      updates.add(Update.builder().remove("updated", keyNumber, keyNumber + 0.5));
+    }
+    for (Update.Builder update : addsFirst ? updates : updates.reversed()) {
+      writer.write(records, createKey(keyNumber), update);
+      position++;
+    }
   }
 
   private IndexQuery createQuery(Where where) {

@@ -81,6 +81,9 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
   /** The calls other than periodic polls. */
   int callCount;
 
+  /** The tasks that stores have run in place of a background thread. */
+  int storeTaskCount;
+
   int holdAccessCount;
   int proposalCount;
   int maxProposalCount = Integer.MAX_VALUE;
@@ -141,7 +144,7 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
     for (int shard = 0; shard < cluster.shardCount(); shard++) {
       var address = new Address(0, node, shard);
       MemoryStorage storage = storages.computeIfAbsent(address, _ -> new MemoryStorage());
-      Store store = stores.computeIfAbsent(address, _ -> storage.openStore(Runnable::run));
+      Store store = stores.computeIfAbsent(address, _ -> storage.openStore(this::runStoreTask));
       RecordStore records =
           recordStores.computeIfAbsent(address, _ -> new RecordStore(store, 1 << 20));
       Partition[] replicas = new Partition[groups.size()];
@@ -271,6 +274,11 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
 
   boolean losesLeadership() {
     return random.nextDouble() < leadershipLossProbability;
+  }
+
+  private void runStoreTask(Runnable task) {
+    storeTaskCount++;
+    task.run();
   }
 
   private void endEpoch() {

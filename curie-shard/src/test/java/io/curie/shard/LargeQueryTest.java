@@ -1,5 +1,6 @@
 package io.curie.shard;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.curie.shard.FakeSite.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +11,8 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.protocol.Where;
+import io.curie.shard.rpc.ClientCallback;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -17,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Queries and counts whose terms, lists or groups are large. */
 final class LargeQueryTest {
@@ -101,6 +105,29 @@ final class LargeQueryTest {
                     : ((Response.Failure) call.getFirst()).code())
         .containsOnly(8L, ErrorCode.OVERLOADED);
     assertThat(site.execute(count, Response.Counts.class).count()).isEqualTo(8);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a replica is not told that the client of its read has closed the connection",
+      withExceptions = AssertionError.class)
+  void pageIsCancelledWhenItsClientCloses() {
+    List<Integer> codes = IntStream.range(0, 1000).boxed().toList();
+    for (int index = 0; index < 400; index++) {
+      site.update("k" + index, Update.builder().set("a", codes));
+    }
+    var query = new Request.Query(TABLE, "ab", Where.ALL, Order.ASCENDING, 1000, null, null);
+    site.storeTaskCount = 0;
+    checkState(site.execute(0, query) instanceof Response.QueryPage);
+    int pageStepCount = site.storeTaskCount;
+    checkState(pageStepCount >= 20, "pageStepCount=%s is too low for this test", pageStepCount);
+
+    // The client closes during the first background step.
+    site.storeTaskCount = 0;
+    site.getRouter(0).submit(query, new ClientCallback(_ -> {}, () -> site.storeTaskCount > 0));
+    site.runFor(Duration.ofSeconds(5));
+
+    assertThat(site.storeTaskCount).isLessThan(pageStepCount / 2);
   }
 
   private List<String> writeTerms(int termLength, int recordCount) {
