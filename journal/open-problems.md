@@ -4,14 +4,15 @@ The README lists the [reproduced bugs](../README.md#known-issues).
 
 ## Simulator
 
-No run of 100,000 seeds has passed yet. The two seeds that [failed](simulation-checker.md#large-runs) at `69b58546` have been traced, but only about
-2,600 seeds have run on parts of the fixes of 0.2.0, and the mutations were not all run again.
+No run of 100,000 seeds has passed yet. The two seeds that [failed](simulation-checker.md#large-runs) at `69b58546` have been traced, but the runs on
+the fixes of 0.2.0 were smaller, and the mutations were not all run again.
 
 ## Weak tests
 
 - `curie check` excuses a catch-up's first second in queries, because its clients cannot tell which changes came in one; `PromisesTest` checks that instead. The heal benchmark waits a second before it checks its cohort.
 - `LiveValuesModel` does not check the mark in the README's known issue on first deletes.
 - The simulator limits the time of an event and the number of events, but not a seed's total time.
+- No test fails if `AdmissionWindow` ignores the sealed epoch. `SiteRestoreTest` passes if the command sends no `closed_actors`.
 - `SlowStoreTest` passes with its seed, but failed 7 of 32 runs with seeds 1 to 12, by slow reads or failed writes.
 
 ## Suspected from the code
@@ -22,13 +23,13 @@ None of these has been reproduced with a control, and none has a test.
 - A request for a key with a large pending merge merges it on the shard's thread, and a queued large get can finish an admission's listing in one step.
 - In a salvage, a pin or catch-up step after a deferred admission still merges that admission in memory.
 - Nothing tells which of two estimates is newer.
-- A restored cluster of one site may keep tombstones for good.
 - `site retire` refuses a salvaged site whose nodes still answer, if an earlier incarnation of it is retired.
-- A site that is opened with `site open` before a restore, or filled by a cut-off restored site, accepts a `keep` that can hide a delete after the backup.
-- A cut-off restored site rejects the marked rows of `import --replace`, which sends `keep`. After a site's second rebuild, a rejoin may void its keeps.
+- A cut-off restored site rejects the marked rows of `import --replace`, which sends `keep`.
 - The 60 s that a binary request may wait omit its time in the socket's buffer.
-- Two exports can share a `_base`, so their equal edits of a counter count once. A checkpoint identifies its file only by size and modification time.
 - Sites of a chain may keep selecting each other as relays if a link fails during their catch-up.
+- A rejoin skips an estimate's erasure in a table that has been dropped.
+- An import that starts over, because its options or its file's modification time changed, may undo later deletes.
+- Seen once each: the CSV title `Phone: Number` was read as a type, a cell `'+44 1` of a file that is no export lost its apostrophe, and `curie changes --cursor ''` started from the beginning.
 
 ## Unexplained failures
 
@@ -41,9 +42,9 @@ Each counts as a bug until its cause is known.
 - Two loads of 5 x 7 nodes with 1,024 partitions on 9 cores each had 4 bulks end with `outcome_unknown`.
 - In one simulator run with other timing, a removed node whose `node remove` reply was lost kept asking a former coordinator.
 - 13 of 663 copies of a counter's own number changed the record's ETag, with no wrong value.
-- Once each: a count on seven nodes was 0 just after a get had shown a rejoined record, a node reported a second process that did not exist, and `--skip rh` also dropped `Rh` from JSON Lines.
-- With 150 ms between a site's nodes, 1 of 36 queries with `Curie-After` used a replaced index. `CatalogCache.awaitDefinitions` skips its wait once a read is 200 ms overdue; two simulations of that did not fail.
-- An independent history check of 8ef57f02 on a busy machine had 6 failed requests without a local fault. The four that were examined were queries that timed out.
+- Once each: a count on seven nodes was 0 just after a get had shown a rejoined record, and a node reported a second process that did not exist.
+- An independent history check of 8ef57f02 on a busy machine had 6 failed requests without a local fault. The four that were examined were queries that timed out. [Slow pages of old cursors](bug-old-cursor-times-out.md) are a likely cause.
+- Two paging loads under faults, on shared cores, had 123 and 77 failed or slow requests outside the recorded faults. A run without node faults had none.
 
 ## Disks and misconfigured nodes
 
