@@ -8,6 +8,6 @@
 - **What remains:** A page still reports `indexing` if it needs a change of over 256 KiB, or a changed record with over 10,000 values in one field.
   Without the first limit, two rewrites of a 4 MiB text would evict the partition's history. Without the second, each addition to a set would list all of its elements twice.
 - **Cost:** A write to an overflowing record's indexed field lists up to 10,001 values of each field twice more, and its changed values count toward the history's 16 MiB:
-  that holds about 900 rewrites of a text of 9,000 bytes. In a catch-up, each replica joins such a record itself. The time was not measured.
+  that holds about 900 rewrites of a text of 9,000 bytes, and more [evict the history of other indexes](bug-overflow-values-evict-history.md). In a catch-up, each replica joins such a record itself. The time was not measured.
 - **Tests:** `MovedKeyTest.orderedQueryListsAMovedOverflowingRecordOnce` and `overflowingRecordsKeepTheirOrderThroughACatchUp`, and `QueryModelTest.keyThatMatchesThroughoutIsListedOnce`.
   `MovedKeyTest.moveBeyondTheLimitsOfAChangeIsListedOnce` is expected to fail.
