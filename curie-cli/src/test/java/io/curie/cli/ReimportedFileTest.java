@@ -15,6 +15,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Imports of edited exports and of corrected rejected rows. */
@@ -125,5 +126,105 @@ final class ReimportedFileTest extends TransferFixture {
     } finally {
       System.setIn(standardInput);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"csv", "jsonl"})
+  void rowRejectedForAMissingKeyGetsAGeneratedKey(String format) throws IOException {
+    String name = "keyless-" + format;
+    createTable(name);
+    Path file =
+        Files.writeString(
+            directory.resolve(name + "." + format),
+            format.equals("csv")
+                ? "id,name,age\nc1,Ann,three\n,Bo,4\nc3,Cy,5\n"
+                : "{\"id\":\"c1\",\"age\":\"three\"}\n{\"age\":4}\n{\"id\":\"c3\",\"age\":5}\n");
+    String command = "import " + name + " -t age=number " + file;
+    String suffix = ".rejected." + format;
+    execute(command + " --key id").assertFailure(2, "empty");
+    replaceInFile(Path.of(file + suffix), "three", "3");
+
+    execute(command + suffix + " --generate-keys new-").assertFailure(2, "no saved _key");
+
+    assertThat(readTable(name)).containsOnlyKeys("new-2", "c3");
+    execute(command + suffix + suffix + " --key id").assertSuccess();
+    assertThat(readTable(name)).containsOnlyKeys("c1", "new-2", "c3");
+  }
+
+  @Test
+  void savedKeySurvivesAnImportWithoutGeneratedKeys() throws IOException {
+    createTable("retained");
+    Path file =
+        Files.writeString(directory.resolve("retained.jsonl"), "{\"age\":1}\n{\"age\":\"two\"}\n");
+    String command = "import retained --overwrite " + file;
+    execute(command + " --generate-keys w- -t age=number").assertFailure(2, "age");
+    execute(command + ".rejected.jsonl").assertFailure(2, "set --generate-keys");
+
+    execute(command + ".rejected.jsonl.rejected.jsonl --generate-keys w-").assertSuccess();
+
+    assertThat(readTable("retained")).containsOnlyKeys("w-1", "w-2");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the file equals one whose column _key was removed",
+      withExceptions = AssertionError.class)
+  void rowRejectedForADuplicateKeyGetsAGeneratedKey() throws IOException {
+    createTable("duplicate");
+    Path file = Files.writeString(directory.resolve("duplicate.csv"), "id,name\nc1,Ann\nc1,Bo\n");
+    execute("import duplicate " + file + " --key id").assertFailure(2, "already exists");
+
+    execute("import duplicate " + file + ".rejected.csv --generate-keys new-");
+
+    assertThat(readTable("duplicate")).containsOnlyKeys("c1", "new-1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the merge compares values, not writes",
+      withExceptions = AssertionError.class)
+  void equalCounterEditOfASecondExportCountsOrIsRejected() throws IOException {
+    createTable("equal").update("k", Update.builder().increment("n", 5).build());
+    for (String name : new String[] {"first.jsonl", "second.jsonl"}) {
+      execute("export equal " + directory.resolve(name)).assertSuccess();
+      replaceInFile(directory.resolve(name), "\"n\":5", "\"n\":6");
+    }
+    execute("import equal " + directory.resolve("first.jsonl")).assertSuccess();
+
+    execute("import equal " + directory.resolve("second.jsonl"));
+
+    boolean isRejected = Files.exists(directory.resolve("second.jsonl.rejected.jsonl"));
+    assertThat(execute("get equal k").parseJson().at("/fields/n").asInt())
+        .isEqualTo(isRejected ? 6 : 7);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no update sets deleted_concurrently on an existing record",
+      withExceptions = AssertionError.class)
+  void replaceRestoresTheMarkOfAKeptRecord() throws IOException {
+    Table table = createTable("marked");
+    Path file =
+        Files.writeString(
+            directory.resolve("marked.jsonl"),
+            "{\"key\":\"k\",\"fields\":{\"a\":1},\"deleted_concurrently\":true}");
+    execute("import marked " + file).assertSuccess();
+    table.get("k").orElseThrow().edit().keep().save();
+
+    execute("import marked " + file + " --replace");
+
+    assertThat(table.get("k").orElseThrow().isDeletedConcurrently()).isTrue();
+  }
+
+  @Test
+  void repeatedCounterEditIsUnchanged() throws IOException {
+    createTable("repeated");
+    Path file = exportCase("repeated", "jsonl");
+    replaceInFile(file, "\"contacts\":2", "\"contacts\":3");
+    execute("import repeated " + file).assertSuccess();
+
+    execute("import repeated " + file).assertSuccess();
+
+    assertThat(execute("get repeated k").parseJson().at("/fields/contacts").asInt()).isEqualTo(3);
   }
 }

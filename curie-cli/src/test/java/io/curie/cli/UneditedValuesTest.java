@@ -266,6 +266,8 @@ final class UneditedValuesTest extends TransferFixture {
         execute("import visits %s/visits%d.jsonl -s %2$d".formatted(directory, site))
             .assertSuccess();
       }
+      // Both sites already display equal values, so only this record makes verify await the merge.
+      execute("update visits marker --increment n=1 --site 1").assertSuccess();
     } finally {
       execute("dev heal").assertSuccess();
     }

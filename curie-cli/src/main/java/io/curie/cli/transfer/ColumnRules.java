@@ -42,6 +42,9 @@ final class ColumnRules {
   /** The parts of a title such as {@code age:number}. */
   record Title(String name, @Nullable ColumnType type) {}
 
+  /** A column or member that an option names, with its spelling in the file. */
+  record NameMatch(String option, String matchKey, String spelling) {}
+
   private record Declaration(String name, ColumnType type) {}
 
   private final ColumnOptions options;
@@ -50,6 +53,7 @@ final class ColumnRules {
   private final Set<String> skippedNames = new HashSet<>();
   private final List<String> commonMarkers = new ArrayList<>();
   private final Map<String, List<String>> markersByName = new HashMap<>();
+  private final Map<String, Set<String>> markersBySpelling = new HashMap<>();
   private final Map<String, String> optionsByName = new LinkedHashMap<>();
 
   ColumnRules(ColumnOptions options) {
@@ -92,6 +96,7 @@ final class ColumnRules {
         markersByName
             .computeIfAbsent(registerName("--missing", parts[0]), _ -> new ArrayList<>())
             .add(parts[1].strip());
+        markersBySpelling.computeIfAbsent(parts[0], _ -> new HashSet<>()).add(parts[1].strip());
       }
     }
   }
@@ -156,25 +161,79 @@ final class ColumnRules {
   }
 
   /**
-   * Returns an error message if a name in {@code --skip} matches two spellings among {@code paths}
-   * and their prefixes, unless the option lists both.
+   * Returns the matches of {@code --skip} and {@code --rename} with {@code path} and its prefixes.
    */
-  @Nullable String findSkipAmbiguity(Collection<FieldPath> paths) {
-    Map<String, String> spellings = new HashMap<>();
-    for (FieldPath path : paths) {
-      for (FieldPath prefix : FieldPaths.listPrefixes(path)) {
-        String name = prefix.toString();
-        String matchKey = getMatchKey(name);
-        if (skippedNames.contains(matchKey)) {
-          String first = spellings.computeIfAbsent(matchKey, _ -> name);
-          if (!first.equals(name) && !options.skippedNames().containsAll(List.of(first, name))) {
-            return "--skip matches both %s and %s; name both, or neither".formatted(first, name);
+  List<NameMatch> listPathMatches(FieldPath path) {
+    List<NameMatch> matches = new ArrayList<>();
+    for (FieldPath prefix : FieldPaths.listPrefixes(path)) {
+      String name = prefix.toString();
+      String matchKey = getMatchKey(name);
+      if (skippedNames.contains(matchKey)) {
+        return List.of(new NameMatch("--skip", matchKey, name));
+      }
+      if (renamedPaths.containsKey(matchKey)) {
+        matches.add(new NameMatch("--rename", matchKey, name));
+      }
+    }
+    return matches;
+  }
+
+  /**
+   * Returns the matches of the options that apply to the column {@code name}, which is not skipped.
+   */
+  List<NameMatch> listColumnMatches(String name) {
+    List<NameMatch> matches = new ArrayList<>();
+    String oldKey = getMatchKey(name);
+    Map<String, String> spellings = new LinkedHashMap<>(Map.of(oldKey, name));
+    FieldPath renamedPath = renamedPaths.get(oldKey);
+    if (renamedPath != null) {
+      matches.add(new NameMatch("--rename", oldKey, name));
+      spellings.putIfAbsent(getMatchKey(renamedPath.toString()), renamedPath.toString());
+    }
+    spellings.forEach(
+        (matchKey, spelling) -> {
+          if (declarations.containsKey(matchKey)) {
+            matches.add(new NameMatch("--type", matchKey, spelling));
           }
-          break;
-        }
+          if (markersByName.containsKey(matchKey)) {
+            matches.add(new NameMatch("--missing", matchKey, spelling));
+          }
+        });
+    return matches;
+  }
+
+  /**
+   * Returns an error message if a name in an option matches two spellings, unless the option treats
+   * both alike.
+   */
+  @Nullable String findAmbiguity(Collection<NameMatch> matches) {
+    Map<List<String>, String> spellings = new HashMap<>();
+    for (NameMatch match : matches) {
+      String second = match.spelling();
+      String first =
+          spellings.computeIfAbsent(List.of(match.option(), match.matchKey()), _ -> second);
+      String advice = first.equals(second) ? null : findAdvice(match.option(), first, second);
+      if (advice != null) {
+        return "%s matches both %s and %s; %s".formatted(match.option(), first, second, advice);
       }
     }
     return null;
+  }
+
+  /** Returns null if {@code option} lists both spellings with the same arguments. */
+  private @Nullable String findAdvice(String option, String first, String second) {
+    return switch (option) {
+      case "--skip" ->
+          options.skippedNames().containsAll(List.of(first, second))
+              ? null
+              : "name both, or neither";
+      case "--missing" ->
+          markersBySpelling.containsKey(first)
+                  && markersBySpelling.get(first).equals(markersBySpelling.get(second))
+              ? null
+              : "name both with the same markers, or change one name in the file";
+      default -> "change one name in the file";
+    };
   }
 
   /** Ignores letter case, except in what may be a name, such as Na or Null. */

@@ -131,6 +131,7 @@ public final class ContentWriter {
   private final WritePolicy policy;
   private final boolean isDryRun;
   private final RowBaseline.Origin origin;
+  private final SelectionDigests selectionDigests;
   private final boolean keepsTypes;
 
   /** What a dry run would have written to the records that {@link #mayRepeat}. */
@@ -146,8 +147,14 @@ public final class ContentWriter {
     this.policy = policy;
     this.isDryRun = isDryRun;
     origin = Responses.fetchOrigin(client, table);
+    selectionDigests = new SelectionDigests(origin);
     // Otherwise the site checks the types, in the first update of a row.
     keepsTypes = isDryRun && Responses.checkTable(client, table).requireContext();
+  }
+
+  /** Call it from one thread, before {@link #write} with the same {@code records}. */
+  void collectSelectionDigests(List<KeyedContent> records) {
+    records.forEach(selectionDigests::addRow);
   }
 
   /** Lets a dry run forget the other keys. Call it before {@link #write}. */
@@ -509,7 +516,10 @@ public final class ContentWriter {
     }
     KeyedContent row =
         export == null ? task.record : EditedCells.interpretRow(task.record, export, stored);
-    RowMerge merge = stored == null ? null : new RowMerge(row, stored, policy, ancestor);
+    RowMerge merge =
+        stored == null
+            ? null
+            : new RowMerge(row, stored, policy, ancestor, selectionDigests.getDigests());
     if (!task.mayBeWritten) {
       return merge == null ? planCreation(row.content()) : merge.createPlan();
     }

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +32,8 @@ final class CsvHeader {
   private final Map<FieldPath, Column> columnsByPath = new HashMap<>();
   private final List<Column> unconvertedColumns = new ArrayList<>();
   private final Set<FieldPath> skippedPaths = new HashSet<>();
-  private final Set<FieldPath> skippedExportPaths = new TreeSet<>();
+  private final List<ColumnRules.NameMatch> nameMatches = new ArrayList<>();
+  private final Set<FieldPath> untypedPaths = new HashSet<>();
   private final Set<String> matchKeys = new HashSet<>();
 
   /**
@@ -61,7 +61,7 @@ final class CsvHeader {
               .formatted(EXTRA_NAME));
     }
     dataIndexes.stream().filter(this::isTitled).forEach(this::addColumn);
-    String ambiguity = rules.findSkipAmbiguity(skippedExportPaths);
+    String ambiguity = rules.findAmbiguity(nameMatches);
     if (ambiguity != null) {
       throw new IllegalArgumentException(ambiguity);
     }
@@ -121,6 +121,11 @@ final class CsvHeader {
   /** Returns the exported columns that an option converts, as they would be without it. */
   List<Column> getUnconvertedColumns() {
     return unconvertedColumns;
+  }
+
+  /** Returns the fields whose titles declare no type. */
+  Set<FieldPath> getUntypedPaths() {
+    return untypedPaths;
   }
 
   /** Returns a view of the row {@code cells} by field. */
@@ -207,6 +212,10 @@ final class CsvHeader {
         throw createDuplicateError(index);
       }
       fieldColumns.add(column);
+      nameMatches.addAll(rules.listColumnMatches(name));
+      if (titleType == null) {
+        untypedPaths.add(path);
+      }
       if (isExport()
           && titleType != null
           && (rule.type() != null || !rule.missingMarkers().isEmpty())) {
@@ -215,7 +224,9 @@ final class CsvHeader {
       if (rule.renamedPath() != null) {
         matchKeys.add(getMatchKey(path.toString()));
       }
-      if (keyNames.size() > 1) {
+      if (keyNames.size() > 1
+          && keyNames.stream().anyMatch(keyName -> ColumnNames.isSameName(keyName, name))) {
+        nameMatches.add(new ColumnRules.NameMatch("--key", getMatchKey(name), name));
         columnsByName.put(getMatchKey(name), column);
       }
     }
@@ -235,7 +246,7 @@ final class CsvHeader {
 
   /** In an export, {@code --skip} may name an object that has only its members' columns. */
   private void matchSkippedObjects(FieldPath member) {
-    skippedExportPaths.add(member);
+    nameMatches.addAll(rules.listPathMatches(member));
     FieldPaths.listPrefixes(member).stream()
         .map(FieldPath::toString)
         .filter(name -> rules.getRule(name).isSkipped())

@@ -46,6 +46,7 @@ final class CsvReader implements RowReader {
   private final CsvHeader header;
   private final CsvRowParser rowParser;
   private long rowCount;
+  private boolean requiresSavedKeys;
 
   CsvReader(TextInput input, ColumnRules rules, Consumer<String> remarks) throws IOException {
     this.input = input;
@@ -86,10 +87,7 @@ final class CsvReader implements RowReader {
 
   @Override
   public void requireSavedKeys() {
-    if (header.getKeyColumns().isEmpty()
-        && header.getReservedIndex(ColumnRules.GENERATED_KEY_NAME) < 0) {
-      throw new IllegalArgumentException(UNSAVED_KEY_ERROR);
-    }
+    requiresSavedKeys = true;
   }
 
   @Override
@@ -106,7 +104,9 @@ final class CsvReader implements RowReader {
       if (row.lineNumber() > afterLineNumber) {
         List<String> cells = row.cells();
         String generatedKey =
-            header.getKeyColumns().isEmpty() ? rowParser.getGeneratedKey(cells, rowNumber) : null;
+            header.getKeyColumns().isEmpty()
+                ? rowParser.getGeneratedKey(cells, rowNumber, requiresSavedKeys)
+                : null;
         String rawText = hasQuotedHeader && header.isExport() ? row.rawText() : "";
         SummaryRows.Kind kind = row.summaryKind();
         boolean mayBeTruncated = row.mayBeTruncated();
@@ -114,7 +114,9 @@ final class CsvReader implements RowReader {
             row.lineNumber(),
             cells,
             generatedKey,
-            () -> rowParser.parseRecord(cells, rowNumber, rawText, mayBeTruncated, kind));
+            () ->
+                rowParser.parseRecord(
+                    cells, rowNumber, generatedKey, rawText, mayBeTruncated, kind));
       }
     }
   }

@@ -19,6 +19,7 @@ final class CsvRowParser {
   private static final String SHIFT_ERROR =
       "quote values that contain the separator, or remove the last separators";
   private static final String NON_RECORD_ERROR = "this looks like a row of ";
+  private static final String EMPTY_KEY_ERROR = "the key is empty; fill it in, or remove the row";
   private static final String TRUNCATION_ERROR = "the pipe ended without a line end";
 
   /**
@@ -49,6 +50,7 @@ final class CsvRowParser {
   /**
    * Parses the row {@code rowNumber}, which counts the rows with data from 1.
    *
+   * @param generatedKey from {@link #getGeneratedKey}; null if the key has columns
    * @param rawText starts with the row as the file has it; empty if a program has saved the file
    * @param mayBeTruncated whether a pipe ended before the row's line end
    * @param summaryKind null unless the row is no record
@@ -56,14 +58,18 @@ final class CsvRowParser {
   KeyedContent parseRecord(
       List<String> cells,
       long rowNumber,
+      @Nullable String generatedKey,
       String rawText,
       boolean mayBeTruncated,
       SummaryRows.@Nullable Kind summaryKind) {
     if (mayBeTruncated || getReservedCell(RowReader.ERROR_NAME, cells).contains(TRUNCATION_ERROR)) {
+      String advice =
+          summaryKind == null
+              ? "once it is complete, empty its %s in the file of rejected rows"
+                  .formatted(RowReader.ERROR_NAME)
+              : "also, " + describeNonRecord(summaryKind.content);
       throw CurieException.invalidRequest(
-          "%s, so this row may be truncated; once it is complete, empty its %s in the file of rejected rows"
-                  .formatted(TRUNCATION_ERROR, RowReader.ERROR_NAME)
-              + (summaryKind == null ? "" : ". Also, " + describeNonRecord(summaryKind.content)));
+          TRUNCATION_ERROR + ", so this row may be truncated; " + advice);
     }
     checkShape(cells);
     if (summaryKind != null) {
@@ -76,7 +82,10 @@ final class CsvRowParser {
     if (rowNumber == 1 && header.mayHaveNonRecords() && isRowOfUnits(cells)) {
       throw CurieException.invalidRequest(describeNonRecord("units"));
     }
-    String key = parseKey(cells, rowNumber);
+    if (generatedKey != null && generatedKey.isEmpty()) {
+      throw CurieException.invalidRequest(RowReader.UNSAVED_KEY_ERROR);
+    }
+    String key = generatedKey == null ? parseKey(cells) : generatedKey;
     SortedMap<FieldPath, List<TypedValue>> fields = new TreeMap<>();
     for (Column column : header.getFieldColumns()) {
       TypedValue value = parseCell(column, cells);
@@ -108,7 +117,8 @@ final class CsvRowParser {
         header.mapCells(cells),
         baseline != null && isResaved(cells, rawText, baseline),
         unconvertedFields,
-        header::explainAbsence);
+        header::explainAbsence,
+        header.getUntypedPaths());
   }
 
   private boolean isResaved(List<String> cells, String rawText, RowBaseline baseline) {
@@ -121,28 +131,31 @@ final class CsvRowParser {
         && !rawText.startsWith(CsvText.formatRow(cells, unquotedIndex).stripTrailing());
   }
 
-  /** Returns the generated key of a row, which a file of rejected rows has in a column. */
-  String getGeneratedKey(List<String> cells, long rowNumber) {
-    return header.getReservedIndex(ColumnRules.GENERATED_KEY_NAME) < 0
-        ? rules.generateKey(rowNumber)
-        : getReservedCell(ColumnRules.GENERATED_KEY_NAME, cells);
+  /**
+   * Returns the generated key of a row, which a file of rejected rows has in a column. It is empty
+   * if the row may have lost that key.
+   */
+  String getGeneratedKey(List<String> cells, long rowNumber, boolean requiresSavedKey) {
+    if (header.getReservedIndex(ColumnRules.GENERATED_KEY_NAME) >= 0) {
+      return getReservedCell(ColumnRules.GENERATED_KEY_NAME, cells);
+    }
+    return requiresSavedKey
+            && !getReservedCell(RowReader.ERROR_NAME, cells).contains(EMPTY_KEY_ERROR)
+        ? ""
+        : rules.generateKey(rowNumber);
   }
 
-  private String parseKey(List<String> cells, long rowNumber) {
+  private String parseKey(List<String> cells) {
     List<Column> keyColumns = header.getKeyColumns();
     List<Value> parts = new ArrayList<>();
     for (Column column : keyColumns) {
       TypedValue part = parseCell(column, cells);
       if (part == null) {
-        throw createCellError(column.index(), "the key is empty; fill it in, or remove the row");
+        throw createCellError(column.index(), EMPTY_KEY_ERROR);
       }
       parts.add(part.value());
     }
-    return switch (parts.size()) {
-      case 0 -> getGeneratedKey(cells, rowNumber);
-      case 1 -> parts.getFirst().asString();
-      default -> ColumnRules.joinKeyParts(parts);
-    };
+    return parts.size() == 1 ? parts.getFirst().asString() : ColumnRules.joinKeyParts(parts);
   }
 
   /** A record can have units too, but then next to their numbers or among other values. */

@@ -228,6 +228,7 @@ public final class Importer {
     private void submitRows(List<Row> rows, long endOffset, Pipeline<WrittenBatch> writes)
         throws IOException {
       List<KeyedContent> records = rows.stream().map(Row::record).filter(Objects::nonNull).toList();
+      writer.collectSelectionDigests(records);
       Set<String> uncertainKeys = checkpoints.startRows(rows, rejects, counts);
       ConflictLog log = checkpoints.openConflictLog(rows);
       writes.submit(

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 /** Reads one object per line: an exported record, or a flat object with a key member. */
 final class JsonLinesReader implements RowReader {
   private static final String QUOTED_ERROR_NAME = "\"" + ERROR_NAME + "\"";
+  private static final String MISSING_KEY_ERROR =
+      "is missing, empty, or not a string or number; name the key with --key, or set --generate-keys";
 
   private final TextInput input;
   private final ColumnRules rules;
@@ -29,6 +31,9 @@ final class JsonLinesReader implements RowReader {
   private long rowCount;
 
   private boolean requiresSavedKeys;
+
+  /** Whether an error line so far has had a generated key. */
+  private boolean hasSavedKeys;
 
   /** The members of the error line before the next row; empty without one. */
   private Map<String, Value> errorMembers = Map.of();
@@ -62,15 +67,19 @@ final class JsonLinesReader implements RowReader {
       Map<String, Value> members = parseErrorLine(line);
       if (!members.isEmpty()) {
         errorMembers = members;
-        requiresSavedKeys |=
-            members.containsKey(ColumnRules.GENERATED_KEY_NAME) || line.contains(UNSAVED_KEY_ERROR);
+        hasSavedKeys |= members.containsKey(ColumnRules.GENERATED_KEY_NAME);
+        requiresSavedKeys |= hasSavedKeys || line.contains(UNSAVED_KEY_ERROR);
       } else if (!line.isBlank()) {
         String generatedKey = rules.getKeyNames().isEmpty() ? generateKey() : null;
+        // A row that is rejected again keeps its saved key, even if this import ignores it.
+        String retainedKey =
+            generatedKey == null ? findErrorMember(ColumnRules.GENERATED_KEY_NAME) : generatedKey;
+        errorMembers = Map.of();
         if (lineNumber > afterLineNumber) {
           return new Row.Unparsed(
               lineNumber,
               source,
-              generatedKey,
+              retainedKey,
               () -> parseRecord(RecordJson.parseValue(line), generatedKey));
         }
       }
@@ -117,15 +126,20 @@ final class JsonLinesReader implements RowReader {
     }
   }
 
-  /** Returns null for a rejected row without a saved key. */
+  /** Returns null for a rejected row that may have lost its saved key. */
   private @Nullable String generateKey() {
-    Value savedKey = errorMembers.get(ColumnRules.GENERATED_KEY_NAME);
-    errorMembers = Map.of();
+    String savedKey = findErrorMember(ColumnRules.GENERATED_KEY_NAME);
     rowCount++;
     if (savedKey != null) {
-      return savedKey.asString();
+      return savedKey;
     }
-    return requiresSavedKeys ? null : rules.generateKey(rowCount);
+    String error = findErrorMember(ERROR_NAME);
+    boolean wasKeyless = !hasSavedKeys && error != null && error.contains(MISSING_KEY_ERROR);
+    return requiresSavedKeys && !wasKeyless ? null : rules.generateKey(rowCount);
+  }
+
+  private @Nullable String findErrorMember(String name) {
+    return errorMembers.get(name) instanceof Value.StringValue text ? text.value() : null;
   }
 
   private KeyedContent parseRecord(Value object, @Nullable String generatedKey) {
@@ -172,17 +186,26 @@ final class JsonLinesReader implements RowReader {
     return members.containsKey(RecordJson.CONTEXT) ? RowBaseline.UNTYPED : RowBaseline.MISSING;
   }
 
+  /** Returns the only member that matches {@code name}, or {@code name} if none does. */
+  private String findKeySpelling(String name, Set<String> memberNames) {
+    List<ColumnRules.NameMatch> matches =
+        memberNames.stream()
+            .filter(other -> ColumnNames.isSameName(other, name))
+            .sorted()
+            .map(other -> new ColumnRules.NameMatch("--key", ColumnNames.getMatchKey(name), other))
+            .toList();
+    String ambiguity = rules.findAmbiguity(matches);
+    if (ambiguity != null) {
+      throw CurieException.invalidRequest(ambiguity);
+    }
+    return matches.isEmpty() ? name : matches.getFirst().spelling();
+  }
+
   /** Returns the key. A single key member is removed; those of a composite key stay as fields. */
   private String extractKey(Map<String, Value> members) {
     List<Value> parts = new ArrayList<>();
     for (String name : rules.getKeyNames()) {
-      String spelling =
-          members.containsKey(name)
-              ? name
-              : members.keySet().stream()
-                  .filter(other -> ColumnNames.isSameName(other, name))
-                  .findFirst()
-                  .orElse(name);
+      String spelling = members.containsKey(name) ? name : findKeySpelling(name, members.keySet());
       Value part = members.get(spelling);
       String text =
           switch (part) {
@@ -191,9 +214,7 @@ final class JsonLinesReader implements RowReader {
             case null, default -> "";
           };
       if (part == null || text.isEmpty() || mapper.isMissing(FieldPath.of(spelling), part)) {
-        throw CurieException.invalidRequest(
-            "the member %s is missing, empty, or not a string or number; name the key with --key, or set --generate-keys"
-                .formatted(name));
+        throw CurieException.invalidRequest("the member " + name + " " + MISSING_KEY_ERROR);
       }
       if (rules.getKeyNames().size() == 1) {
         members.remove(spelling);

@@ -6,6 +6,7 @@ import io.curie.protocol.RecordContent;
 import io.curie.protocol.TypedValue;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param unconvertedFields what fields of an exported row would be without declared types and
  *     missing markers
  * @param absences tells why {@code content} has no value at a path
+ * @param untypedPaths the CSV columns whose titles have no type, unlike those that an export writes
  */
 public record KeyedContent(
     String key,
@@ -26,7 +28,8 @@ public record KeyedContent(
     @Nullable Map<FieldPath, String> cells,
     boolean isResaved,
     Map<FieldPath, List<TypedValue>> unconvertedFields,
-    Function<FieldPath, Absence> absences) {
+    Function<FieldPath, Absence> absences,
+    Set<FieldPath> untypedPaths) {
 
   /** The reason why a row has no value for a field. */
   enum Absence {
@@ -46,8 +49,19 @@ public record KeyedContent(
     this(key, content, null, null, false, Map.of(), _ -> Absence.UNMENTIONED);
   }
 
+  KeyedContent(
+      String key,
+      RecordContent content,
+      @Nullable RowBaseline baseline,
+      @Nullable Map<FieldPath, String> cells,
+      boolean isResaved,
+      Map<FieldPath, List<TypedValue>> unconvertedFields,
+      Function<FieldPath, Absence> absences) {
+    this(key, content, baseline, cells, isResaved, unconvertedFields, absences, Set.of());
+  }
+
   KeyedContent withContent(RecordContent newContent) {
     return new KeyedContent(
-        key, newContent, baseline, cells, isResaved, unconvertedFields, absences);
+        key, newContent, baseline, cells, isResaved, unconvertedFields, absences, untypedPaths);
   }
 }

@@ -26,7 +26,10 @@ final class MemberMapper {
 
   /** The {@code target} is null if the member is skipped. */
   private record Mapping(
-      @Nullable FieldPath target, @Nullable ColumnType type, Set<String> missingMarkers) {}
+      @Nullable FieldPath target,
+      @Nullable ColumnType type,
+      Set<String> missingMarkers,
+      List<ColumnRules.NameMatch> matches) {}
 
   private final ColumnRules rules;
   private final LoadingCache<FieldPath, Mapping> mappings;
@@ -82,9 +85,9 @@ final class MemberMapper {
       return content;
     }
     String ambiguity =
-        rules.findSkipAmbiguity(
+        rules.findAmbiguity(
             content.fields().keySet().stream()
-                .filter(path -> mappings.getUnchecked(path).target() == null)
+                .flatMap(path -> mappings.getUnchecked(path).matches().stream())
                 .toList());
     if (ambiguity != null) {
       throw CurieException.invalidRequest(ambiguity);
@@ -141,11 +144,12 @@ final class MemberMapper {
   /** Skipping or renaming an object applies to its members. */
   private Mapping createMapping(FieldPath path) {
     FieldPath target = path;
+    List<ColumnRules.NameMatch> matches = new ArrayList<>(rules.listPathMatches(path));
     for (FieldPath prefix : FieldPaths.listPrefixes(path)) {
       ColumnRules.Rule rule = rules.getRule(prefix.toString());
       markUsed(prefix);
       if (rule.isSkipped()) {
-        return new Mapping(null, null, Set.of());
+        return new Mapping(null, null, Set.of(), matches);
       }
       if (rule.renamedPath() != null) {
         target = replacePrefix(path, prefix, rule.renamedPath());
@@ -153,7 +157,8 @@ final class MemberMapper {
     }
     ColumnRules.Rule rule = rules.getRule(path.toString());
     markUsed(target);
-    return new Mapping(target, rule.type(), rule.missingMarkers());
+    matches.addAll(rules.listColumnMatches(path.toString()));
+    return new Mapping(target, rule.type(), rule.missingMarkers(), matches);
   }
 
   private void markUsed(FieldPath path) {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lineNumber the row's first line, counted from 1
  * @param source the cells of a CSV row, or the line of a JSON Lines row
- * @param generatedKey null unless the import generates keys
+ * @param generatedKey null unless this import or an earlier one generated a key for the row
  */
 record Row(
     long lineNumber,

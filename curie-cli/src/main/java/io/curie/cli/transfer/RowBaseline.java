@@ -15,8 +15,10 @@ import io.curie.protocol.TypedValue;
 import io.curie.protocol.Value;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -118,12 +120,17 @@ final class RowBaseline {
     /**
      * Returns whether an export of version 0.1.0 has a value that none of {@code records} has. Its
      * digests show neither that value's field, nor its other spellings, nor a conflict's values.
+     *
+     * @param selectionDigests digests that are known to be of no value
      */
-    boolean hasUnidentifiedValue(List<Map<FieldPath, List<TypedValue>>> records) {
+    boolean hasUnidentifiedValue(
+        List<Map<FieldPath, List<TypedValue>>> records, Set<Long> selectionDigests) {
       if (version.length > 0) {
         return false;
       }
       Set<Long> identified = new HashSet<>(List.of(SELECTION_MARKER, digester.digestOrigin()));
+      identified.addAll(selectionDigests);
+      Map<FieldPath, List<Value>> exportedElements = new HashMap<>();
       for (Map<FieldPath, List<TypedValue>> fields : records) {
         fields.forEach(
             (path, values) -> {
@@ -133,11 +140,19 @@ final class RowBaseline {
               }
               if (values.getFirst().type() == TypedValue.Type.SET) {
                 for (Value element : values.getFirst().value().asList()) {
-                  identified.add(digester.digestElement(path, element));
+                  long digest = digester.digestElement(path, element);
+                  if (contains(digest) && identified.add(digest)) {
+                    exportedElements.computeIfAbsent(path, _ -> new ArrayList<>()).add(element);
+                  }
                 }
               }
             });
       }
+      exportedElements.forEach(
+          (path, elements) -> {
+            var set = new TypedValue(TypedValue.Type.SET, new Value.ArrayValue(elements));
+            identified.add(digester.digestValues(path, List.of(set)));
+          });
       return !Arrays.stream(digests).allMatch(identified::contains);
     }
 
@@ -351,6 +366,10 @@ final class RowBaseline {
 
   boolean hasSelection() {
     return contains(SELECTION_MARKER);
+  }
+
+  List<Long> listSharedDigests(RowBaseline other) {
+    return Arrays.stream(digests).filter(other::contains).boxed().toList();
   }
 
   boolean hasKeyTrait(String trait) {

@@ -74,6 +74,9 @@ final class RowMerge {
   private final boolean isSurvivor;
   private final boolean hasUnidentifiedValue;
 
+  /** Whether an unidentified digest may be that of a selected field without a value. */
+  private final boolean hasUnknownSelection;
+
   /** Null unless this is a three-way merge. */
   private final RowBaseline.@Nullable Ancestor ancestor;
 
@@ -93,6 +96,16 @@ final class RowMerge {
       RecordContent stored,
       WritePolicy policy,
       RowBaseline.@Nullable Ancestor ancestor) {
+    this(row, stored, policy, ancestor, Set.of());
+  }
+
+  /** The {@code selectionDigests} are from {@link SelectionDigests}. */
+  RowMerge(
+      KeyedContent row,
+      RecordContent stored,
+      WritePolicy policy,
+      RowBaseline.@Nullable Ancestor ancestor,
+      Set<Long> selectionDigests) {
     this.row = row;
     this.policy = policy;
     isSurvivor = stored.deletedConcurrently();
@@ -109,7 +122,10 @@ final class RowMerge {
               }
             });
     hasUnidentifiedValue =
-        ancestor != null && ancestor.hasUnidentifiedValue(List.of(rowFields, storedFields));
+        ancestor != null
+            && ancestor.hasUnidentifiedValue(List.of(rowFields, storedFields), selectionDigests);
+    hasUnknownSelection =
+        row.baseline() != null && row.baseline().hasSelection() && selectionDigests.isEmpty();
   }
 
   /** Returns the plan, or throws {@link CurieException} if the policy forbids the row. */
@@ -367,11 +383,20 @@ final class RowMerge {
       return;
     }
     SortedMap<FieldPath, List<TypedValue>> overlap = findOverlap(storedFields, path);
-    if (overlap.isEmpty() || !isInAncestor(overlap)) {
+    if (overlap.isEmpty()
+        ? !(hasUnknownSelection && isTextInAddedColumn(path))
+        : !isInAncestor(overlap)) {
       throw CurieException.invalidRequest(
           "an export of version 0.1.0 does not show whether the table has since replaced this value of %s; edit a new export"
               .formatted(path));
     }
+  }
+
+  /** A number may be a respelled one, in an exported column whose title has lost its type. */
+  private boolean isTextInAddedColumn(FieldPath path) {
+    return row.untypedPaths().contains(path)
+        && findOnlyValue(getSubtree(rowFields, path), path, TypedValue.Type.PLAIN)
+            instanceof Value.StringValue;
   }
 
   /**

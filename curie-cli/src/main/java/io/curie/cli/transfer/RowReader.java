@@ -12,9 +12,12 @@ interface RowReader {
   /** A rejected row's number differs from the original one, so it must not generate the key. */
   String UNSAVED_KEY_ERROR =
       "a rejected row has no saved _key, so --generate-keys could give it another row's key;"
-          + " restore its _key, or import only the row from a new file with a new prefix";
+          + " restore its _key, use --key if it has a key, or import only the row from a new file with a new prefix";
 
-  /** Declares that the input holds rejected rows. Call it before {@link #readRow}. */
+  /**
+   * Declares that the input holds rejected rows, so that only those rejected for a missing key get
+   * a new one. Call it before {@link #readRow}.
+   */
   void requireSavedKeys();
 
   /**

@@ -3,6 +3,7 @@ package io.curie.cli.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.curie.protocol.CurieException;
 import io.curie.protocol.FieldEdit;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordContent;
@@ -14,6 +15,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class RowMergeTest {
   private static final FieldPath LAB = FieldPath.parse("lab");
@@ -96,6 +98,26 @@ final class RowMergeTest {
   void legacyExportMergesEditsOfDifferentFields(
       String fileEdits, String tableEdits, ContentWriter.Status expected) {
     assertThat(planLegacyMerge(fileEdits, tableEdits).status()).isEqualTo(expected);
+  }
+
+  @Test
+  void legacyExportMergesASetThatChangedInBoth() {
+    assertThat(planLegacyMerge("{\"doses\":[2,3]}", "{\"doses\":[1.50,4]}").steps())
+        .containsExactly(
+            List.of(
+                new FieldEdit.EditElements(
+                    FieldPath.of("doses"),
+                    List.of(Value.of(3)),
+                    List.of(new Value.NumberValue("1.50")))));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the unidentified digest may be of a conflict with the row's value",
+      withExceptions = CurieException.class)
+  void legacyExportKeepsBothTextsOfAFieldThatChangedInBoth() {
+    assertThat(planLegacyMerge("{\"name\":\"Bo\"}", "{\"name\":\"Cy\"}").status())
+        .isEqualTo(ContentWriter.Status.CONFLICTED);
   }
 
   private static RowMerge.Plan planLegacyMerge(String fileEdits, String tableEdits) {

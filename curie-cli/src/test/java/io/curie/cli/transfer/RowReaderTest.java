@@ -19,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class RowReaderTest {
   private static final String EXPECTED_RECORD =
@@ -509,6 +510,49 @@ final class RowReaderTest {
     assertThat(readRows(Format.CSV, lines.replace('/', '\n').getBytes(UTF_8), option.split(" ")))
         .hasSize(2)
         .allMatch(row -> row.startsWith("{"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          --missing rh=-              | {"key":"k","rh":60,"Rh":"-"}
+          --missing rh=- --missing Rh=NA        | {"key":"k","rh":60,"Rh":"-"}
+          --missing rh=- --rename a=rh | {"key":"k","a":60,"Rh":"-"}
+          -t rh=number            | {"key":"k","rh":"60","Rh":"1"}
+          --rename rh=air             | {"key":"k","rh":{"a":60},"Rh":{"b":"-"}}
+          --key RH                    | {"rh":60,"Rh":"-"}
+          """)
+  void optionThatMatchesTwoMembersRejectsTheRow(String options, String line) throws IOException {
+    assertThat(readRows(Format.JSONL, line.getBytes(UTF_8), options.split(" ")))
+        .singleElement()
+        .asString()
+        .contains("matches both Rh and rh");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--missing rh=-", "-t rh=string", "--key key --key rh"})
+  void optionThatMatchesTwoColumnsRefusesTheFile(String options) {
+    byte[] bytes = "key,rh:number,Rh:string,_extra\nk,60,-,\n".getBytes(UTF_8);
+    assertThatThrownBy(() -> readRows(Format.CSV, bytes, options.split(" ")))
+        .hasMessageContaining("matches both rh and Rh");
+  }
+
+  @Test
+  void missingMarkerMayNameBothSpellings() throws IOException {
+    byte[] bytes = "{\"key\":\"k\",\"rh\":60,\"Rh\":\"-\"}".getBytes(UTF_8);
+    assertThat(readRows(Format.JSONL, bytes, "--missing", "rh=-", "--missing", "Rh=-"))
+        .containsExactly("{\"key\":\"k\",\"fields\":{\"rh\":60}}");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an id whose digits all follow its letters may be a title, such as decade10",
+      withExceptions = IllegalArgumentException.class)
+  void recordWithAShortRandomIdMayHaveATitleInAnotherColumn() throws IOException {
+    recordWithANumberMayRepeatColumnTitles(
+        "--key id", "id,fever,cough,rash,main/4f2a9c1e,fever,,,fever/cfab3810,fever,cough,,rash");
   }
 
   @Test
