@@ -9,8 +9,6 @@ import io.curie.partition.leader.WriteHolds;
 import io.curie.partition.state.ApplyResult;
 import io.curie.partition.state.EncodedWrite;
 import io.curie.partition.stream.BranchTip;
-import io.curie.protocol.ErrorCode;
-import io.curie.protocol.Response.Failure;
 import io.curie.records.RecordBatch;
 import io.curie.storage.StoreReader;
 import java.util.List;
@@ -26,9 +24,6 @@ import org.jspecify.annotations.Nullable;
 public interface Partition {
   /** Makes {@link #awaitEpoch} wait for {@link Freshness#CURRENT}. */
   long CURRENT_EPOCH = Long.MAX_VALUE;
-
-  Failure EPOCH_REFUSED =
-      new Failure(ErrorCode.OVERLOADED, "the write was checked with outdated definitions");
 
   int getId();
 
@@ -71,7 +66,7 @@ public interface Partition {
    * backlog keeps out of the log for {@code maxQueueNanos}.
    *
    * @param acceptsEpoch tests an epoch that includes all that the site showed before this call; if
-   *     it returns false, the write is rejected with {@link #EPOCH_REFUSED}
+   *     it returns false, the write is rejected with {@link ApplyResult#EPOCH_REFUSED}
    */
   void write(
       EncodedWrite command,

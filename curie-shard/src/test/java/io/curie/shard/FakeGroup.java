@@ -132,7 +132,7 @@ final class FakeGroup {
         return;
       }
       if (!acceptsEpoch.test(site.getLatestEpoch())) {
-        callback.accept(new ApplyResult.Rejected(EPOCH_REFUSED.toException()));
+        callback.accept(new ApplyResult.Rejected(ApplyResult.EPOCH_REFUSED.toException()));
         return;
       }
       Runnable commit =

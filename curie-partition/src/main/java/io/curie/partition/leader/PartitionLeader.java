@@ -7,7 +7,6 @@ import io.curie.control.api.TransferSize;
 import io.curie.crdt.VersionVector;
 import io.curie.multiraft.Group;
 import io.curie.multiraft.ProposalListener;
-import io.curie.partition.Partition;
 import io.curie.partition.catchup.CatchUpMessage.PinLost;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.catchup.CatchUpMessage.RowProbe;
@@ -289,7 +288,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
     } else if (epoch == null) {
       callback.accept(new ApplyResult.NoQuorum());
     } else if (!acceptsEpoch.test(epoch)) {
-      callback.accept(new ApplyResult.Rejected(Partition.EPOCH_REFUSED.toException()));
+      callback.accept(new ApplyResult.Rejected(ApplyResult.EPOCH_REFUSED.toException()));
     } else {
       byte[] entry = command.toLogEntry(services.environment().clock().getWallMillis());
       if (group.hasLogCapacity(backpressure.getDeferredBytes() + entry.length)) {

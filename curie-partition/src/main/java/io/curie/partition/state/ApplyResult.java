@@ -2,10 +2,14 @@ package io.curie.partition.state;
 
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Response.Failure;
 import org.jspecify.annotations.Nullable;
 
 /** The outcome of {@link Partition#write}. */
 public sealed interface ApplyResult {
+  Failure EPOCH_REFUSED =
+      new Failure(ErrorCode.OVERLOADED, "the write was checked with outdated definitions");
+
   static ApplyResult reject(ErrorCode code, String message) {
     return new Rejected(new CurieException(code, message));
   }

@@ -1,6 +1,6 @@
 package io.curie.shard.rpc;
 
-import io.curie.partition.Partition;
+import io.curie.partition.state.ApplyResult;
 import io.curie.partition.state.EncodedWrite;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Response;
@@ -79,7 +79,7 @@ public final class LeaderWrite {
         }
         callback.accept(new Response.Written(version));
       }
-      case ReplicaReply.Failed(Failure failure) when failure.equals(Partition.EPOCH_REFUSED) ->
+      case ReplicaReply.Failed(Failure failure) when failure.equals(ApplyResult.EPOCH_REFUSED) ->
           command.onOutdated().run();
       case ReplicaReply.Failed(Failure failure)
           when mayBeApplied && failure.code() == ErrorCode.OVERLOADED && !deadline.hasPassed() ->
