@@ -20,11 +20,13 @@
 - **Fifth fix.** After a restart of all control members, none knew the epoch of its copy, and all copies counted. Members now store that epoch, with a checkpoint
   at each heal, read or not. An epoch from a periodic checkpoint can be 30 s old, so it counts for 90 s instead of 10.
 - **Still open.** If the definitions' partition fails between a heal and the first read of it, the copies still count if the split was under 10 s, or under 90 s if a control member
-  also restarts before the others have noticed the heal, which takes about 2 s. They then look as after a failure without a heal, where the other partitions must serve, so no lower limit helps; see the second failed attempt.
+  also restarts and [no running one has noticed the heal](bug-restarted-member-revives-token.md). They then look as after a failure without a heal, where the other partitions must serve, so no lower limit helps; see the second failed attempt.
   Telling the two apart takes a mark in each epoch that admits a change of the definitions. That changes the stored epochs of the control group and of every partition, and is not built.
   (`RemoteDefinitionTest.restrictionOfAShortSplitSurvivesTheLossOfTheSystemPartition`)
 - **Cost.** These commands take 2 s. After a heal's admission, and when a reply overtakes an announcement, requests wait for one read of the definitions.
   Writes in flight at a heal are sent twice, and each control member checkpoints its first shard. Without a control majority, an administrative change with any but the bootstrap token waits a second longer.
+  With 100 to 150 ms of one-way delay inside a site of six nodes, and another site writing, a tester saw 90 of 895 writes fail after the fourth fix and 42 of 1,229 before it, and a median about 40% higher.
+  None failed at 60 ms. Probably the window passes in flight, and the second attempt shares the deadline of the first; this was not traced.
   If that partition is unreadable just after a heal, the site answers `no_quorum` until it returns.
 - **Tests.** `RemoteRestrictionTest`, `RemoteDefinitionTest`, `GatewayTest.refusesAdministrationWithATokenThatAMissedHealHasRevoked`, `CatalogFreshnessTest.copyStaysStaleWhileTheSystemPartitionIsUnreadableAfterAHeal`,
   `copyStaysStaleThroughARestartOfAllMembers` and `restartOfAllMembersKeepsTheirDecision`.

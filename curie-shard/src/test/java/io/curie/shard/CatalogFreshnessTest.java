@@ -284,6 +284,25 @@ final class CatalogFreshnessTest {
     assertThat(List.of(2, 3, 4)).noneMatch(this::acceptsToken);
   }
 
+  @Test
+  void restartedMemberDoesNotOverruleAMinorityThatSawTheHeal() {
+    site.stoppedNodes.add(2);
+    site.damagedReplicas.add(List.of(2, 0));
+    site.runFor(Duration.ofSeconds(3));
+    site.stoppedNodes.addAll(List.of(0, 1));
+    site.remoteEpochs = VersionVector.EMPTY.with(FakeSite.ACTOR + 1, 150);
+    site.runFor(Duration.ofSeconds(8));
+    site.crashNode(2, /* isWiped= */ false);
+    site.stoppedNodes.remove(2);
+    site.runFor(Duration.ofSeconds(3));
+    assertThat(List.of(2, 3, 4)).noneMatch(this::acceptsToken);
+
+    site.stoppedNodes.clear();
+    site.damagedReplicas.clear();
+    site.runFor(Duration.ofSeconds(3));
+    assertThat(List.of(2, 3, 4)).allMatch(this::acceptsToken);
+  }
+
   private void restartAllNodes() {
     for (int node = 0; node < 5; node++) {
       site.crashNode(node, /* isWiped= */ false);

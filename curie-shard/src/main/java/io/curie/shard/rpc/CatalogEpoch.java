@@ -7,7 +7,8 @@ import io.curie.protocol.Encoded;
  * The last epoch whose definitions a copy of the catalog is known to have.
  *
  * @param mayLag whether it comes from a periodic checkpoint, which later reads may have followed
- * @param precedesHeal whether a read of the members' copies has found that none has a later heal
+ * @param precedesHeal whether a running shard has seen a heal follow it, or a read of the members'
+ *     copies has found that none has a later heal
  */
 @Encoded
 public record CatalogEpoch(Epoch epoch, boolean mayLag, boolean precedesHeal) {

@@ -51,6 +51,9 @@ public final class CatalogCache {
   private static final int FIRST_VERSIONED_FORMAT = 3;
   private static final Duration REFRESH_PERIOD = Duration.ofSeconds(1);
 
+  /** Without a heal, a site admits far less than a heal's span in this time after a read. */
+  private static final Duration RECENT_READ_AGE = Duration.ofSeconds(4);
+
   /** The quorum is read once the copy expires within this time. */
   private static final Duration QUORUM_READ_MARGIN = Duration.ofMillis(800);
 
@@ -97,6 +100,7 @@ public final class CatalogCache {
   private final Map<Runnable, VersionVector> requiredEpochsByTask = new LinkedHashMap<>();
 
   private long expiryNanos = Long.MIN_VALUE;
+  private long recentReadExpiryNanos = Long.MIN_VALUE;
   private List<Consumer<Boolean>> waiters = new ArrayList<>();
   private boolean isRefreshing;
 
@@ -147,7 +151,7 @@ public final class CatalogCache {
     siteClient.environment().scheduler().repeat(QUORUM_READ_PERIOD, this::extendIfOverdue);
     epochs.addListener(
         epoch -> {
-          remoteWindow.recordEpoch(epoch);
+          remoteWindow.recordEpoch(epoch, !siteClient.hasPassed(recentReadExpiryNanos));
           epochDeadlineNanos = siteClient.getDeadlineNanos(MAX_AGE);
           if (remoteWindow.isExceeded()) {
             refresh(_ -> {});
@@ -343,6 +347,7 @@ public final class CatalogCache {
     List<Consumer<Boolean>> batch = waiters;
     waiters = new ArrayList<>();
     long newExpiryNanos = siteClient.getDeadlineNanos(MAX_AGE);
+    long newReadExpiryNanos = siteClient.getDeadlineNanos(RECENT_READ_AGE);
     Runnable advanceWindow = remoteWindow.prepareAdvance();
     CatalogCopy known = stored;
     Epoch startEpoch = epochs.getLatestEpoch();
@@ -359,6 +364,7 @@ public final class CatalogCache {
             updateCopy(new CatalogCopy(reply.version(), definitions));
           }
           expiryNanos = Math.max(expiryNanos, newExpiryNanos);
+          recentReadExpiryNanos = newReadExpiryNanos;
           advanceWindow.run();
           storeReadEpoch(/* hasUnreadHeal= */ false);
           finishRefresh(batch, true);

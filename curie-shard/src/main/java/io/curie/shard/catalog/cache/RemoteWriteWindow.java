@@ -35,6 +35,9 @@ final class RemoteWriteWindow {
   /** Exceeds the epochs that a site starts in {@link CatalogCache#MAX_AGE}. */
   private static final int RECENT_EPOCH_COUNT = 32;
 
+  /** Announcements that a running shard may miss. An idle site starts one epoch per second. */
+  private static final int MAX_MISSED_EPOCH_COUNT = 4;
+
   private final NavigableMap<Long, Epoch> recentEpochs = new TreeMap<>();
   private final EpochService epochs;
   private final EpochWatermark watermark;
@@ -52,6 +55,9 @@ final class RemoteWriteWindow {
   private long comparedNumber;
 
   private boolean isExceeded;
+
+  /** The number of the last epoch that was announced soon after a read of the system table. */
+  private long observedNumber;
 
   RemoteWriteWindow(EpochService epochs, EpochWatermark watermark) {
     this.epochs = epochs;
@@ -152,7 +158,22 @@ final class RemoteWriteWindow {
     return false;
   }
 
-  void recordEpoch(Epoch epoch) {
+  /**
+   * If this shard {@code hasRecentRead} of the system table, a long span since {@link #readEpoch}
+   * comes from a heal and not from a pause, so a restarted member's epoch must not replace it.
+   */
+  void recordEpoch(Epoch epoch, boolean hasRecentRead) {
+    if (hasRecentRead) {
+      observedNumber = epoch.number();
+    }
+    if (readEpoch != null
+        && !readEpoch.mayLag()
+        && epoch.number() <= observedNumber + MAX_MISSED_EPOCH_COUNT
+        && followsUnreadHeal(epoch)) {
+      readEpoch =
+          new CatalogEpoch(readEpoch.epoch(), /* mayLag= */ false, /* precedesHeal= */ true);
+    }
+
     recentEpochs.put(epoch.number(), epoch);
     if (recentEpochs.size() > RECENT_EPOCH_COUNT) {
       recentEpochs.pollFirstEntry();
