@@ -1,7 +1,10 @@
-# An edit of a selected member keeps its old value
+# An edit of a selected member kept its old value
 
 - **Found by** an independent tester of the clients.
-- **Symptoms:** `address` is in conflict, and a file from `export --fields address.city` corrects the city. The row counts as `conflicted`, and both cities stay.
-- **Cause:** The selection leaves the object's conflict out of `_base`, so `RowMerge` takes it for a change in the table.
-- **Fix:** None was tried, for lack of time.
-- **Test:** `ReimportedFileTest.editOfASelectedMemberReplacesItsValueInAConflict`, expected to fail.
+- **Symptoms:** `address` was in conflict, and a file from `export --fields address.city` corrected the city. The row counted as `conflicted`, and both cities stayed.
+- **Cause:** The selection leaves the object's conflict out of `_base`, so `RowMerge` took it for a change in the table.
+- **Fix:** `RowMerge` ignores an unselected conflict above the member, unless it hides another value of that member, or a value that is no object with members.
+- **What remains:** In those two cases the old city still stays in a conflict with the new one. The import writes with the context of a whole read,
+  so a plain write would also remove a hidden city that the file never showed.
+- **Cost:** None.
+- **Tests:** `ReimportedFileTest.editOfASelectedMember*`, of which `editOfASelectedMemberReplacesItsValueBesideAHiddenOne` is expected to fail.

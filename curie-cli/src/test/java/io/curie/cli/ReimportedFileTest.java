@@ -97,9 +97,6 @@ final class ReimportedFileTest extends TransferFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "_base lacks the conflict around a selected member",
-      withExceptions = AssertionError.class)
   void editOfASelectedMemberReplacesItsValueInAConflict() throws IOException {
     Table table = createTable("selected");
     table.update("k", Update.builder().set("name", "Ann").build());
@@ -113,6 +110,66 @@ final class ReimportedFileTest extends TransferFixture {
     execute("import selected " + file).assertSuccess();
 
     assertThat(execute("get selected k").output()).contains("Boston").doesNotContain("Bostn");
+  }
+
+  @Test
+  void editOfASelectedMemberKeepsTheOtherMembersInConflict() throws IOException {
+    Path file = exportAndCorrectCity("equal", Map.of("city", "Bostn", "street", "Elm"));
+
+    execute("import equal " + file).assertSuccess();
+    Map<String, RecordContent> expected = readTable("equal");
+    execute("import equal " + file).assertSuccess();
+
+    assertThat(readTable("equal")).isEqualTo(expected);
+    assertThat(execute("get equal k").output())
+        .contains("Boston", "Elm", "Oak")
+        .doesNotContain("Bostn");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"member, true", "scalar, false"})
+  void editOfASelectedMemberKeepsAHiddenValue(String name, boolean isObject) throws IOException {
+    Path file = exportAndCorrectCity(name, isObject ? Map.of("city", "Salem") : "Salem");
+
+    execute("import " + name + " " + file).assertSuccess();
+
+    assertThat(execute("get " + name + " k").output()).contains("Boston", "Salem");
+  }
+
+  @Test
+  void editOfASelectedMemberKeepsALaterValue() throws IOException {
+    Path file = exportAndCorrectCity("later", Map.of("street", "Elm"));
+    execute("update later k --overwrite --set address.city=Salem").assertSuccess();
+
+    execute("import later " + file).assertSuccess();
+
+    assertThat(execute("get later k").output()).contains("Boston", "Salem");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the import's context would also remove the hidden city, so it removes neither",
+      withExceptions = AssertionError.class)
+  void editOfASelectedMemberReplacesItsValueBesideAHiddenOne() throws IOException {
+    Path file = exportAndCorrectCity("hidden", Map.of("city", "Salem"));
+
+    execute("import hidden " + file).assertSuccess();
+
+    assertThat(execute("get hidden k").output())
+        .contains("Boston", "Salem")
+        .doesNotContain("Bostn");
+  }
+
+  private Path exportAndCorrectCity(String tableName, Object hiddenAddress) throws IOException {
+    Table table = createTable(tableName);
+    table.update("k", Update.builder().set("name", "Ann").build());
+    var read = table.get("k").orElseThrow();
+    read.edit().set("address", hiddenAddress).save();
+    read.edit().set("address", Map.of("city", "Bostn", "street", "Oak")).save();
+    Path file = directory.resolve(tableName + ".csv");
+    execute("export " + tableName + " " + file + " --fields address.city").assertSuccess();
+    replaceInFile(file, "Bostn", "Boston");
+    return file;
   }
 
   @Test

@@ -336,6 +336,9 @@ final class RowMerge {
       }
     }
     SortedMap<FieldPath, List<TypedValue>> overlap = findOverlap(storedFields, path);
+    if (ancestor != null && hasOnlyUnrelatedConflicts(path)) {
+      overlap = getSubtree(overlap, path);
+    }
     Value rowSet = findOnlyValue(field, path, TypedValue.Type.SET);
     Value storedSet = findOnlyValue(getSubtree(storedFields, path), path, TypedValue.Type.SET);
     if (rowSet != null && (storedSet != null || overlap.isEmpty())) {
@@ -375,6 +378,16 @@ final class RowMerge {
     checkMayRemove(path);
     checkIsNewValue(path);
     writtenFields.putAll(field);
+  }
+
+  /** Returns whether the conflicts above {@code path} are unselected, and hide no value of it. */
+  private boolean hasOnlyUnrelatedConflicts(FieldPath path) {
+    var conflicts = findOverlap(storedFields, path).headMap(path);
+    return row.baseline() != null
+        && conflicts.keySet().stream().noneMatch(row.baseline()::isSelected)
+        && listLeaves(conflicts).stream()
+            .filter(leaf -> leaf.getKey().startsWith(path) || path.startsWith(leaf.getKey()))
+            .allMatch(listLeaves(getSubtree(storedFields, path))::contains);
   }
 
   /** Throws if the row's value at {@code path} may be an exported one that the table replaced. */
