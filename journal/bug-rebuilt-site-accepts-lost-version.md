@@ -7,5 +7,5 @@
 - **Cost:** a rebuilt or added site also refuses valid versions of that age; read the record again.
 - **Test:** `LostVersionTest.rebuiltSiteRefusesAVersionOfADroppedTerm`, `restoredSiteRefusesAVersionFromBeforeItsBackup`
 
-A restored site had the same bug, because a backup held no terms. The manifest now has them, and a restore admits them as a catch-up does. The cost: a cut-off site that is restored from a lost branch of a rollback now becomes `diverged` even if that branch had no write.
+A restored site had the same bug, because a backup held no terms. The manifest now has them, and a restore admits them as a catch-up does. The cost: a backup of a lost branch [no longer merges](bug-idle-branch-restore-stops-merging.md), even if that branch had no write.
 A backup of 0.1.0 has none, and neither have the versions of that release. Refusing every unknown term would refuse other sites' current versions too, because those name the last epochs of ended incarnations.

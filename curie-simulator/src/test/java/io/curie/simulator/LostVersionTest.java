@@ -7,14 +7,18 @@ import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
+import io.curie.protocol.Value;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rebuilt site gets a version that saw a write which another site's rollback has lost. */
 final class LostVersionTest {
   private final ScriptedCluster sites = new ScriptedCluster(1, 2, ScriptedCluster.SMALL_BOUNDS);
   private final SimulatedCluster cluster = sites.cluster;
   private final String key = sites.findKey(1);
+  private final Backups backups = new Backups(cluster, new AdminCalls(cluster));
 
   @Test
   void rebuiltSiteRefusesAVersionOfADroppedTerm() {
@@ -53,9 +57,51 @@ final class LostVersionTest {
     assertThat(readAfter(1, key, found.record().version())).isInstanceOf(Response.Found.class);
   }
 
+  @Test
+  void checkReportsABackupOfALostBranchWithoutWrites() {
+    assertThat(checkBackup(createLostBackup())).containsEntry("has_other_branch", Value.TRUE);
+    assertThat(checkBackup(backups.createBackup(1))).containsEntry("has_other_branch", Value.FALSE);
+  }
+
+  @Test
+  @ExpectedToFail("an unchecked restore of a lost branch makes its origin rolled_back")
+  void siteRestoredFromALostBranchWithoutWritesMerges() {
+    restoreCutOffSite(createLostBackup());
+    sites.heal();
+
+    assertThat(sites.awaitTotalCount()).isEqualTo(3);
+  }
+
+  private Map<String, Value> checkBackup(Backups.Image backup) {
+    return backups
+        .admin()
+        .call(0, "backup.check", Map.of("vector", backup.vector(), "terms", backup.terms()));
+  }
+
+  private Backups.Image createLostBackup() {
+    sites.update(0, key, Update.builder().increment("count", 1));
+    sites.awaitQuiescence();
+    sites.isolate(1);
+    sites.runSeconds(5);
+    var image = cluster.copySite(0);
+    cluster.getNodes(0).forEach(SimulatedNode::crash);
+    assertThat(cluster.startNodes()).isTrue();
+    sites.runSeconds(3);
+    Backups.Image backup = backups.createBackup(0);
+    cluster.restoreSite(0, image);
+    assertThat(cluster.startNodes()).isTrue();
+    sites.heal();
+    sites.runSeconds(30);
+    sites.update(0, key, Update.builder().increment("count", 2));
+    sites.awaitQuiescence();
+    return backup;
+  }
+
   private void restoreCutOffSite() {
-    var backups = new Backups(cluster, new AdminCalls(cluster));
-    Backups.Image backup = backups.createBackup(1);
+    restoreCutOffSite(backups.createBackup(1));
+  }
+
+  private void restoreCutOffSite(Backups.Image backup) {
     sites.isolate(1);
     cluster.wipeSite(1);
     cluster.getNodes(1).forEach(SimulatedNode::start);

@@ -187,15 +187,4 @@ final class RecoveredKeepTest extends RejoinTestBase {
     }
     return backup;
   }
-
-  private void assertKeepIsRefused() {
-    assertThat(
-            sites.call(
-                2,
-                new Request.UpdateRecord(
-                    ScriptedCluster.TABLE, "case", createKeep().build(), null)))
-        .isInstanceOfSatisfying(
-            Response.Failure.class,
-            failure -> assertThat(failure.message()).contains("restored from a backup"));
-  }
 }

@@ -10,11 +10,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
-/** A cluster of three sites, with the steps that recover them. */
+/** A cluster of several sites, with the steps that recover them. */
 abstract class RejoinTestBase {
-  final ScriptedCluster sites = new ScriptedCluster(1, 3, ScriptedCluster.SMALL_BOUNDS);
-  final SimulatedCluster cluster = sites.cluster;
-  final Backups backups = new Backups(cluster, new AdminCalls(cluster));
+  final ScriptedCluster sites;
+  final SimulatedCluster cluster;
+  final Backups backups;
+
+  RejoinTestBase() {
+    this(3);
+  }
+
+  RejoinTestBase(int siteCount) {
+    sites = new ScriptedCluster(1, siteCount, ScriptedCluster.SMALL_BOUNDS);
+    cluster = sites.cluster;
+    backups = new Backups(cluster, new AdminCalls(cluster));
+  }
 
   void retireSite(int site, List<Integer> survivors) {
     var admin = new AdminCalls(cluster);
@@ -75,5 +85,16 @@ abstract class RejoinTestBase {
     var found =
         (Response.Found) sites.call(2, new Request.Get(ScriptedCluster.TABLE, "case", null));
     return Update.builder().keep(true).set("phone", "555").context(found.record().context());
+  }
+
+  void assertKeepIsRefused() {
+    assertThat(
+            sites.call(
+                2,
+                new Request.UpdateRecord(
+                    ScriptedCluster.TABLE, "case", createKeep().build(), null)))
+        .isInstanceOfSatisfying(
+            Response.Failure.class,
+            failure -> assertThat(failure.message()).contains("restored from a backup"));
   }
 }

@@ -85,14 +85,7 @@ public record SiteRestore(ApiClient site, BackupDirectory directory) {
     JsonNode check =
         comparison
             .site()
-            .send(
-                ApiRequest.administer(
-                    AdminOperation.BACKUP_CHECK,
-                    Map.of(
-                        "vector",
-                        manifest.vector(),
-                        "closed_actors",
-                        manifest.listClosedActors())));
+            .send(ApiRequest.administer(AdminOperation.BACKUP_CHECK, createArguments(manifest)));
     if (check.path("is_rolled_back").asBoolean()) {
       return; // It merges with no site.
     }
@@ -107,6 +100,22 @@ public record SiteRestore(ApiClient site, BackupDirectory directory) {
               .formatted(name));
     }
     comparison.checkMergeable();
+    if (check.path("has_other_branch").asBoolean()) {
+      throw new IOException(
+          "the backup and %s hold different branches of a rolled-back site; restore a backup from after the rollback, or copy its tables with `curie backup restore-table`"
+              .formatted(name));
+    }
+  }
+
+  private static Map<String, Object> createArguments(Manifest manifest) {
+    Map<String, Object> arguments = new HashMap<>();
+    arguments.put("cluster", manifest.cluster());
+    arguments.put("vector", manifest.vector());
+    arguments.put("closed_actors", manifest.listClosedActors());
+    if (manifest.terms() != null) {
+      arguments.put("terms", manifest.terms());
+    }
+    return arguments;
   }
 
   private boolean isLinkUp(String name) throws IOException {
@@ -128,13 +137,7 @@ public record SiteRestore(ApiClient site, BackupDirectory directory) {
     var comparison = BackupComparison.read(site, directory, manifest);
     comparison.checkMergeable();
     checkOtherSites(manifest, comparison, otherSites, warnings);
-    Map<String, Object> arguments = new HashMap<>();
-    arguments.put("cluster", manifest.cluster());
-    arguments.put("vector", manifest.vector());
-    arguments.put("closed_actors", manifest.listClosedActors());
-    if (manifest.terms() != null) {
-      arguments.put("terms", manifest.terms());
-    }
+    Map<String, Object> arguments = createArguments(manifest);
     boolean hasChanged =
         restore(
             arguments,

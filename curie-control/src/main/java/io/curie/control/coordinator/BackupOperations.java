@@ -198,13 +198,16 @@ final class BackupOperations {
   private Map<String, ?> checkBackup(AdminArguments arguments) {
     VersionVector vector = arguments.decode("vector", VersionVector::decode);
     VersionVector admitted = state.getEpoch().vector();
+    VersionVector termIds = getTerms(arguments).getTermIds(vector);
     return Map.of(
         "is_rolled_back",
         state.isRolledBack(),
         "has_retired_writes",
         hasFencedWrites(vector, arguments) || Actor.isAheadOfRejoin(vector, admitted),
         "lacks_rejoin",
-        Actor.isAheadOfRejoin(admitted, vector));
+        Actor.isAheadOfRejoin(admitted, vector),
+        "has_other_branch",
+        !state.getTerms().listMismatches(admitted, vector, termIds).isEmpty());
   }
 
   /** Before its first sync, a site knows of fences, but only the backup tells where they ended. */
@@ -216,6 +219,12 @@ final class BackupOperations {
       }
     }
     return state.getLayout().endedActors().isFencedAhead(vector, replicated);
+  }
+
+  private static TermHistory getTerms(AdminArguments arguments) {
+    return arguments.contains("terms")
+        ? arguments.decode("terms", TermHistoryCodec::decode)
+        : TermHistory.EMPTY;
   }
 
   private static List<Integer> getClosedActors(AdminArguments arguments) {
@@ -255,10 +264,7 @@ final class BackupOperations {
     }
 
     List<Integer> closedActors = getClosedActors(arguments);
-    TermHistory terms =
-        arguments.contains("terms")
-            ? arguments.decode("terms", TermHistoryCodec::decode)
-            : TermHistory.EMPTY;
+    TermHistory terms = getTerms(arguments);
     retirements.checkClosedActors(closedActors, vector);
     if (base != null && !base.covers(Actor.selectSalvageActors(epoch.vector()))) {
       throw createConflict("another rejoin has just ended; repeat this one");

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /**
  * Decides when a new incarnation may open to clients. Empty disks do not tell a new cluster from a
@@ -27,6 +28,9 @@ final class FirstSync {
   private final Map<Integer, PeerUpdate> restoreTargetsBySite = new TreeMap<>();
 
   private final Set<Integer> caughtUpSites = new TreeSet<>();
+
+  /** Whether one of {@link #caughtUpSites} was {@link SyncState#SYNCED} at its target. */
+  private boolean hasSyncedSource;
 
   /** The first epoch that completed the sync, or {@link Long#MAX_VALUE}. */
   private long syncedEpoch = Long.MAX_VALUE;
@@ -110,11 +114,24 @@ final class FirstSync {
           && update.vector().get(published.actor()) > 0
           && coversTarget(published, restoreTargetsBySite, link.getSite(), update)) {
         caughtUpSites.add(link.getSite());
+        hasSyncedSource |= update.syncState() == SyncState.SYNCED;
       }
     }
     return links.stream()
         .map(SiteLink::getSite)
-        .allMatch(site -> caughtUpSites.contains(site) || layout.isRetired(site));
+        .filter(site -> !caughtUpSites.contains(site) && !layout.isRetired(site))
+        .allMatch(site -> hasSyncedSource && hasOnlyClosedActors(published, site));
+  }
+
+  /** A rebuilt site inherits the closed actors, but not the retired flag of their site. */
+  private static boolean hasOnlyClosedActors(Epoch published, int site) {
+    VersionVector vector = published.vector();
+    List<Integer> actors =
+        IntStream.range(0, vector.size())
+            .mapToObj(vector::getActor)
+            .filter(actor -> Actor.getSite(actor) == site && !Actor.isSalvageActor(actor))
+            .toList();
+    return !actors.isEmpty() && published.closedActors().containsAll(actors);
   }
 
   private static boolean coversTarget(
