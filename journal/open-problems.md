@@ -28,6 +28,7 @@ None of these has been reproduced with a control, and none has a test.
 - The 60 s that a binary request may wait omit its time in the socket's buffer.
 - Sites of a chain may keep selecting each other as relays if a link fails during their catch-up.
 - A rejoin skips an estimate's erasure in a table that has been dropped.
+- A site in its first sync trusts a backup's closed incarnations, although two sides of a split may have closed one at different epochs.
 - An import that starts over, because its options or its file's modification time changed, may undo later deletes.
 - Seen once each: the CSV title `Phone: Number` was read as a type, a cell `'+44 1` of a file that is no export lost its apostrophe, and `curie changes --cursor ''` started from the beginning.
 
@@ -45,6 +46,7 @@ Each counts as a bug until its cause is known.
 - Once each: a count on seven nodes was 0 just after a get had shown a rejoined record, and a node reported a second process that did not exist.
 - An independent history check of 8ef57f02 on a busy machine had 6 failed requests without a local fault. The four that were examined were queries that timed out. [Slow pages of old cursors](bug-old-cursor-times-out.md) are a likely cause.
 - Two paging loads under faults, on shared cores, had 123 and 77 failed or slow requests outside the recorded faults. A run without node faults had none.
+- Two queries about 50 s old reported `indexing` beside erasures and catch-ups. [Evicted history](bug-overflow-values-evict-history.md) may be the cause.
 
 ## Disks and misconfigured nodes
 
