@@ -6,6 +6,7 @@
 - **Fix:** The exported set is rebuilt from the elements that have a digest. Digests of values are keyed by record, so those that two records share are
   the selection's. A file of only one record lacks that evidence; there, text in a CSV column without a type is new, because an export types every column.
 - **Cost:** Such a file of one record revives a removed text if it chooses that text from an exported conflict, in a column whose title has no type.
+  This is open: `LegacyExportTest.resolvedConflictInAnUntypedColumnRevivesNoRemovedValue` is expected to fail. With the exported title, the row is rejected.
 - **Open:** Two refusals remain, because the file and the record's values are the same as in a history where the edit revives a value. Only one digest differs, and
   testing it takes guessing a value or name that neither has.
 

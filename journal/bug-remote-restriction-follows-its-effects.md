@@ -25,8 +25,7 @@
   (`RemoteDefinitionTest.restrictionOfAShortSplitSurvivesTheLossOfTheSystemPartition`)
 - **Cost.** These commands take 2 s. After a heal's admission, and when a reply overtakes an announcement, requests wait for one read of the definitions.
   Writes in flight at a heal are sent twice, and each control member checkpoints its first shard. Without a control majority, an administrative change with any but the bootstrap token waits a second longer.
-  With 100 to 150 ms of one-way delay inside a site of six nodes, and another site writing, a tester saw 90 of 895 writes fail after the fourth fix and 42 of 1,229 before it, and a median about 40% higher.
-  None failed at 60 ms. Probably the window passes in flight, and the second attempt shares the deadline of the first; this was not traced.
+  With slow links inside a site, leaders also refuse writes without a heal, and [more of them fail](bug-slow-site-resends-writes.md).
   If that partition is unreadable just after a heal, the site answers `no_quorum` until it returns.
 - **Tests.** `RemoteRestrictionTest`, `RemoteDefinitionTest`, `GatewayTest.refusesAdministrationWithATokenThatAMissedHealHasRevoked`, `CatalogFreshnessTest.copyStaysStaleWhileTheSystemPartitionIsUnreadableAfterAHeal`,
   `copyStaysStaleThroughARestartOfAllMembers` and `restartOfAllMembersKeepsTheirDecision`.

@@ -10,6 +10,7 @@ import io.curie.client.Table;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.FieldPathCodec;
+import io.curie.protocol.TypedValue;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import java.io.ByteArrayOutputStream;
@@ -17,6 +18,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -59,6 +62,19 @@ final class LegacyExportTest extends TransferFixture {
   }
 
   @Test
+  void resolvedConflictInATypedColumnRevivesNoRemovedValue() throws IOException {
+    verifyRemovedConflictStaysRemoved("typed", "outcome:string");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "text in a column without a type counts as a new field",
+      withExceptions = AssertionError.class)
+  void resolvedConflictInAnUntypedColumnRevivesNoRemovedValue() throws IOException {
+    verifyRemovedConflictStaysRemoved("untyped", "outcome");
+  }
+
+  @Test
   void rowsAndTheirCopiesReviveNoRemovedValue() throws IOException {
     Table table = createRecords("removed", "a", "b");
     var text = new StringBuilder();
@@ -73,6 +89,26 @@ final class LegacyExportTest extends TransferFixture {
 
     assertThat(readRecord("removed", "a").fields()).doesNotContainKey(OUTCOME);
     assertThat(readRecord("removed", "b").fields()).doesNotContainKey(OUTCOME);
+  }
+
+  /** The row chooses one value of an exported conflict, in a field that the record now lacks. */
+  private static void verifyRemovedConflictStaysRemoved(String table, String columnTitle)
+      throws IOException {
+    createRecords(table, "a");
+    var exportedFields = new TreeMap<>(readRecord(table, "a").fields());
+    exportedFields.put(
+        OUTCOME,
+        List.of(
+            new TypedValue(TypedValue.Type.PLAIN, Value.from("deceased")),
+            new TypedValue(TypedValue.Type.PLAIN, Value.from("recovered"))));
+    String text =
+        "key,name:string,%s,_base,_extra\na,Ann,recovered,%s,\n"
+            .formatted(columnTitle, computeBaseline(table, "a", exportedFields));
+
+    CommandResult result = importText(table, "csv", text);
+
+    assertThat(readRecord(table, "a").fields()).doesNotContainKey(OUTCOME);
+    result.assertFailure(2, "version 0.1.0");
   }
 
   private static Table createRecords(String name, String... keys) {
@@ -94,8 +130,13 @@ final class LegacyExportTest extends TransferFixture {
         .formatted(key, outcome, computeBaseline(table, key));
   }
 
-  /** Encodes the {@code _base} of version 0.1.0 for a stored record with only plain values. */
   private static String computeBaseline(String table, String key) {
+    return computeBaseline(table, key, readRecord(table, key).fields());
+  }
+
+  /** Encodes the {@code _base} of version 0.1.0 for {@code fields} with only plain values. */
+  private static String computeBaseline(
+      String table, String key, Map<FieldPath, List<TypedValue>> fields) {
     String origin = client.getStatus().asMap().get("cluster").asString() + "/" + table;
     HashFunction keyedHash =
         Hashing.sipHash24(
@@ -103,14 +144,12 @@ final class LegacyExportTest extends TransferFixture {
             UNKEYED_HASH.hashString(key, UTF_8).asLong());
     LongStream.Builder digests =
         LongStream.builder().add(0).add(computeDigest(keyedHash, new ByteWriter()));
-    readRecord(table, key)
-        .fields()
-        .forEach(
-            (path, values) -> {
-              ByteWriter writer = encodePath(path);
-              values.forEach(value -> value.value().encode(writer.writeByte('P')));
-              digests.add(computeDigest(keyedHash, writer));
-            });
+    fields.forEach(
+        (path, values) -> {
+          ByteWriter writer = encodePath(path);
+          values.forEach(value -> value.value().encode(writer.writeByte('P')));
+          digests.add(computeDigest(keyedHash, writer));
+        });
     for (String name : List.of("name", "outcome", "death_date")) {
       digests.add(computeDigest(UNKEYED_HASH, encodePath(FieldPath.of(name))));
     }
