@@ -4,7 +4,7 @@
 - **Symptom:** a site was rolled back to an image that lacked no write, and a cut-off one was restored from a backup of the lost branch. The command exited with 0, and at the heal the first site became `rolled_back`.
 - **Cause:** the command compared only the partitions' writes with the other sites, but sites also compare the coordinator's term of each epoch.
 - **Failed attempt:** hiding the term of the backup's last epoch did not make the sites merge.
-- **Fix:** `backup.check` compares the [backup's terms](bug-rebuilt-site-accepts-lost-version.md), and the command refuses before it changes anything.
+- **Fix:** `backup.check` compares the [backup's terms](bug-rebuilt-site-accepts-lost-version.md) and its last epoch, and the command refuses before it changes anything.
 - **Cost:** such a backup is refused even if the restored site has already seen all of it.
-- **Still open** if the command reaches no other site, or the backup is of 0.1.0, because nothing then tells the branch. A salvage and a rejoin recover the site.
-- **Tests:** `LostVersionTest.checkReportsABackupOfALostBranchWithoutWrites`; `siteRestoredFromALostBranchWithoutWritesMerges` is expected to fail.
+- **Still open** if the command does not reach the rolled-back site, or the backup is of 0.1.0, because nothing may then tell the branch. A salvage and a rejoin recover the site.
+- **Tests:** `LostVersionTest.checkReportsABackupOfALostBranchWithoutWrites`, `checkReportsALostBranchThatIsLongerThanTheNewOne`; `siteRestoredFromALostBranchWithoutWritesMerges` is expected to fail.

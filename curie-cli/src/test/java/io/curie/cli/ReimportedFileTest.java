@@ -209,6 +209,25 @@ final class ReimportedFileTest extends TransferFixture {
   }
 
   @Test
+  void rowRejectedThreeTimesTakesNoOtherRowsGeneratedKey() throws IOException {
+    createTable("thrice");
+    Path file =
+        Files.writeString(
+            directory.resolve("thrice.jsonl"),
+            "{\"id\":\"c1\",\"age\":3}\n{\"age\":4}\n{\"phone\":\"555\",extra}\n");
+    String command = "import thrice " + file;
+    String suffix = ".rejected.jsonl";
+    execute(command + " --key id");
+    execute(command + suffix + " --generate-keys new-");
+    replaceInFile(Path.of(file + suffix.repeat(2)), ",extra", "");
+    execute(command + suffix.repeat(2) + " --key id").assertFailure(2, "--generate-keys");
+
+    execute(command + suffix.repeat(3) + " --generate-keys new-");
+
+    assertThat(execute("get thrice new-1").parseJson().get("fields")).hasToString("{\"age\":4}");
+  }
+
+  @Test
   void savedKeySurvivesAnImportWithoutGeneratedKeys() throws IOException {
     createTable("retained");
     Path file =

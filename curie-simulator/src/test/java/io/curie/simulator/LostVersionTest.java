@@ -64,12 +64,41 @@ final class LostVersionTest {
   }
 
   @Test
+  void checkReportsALostBranchThatIsLongerThanTheNewOne() {
+    sites.awaitQuiescence();
+    sites.isolate(1);
+    sites.runSeconds(5);
+    var image = cluster.copySite(0);
+    sites.runSeconds(90);
+    Backups.Image backup = backups.createBackup(0);
+    cluster.restoreSite(0, image);
+    assertThat(cluster.startNodes()).isTrue();
+
+    assertThat(checkBackup(backup)).containsEntry("has_other_branch", Value.TRUE);
+  }
+
+  @Test
   @ExpectedToFail("an unchecked restore of a lost branch makes its origin rolled_back")
   void siteRestoredFromALostBranchWithoutWritesMerges() {
     restoreCutOffSite(createLostBackup());
     sites.heal();
 
     assertThat(sites.awaitTotalCount()).isEqualTo(3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the coordinator's operations ignore versions",
+      withExceptions = AssertionError.class)
+  void coordinatorOperationRefusesAMissingVersion() {
+    sites.isolate(1);
+    Update update = Update.builder().increment("count", 1).build();
+    var written =
+        (Response.Written) sites.call(0, new Request.UpdateRecord(TABLE, key, update, null));
+    var describe = new Request.Admin("site.describe", Value.from(Map.of("name", "site0")));
+
+    assertThat(sites.call(1, new Request.After(List.of(written.version()), describe)))
+        .isInstanceOf(Response.Failure.class);
   }
 
   private Map<String, Value> checkBackup(Backups.Image backup) {

@@ -74,6 +74,9 @@ final class JsonLinesReader implements RowReader {
         // A row that is rejected again keeps its saved key, even if this import ignores it.
         String retainedKey =
             generatedKey == null ? findErrorMember(ColumnRules.GENERATED_KEY_NAME) : generatedKey;
+        if (retainedKey == null && rules.getKeyNames().isEmpty()) {
+          retainedKey = ""; // As in CSV: its number in a later file may be another row's key.
+        }
         errorMembers = Map.of();
         if (lineNumber > afterLineNumber) {
           return new Row.Unparsed(
@@ -131,7 +134,7 @@ final class JsonLinesReader implements RowReader {
     String savedKey = findErrorMember(ColumnRules.GENERATED_KEY_NAME);
     rowCount++;
     if (savedKey != null) {
-      return savedKey;
+      return savedKey.isEmpty() ? null : savedKey;
     }
     String error = findErrorMember(ERROR_NAME);
     boolean wasKeyless = !hasSavedKeys && error != null && error.contains(MISSING_KEY_ERROR);

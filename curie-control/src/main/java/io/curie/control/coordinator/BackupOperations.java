@@ -207,7 +207,8 @@ final class BackupOperations {
         "lacks_rejoin",
         Actor.isAheadOfRejoin(admitted, vector),
         "has_other_branch",
-        !state.getTerms().listMismatches(admitted, vector, termIds).isEmpty());
+        vector.get(state.getEpoch().actor()) > state.getEpoch().number()
+            || !state.getTerms().listMismatches(admitted, vector, termIds).isEmpty());
   }
 
   /** Before its first sync, a site knows of fences, but only the backup tells where they ended. */
