@@ -37,10 +37,11 @@ public final class TlsContexts {
     File authority = caCertificate.toFile();
     File chain = certificate.toFile();
     File key = privateKey.toFile();
-    clientAcceptor =
-        SslContextBuilder.forServer(chain, key).protocols("TLSv1.3", "TLSv1.2").build();
+    // One read for both acceptors, since checkOwnCertificate tests only the second.
+    SslContextBuilder acceptorBuilder = SslContextBuilder.forServer(chain, key);
+    clientAcceptor = acceptorBuilder.protocols("TLSv1.3", "TLSv1.2").build();
     peerAcceptor =
-        SslContextBuilder.forServer(chain, key)
+        acceptorBuilder
             .protocols("TLSv1.3")
             .trustManager(authority)
             .clientAuth(ClientAuth.REQUIRE)
