@@ -7,4 +7,5 @@
 - **Fix:** `backup.check` compares the [backup's terms](bug-rebuilt-site-accepts-lost-version.md) and its last epoch, and the command refuses before it changes anything.
 - **Cost:** such a backup is refused even if the restored site has already seen all of it.
 - **Still open** if the command does not reach the rolled-back site, or the backup is of 0.1.0, because nothing may then tell the branch. A salvage and a rejoin recover the site.
-- **Tests:** `LostVersionTest.checkReportsABackupOfALostBranchWithoutWrites`, `checkReportsALostBranchThatIsLongerThanTheNewOne`; `siteRestoredFromALostBranchWithoutWritesMerges` is expected to fail.
+  Another independent tester showed the same after a rebuild of the rolled-back site, for which no fix has been tried.
+- **Tests:** `LostVersionTest.checkReportsABackupOfALostBranchWithoutWrites`, `checkReportsALostBranchThatIsLongerThanTheNewOne`; `siteRestoredFromALostBranchWithoutWritesMerges` and `rebuiltSiteReportsItsLongerLostBranch` are expected to fail.

@@ -65,14 +65,7 @@ final class LostVersionTest {
 
   @Test
   void checkReportsALostBranchThatIsLongerThanTheNewOne() {
-    sites.awaitQuiescence();
-    sites.isolate(1);
-    sites.runSeconds(5);
-    var image = cluster.copySite(0);
-    sites.runSeconds(90);
-    Backups.Image backup = backups.createBackup(0);
-    cluster.restoreSite(0, image);
-    assertThat(cluster.startNodes()).isTrue();
+    Backups.Image backup = createLongLostBackup();
 
     assertThat(checkBackup(backup)).containsEntry("has_other_branch", Value.TRUE);
   }
@@ -99,6 +92,31 @@ final class LostVersionTest {
 
     assertThat(sites.call(1, new Request.After(List.of(written.version()), describe)))
         .isInstanceOf(Response.Failure.class);
+  }
+
+  @Test
+  @ExpectedToFail("only the running incarnation's last epoch is compared")
+  void rebuiltSiteReportsItsLongerLostBranch() {
+    Backups.Image backup = createLongLostBackup();
+    sites.heal();
+    sites.update(0, key, Update.builder().increment("count", 1));
+    sites.awaitQuiescence();
+    cluster.wipeSite(0);
+    assertThat(cluster.startNodes()).isTrue();
+
+    assertThat(checkBackup(backup)).containsValue(Value.TRUE);
+  }
+
+  private Backups.Image createLongLostBackup() {
+    sites.awaitQuiescence();
+    sites.isolate(1);
+    sites.runSeconds(5);
+    var image = cluster.copySite(0);
+    sites.runSeconds(90);
+    Backups.Image backup = backups.createBackup(0);
+    cluster.restoreSite(0, image);
+    assertThat(cluster.startNodes()).isTrue();
+    return backup;
   }
 
   private Map<String, Value> checkBackup(Backups.Image backup) {
