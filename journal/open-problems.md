@@ -1,6 +1,6 @@
 # Open problems
 
-The README lists the [reproduced bugs](../README.md#known-issues).
+The manual lists the [reproduced bugs](../docs/known-issues.md).
 
 ## Simulator
 
