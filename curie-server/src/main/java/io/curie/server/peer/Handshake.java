@@ -28,8 +28,8 @@ final class Handshake {
   static final int MAX_FRAME_BYTES = 8192;
 
   private static final int MAGIC = 0x43555250;
-  private static final int MIN_VERSION = 3;
-  private static final int MAX_VERSION = 3;
+  private static final int MIN_VERSION = 4;
+  private static final int MAX_VERSION = 4;
   private static final int REFUSAL = 0;
   private static final int NONCE_BYTES = 16;
   private static final String MAC_ALGORITHM = "HmacSHA256";

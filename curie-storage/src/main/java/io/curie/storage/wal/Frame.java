@@ -25,7 +25,11 @@ record Frame(long position, byte[] payload, int storedBytes) {
   static final int HEADER_BYTES = 20;
 
   private static final int CONTIGUOUS_VERSION = 1;
-  private static final int VERSION = 2;
+
+  /** Format versions 2 and 3 wrote this version, with the present layout. */
+  private static final int FIRST_SECTORED_VERSION = 2;
+
+  private static final int VERSION = 4;
   private static final int VERSION_OFFSET = 4;
   private static final int LENGTH_OFFSET = 8;
   private static final int POSITION_OFFSET = 12;
@@ -70,7 +74,7 @@ record Frame(long position, byte[] payload, int storedBytes) {
     if (buffer.getInt(offset) != computeChecksum(segmentId, data, length)) {
       return null;
     }
-    if (!isContiguous && version != VERSION) {
+    if (!isContiguous && version != FIRST_SECTORED_VERSION && version != VERSION) {
       throw new IllegalStateException("write-ahead log version=" + version + " is not supported");
     }
     return new Frame(
