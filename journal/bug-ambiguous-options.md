@@ -9,8 +9,7 @@
 - **Failed attempts:** Release 480df3e4 accepts a final digit, so three versions (fe6f5829, c578b8f1, d39efda1) accepted it too, and inferred collisions from the table's keys.
   Testers broke each with deletes, appended rows or long pipes, and the last also refused a repeated import whose row 10 was absent. No inference can work: 20 rows of `lab`
   and 5 of `lab2` give the same table as 25 rows of `lab`.
-- **Cost:** Scripts with such arguments must change. For the same reason, nothing can recognize the records that 480df3e4 wrote under `lab2`, so `lab` must not be used in their
-  table. Their rejected rows keep their keys under any prefix; their file needs a key column to be imported again.
+- **Cost:** Scripts with such arguments must change. For the same reason, nothing can recognize the records that 480df3e4 wrote under `lab2`, so an import with `lab` rejects the rows that
+  [meet them](bug-generated-keys-merge-rows.md). Their rejected rows keep their keys under any prefix; their file needs a key column to be imported again.
 - **Test:** `ImportedRowTest.ambiguousOptionsAreRefused`, `keyPrefixThatEndsWithADigitWritesNothing`, `grownFileChangesNoRecordOfAnotherKeyPrefix`,
   `pipeChangesNoRecordOfALongerKeyPrefix`, `importFillsAnAbsentTenthRow`, `OfflineCommandsTest`.
-  `UneditedValuesTest.keyPrefixChangesNoRecordOfAnEarlierReleasesPrefix` is expected to fail.

@@ -357,9 +357,9 @@ final class ImportedRowTest extends TransferFixture {
 
     for (String prefix : prefixes) {
       Map<String, RecordContent> otherRecords = readTable("grown-weeks");
-      IntStream.rangeClosed(1, 3).forEach(number -> otherRecords.remove(prefix + number));
-      assertThat(execute(command + prefix).getLines())
-          .containsExactly("109 created, 3 updated, 0 unchanged, 0 rejected");
+
+      assertThat(execute(command + prefix).output())
+          .contains("109 created, 0 updated, 0 unchanged, 3 rejected");
       assertThat(readTable("grown-weeks")).containsAllEntriesOf(otherRecords);
     }
   }

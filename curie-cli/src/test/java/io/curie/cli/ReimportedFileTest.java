@@ -199,13 +199,13 @@ final class ReimportedFileTest extends TransferFixture {
     String command = "import " + name + " -t age=number " + file;
     String suffix = ".rejected." + format;
     execute(command + " --key id").assertFailure(2, "empty");
-    replaceInFile(Path.of(file + suffix), "three", "3");
 
-    execute(command + suffix + " --generate-keys new-").assertFailure(2, "no saved _key");
+    execute(command + suffix + " --generate-keys new-").assertFailure(2, "not a number");
 
     assertThat(readTable(name)).containsOnlyKeys("new-2", "c3");
-    execute(command + suffix + suffix + " --key id").assertSuccess();
-    assertThat(readTable(name)).containsOnlyKeys("c1", "new-2", "c3");
+    replaceInFile(Path.of(file + suffix + suffix), "three", "3");
+    execute(command + suffix + suffix + " --generate-keys new-").assertSuccess();
+    assertThat(readTable(name)).containsOnlyKeys("new-1", "new-2", "c3");
   }
 
   @Test
@@ -242,9 +242,6 @@ final class ReimportedFileTest extends TransferFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the file equals one whose column _key was removed",
-      withExceptions = AssertionError.class)
   void rowRejectedForADuplicateKeyGetsAGeneratedKey() throws IOException {
     createTable("duplicate");
     Path file = Files.writeString(directory.resolve("duplicate.csv"), "id,name\nc1,Ann\nc1,Bo\n");

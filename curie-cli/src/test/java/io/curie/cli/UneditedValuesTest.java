@@ -29,7 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An import changes no value that its user has skipped or left alone. */
 final class UneditedValuesTest extends TransferFixture {
@@ -170,14 +169,14 @@ final class UneditedValuesTest extends TransferFixture {
   }
 
   @Test
-  @ExpectedToFail("no record shows that an earlier release generated its key with a longer prefix")
   void keyPrefixChangesNoRecordOfAnEarlierReleasesPrefix() throws IOException {
     // Row 1 of --generate-keys lab2.
     createTable("legacy").update("lab21", Update.builder().set("name", "Ann").build());
     RecordContent expected = readRecord("legacy", "lab21");
     Path file = Files.writeString(directory.resolve("legacy.jsonl"), "{\"n\": 2}\n".repeat(25));
 
-    execute("import legacy " + file + " --generate-keys lab");
+    execute("import legacy " + file + " --generate-keys lab")
+        .assertFailure(2, "line 21: the generated key");
 
     assertThat(readRecord("legacy", "lab21")).isEqualTo(expected);
   }
@@ -277,7 +276,7 @@ final class UneditedValuesTest extends TransferFixture {
   }
 
   @Test
-  void checkpointSkipsNoRowOfAnotherFileWithEqualSizeAndTime() throws IOException {
+  void interruptedImportResumesOrRefusesButNeverStartsOver() throws IOException {
     Table table = createTable("swapped");
     Path file =
         Files.writeString(
@@ -295,13 +294,20 @@ final class UneditedValuesTest extends TransferFixture {
                     ? new Response.Failure(ErrorCode.INTERNAL, "injected")
                     : client.execute(request))) {
       node.execute(command, directory).assertFailure(5, "injected");
+      table.forceDelete("a0");
+
+      node.execute(command + " --overwrite", directory).assertFailure(2, "with other options");
       replaceInFile(file, "\"a", "\"b");
       Files.setLastModifiedTime(file, modificationTime);
-
-      node.execute(command, directory).assertSuccess();
+      node.execute(command, directory).assertFailure(2, "with other content");
+      replaceInFile(file, "\"b", "\"a");
+      Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+      assertThat(node.execute(command, directory).assertSuccess().errors()).contains("resuming");
     }
 
-    assertThat(table.get("b0")).isPresent();
+    assertThat(table.get("a0")).isEmpty();
+    assertThat(table.get("b5499")).isEmpty();
+    assertThat(table.get("a5499")).isPresent();
   }
 
   @ParameterizedTest

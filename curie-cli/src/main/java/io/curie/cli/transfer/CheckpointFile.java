@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The position of an unfinished transfer. Without a file, nothing is saved. */
 final class CheckpointFile<T> {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final long INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
   private record Header(int formatVersion) {}
@@ -33,7 +33,8 @@ final class CheckpointFile<T> {
       int version = Json.readFile(file, Header.class).formatVersion();
       if (version != FORMAT_VERSION) {
         throw new IllegalArgumentException(
-            file + " has unsupported format_version " + version + "; delete it to start over");
+            "%s has unsupported format_version %d; finish the transfer with the release that began it, or delete the file to start over"
+                .formatted(file, version));
       }
       return Json.readFile(file, type);
     } catch (JsonProcessingException e) {

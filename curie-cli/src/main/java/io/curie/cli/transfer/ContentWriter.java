@@ -500,6 +500,13 @@ public final class ContentWriter {
 
   private RowMerge.Plan createPlan(
       Task task, @Nullable RecordContent stored, byte @Nullable [] context) {
+    if (policy.mode() == WritePolicy.Mode.CREATE && stored != null) {
+      if (!stored.fields().equals(task.record.content().fields())) {
+        throw CurieException.invalidRequest(
+            "the generated key already exists with other values; use a new prefix for new records, or edit an export to change existing ones");
+      }
+      return new RowMerge.Plan(Status.UNCHANGED, List.of(), /* keep= */ false);
+    }
     if (policy.mode() == WritePolicy.Mode.REPLACE
         && RowBaseline.UNTYPED.equals(task.record.baseline())) {
       throw CurieException.invalidRequest(

@@ -140,7 +140,8 @@ final class CsvRowParser {
       return getReservedCell(ColumnRules.GENERATED_KEY_NAME, cells);
     }
     return requiresSavedKey
-            && !getReservedCell(RowReader.ERROR_NAME, cells).contains(EMPTY_KEY_ERROR)
+            && !getReservedCell(RowReader.ERROR_NAME, cells)
+                .contains(RowReader.NO_GENERATED_KEY_SUFFIX)
         ? ""
         : rules.generateKey(rowNumber);
   }

@@ -39,7 +39,7 @@ public final class Exporter {
    *
    * @param job identifies the options
    * @param columnTypes for CSV, the type of each column by its name
-   * @param lastRecords the creation ids of some of the last records, by key; null in version 0.1.0
+   * @param lastRecords the creation ids of some of the last records, by key
    */
   record Checkpoint(
       String job,
@@ -47,7 +47,7 @@ public final class Exporter {
       List<Position> positions,
       long rowCount,
       long outputSize,
-      @Nullable Map<String, List<Integer>> lastRecords) {}
+      Map<String, List<Integer>> lastRecords) {}
 
   private record Page<T>(
       T content, int rowCount, List<Position> positions, Map<String, List<Integer>> sample) {}
@@ -159,7 +159,7 @@ public final class Exporter {
       progress.printRemark("resuming after " + saved.rowCount() + " records");
       return saved;
     }
-    return new Checkpoint(job, chooseColumnTypes(), ParallelScan.START, 0, 0, null);
+    return new Checkpoint(job, chooseColumnTypes(), ParallelScan.START, 0, 0, Map.of());
   }
 
   /** A rotation of the secret invalidates cursors. */
@@ -170,10 +170,8 @@ public final class Exporter {
   }
 
   /** Is false if the table was emptied or loaded again since {@code sample} was exported. */
-  private boolean hasMostRecords(@Nullable Map<String, List<Integer>> sample) throws IOException {
-    if (sample == null) {
-      return false;
-    }
+  private boolean hasMostRecords(Map<String, List<Integer>> sample) throws IOException {
+
     var read =
         new Request.MultiGet(table, List.copyOf(sample.keySet()), List.of(FieldPath.of("_")));
     long count =

@@ -10,7 +10,6 @@ import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
@@ -36,18 +35,18 @@ final class ImportCheckpoints {
   /**
    * The state after all rows up to {@code lineNumber}.
    *
-   * @param job identifies the input's content and the options
-   * @param target null in a checkpoint of version 0.1.0
-   * @param conflictLogs by the last line of each unfinished batch; null in version 0.1.0
+   * @param options the text of the {@link ImportOptions}
+   * @param conflictLogs by the last line of each unfinished batch
    */
   record Checkpoint(
       String site,
-      String job,
+      String options,
+      String inputSha256,
       long lineNumber,
       long rejectsSize,
       Map<Status, Long> counts,
-      @Nullable Target target,
-      @Nullable Map<Long, Map<String, ConflictLog.Entry>> conflictLogs) {}
+      Target target,
+      Map<Long, Map<String, ConflictLog.Entry>> conflictLogs) {}
 
   /**
    * What the import has done to its table.
@@ -87,7 +86,9 @@ final class ImportCheckpoints {
   private long sentLineNumber;
   private long announcedLineNumber;
 
-  /** Reads the checkpoint, and throws {@link IllegalArgumentException} if it has another target. */
+  /**
+   * Reads the checkpoint, and throws {@link IllegalArgumentException} if it is another import's.
+   */
   ImportCheckpoints(
       CurieClient client, ImportOptions options, Importer.Paths paths, Progress progress)
       throws IOException {
@@ -97,11 +98,12 @@ final class ImportCheckpoints {
     file = new CheckpointFile<>(paths.checkpoint(), Checkpoint.class);
     origin = Responses.fetchOrigin(client, table);
     start = chooseStart(options, progress);
-    conflictLogs.putAll(Objects.requireNonNullElse(start.conflictLogs(), Map.of()));
+    conflictLogs.putAll(start.conflictLogs());
     lastSaved =
         new Checkpoint(
             start.site(),
-            start.job(),
+            start.options(),
+            start.inputSha256(),
             start.lineNumber(),
             start.rejectsSize(),
             start.counts(),
@@ -109,12 +111,10 @@ final class ImportCheckpoints {
             conflictLogs);
     finishedLineNumber = start.lineNumber();
     Target target = start.target();
-    if (target != null) {
-      uncertainLineNumber = target.announcedLineNumber();
-      if (uncertainLineNumber > finishedLineNumber) {
-        mayHaveChanged = ChangedKeys.fetchChangedKeys(client, table, target.cursor());
-        cursorsByLineNumber.put(finishedLineNumber, target.cursor());
-      }
+    uncertainLineNumber = target.announcedLineNumber();
+    if (uncertainLineNumber > finishedLineNumber) {
+      mayHaveChanged = ChangedKeys.fetchChangedKeys(client, table, target.cursor());
+      cursorsByLineNumber.put(finishedLineNumber, target.cursor());
     }
     sentLineNumber = Math.max(finishedLineNumber, uncertainLineNumber);
     announcedLineNumber = sentLineNumber;
@@ -217,7 +217,8 @@ final class ImportCheckpoints {
       lastSaved =
           new Checkpoint(
               start.site(),
-              start.job(),
+              start.options(),
+              start.inputSha256(),
               finishedLineNumber,
               rejects.getSize(),
               new TreeMap<>(counts),
@@ -239,30 +240,33 @@ final class ImportCheckpoints {
     Checkpoint saved = file.read();
     String site = Responses.fetchSiteName(client);
     Path input = paths.input();
-    String legacyJob =
-        input == null
-            ? ""
-            : Files.size(input) + " " + Files.getLastModifiedTime(input) + " " + options;
-    String job =
+    String inputSha256 =
         input == null || paths.checkpoint() == null
             ? ""
-            : legacyJob + " " + MoreFiles.asByteSource(input).hash(Hashing.sha256());
-    if (saved != null && !site.equals(saved.site())) {
+            : MoreFiles.asByteSource(input).hash(Hashing.sha256()).toString();
+    if (saved == null) {
+      var target = new Target(origin.getId(), Map.of(), 0, "");
+      return new Checkpoint(
+          site, options.toString(), inputSha256, 0, 0, Map.of(), target, Map.of());
+    }
+    if (!site.equals(saved.site())) {
       throw new IllegalArgumentException(
           ("%s is from an import into site %s; resume it there. Deleting it is safe only once site"
                   + " %s has received that site's writes, or counters would count twice")
               .formatted(paths.checkpoint(), saved.site(), site));
     }
-    if (saved != null) {
-      // A checkpoint of version 0.1.0 has no hash of its input.
-      if (job.equals(saved.job()) || legacyJob.equals(saved.job())) {
-        checkTarget(saved);
-        progress.printRemark("resuming after line " + saved.lineNumber());
-        return saved;
-      }
-      progress.printRemark("the file or options changed since the checkpoint; starting over");
+    if (!options.toString().equals(saved.options()) || !inputSha256.equals(saved.inputSha256())) {
+      throw createRefusal(
+          "is from an import %s, which stopped after line %d"
+              .formatted(
+                  inputSha256.equals(saved.inputSha256())
+                      ? "with other options"
+                      : "of a file with other content",
+                  saved.lineNumber()));
     }
-    return new Checkpoint(site, job, 0, 0, Map.of(), null, null);
+    checkTarget(saved);
+    progress.printRemark("resuming after line " + saved.lineNumber());
+    return saved;
   }
 
   private void checkTarget(Checkpoint saved) throws IOException {
@@ -270,29 +274,26 @@ final class ImportCheckpoints {
       throw createRefusal("counts rejected rows that " + paths.rejects() + " no longer has");
     }
     Target target = saved.target();
-    if (target != null && !target.originId().equals(origin.getId())) {
+    if (!target.originId().equals(origin.getId())) {
       throw createRefusal("is from an import into another cluster");
     }
-    if (target != null) {
-      int lostCount = 0;
-      for (Map.Entry<String, RowEffect> row : target.lastRows().entrySet()) {
-        var read = new Request.MultiGet(table, List.of(row.getKey()), null);
-        RecordData stored =
-            Responses.cast(client.execute(read), Response.Records.class).records().getFirst();
-        if (stored == null || !row.getValue().isVisibleIn(stored.decodeContent())) {
-          lostCount++;
-        }
+    int lostCount = 0;
+    for (Map.Entry<String, RowEffect> row : target.lastRows().entrySet()) {
+      var read = new Request.MultiGet(table, List.of(row.getKey()), null);
+      RecordData stored =
+          Responses.cast(client.execute(read), Response.Records.class).records().getFirst();
+      if (stored == null || !row.getValue().isVisibleIn(stored.decodeContent())) {
+        lostCount++;
       }
-      if (2 * lostCount > target.lastRows().size()) {
-        throw createRefusal(
-            "counts rows that the table no longer has, as after a drop or a restore");
-      }
+    }
+    if (2 * lostCount > target.lastRows().size()) {
+      throw createRefusal("counts rows that the table no longer has, as after a drop or a restore");
     }
   }
 
   private Map<String, RowEffect> hashLastRows() {
     Target target = start.target();
-    if (lastWrittenRows.isEmpty() && target != null && !target.lastRows().isEmpty()) {
+    if (lastWrittenRows.isEmpty() && !target.lastRows().isEmpty()) {
       return target.lastRows();
     }
     Map<String, RowEffect> effects = new TreeMap<>();

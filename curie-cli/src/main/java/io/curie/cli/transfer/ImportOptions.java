@@ -9,4 +9,10 @@ public record ImportOptions(
     Charset encoding,
     ColumnOptions columns,
     WritePolicy policy,
-    boolean isDryRun) {}
+    boolean isDryRun) {
+  public ImportOptions {
+    if (columns.keyPrefix() != null) {
+      policy = new WritePolicy(WritePolicy.Mode.CREATE, null);
+    }
+  }
+}

@@ -87,7 +87,17 @@ public final class Importer {
         if (options.isDryRun() && file != null && Files.isRegularFile(file)) {
           run.writer.setRepeatedKeys(findRepeatedKeys(file));
         }
-        run.writeRows(batchCount);
+        try {
+          run.writeRows(batchCount);
+        } catch (ApiException | IllegalArgumentException e) {
+          // Without a write there is nothing to undo, so the next import may have other rows or
+          // options.
+          if (!run.writer.mayHaveWritten()
+              && checkpoints.getStart().target().announcedLineNumber() == 0) {
+            checkpoints.delete();
+          }
+          throw e;
+        }
         if (isStopRequested) {
           checkpoints.saveStop(rejects, run.counts);
           throw new IOException("the import was interrupted; repeat the command to resume it");
@@ -146,6 +156,7 @@ public final class Importer {
     private final ImportCheckpoints checkpoints;
     private final double inputSize;
     private final ContentWriter writer;
+    private final @Nullable GeneratedKeySpace keySpace;
     private final Map<Status, Long> counts = new EnumMap<>(Status.class);
     private final Set<String> unwrittenKeys = new HashSet<>();
 
@@ -156,6 +167,10 @@ public final class Importer {
       this.rejects = rejects;
       this.checkpoints = checkpoints;
       writer = new ContentWriter(client, options.table(), options.policy(), options.isDryRun());
+      keySpace =
+          options.columns().keyPrefix() == null
+              ? null
+              : GeneratedKeySpace.fromStatus(Responses.fetchStatus(client));
       inputSize = paths.input() == null ? Double.NaN : Files.size(paths.input());
       for (Status status : Status.values()) {
         counts.put(status, checkpoints.getStart().counts().getOrDefault(status, 0L));
@@ -228,6 +243,9 @@ public final class Importer {
     private void submitRows(List<Row> rows, long endOffset, Pipeline<WrittenBatch> writes)
         throws IOException {
       List<KeyedContent> records = rows.stream().map(Row::record).filter(Objects::nonNull).toList();
+      if (keySpace != null) {
+        records.stream().map(KeyedContent::key).forEach(keySpace::checkKey);
+      }
       writer.collectSelectionDigests(records);
       Set<String> uncertainKeys = checkpoints.startRows(rows, rejects, counts);
       ConflictLog log = checkpoints.openConflictLog(rows);
@@ -251,7 +269,8 @@ public final class Importer {
           String error = "line " + row.lineNumber() + ": " + outcome.error();
           String header =
               rejects.getSize() == 0 ? input.getUtf8Mark() + reader.formatRejectsHeader() : "";
-          rejects.append(header + reader.formatRejectedRow(row, error));
+          String suffix = row.generatedKey() == null ? RowReader.NO_GENERATED_KEY_SUFFIX : "";
+          rejects.append(header + reader.formatRejectedRow(row, error + suffix));
           if (count <= MAX_PRINTED_ERROR_COUNT) {
             progress.printRemark(error);
           }

@@ -137,8 +137,9 @@ final class JsonLinesReader implements RowReader {
       return savedKey.isEmpty() ? null : savedKey;
     }
     String error = findErrorMember(ERROR_NAME);
-    boolean wasKeyless = !hasSavedKeys && error != null && error.contains(MISSING_KEY_ERROR);
-    return requiresSavedKeys && !wasKeyless ? null : rules.generateKey(rowCount);
+    boolean hadNoGeneratedKey =
+        !hasSavedKeys && error != null && error.contains(NO_GENERATED_KEY_SUFFIX);
+    return requiresSavedKeys && !hadNoGeneratedKey ? null : rules.generateKey(rowCount);
   }
 
   private @Nullable String findErrorMember(String name) {

@@ -27,16 +27,25 @@ final class Responses {
   }
 
   static RowBaseline.Origin fetchOrigin(CurieClient client, String table) throws IOException {
-    Value fingerprint;
+    return new RowBaseline.Origin(getMember(fetchStatus(client), "cluster").asString(), table);
+  }
+
+  static Value fetchStatus(CurieClient client) throws ApiException {
     try {
-      fingerprint = client.getStatus().asMap().get("cluster");
+      return client.getStatus();
     } catch (CurieException e) {
       throw toException(Response.Failure.of(e));
     }
-    if (fingerprint == null) {
-      throw new IOException("the site runs an older version than this command; upgrade it first");
+  }
+
+  /** Returns the member {@code name} of an object in a site's status. */
+  static Value getMember(Value object, String name) {
+    Value member = object.asMap().get(name);
+    if (member == null) {
+      throw new IllegalArgumentException(
+          "the site runs an older version than this command; upgrade it first");
     }
-    return new RowBaseline.Origin(fingerprint.asString(), table);
+    return member;
   }
 
   static String fetchSiteName(CurieClient client) throws ApiException {

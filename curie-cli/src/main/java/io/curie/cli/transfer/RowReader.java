@@ -14,9 +14,12 @@ interface RowReader {
       "a rejected row has no saved _key, so --generate-keys could give it another row's key;"
           + " restore its _key, use --key if it has a key, or import only the row from a new file with a new prefix";
 
+  /** Ends the error of a row that no import has generated a key for, and that has lost none. */
+  String NO_GENERATED_KEY_SUFFIX = " [no generated key]";
+
   /**
-   * Declares that the input holds rejected rows, so that only those rejected for a missing key get
-   * a new one. Call it before {@link #readRow}.
+   * Declares that the input holds rejected rows, so that only those with {@link
+   * #NO_GENERATED_KEY_SUFFIX} get a new key. Call it before {@link #readRow}.
    */
   void requireSavedKeys();
 

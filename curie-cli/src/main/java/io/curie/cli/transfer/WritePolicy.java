@@ -19,6 +19,8 @@ public record WritePolicy(Mode mode, @Nullable EmptyCells emptyCells) {
     OVERWRITE,
     /** All: the record becomes equal to the row. */
     REPLACE,
+    /** None, and it adds none: an existing record must equal the row. For generated keys. */
+    CREATE,
     /** None, but a record that exceeds the size limits is written in several updates. */
     RESTORE
   }

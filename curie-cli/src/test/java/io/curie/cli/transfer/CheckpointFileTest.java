@@ -10,10 +10,10 @@ import org.junit.jupiter.api.io.TempDir;
 
 final class CheckpointFileTest {
   @Test
-  void refusesUnknownFormatVersion(@TempDir Path directory) throws IOException {
-    Path file = Files.writeString(directory.resolve("checkpoint"), "{\"format_version\": 2}");
+  void refusesOtherFormatVersion(@TempDir Path directory) throws IOException {
+    Path file = Files.writeString(directory.resolve("checkpoint"), "{\"format_version\": 1}");
     assertThatIllegalArgumentException()
         .isThrownBy(new CheckpointFile<>(file, ImportCheckpoints.Checkpoint.class)::read)
-        .withMessageContaining("unsupported format_version 2");
+        .withMessageContaining("unsupported format_version 1");
   }
 }

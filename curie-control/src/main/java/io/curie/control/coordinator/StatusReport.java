@@ -71,6 +71,7 @@ final class StatusReport {
   Value toValue() {
     Map<String, @Nullable Object> status = new LinkedHashMap<>();
     status.put("site", getSiteName(environment.address().site()));
+    status.put("site_index", environment.address().site());
     status.put("cluster", environment.cluster().getFingerprint());
     status.put("state", getSiteState());
     status.put("awaiting_first_sync", layout == null ? null : !layout.isOpen());
