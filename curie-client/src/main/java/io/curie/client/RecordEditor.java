@@ -16,8 +16,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Edits a record that was read. It sends only the fields that changed, with the read's context, so
- * a concurrent edit of another field is untouched and one of the same field stays as a conflict.
+ * Edits a record that was read. It sends only the edited fields, with the read's context, so a
+ * concurrent edit of another field is untouched and one of the same field stays as a conflict.
  * Paths are dotted names and values are converted by {@link Value#from}. Not thread-safe.
  */
 public final class RecordEditor {
@@ -32,16 +32,13 @@ public final class RecordEditor {
     builder.context(original.getContext());
   }
 
-  /** Sets the field, unless the read saw exactly {@code value} there and no conflict to resolve. */
+  /**
+   * Writes the field, even if the read saw {@code value} there, so a concurrent edit of it becomes
+   * a conflict. Save the inputs of a form with {@link #setAll}.
+   */
   public RecordEditor set(String path, @Nullable Object value) {
-    FieldPath fieldPath = FieldPath.parse(path);
-    Value newValue = Value.from(value);
-    if (!newValue.equals(original.getFields().get(fieldPath))
-        || hasConflict(fieldPath)
-        || isEdited(fieldPath)) {
-      editedPaths.add(fieldPath);
-      builder.set(fieldPath, newValue);
-    }
+    markEdited(path);
+    builder.set(path, value);
     return this;
   }
 
@@ -147,10 +144,5 @@ public final class RecordEditor {
     FieldPath next = editedPaths.ceiling(path);
     return (previous != null && path.startsWith(previous))
         || (next != null && next.startsWith(path));
-  }
-
-  private boolean hasConflict(FieldPath path) {
-    return original.getConflicts().keySet().stream()
-        .anyMatch(conflict -> conflict.startsWith(path) || path.startsWith(conflict));
   }
 }

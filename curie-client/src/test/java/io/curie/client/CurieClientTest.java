@@ -133,7 +133,7 @@ final class CurieClientTest {
   }
 
   @Test
-  void savesOnlyChangedInputsAndExplicitResolutionsWithContext() {
+  void savesOnlyChangedInputsButEverySetWithContext() {
     site.handler =
         exchange ->
             exchange.respond(
@@ -141,12 +141,13 @@ final class CurieClientTest {
                     ? new Response.Found(createRecord("a"))
                     : MockSite.createWritten(2));
     CurieRecord record = table.get("a").orElseThrow();
-    assertThat(record.edit().set("name", "x").save()).isEqualTo(record.getVersion());
+    assertThat(record.edit().setAll(Map.of("name", "x")).save()).isEqualTo(record.getVersion());
     assertThat(
             record
                 .edit()
                 .setAll(Map.of("name", "x", "status", "open", "lab.result", 1))
                 .set("status", "open")
+                .set("name", "x")
                 .add("tags", "t")
                 .save())
         .containsExactly(2);
@@ -156,6 +157,7 @@ final class CurieClientTest {
         .isEqualTo(
             Update.builder()
                 .set("status", "open")
+                .set("name", "x")
                 .form(Map.of("lab.result", 1))
                 .add("tags", "t")
                 .context(CONTEXT)

@@ -478,7 +478,10 @@ final class DeltaBuilder {
     List<Entry> includedFloors = List.of();
     boolean isListed = Counters.containsValue(observed, value);
     if (isListed) {
-      replace(Counters.createAssignmentPrefix(path));
+      if (!mayReplace && Counters.groupValues(observed).size() > 1) {
+        checkMayReplace();
+      }
+      clear(Counters.createAssignmentPrefix(path));
       includedFloors = Counters.createFloors(observed);
     } else {
       BigInteger observedValue = Counters.getValue(observed);

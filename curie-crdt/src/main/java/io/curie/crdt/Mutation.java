@@ -21,7 +21,7 @@ public sealed interface Mutation {
     /** A write replaces a field of any type, and an edit of a displayed type removes the others. */
     NONE,
 
-    /** Fields keep their types, and a value that equals what the context read is not written. */
+    /** Fields keep their types. */
     TYPES,
 
     /** As {@link #TYPES}, and without a context no existing value is replaced or removed. */
@@ -35,12 +35,19 @@ public sealed interface Mutation {
   enum Rules {
     /** Versions 1 and 2. Only the replay of their logs uses these rules. */
     VERSION_2,
-    VERSION_3;
 
-    static final Rules CURRENT = VERSION_3;
+    /** As before it, a {@code set} writes only what differs from its context's read. */
+    VERSION_3,
+    VERSION_4;
+
+    static final Rules CURRENT = VERSION_4;
 
     boolean isLegacy() {
       return this == VERSION_2;
+    }
+
+    boolean isBeforeVersion4() {
+      return compareTo(VERSION_4) < 0;
     }
   }
 

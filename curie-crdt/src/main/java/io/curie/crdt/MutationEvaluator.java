@@ -146,8 +146,10 @@ final class MutationEvaluator {
           baseline.checkIsFullyRead(path);
           delta.replace(path);
         }
-        case FieldEdit.SetValue set -> setValue(assigner, edit, TypedValue.plain(set.value()));
-        case FieldEdit.Put put when !put.isConcurrent() -> setValue(assigner, edit, put.value());
+        case FieldEdit.SetValue set when mutation.rules().isBeforeVersion4() ->
+            putValue(assigner, edit, TypedValue.plain(set.value()));
+        case FieldEdit.SetValue set -> setValue(assigner, set);
+        case FieldEdit.Put put when !put.isConcurrent() -> putValue(assigner, edit, put.value());
         case FieldEdit.Put put -> delta.addTypedValue(EntryKey.encodePath(put.path()), put.value());
         case FieldEdit.FormInput input -> saveInput(assigner, input);
         case FieldEdit.Discard discard ->
@@ -252,7 +254,19 @@ final class MutationEvaluator {
     }
   }
 
-  private void setValue(ValueAssigner assigner, FieldEdit edit, TypedValue value) {
+  private void setValue(ValueAssigner assigner, FieldEdit.SetValue set) {
+    byte[] path = resolvePath(set);
+    TypedValue value = TypedValue.plain(set.value());
+    if (protection == Protection.NONE && baseline.isFullyRead(path)) {
+      delta.clear(path);
+      delta.addTypedValue(path, value);
+    } else {
+      assigner.setValue(path, value);
+    }
+  }
+
+  /** Like {@link #setValue}, but it may skip what the context's read displayed. */
+  private void putValue(ValueAssigner assigner, FieldEdit edit, TypedValue value) {
     byte[] path = resolvePath(edit);
     boolean comparesWithRead = followsRead && !isLegacy && edit instanceof FieldEdit.SetValue;
     if (comparesWithRead) {
@@ -263,7 +277,7 @@ final class MutationEvaluator {
     if (!counter.isEmpty() && assigner.isUnchanged(path, value.value())) {
       delta.addConditionalFloor(path, counter);
     } else if (protection != Protection.NONE || !baseline.isFullyRead(path)) {
-      assigner.setValue(path, value);
+      assigner.putValue(path, value);
     } else if (!comparesWithRead || !assigner.isUnchanged(path, value.value())) {
       delta.clear(path);
       if (counter.isEmpty()) {

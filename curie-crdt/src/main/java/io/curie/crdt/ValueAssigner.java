@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 
 /**
  * Assigns JSON values to fields without changing their types. JSON shows a set as an array and a
- * counter as a number, so such a value becomes the edits that lead to it from the {@link Baseline}.
+ * counter as a number, so the {@link Baseline} tells the type, and what a form has changed.
  */
 final class ValueAssigner {
   /** The 17 significant digits of a double, with a sign and a point. */
@@ -30,7 +30,7 @@ final class ValueAssigner {
     REMAINING,
     /** All registers, because each of several concurrent objects must be complete by itself. */
     REGISTERS,
-    /** Also sets and counters, because another resolution of the conflict may remove them. */
+    /** Also sets and counters, so that no concurrent write removes a part of the value. */
     ALL
   }
 
@@ -43,7 +43,7 @@ final class ValueAssigner {
   private long expandedPathBytes;
   private long elementCount;
 
-  /** Without {@code followsRead}, {@link #setValue} writes a value even if the field has it. */
+  /** Without {@code followsRead}, {@link #putValue} writes a value even if the field has it. */
   ValueAssigner(Baseline baseline, EntryReader reader, DeltaBuilder delta, boolean followsRead) {
     this.baseline = baseline;
     this.reader = reader;
@@ -52,18 +52,33 @@ final class ValueAssigner {
     isLegacy = delta.getRules().isLegacy();
   }
 
-  /** Replaces all observed values of the field, unless the read saw just {@code value}. */
+  /** Replaces all observed values of the field, and writes all of {@code value}. */
   void setValue(byte[] path, TypedValue value) {
+    assignValue(path, value, /* writesAll= */ true);
+  }
+
+  /** Replaces all observed values of the field, unless the read saw just {@code value}. */
+  void putValue(byte[] path, TypedValue value) {
+    if (!followsRead || !isUnchanged(path, value.value())) {
+      assignValue(path, value, /* writesAll= */ false);
+    }
+  }
+
+  private void assignValue(byte[] path, TypedValue value, boolean writesAll) {
     if (!followsRead && reader.findFirst(path) == null) {
       delta.addTypedValue(path, value);
-    } else if (!followsRead || !isUnchanged(path, value.value())) {
-      List<Integer> kinds = baseline.listKinds(path);
-      if (kinds.isEmpty() || kinds.stream().anyMatch(kind -> baseline.isDisplayed(path, kind))) {
-        baseline.checkIsFullyRead(path);
-        replaceValue(path, value, hadConflictAbove(path) ? Rewrite.REGISTERS : Rewrite.REMAINING);
-      } else {
-        addToUnreadField(path, value, kinds);
-      }
+      return;
+    }
+    List<Integer> kinds = baseline.listKinds(path);
+    if (!kinds.isEmpty() && kinds.stream().noneMatch(kind -> baseline.isDisplayed(path, kind))) {
+      addToUnreadField(path, value, kinds);
+      return;
+    }
+    baseline.checkIsFullyRead(path);
+    if (writesAll) {
+      replaceValue(path, value, Rewrite.ALL);
+    } else {
+      replaceValue(path, value, hadConflictAbove(path) ? Rewrite.REGISTERS : Rewrite.REMAINING);
     }
   }
 
@@ -289,10 +304,12 @@ final class ValueAssigner {
   }
 
   private void replaceElements(byte[] path, Value array) {
-    delta.checkMayReplace();
+    List<Entry> elements = createAssignedElements(path, array);
+    byte[] prefix = EntryKey.appendKind(path, EntryKey.ELEMENT);
+    delta.checkMayRemove(prefix, elements);
     delta.clearResolutions(path);
-    delta.replace(EntryKey.appendKind(path, EntryKey.ELEMENT));
-    createAssignedElements(path, array).forEach(delta::add);
+    delta.clear(prefix);
+    elements.forEach(delta::add);
   }
 
   private void assignElements(byte[] path, Value array) {

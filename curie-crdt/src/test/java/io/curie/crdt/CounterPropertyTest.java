@@ -168,8 +168,6 @@ final class CounterPropertyTest {
           || operation.kind == Kind.ASSIGNMENT
           || (operation.kind == Kind.REGISTER && !FieldEdit.Put.areAllConcurrent(List.of(edit)))) {
         removeDiscardedWrites(operation, edit, site, read);
-      } else if (operation.kind == Kind.INCREMENT && edit instanceof FieldEdit.SetValue) {
-        operation.removed.addAll(selectKind(listStoredWrites(read), Kind.REGISTER));
       }
       Mutation mutation =
           edit instanceof FieldEdit.Unset && random.nextBoolean()
@@ -238,20 +236,24 @@ final class CounterPropertyTest {
           operation.kind = Kind.EQUAL_COPY;
           operation.amount = number.asLong();
           operation.kept.addAll(selectKind(listLiveWrites(read), Kind.INCREMENT));
+        } else if (!values.equals(List.of(TypedValue.plain(number)))) {
+          assignValue(operation, read, number, hasCounter || values.isEmpty());
         }
-        assignValue(operation, read, number, hasCounter || values.isEmpty());
         return new FieldEdit.Put(path, toCounter(number), false);
       }
       if (choice <= 6 && !hasCounter) {
         assignValue(operation, read, number, false);
         return new FieldEdit.SetValue(path, number);
       }
-      if (choice <= 5) {
+      if (choice == 4) {
+        Value value = random.nextBoolean() ? number : values.getFirst().value();
+        assignValue(operation, read, value, true);
+        return new FieldEdit.SetValue(path, value);
+      }
+      if (choice == 5) {
         operation.mayBeRefused = true;
         Value edited = Value.of(values.getFirst().value().asLong() + drawAmount(operation));
-        return choice == 4 && values.size() == 1
-            ? new FieldEdit.SetValue(path, edited)
-            : new FieldEdit.FormInput(path, TypedValue.plain(edited));
+        return new FieldEdit.FormInput(path, TypedValue.plain(edited));
       }
       if (choice == 6) {
         operation.kind = Kind.REGISTER;
@@ -266,9 +268,6 @@ final class CounterPropertyTest {
     private void assignValue(Operation operation, Replica read, Value number, boolean isCounter) {
       List<TypedValue> values = listValues(read);
       TypedValue value = isCounter ? toCounter(number) : TypedValue.plain(number);
-      if (values.equals(List.of(value))) {
-        return;
-      }
       operation.kind = isCounter ? Kind.ASSIGNMENT : Kind.REGISTER;
       operation.amount = number.asLong();
       operation.removed.addAll(listLiveWrites(read));

@@ -15,6 +15,7 @@ import io.curie.protocol.RecordBody;
 import io.curie.protocol.RecordBody.Candidate;
 import io.curie.protocol.Requirement;
 import io.curie.protocol.TypedValue;
+import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -131,6 +132,7 @@ final class LiveValuesPropertyTest {
           random.nextBoolean()
               ? usable.getLast()
               : chooseElement(usable.subList(Math.max(0, usable.size() - 8), usable.size()));
+      checkSetOfReadValues(replica.copy(), read);
       List<FieldPath> fields = random.nextInt(4) == 0 ? List.of(drawPath(), drawPath()) : List.of();
       Intent intent = drawIntent(read.readProjection(fields));
       int contextKind = random.nextInt(10);
@@ -151,6 +153,19 @@ final class LiveValuesPropertyTest {
             .isIn(
                 ErrorCode.TYPE_MISMATCH, isFreshAndComplete ? null : ErrorCode.PRECONDITION_FAILED);
       }
+    }
+
+    /** The model needs unique tokens, so this write goes to a {@code copy} outside the history. */
+    private static void checkSetOfReadValues(Replica copy, Replica read) {
+      Set<String> unread =
+          Sets.difference(listTokens(copy), listTokens(read.readFields())).immutableCopy();
+      Update.Builder update = Update.builder();
+      read.readFields().asMap().forEach(update::set);
+      copy.save(update, read.getContext());
+      assertThat(listTokens(copy))
+          .as("tokens after a set of the values that were read")
+          .containsAll(listTokens(read.readFields()))
+          .isSubsetOf(Sets.union(unread, listTokens(read.readFields())));
     }
 
     private void applyIntent(

@@ -35,17 +35,30 @@ final class ProtectedWritePropertyTest {
           Replica read = replica.copy();
           runSteps(history, 20);
           Update.Builder form = Update.builder();
-          Update.Builder assignments = Update.builder();
           for (var field : read.readFields().asMap().entrySet()) {
             FieldPath path = FieldPath.of(field.getKey());
             form.formInput(path, TypedValue.plain(field.getValue()));
-            if (read.read().conflicts().keySet().stream()
-                .noneMatch(each -> each.startsWith(path))) {
-              assignments.set(path, field.getValue());
-            }
           }
           assertThat(replica.save(form, read.getContext()).isEmpty()).isTrue();
-          assertThat(replica.save(assignments, read.getContext()).isEmpty()).isTrue();
+        });
+  }
+
+  @Test
+  void setOfTheValuesThatWereReadSurvivesAllConcurrentWrites() {
+    forEachRecord(
+        (history, replica) -> {
+          var writer = new Replica((Actor.getSite(replica.actor) + 1) % 5);
+          writer.join(replica);
+          Map<String, Value> fields = writer.readFields().asMap();
+          Update.Builder update = Update.builder();
+          fields.forEach((name, value) -> update.set(FieldPath.of(name), value));
+          writer.save(update, writer.getContext());
+          for (int count = 0; count < 10; count++) {
+            tryWrite(() -> replica.write(history.mutations.createMutation(), null));
+          }
+          replica.write(Mutation.DELETE, null);
+          replica.join(writer);
+          assertThat(replica.readFields().asMap()).isEqualTo(fields);
         });
   }
 

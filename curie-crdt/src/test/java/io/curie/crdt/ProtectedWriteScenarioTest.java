@@ -2,11 +2,13 @@ package io.curie.crdt;
 
 import static io.curie.crdt.RecordScenarioTest.assertFailure;
 import static io.curie.crdt.RecordScenarioTest.assertFields;
+import static io.curie.crdt.RecordScenarioTest.listConflictValues;
 import static io.curie.protocol.Update.builder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.Requirement;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import java.math.BigDecimal;
@@ -18,15 +20,54 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class ProtectedWriteScenarioTest {
   private final Replica siteA = new Replica(0);
   private final Replica siteB = new Replica(1);
 
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "VALUES"})
+  void setOfTheValueThatWasReadConflictsWithAConcurrentSet(Mutation.Protection protection) {
+    siteA.update(builder().set("result", "negative").set("lab", Map.of("result", "negative")));
+    ReadContext context = siteA.getContext();
+    for (String result : List.of("positive", "negative")) {
+      Update update = builder().set("result", result).set("lab", Map.of("result", result)).build();
+      siteA.write(Mutation.of(update, protection), context);
+    }
+
+    assertThat(listConflictValues(siteA, "result"))
+        .containsExactly(Value.of("negative"), Value.of("positive"));
+    assertThat(listConflictValues(siteA, "lab"))
+        .map(lab -> lab.asMap().get("result"))
+        .containsExactly(Value.of("negative"), Value.of("positive"));
+  }
+
+  @ParameterizedTest(name = "hasContext={0}")
+  @ValueSource(booleans = {true, false})
+  void setWritesUnchangedMembersElementsAndCounters(boolean hasContext) {
+    siteA.update(builder().set("lab", Map.of("id", 1)).add("tags", "a").increment("doses", 2));
+    converge();
+    siteB.save(builder().unset("lab.id").remove("tags", "a").set("doses", 3), siteB.getContext());
+    for (int count = 0; count < 2; count++) {
+      siteA.save(
+          builder().set("lab", Map.of("id", 1)).set("tags", List.of("a", "b")).set("doses", 2),
+          hasContext ? siteA.getContext() : null);
+    }
+    converge();
+    siteA.save(builder().add("tags", "c").increment("doses", 10), null);
+
+    assertThat(siteA.readFields().asMap())
+        .containsEntry("lab", Value.from(Map.of("id", 1)))
+        .containsEntry("tags", Value.from(List.of("a", "b", "c")));
+    assertThat(listConflictValues(siteA, "doses"))
+        .containsExactlyInAnyOrder(Value.of(12), Value.of(13));
+  }
+
   @ParameterizedTest(name = "usesForm={0}")
   @ValueSource(booleans = {true, false})
-  void staleInputsRevertNothing(boolean usesForm) {
+  void staleInputsOfAFormOrALoggedVersion3SetRevertNothing(boolean usesForm) {
     siteA.update(
         builder()
             .set("name", "Ana")
@@ -60,7 +101,18 @@ final class ProtectedWriteScenarioTest {
             3));
     Update.Builder assignments = builder();
     inputs.forEach(assignments::set);
-    siteA.save(usesForm ? builder().form(inputs) : assignments, context);
+    if (usesForm) {
+      siteA.save(builder().form(inputs), context);
+    } else {
+      siteA.write(
+          new Mutation.Edit(
+              assignments.build().edits(),
+              /* keep= */ false,
+              Requirement.NONE,
+              Mutation.Protection.VALUES,
+              Mutation.Rules.VERSION_3),
+          context);
+    }
     siteA.save(builder().add("symptoms", "zoster").increment("contacts", 1), null);
 
     assertFields(
@@ -152,7 +204,7 @@ final class ProtectedWriteScenarioTest {
         builder().form(Map.of("lab.result", "negative", "symptoms", List.of("rash"))), context);
     assertThat(siteA.readFields().asMap().get("symptoms"))
         .isEqualTo(Value.from(List.of("fever", "rash")));
-    assertThat(RecordScenarioTest.listConflictValues(siteA, "lab.result"))
+    assertThat(listConflictValues(siteA, "lab.result"))
         .containsExactly(Value.of("negative"), Value.of("positive"));
   }
 
@@ -178,7 +230,7 @@ final class ProtectedWriteScenarioTest {
 
     rolledBack.save(builder().set("lab", "negative"), siteA.getContext());
 
-    assertThat(RecordScenarioTest.listConflictValues(rolledBack, "lab"))
+    assertThat(listConflictValues(rolledBack, "lab"))
         .containsExactly(Value.of("negative"), Value.of("positive"));
   }
 
@@ -262,7 +314,7 @@ final class ProtectedWriteScenarioTest {
       assertFailure(ErrorCode.TYPE_MISMATCH, () -> siteA.save(update, siteA.getContext()));
     }
     siteA.save(builder().add("set", "y"), null);
-    assertThat(RecordScenarioTest.listConflictValues(siteA, "set"))
+    assertThat(listConflictValues(siteA, "set"))
         .containsExactly(Value.from(List.of("x", "y")), Value.of("register"));
   }
 
@@ -278,7 +330,8 @@ final class ProtectedWriteScenarioTest {
         builder().set("lab", Map.of("name", "B", "tests", List.of("a"), "count", 7)),
         siteB.getContext());
     converge();
-    assertFields(siteA, Map.of("lab", Map.of("name", "B", "tests", List.of("a", "b"), "count", 8)));
+    assertFields(siteA, Map.of("lab", Map.of("name", "B", "tests", List.of("a", "b"), "count", 7)));
+    assertThat(listConflictValues(siteA, "lab.count")).containsExactly(Value.of(7), Value.of(6));
   }
 
   @Test
@@ -287,7 +340,7 @@ final class ProtectedWriteScenarioTest {
     siteB.update(builder().set("lab", Map.of("result", "pending")));
     converge();
     siteA.save(builder().form(Map.of("lab", Map.of("result", "positive"))), siteA.getContext());
-    assertThat(RecordScenarioTest.listConflictValues(siteA, "lab"))
+    assertThat(listConflictValues(siteA, "lab"))
         .containsExactly(
             Value.from(Map.of("result", "positive")),
             Value.from(Map.of("result", Map.of("code", 1))));
@@ -304,7 +357,7 @@ final class ProtectedWriteScenarioTest {
     assertThat(siteA.save(discard, context).getEntries()).allMatch(Entry::isResolution);
     siteA.receive(siteB.update(builder().set("f", "second")));
     siteA.save(discard, context);
-    assertThat(RecordScenarioTest.listConflictValues(siteA, "f"))
+    assertThat(listConflictValues(siteA, "f"))
         .containsExactly(Value.from(List.of("y")), Value.of("second"));
   }
 
@@ -338,7 +391,7 @@ final class ProtectedWriteScenarioTest {
 
     siteA.save(builder().discard(FieldPath.of("f"), List.of(id)), siteA.getContext());
 
-    assertThat(RecordScenarioTest.listConflictValues(siteA, "f"))
+    assertThat(listConflictValues(siteA, "f"))
         .containsExactlyInAnyOrder(Value.of("remote"), Value.of("replicated"));
   }
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
-import io.curie.protocol.FieldEdit;
 import io.curie.protocol.RecordBody;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -18,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class RandomHistory {
   private record SentDelta(Delta delta, VersionVector dependencies) {}
 
-  private record Read(ReadContext context, VersionVector sequences, CrdtRecord record) {}
+  private record Read(ReadContext context, VersionVector sequences) {}
 
   final Random random;
   final RandomMutations mutations;
@@ -55,7 +54,7 @@ final class RandomHistory {
     }
     snapshots.add(replica.copy());
     if (replica.record.isPresent()) {
-      reads.add(new Read(replica.getContext(), replica.sequences, replica.record));
+      reads.add(new Read(replica.getContext(), replica.sequences));
     }
   }
 
@@ -122,25 +121,8 @@ final class RandomHistory {
     // Few distinct timestamps, in no causal order, exercise ties and clock skew.
     replica.clockMillis = random.nextInt(20);
     specification.addOperation(
-        read == null ? mutation : removeUnchangedValues(mutation, read),
-        Actor.getSite(replica.actor),
-        replica.clockMillis,
-        known,
-        observed);
+        mutation, Actor.getSite(replica.actor), replica.clockMillis, known, observed);
     writeDelta(replica, mutation, context);
-  }
-
-  /** Setting the value that the read returned, with no conflict in it, has no effect. */
-  private static Mutation removeUnchangedValues(Mutation mutation, Read read) {
-    if (!(mutation instanceof Mutation.Edit update)) {
-      return mutation;
-    }
-    RecordBody body = RecordBody.fromBytes(read.record().render(null, Replica.SITE_NAMES));
-    List<FieldEdit> edits = new ArrayList<>(update.edits());
-    edits.removeIf(
-        edit ->
-            edit instanceof FieldEdit.SetValue set && body.hasOnlyValue(set.path(), set.value()));
-    return new Mutation.Edit(edits, update.keep(), update.require(), update.protection());
   }
 
   /** Writes without the specification; only deliveries and such writes may follow. */

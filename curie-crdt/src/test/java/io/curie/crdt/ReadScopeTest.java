@@ -121,7 +121,7 @@ final class ReadScopeTest {
   }
 
   @Test
-  void unchangedValuesUndoNoRemoval() {
+  void unchangedInputsUndoNoRemoval() {
     site.update(
         builder()
             .set("phone", "0100")
@@ -129,11 +129,11 @@ final class ReadScopeTest {
     ReadContext context = site.getContext();
     site.update(builder().unset("phone").unset("readings"));
 
-    site.update(builder().set("phone", "0100"), context);
+    site.update(builder().form(Map.of("phone", "0100")).context(new byte[0]), context);
     site.save(builder().form(Map.of("readings", List.of(Map.of("value", 38.5)))), context);
     assertFailure(
         ErrorCode.PRECONDITION_FAILED,
-        () -> site.save(builder().set("phone", "0100"), context.withoutValues()));
+        () -> site.save(builder().form(Map.of("phone", "0100")), context.withoutValues()));
     assertFields(site, Map.of());
   }
 

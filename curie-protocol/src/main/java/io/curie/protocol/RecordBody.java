@@ -53,12 +53,6 @@ public record RecordBody(
     }
   }
 
-  /** Returns whether the field displays {@code value}, with no conflict in or below it. */
-  public boolean hasOnlyValue(FieldPath path, Value value) {
-    return value.equals(fields.get(path))
-        && conflicts.keySet().stream().noneMatch(other -> other.startsWith(path));
-  }
-
   /** Decodes what a {@link RecordBodyWriter} wrote. */
   public static RecordBody fromBytes(byte[] bytes) {
     var reader = new ByteReader(bytes);

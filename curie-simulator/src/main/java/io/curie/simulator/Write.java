@@ -87,21 +87,11 @@ final class Write {
         context != null && kind == Kind.UPDATE && id % 3 == 0
             ? new Form(id, context.body(), content.edits())
             : null;
-    edits =
-        form == null
-            ? content.edits().stream().filter(this::hasEffect).toList()
-            : form.expectedEdits;
+    edits = form == null ? content.edits() : form.expectedEdits;
     keptNote = form == null ? null : form.keptNote;
     requestEdits = form == null ? content.edits() : form.inputs;
     wipeCount = cluster.getWipeCount(site);
     startNanos = cluster.getEvents().getNowNanos();
-  }
-
-  /** Setting the only value that the context observed changes nothing. */
-  private boolean hasEffect(FieldEdit edit) {
-    return !(context != null
-        && edit instanceof FieldEdit.SetValue set
-        && context.body().hasOnlyValue(set.path(), set.value()));
   }
 
   /** Returns false if the write must fail instead of replacing or removing a value. */

@@ -2,10 +2,12 @@ package io.curie.bench.check;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Checks that a site which has accepted the last write of {@link ContextWorkload} shows only that
- * write's value: its context had observed the delete of one field and the value of the other.
+ * write's value: its context had observed the delete of one field and the value of the other. Also
+ * checks that a {@code set} of the value that was read conflicts with a concurrent edit.
  */
 final class ContextChecker {
   private static final JsonNode EXPECTED_FIELDS =
@@ -16,13 +18,31 @@ final class ContextChecker {
   static void check(History history, Findings findings) {
     for (List<Operation> operations : history.groupByKey(Table.CONTEXTS)) {
       for (Operation write : operations) {
-        if (write.parseRequest().path("set").equals(EXPECTED_FIELDS)) {
-          operations.stream()
-              .filter(read -> read.kind() == Call.Kind.GET && read.isOk() && write.precedes(read))
-              .forEach(read -> checkRead(write, read, findings));
+        JsonNode request = write.parseRequest();
+        Stream<Operation> laterReads =
+            operations.stream()
+                .filter(
+                    read -> read.kind() == Call.Kind.GET && read.isOk() && write.precedes(read));
+        if (request.path("set").equals(EXPECTED_FIELDS)) {
+          laterReads.forEach(read -> checkRead(write, read, findings));
+        } else if (request.has("context")
+            && request.at("/set/result").asText().equals(ContextWorkload.READ_RESULT)) {
+          laterReads.forEach(read -> checkBothResults(write, read, findings));
         }
       }
     }
+  }
+
+  private static void checkBothResults(Operation write, Operation read, Findings findings) {
+    findings.check(
+        Guarantee.NO_LOST_EDIT,
+        read.parseResponse()
+            .at("/conflicts/result")
+            .findValuesAsText("value")
+            .containsAll(List.of(ContextWorkload.READ_RESULT, ContextWorkload.CHANGED_RESULT)),
+        () -> "a set of the value that was read does not conflict with a concurrent edit",
+        write,
+        read);
   }
 
   private static void checkRead(Operation write, Operation read, Findings findings) {

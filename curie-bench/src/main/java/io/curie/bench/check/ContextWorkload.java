@@ -7,12 +7,41 @@ package io.curie.bench.check;
  */
 record ContextWorkload(int siteCount) {
   static final String REPLACEMENT = "replacement";
+  static final String READ_RESULT = "negative";
+  static final String CHANGED_RESULT = "positive";
 
   /** About the time that a write takes to reach another site. */
   private static final int MAX_DELETE_DELAY_MILLIS = 100;
 
   /** Stops at the first failure, after which the record's state is unknown. */
   void runStep(CheckSession session) throws InterruptedException {
+    writeAfterDelete(session);
+    setValueThatWasRead(session);
+  }
+
+  /** Two writes share a context. The second sets the value that was read, in any site. */
+  private void setValueThatWasRead(CheckSession session) throws InterruptedException {
+    String key = session.createUniqueValue();
+    Call update = Call.of(Call.Kind.UPDATE, Table.CONTEXTS, key);
+    Call get = Call.of(Call.Kind.GET, Table.CONTEXTS, key);
+    if (!session.send(update.with("/set/result", READ_RESULT)).isOk()) {
+      return;
+    }
+    Reply read = session.send(get);
+    if (!read.hasRecord()) {
+      return;
+    }
+    Call edit = update.with("/context", read.getText("/context"));
+    Reply change = session.send(edit.with("/set/result", CHANGED_RESULT));
+    if (change.isOk()) {
+      int site = session.draw(siteCount);
+      session.sendToSite(
+          site, edit.with("/set/result", READ_RESULT).withAfter(change.getText("/version")));
+      session.sendToSite(site, get);
+    }
+  }
+
+  private void writeAfterDelete(CheckSession session) throws InterruptedException {
     String key = session.createUniqueValue();
     int otherSite = session.draw(siteCount);
     Call update = Call.of(Call.Kind.UPDATE, Table.CONTEXTS, key);

@@ -4,8 +4,6 @@ import io.curie.bench.measure.Clock;
 import io.curie.bench.run.Run;
 import io.curie.bench.run.Session;
 import io.curie.protocol.ErrorCode;
-import io.curie.protocol.FieldEdit;
-import io.curie.protocol.RecordBody;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
 import io.curie.protocol.Requirement;
@@ -225,23 +223,9 @@ final class Replay implements AutoCloseable {
         ? new Request.UpdateRecord(
             write.table(),
             write.key(),
-            new Update(
-                removeUnchangedValues(request.update().edits(), record.decodeBody()),
-                false,
-                context,
-                Requirement.NONE),
+            new Update(request.update().edits(), false, context, Requirement.NONE),
             null)
         : new Request.DeleteRecord(write.table(), write.key(), context, null);
-  }
-
-  /** The server ignores a value that equals the one read, so the oracle must not expect a write. */
-  private static List<FieldEdit> removeUnchangedValues(List<FieldEdit> edits, RecordBody read) {
-    return edits.stream()
-        .filter(
-            edit ->
-                !(edit instanceof FieldEdit.SetValue set
-                    && read.hasOnlyValue(set.path(), set.value())))
-        .toList();
   }
 
   private CompletableFuture<Void> submitTask(

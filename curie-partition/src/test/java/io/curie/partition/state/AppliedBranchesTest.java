@@ -27,7 +27,7 @@ final class AppliedBranchesTest {
     var delete = new Mutation.Delete(Requirement.NONE, Mutation.Protection.NONE, rules);
 
     assertThat(branches.hasDivergedFrom(context.withBranches(_ -> 3), delete))
-        .isEqualTo(rules == Mutation.Rules.VERSION_3);
+        .isEqualTo(rules != Mutation.Rules.VERSION_2);
     assertThat(branches.hasDivergedFrom(context.withBranches(branches::findBranchId), delete))
         .isFalse();
   }

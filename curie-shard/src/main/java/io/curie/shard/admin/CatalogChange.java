@@ -54,7 +54,6 @@ record CatalogChange(
     if (definition == null) {
       return new Request.DeleteRecord(Limits.SYSTEM_TABLE, key, context, null);
     }
-    // Unlike a set, a put also writes the value that was read, which then survives a deletion.
     FieldEdit edit = new FieldEdit.Put(FieldPath.of(field), TypedValue.plain(definition), false);
     var update = new Update(List.of(edit), /* keep= */ false, context, require);
     return new Request.UpdateRecord(Limits.SYSTEM_TABLE, key, update, null);
