@@ -7,13 +7,15 @@ import io.curie.multiraft.ShardRecord.PeerMark;
 import io.curie.multiraft.ShardRecord.ReplicaCreation;
 import io.curie.multiraft.ShardRecord.ReplicaDestruction;
 import io.curie.multiraft.ShardRecord.ReplicaUpdate;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
+import io.curie.multiraft.migration.CheckpointMigration;
+import io.curie.protocol.Encoded;
 import io.curie.raft.ReplicaState;
 import io.curie.storage.Store;
 import io.curie.storage.StoreTable;
+import io.curie.storage.StoredFormat;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,7 +33,28 @@ import java.util.stream.Stream;
  */
 final class ShardState {
   private static final byte[] KEY = {'g'};
-  private static final int VERSION = 1;
+  private static final StoredFormat<Saved> FORMAT =
+      new StoredFormat<>(
+          "checkpoint",
+          4,
+          ShardStateSavedCodec::encode,
+          ShardStateSavedCodec::decode,
+          Map.of(1, CheckpointMigration::convertCheckpoint));
+
+  /** The row {@link #KEY} in {@link StoreTable#METADATA}. */
+  @Encoded
+  record Saved(
+      Lineage lineage,
+      long checkpointPosition,
+      Map<Integer, SavedReplica> replicas,
+      Map<Integer, LogMark> peerMarks,
+      List<Integer> destroyedGroups,
+      List<Integer> unclearedGroups,
+      List<NodeLineage> nodeLineages,
+      List<Integer> divergedNodes,
+      List<NodeLineage> formerLineages) {}
+
+  record SavedReplica(ReplicaState.Suffix raftState, long appliedIndex) {}
 
   /** A replica's Raft state, and the index up to which the store reflects its log. */
   static final class StoredReplica {
@@ -114,24 +137,24 @@ final class ShardState {
 
   /** Writes the state to {@code store}, with each group's log after its {@code baseIndexes}. */
   void save(Store store, IntToLongFunction baseIndexes) {
-    var writer = new ByteWriter().writeByte(VERSION);
-    lineage.encode(writer);
-    writer.writeVarLong(checkpointPosition).writeVarInt(replicas.size());
+    Map<Integer, SavedReplica> savedReplicas = new LinkedHashMap<>();
     replicas.forEach(
         (groupId, replica) -> {
-          replica.raftState.encode(writer.writeVarInt(groupId), baseIndexes.applyAsLong(groupId));
-          writer.writeVarLong(replica.appliedIndex);
+          var suffix = new ReplicaState.Suffix(replica.raftState, baseIndexes.applyAsLong(groupId));
+          savedReplicas.put(groupId, new SavedReplica(suffix, replica.appliedIndex));
         });
-    writer.writeVarInt(peerMarks.size());
-    for (Map.Entry<Integer, LogMark> peerMark : peerMarks.entrySet()) {
-      LogMarkCodec.encode(peerMark.getValue(), writer.writeVarInt(peerMark.getKey()));
-    }
-    writer.writeList(destroyedGroups, (groupId, output) -> output.writeVarInt(groupId));
-    writer.writeList(unclearedGroups, (groupId, output) -> output.writeVarInt(groupId));
-    writer.writeList(nodeLineages.values(), NodeLineageCodec::encode);
-    writer.writeList(divergedNodes, (node, output) -> output.writeVarInt(node));
-    writer.writeList(formerLineages, NodeLineageCodec::encode);
-    store.put(StoreTable.METADATA, KEY, writer.toByteArray());
+    var saved =
+        new Saved(
+            lineage,
+            checkpointPosition,
+            savedReplicas,
+            peerMarks,
+            List.copyOf(destroyedGroups),
+            List.copyOf(unclearedGroups),
+            List.copyOf(nodeLineages.values()),
+            List.copyOf(divergedNodes),
+            formerLineages);
+    store.put(StoreTable.METADATA, KEY, FORMAT.toBytes(saved));
   }
 
   /** Returns the state at the store's last checkpoint, which is empty for a new store. */
@@ -140,34 +163,20 @@ final class ShardState {
     if (bytes == null) {
       return new ShardState(new Lineage());
     }
-    var reader = new ByteReader(bytes);
-    int version = reader.readByte();
-    if (version != VERSION) {
-      throw new IllegalStateException("checkpoint version=" + version + " is not supported");
-    }
-    var state = new ShardState(Lineage.decode(reader));
-    state.checkpointPosition = reader.readVarLong();
-    for (int count = reader.readCount(); count > 0; count--) {
+    Saved saved = FORMAT.fromBytes(bytes);
+    var state = new ShardState(saved.lineage());
+    state.checkpointPosition = saved.checkpointPosition();
+    for (Map.Entry<Integer, SavedReplica> entry : saved.replicas().entrySet()) {
+      SavedReplica replica = entry.getValue();
       state.replicas.put(
-          reader.readVarInt(),
-          new StoredReplica(ReplicaState.decode(reader), reader.readVarLong()));
+          entry.getKey(), new StoredReplica(replica.raftState().state(), replica.appliedIndex()));
     }
-    for (int count = reader.readCount(); count > 0; count--) {
-      state.peerMarks.put(reader.readVarInt(), LogMarkCodec.decode(reader));
-    }
-    state.destroyedGroups.addAll(reader.readList(ByteReader::readVarInt));
-    state.unclearedGroups.addAll(reader.readList(ByteReader::readVarInt));
-    if (reader.hasRemaining()) {
-      reader
-          .readList(NodeLineageCodec::decode)
-          .forEach(known -> state.nodeLineages.put(known.node(), known));
-    }
-    if (reader.hasRemaining()) {
-      state.divergedNodes.addAll(reader.readList(ByteReader::readVarInt));
-    }
-    if (reader.hasRemaining()) {
-      state.formerLineages.addAll(reader.readList(NodeLineageCodec::decode));
-    }
+    state.peerMarks.putAll(saved.peerMarks());
+    state.destroyedGroups.addAll(saved.destroyedGroups());
+    state.unclearedGroups.addAll(saved.unclearedGroups());
+    saved.nodeLineages().forEach(known -> state.nodeLineages.put(known.node(), known));
+    state.divergedNodes.addAll(saved.divergedNodes());
+    state.formerLineages.addAll(saved.formerLineages());
     return state;
   }
 }

@@ -26,6 +26,18 @@ public final class ReplicaState {
    */
   @Nullable RaftLog detachedLog;
 
+  /** A state that is encoded with only the entries after {@code baseIndex}. */
+  public record Suffix(ReplicaState state, long baseIndex) {
+    public void encode(ByteWriter writer) {
+      state.encode(writer, baseIndex);
+    }
+
+    public static Suffix decode(ByteReader reader) {
+      ReplicaState state = ReplicaState.decode(reader);
+      return new Suffix(state, state.log.getBaseIndex());
+    }
+  }
+
   private ReplicaState(HardState hardState, LogPrefix prefix, boolean hasState) {
     this.hardState = hardState;
     this.hasState = hasState;

@@ -1,8 +1,7 @@
 package io.curie.control.api;
 
 import io.curie.crdt.VersionVector;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Encoded;
 
 /**
  * A catch-up that the local site receives. It is listed from the moment that the source has granted
@@ -14,6 +13,7 @@ import io.curie.protocol.ByteWriter;
  * @param vectorAfter the vector of {@code admittedEpoch}; the pin's vector while transferring
  * @param round the round in transfer, or the last one
  */
+@Encoded
 public record CatchUp(
     long id,
     int sourceSite,
@@ -21,9 +21,6 @@ public record CatchUp(
     VersionVector vectorBefore,
     VersionVector vectorAfter,
     Round round) {
-  /** Precedes the round, which format version 1 lacks. That version starts with the id. */
-  private static final long ROUND_MARKER = 0;
-
   /**
    * The transfer of what has changed since the previous pin.
    *
@@ -60,29 +57,6 @@ public record CatchUp(
   /** Returns whether a client pushes the rows from a backup. */
   public boolean isRestore() {
     return sourceSite == Pin.BACKUP_SITE;
-  }
-
-  public void encode(ByteWriter writer) {
-    writer.writeLong(ROUND_MARKER).writeVarInt(round.number()).writeLong(round.pinId());
-    round.termIds().encode(writer);
-    writer.writeLong(id).writeVarInt(sourceSite).writeVarLong(admittedEpoch);
-    vectorBefore.encode(writer);
-    vectorAfter.encode(writer);
-  }
-
-  public static CatchUp decode(ByteReader reader) {
-    long first = reader.readLong();
-    Round round =
-        first == ROUND_MARKER
-            ? new Round(reader.readVarInt(), reader.readLong(), VersionVector.decode(reader))
-            : createFirstRound(first);
-    return new CatchUp(
-        first == ROUND_MARKER ? reader.readLong() : first,
-        reader.readVarInt(),
-        reader.readVarLong(),
-        VersionVector.decode(reader),
-        VersionVector.decode(reader),
-        round);
   }
 
   private static Round createFirstRound(long id) {

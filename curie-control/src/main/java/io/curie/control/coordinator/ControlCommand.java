@@ -1,18 +1,28 @@
 package io.curie.control.coordinator;
 
-import io.curie.control.api.ControlCodecs;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.SiteLayout;
+import io.curie.control.migration.ControlMigration;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.Encoded;
 import io.curie.protocol.Encoded.Fixed;
 import io.curie.protocol.Encoded.Tag;
+import io.curie.storage.StoredFormat;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** An entry of the control group's log. */
 @Encoded
 sealed interface ControlCommand {
+  StoredFormat<ControlCommand> FORMAT =
+      new StoredFormat<>(
+          "control_command",
+          4,
+          ControlCommandCodec::encode,
+          ControlCommandCodec::decode,
+          Map.of(1, ControlMigration::convertCommand));
+
   /**
    * Starts {@code epoch}.
    *
@@ -45,6 +55,7 @@ sealed interface ControlCommand {
    * the next coordinator continues their timeouts.
    */
   @Tag(8)
+  @Encoded
   record SetIdleTimes(
       @Fixed long pinId, long pinSeconds, @Fixed long restoreId, long restoreSeconds)
       implements ControlCommand {
@@ -54,10 +65,10 @@ sealed interface ControlCommand {
   }
 
   default byte[] toBytes() {
-    return ControlCommandCodec.encode(this, ControlCodecs.createVersionedWriter()).toByteArray();
+    return FORMAT.toBytes(this);
   }
 
   static ControlCommand fromBytes(byte[] bytes) {
-    return ControlCommandCodec.decode(ControlCodecs.openVersioned(bytes));
+    return FORMAT.fromBytes(bytes);
   }
 }

@@ -3,23 +3,25 @@ package io.curie.control.coordinator;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.EvictingQueue;
-import io.curie.control.api.ControlCodecs;
 import io.curie.control.api.Epoch;
-import io.curie.control.api.EpochCodec;
 import io.curie.control.api.SiteLayout;
 import io.curie.control.api.TermMark;
 import io.curie.control.coordinator.ControlCommand.MarkRolledBack;
 import io.curie.control.coordinator.ControlCommand.SetIdleTimes;
 import io.curie.control.coordinator.ControlCommand.SetLayout;
 import io.curie.control.coordinator.ControlCommand.StartEpoch;
+import io.curie.control.migration.ControlMigration;
 import io.curie.crdt.VersionVector;
 import io.curie.multiraft.GroupHost;
-import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Encoded;
+import io.curie.protocol.Encoded.Fixed;
+import io.curie.protocol.Encoded.Signed;
 import io.curie.storage.SequenceLog;
 import io.curie.storage.Store;
 import io.curie.storage.StoreKeys;
 import io.curie.storage.StoreTable;
+import io.curie.storage.StoredFormat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +44,25 @@ final class ControlState {
   /** Exceeds the node operations of the minute for which a paused node can hold an attempt. */
   private static final int MAX_REQUEST_ID_COUNT = 256;
 
+  private static final StoredFormat<Saved> FORMAT =
+      new StoredFormat<>(
+          "control_state",
+          4,
+          ControlStateSavedCodec::encode,
+          ControlStateSavedCodec::decode,
+          Map.of(1, ControlMigration::convertState));
+
+  /** The row {@link #KEY_PREFIX}. */
+  @Encoded
+  record Saved(
+      @Nullable SiteLayout layout,
+      @Nullable Epoch epoch,
+      boolean isRolledBack,
+      TermHistory terms,
+      List<@Signed Integer> completeActors,
+      List<@Fixed Long> requestIds,
+      SetIdleTimes idleTimes) {}
+
   private final Queue<Long> requestIds = EvictingQueue.create(MAX_REQUEST_ID_COUNT);
   private final Store store;
   private final Map<Integer, SequenceLog> histories = new TreeMap<>();
@@ -60,33 +81,29 @@ final class ControlState {
   void load() {
     byte[] row = store.get(StoreTable.STREAMS, KEY_PREFIX);
     if (row != null) {
-      ByteReader reader = ControlCodecs.openVersioned(row);
-      layout = reader.readNullable(SiteLayout::decode);
-      epoch = reader.readNullable(EpochCodec::decode);
-      isRolledBack = reader.readBoolean();
-      terms = TermHistoryCodec.decode(reader);
-      // Before format version 3, the row ended here.
-      if (reader.hasRemaining()) {
-        completeActors.addAll(ControlCodecs.readIds(reader));
-      }
+      Saved saved = FORMAT.fromBytes(row);
+      layout = saved.layout();
+      epoch = saved.epoch();
+      isRolledBack = saved.isRolledBack();
+      terms = saved.terms();
+      completeActors.addAll(saved.completeActors());
       requestIds.clear();
-      if (reader.hasRemaining()) {
-        requestIds.addAll(reader.readList(ByteReader::readLong));
-      }
-      if (reader.hasRemaining()) {
-        idleTimes = (SetIdleTimes) ControlCommandCodec.decode(reader);
-      }
+      requestIds.addAll(saved.requestIds());
+      idleTimes = saved.idleTimes();
     }
   }
 
   void save() {
-    ByteWriter writer = ControlCodecs.createVersionedWriter();
-    writer.writeNullable(layout, SiteLayout::encode).writeNullable(epoch, EpochCodec::encode);
-    TermHistoryCodec.encode(terms, writer.writeBoolean(isRolledBack));
-    ControlCodecs.writeIds(List.copyOf(completeActors), writer);
-    writer.writeList(List.copyOf(requestIds), (id, output) -> output.writeLong(id));
-    ControlCommandCodec.encode(idleTimes, writer);
-    store.put(StoreTable.STREAMS, KEY_PREFIX, writer.toByteArray());
+    var saved =
+        new Saved(
+            layout,
+            epoch,
+            isRolledBack,
+            terms,
+            List.copyOf(completeActors),
+            List.copyOf(requestIds),
+            idleTimes);
+    store.put(StoreTable.STREAMS, KEY_PREFIX, FORMAT.toBytes(saved));
     histories.values().forEach(SequenceLog::save);
   }
 

@@ -6,12 +6,12 @@ import io.curie.control.layout.LayoutMessage.BootstrapProposal;
 import io.curie.control.layout.LayoutMessage.LayoutReply;
 import io.curie.control.layout.LayoutMessage.LayoutRequest;
 import io.curie.crdt.Actor;
-import io.curie.protocol.ByteWriter;
 import io.curie.runtime.Address;
 import io.curie.runtime.ClusterConfig.Node;
 import io.curie.runtime.Environment;
 import io.curie.storage.Store;
 import io.curie.storage.StoreTable;
+import io.curie.storage.StoredFormat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -37,6 +37,8 @@ public final class Bootstrap {
   }
 
   private static final byte[] ACCEPTED_ACTORS_KEY = {'c', 'b'};
+  private static final StoredFormat<List<Integer>> ACCEPTED_ACTORS_FORMAT =
+      new StoredFormat<>("accepted_actors", 1, ControlCodecs::writeIds, ControlCodecs::readIds);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final int MAX_ACCEPTED_ACTOR_COUNT = 64;
 
@@ -67,7 +69,7 @@ public final class Bootstrap {
     nodes = environment.cluster().sites().get(environment.address().site()).nodes();
     byte[] row = store.get(StoreTable.METADATA, ACCEPTED_ACTORS_KEY);
     if (row != null) {
-      acceptedActors.addAll(ControlCodecs.readIds(ControlCodecs.openVersioned(row)));
+      acceptedActors.addAll(ACCEPTED_ACTORS_FORMAT.fromBytes(row));
     }
     nonce = drawNonce();
   }
@@ -140,9 +142,8 @@ public final class Bootstrap {
     if (acceptedActors.size() > MAX_ACCEPTED_ACTOR_COUNT) {
       acceptedActors.removeFirst();
     }
-    ByteWriter writer = ControlCodecs.createVersionedWriter();
-    ControlCodecs.writeIds(acceptedActors, writer);
-    store.put(StoreTable.METADATA, ACCEPTED_ACTORS_KEY, writer.toByteArray());
+    store.put(
+        StoreTable.METADATA, ACCEPTED_ACTORS_KEY, ACCEPTED_ACTORS_FORMAT.toBytes(acceptedActors));
     isPersisting = true;
     checkpointer.accept(
         () -> {

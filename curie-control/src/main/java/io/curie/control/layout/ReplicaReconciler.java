@@ -1,16 +1,15 @@
 package io.curie.control.layout;
 
-import io.curie.control.api.ControlCodecs;
 import io.curie.control.api.SiteLayout;
 import io.curie.control.api.SiteLayout.Move;
 import io.curie.multiraft.Group;
 import io.curie.multiraft.GroupHost;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Encoded;
 import io.curie.raft.Membership;
 import io.curie.runtime.Environment;
 import io.curie.storage.Store;
 import io.curie.storage.StoreTable;
+import io.curie.storage.StoredFormat;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -40,6 +39,16 @@ public final class ReplicaReconciler {
 
   /** A replica that is added to its group again sees a new membership before it can be a voter. */
   private record SurplusReplica(Group<?> group, long membershipIndex) implements Observation {}
+
+  private static final StoredFormat<Saved> FORMAT =
+      new StoredFormat<>(
+          "site_layout",
+          1,
+          ReplicaReconcilerSavedCodec::encode,
+          ReplicaReconcilerSavedCodec::decode);
+
+  @Encoded
+  record Saved(SiteLayout layout, boolean isFounding) {}
 
   private final Environment environment;
   private final Store store;
@@ -77,18 +86,17 @@ public final class ReplicaReconciler {
   /** Returns the layout that {@code store} holds, if any. */
   public static @Nullable SiteLayout readLayout(Store store) {
     byte[] row = store.get(StoreTable.METADATA, LAYOUT_KEY);
-    return row == null ? null : SiteLayout.decode(ControlCodecs.openVersioned(row));
+    return row == null ? null : FORMAT.fromBytes(row).layout();
   }
 
   /** Resumes from the stored layout, if there is one. */
   public void start() {
     byte[] row = store.get(StoreTable.METADATA, LAYOUT_KEY);
     if (row != null) {
-      ByteReader reader = ControlCodecs.openVersioned(row);
-      SiteLayout layout = SiteLayout.decode(reader);
-      storedLayout = layout;
-      isFounding = reader.readBoolean();
-      reconcileReplicas(layout);
+      Saved saved = FORMAT.fromBytes(row);
+      storedLayout = saved.layout();
+      isFounding = saved.isFounding();
+      reconcileReplicas(saved.layout());
     }
   }
 
@@ -263,8 +271,6 @@ public final class ReplicaReconciler {
 
   private void writeLayout(SiteLayout layout) {
     storedLayout = layout;
-    ByteWriter writer = ControlCodecs.createVersionedWriter();
-    layout.encode(writer);
-    store.put(StoreTable.METADATA, LAYOUT_KEY, writer.writeBoolean(isFounding).toByteArray());
+    store.put(StoreTable.METADATA, LAYOUT_KEY, FORMAT.toBytes(new Saved(layout, isFounding)));
   }
 }

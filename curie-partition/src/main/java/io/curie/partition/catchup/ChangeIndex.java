@@ -8,6 +8,7 @@ import io.curie.partition.stream.DeltaLog;
 import io.curie.partition.stream.KeySketch;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Encoded;
 import io.curie.runtime.Tuning;
 import io.curie.storage.Store;
 import io.curie.storage.StoreCursor;
@@ -36,8 +37,14 @@ public final class ChangeIndex {
    */
   private static final int MAX_SKIPPED_ROW_COUNT = 1024;
 
-  /** Stands where format version 1 has the number of writes, which it ends with. */
-  private static final long VERSION_2_MARKER = Long.MAX_VALUE;
+  /** The stored fields. */
+  @Encoded
+  public record Saved(
+      VersionVector horizon,
+      VersionVector indexedSequences,
+      VersionVector newestChange,
+      byte[] keySketch,
+      boolean isDropped) {}
 
   private final Store store;
   private final int partition;
@@ -58,33 +65,24 @@ public final class ChangeIndex {
 
   private boolean isDropped;
 
-  /** Opens the index from what {@link #save} wrote to {@code saved}, or empty if that is null. */
+  /** Opens the index from {@code saved}, or empty if that is null. */
   public ChangeIndex(
-      Store store, int partition, Tuning tuning, DeltaLog deltas, @Nullable ByteReader saved) {
+      Store store, int partition, Tuning tuning, DeltaLog deltas, @Nullable Saved saved) {
     this.store = store;
     this.partition = partition;
     this.tuning = tuning;
     this.deltas = deltas;
     if (saved != null) {
-      horizon = VersionVector.decode(saved);
-      indexedSequences = VersionVector.decode(saved);
-      newestChange = VersionVector.decode(saved);
-      long writeCount = saved.readVarLong();
-      if (writeCount == VERSION_2_MARKER) {
-        keySketch = new KeySketch(saved.readBytes());
-        isDropped = saved.readBoolean();
-      } else if (writeCount > 0) {
-        // The keys of version 1 count as one, so that they are deleted with the others.
-        keySketch.add(RecordKey.of("", ""));
-      }
+      horizon = saved.horizon();
+      indexedSequences = saved.indexedSequences();
+      newestChange = saved.newestChange();
+      keySketch = new KeySketch(saved.keySketch());
+      isDropped = saved.isDropped();
     }
   }
 
-  public void save(ByteWriter writer) {
-    horizon.encode(writer);
-    indexedSequences.encode(writer);
-    newestChange.encode(writer);
-    writer.writeVarLong(VERSION_2_MARKER).writeBytes(keySketch.toBytes()).writeBoolean(isDropped);
+  public Saved save() {
+    return new Saved(horizon, indexedSequences, newestChange, keySketch.toBytes(), isDropped);
   }
 
   /** Returns the estimated number of keys as a fraction of the bound. */

@@ -2,8 +2,8 @@ package io.curie.partition.catchup;
 
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
-import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Encoded;
 import io.curie.records.RecordCursor;
 import io.curie.storage.SequenceLog;
 import io.curie.storage.Store;
@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class FullSyncSweep {
   private static final int EXPECTED_RECORD_BYTES = 4 << 10;
 
+  @Encoded
+  record Saved(boolean isRunning, VersionVector sequences, @Nullable RecordKey lastKey) {}
+
   private final Store store;
   private final int partition;
 
@@ -30,22 +33,21 @@ final class FullSyncSweep {
   private @Nullable RecordKey lastKey;
 
   /** Opens the state from what {@link #save} wrote to {@code saved}, or idle if that is null. */
-  FullSyncSweep(Store store, int partition, int chunkBytes, @Nullable ByteReader saved) {
+  FullSyncSweep(Store store, int partition, int chunkBytes, @Nullable Saved saved) {
     this.store = store;
     this.partition = partition;
     byte[] keyPrefix = new ByteWriter().writeShort(partition).writeByte('s').toByteArray();
     receivedKeys = new SequenceLog(store, keyPrefix, chunkBytes);
     if (saved != null) {
-      isRunning = saved.readBoolean();
-      sequences = VersionVector.decode(saved);
-      lastKey = saved.readNullable(RecordKey::decode);
+      isRunning = saved.isRunning();
+      sequences = saved.sequences();
+      lastKey = saved.lastKey();
     }
   }
 
-  void save(ByteWriter writer) {
+  Saved save() {
     receivedKeys.save();
-    sequences.encode(writer.writeBoolean(isRunning));
-    writer.writeNullable(lastKey, RecordKey::encode);
+    return new Saved(isRunning, sequences, lastKey);
   }
 
   boolean isRunning() {

@@ -7,9 +7,10 @@ import io.curie.crdt.RecordDiff;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
+import io.curie.partition.migration.Version1Rows;
 import io.curie.partition.stream.DeltaLog;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Encoded;
+import io.curie.protocol.Encoded.Fixed;
 import io.curie.records.JoinBatch;
 import io.curie.records.JoinPlans;
 import io.curie.records.KeyedJoin;
@@ -58,10 +59,21 @@ public final class StagedRows implements StagedRowsView {
     void onErasedRecord();
   }
 
-  private static final byte[] EMPTY_DIFF = RecordDiff.EMPTY.toBytes();
+  /** The stored fields. */
+  @Encoded
+  public record Saved(
+      @Fixed long catchUpId,
+      @Fixed long appliedCatchUpId,
+      Transfer.Saved transfer,
+      boolean isAdmitted,
+      long appliedKeyCount,
+      long joinBatchCount,
+      Version1Rows.@Nullable Saved version1Rows,
+      FullSyncSweep.Saved sweep,
+      List<KeyedJoin> remainingJoins,
+      int remainingKeyCount) {}
 
-  /** Stands where format version 1 has the name of the phase. */
-  private static final String VERSION_2_MARKER = "";
+  private static final byte[] EMPTY_DIFF = RecordDiff.EMPTY.toBytes();
 
   /** A part of a step ends once it has written this many chunks to the store. */
   private static final int PART_CHUNK_COUNT = 16;
@@ -93,7 +105,7 @@ public final class StagedRows implements StagedRowsView {
   /** It is not saved. */
   private int stepKeyLimit = INITIAL_STEP_KEY_LIMIT;
 
-  /** Opens the state from what {@link #save} wrote to {@code saved}, or idle if that is null. */
+  /** Opens the state from {@code saved}, or idle if that is null. */
   public StagedRows(
       RecordStore records,
       int partition,
@@ -101,7 +113,7 @@ public final class StagedRows implements StagedRowsView {
       DeltaLog deltas,
       ChangeIndex changes,
       Listener listener,
-      @Nullable ByteReader saved) {
+      @Nullable Saved saved) {
     this.records = records;
     this.partition = partition;
     this.deltas = deltas;
@@ -109,26 +121,25 @@ public final class StagedRows implements StagedRowsView {
     this.listener = listener;
     store = records.getStore();
     partBytes = (long) PART_CHUNK_COUNT * chunkBytes;
-    boolean isVersion2 = saved != null && readFields(saved);
-    sweep = new FullSyncSweep(store, partition, chunkBytes, isVersion2 ? saved : null);
+    if (saved != null) {
+      loadFields(saved);
+    }
+    sweep = new FullSyncSweep(store, partition, chunkBytes, saved == null ? null : saved.sweep());
     recentChanges = new RecentChanges(getLogicalTime() + 1);
   }
 
-  public void save(ByteWriter writer) {
-    writer.writeString(VERSION_2_MARKER).writeLong(catchUpId).writeLong(appliedCatchUpId);
-    transfer.encode(writer);
-    writer.writeBoolean(isAdmitted).writeVarLong(appliedKeyCount).writeVarLong(joinBatchCount);
-    sweep.save(writer.writeNullable(version1Rows, Version1Rows::save));
-  }
-
-  /** Writes the work for {@link #continueStep}, which format version 3 added. */
-  public void saveUnfinishedStep(ByteWriter writer) {
-    writer.writeList(remainingJoins, KeyedJoin::encode).writeVarInt(remainingKeyCount);
-  }
-
-  public void loadUnfinishedStep(ByteReader saved) {
-    remainingJoins = saved.readList(KeyedJoin::decode);
-    remainingKeyCount = saved.readVarInt();
+  public Saved save() {
+    return new Saved(
+        catchUpId,
+        appliedCatchUpId,
+        transfer.save(),
+        isAdmitted,
+        appliedKeyCount,
+        joinBatchCount,
+        version1Rows == null ? null : version1Rows.save(),
+        sweep.save(),
+        remainingJoins,
+        remainingKeyCount);
   }
 
   /** Returns a bound on the writes of one part of a command. */
@@ -467,25 +478,18 @@ public final class StagedRows implements StagedRowsView {
     }
   }
 
-  /** Returns whether {@code saved} has format version 2. */
-  private boolean readFields(ByteReader saved) {
-    String version1Phase = saved.readString();
-    catchUpId = saved.readLong();
-    appliedCatchUpId = saved.readLong();
-    if (version1Phase.equals(VERSION_2_MARKER)) {
-      transfer = Transfer.decode(saved);
-      isAdmitted = saved.readBoolean();
-      appliedKeyCount = saved.readVarLong();
-      joinBatchCount = saved.readVarLong();
-      version1Rows =
-          saved.readNullable(input -> new Version1Rows(store, partition, transfer, input));
-      return true;
+  private void loadFields(Saved saved) {
+    catchUpId = saved.catchUpId();
+    appliedCatchUpId = saved.appliedCatchUpId();
+    transfer = new Transfer(saved.transfer());
+    isAdmitted = saved.isAdmitted();
+    appliedKeyCount = saved.appliedKeyCount();
+    joinBatchCount = saved.joinBatchCount();
+    if (saved.version1Rows() != null) {
+      version1Rows = new Version1Rows(store, partition, transfer, saved.version1Rows());
     }
-    transfer = Transfer.decodeVersion1(saved, catchUpId);
-    isAdmitted = version1Phase.equals("APPLYING");
-    var rows = new Version1Rows(store, partition, transfer, saved);
-    version1Rows = transfer.getByteCount() == 0 ? null : rows;
-    return false;
+    remainingJoins = saved.remainingJoins();
+    remainingKeyCount = saved.remainingKeyCount();
   }
 
   private void reset(long nextCatchUpId) {

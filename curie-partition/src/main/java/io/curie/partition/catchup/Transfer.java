@@ -4,15 +4,26 @@ import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.CatchUpMessage.Position;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
+import io.curie.partition.migration.Version1Rows;
+import io.curie.protocol.Encoded;
+import io.curie.protocol.Encoded.Fixed;
 
 /**
  * What one partition has received of one catch-up, over all its rounds. Part of the replicated
  * state. Each round reads a newer pin, and brings a row for each key with a change that the
  * receiver has neither staged nor applied.
  */
-public final class Transfer {
+public final class Transfer implements Version1Rows.Source {
+  @Encoded
+  record Saved(
+      @Fixed long pinId,
+      Coverage coverage,
+      Position position,
+      VersionVector sequences,
+      boolean isFullSync,
+      long earlierRowCount,
+      long byteCount) {}
+
   private long pinId;
   private Coverage coverage = Coverage.NONE;
   private Position position = Position.START;
@@ -21,12 +32,25 @@ public final class Transfer {
   private long earlierRowCount;
   private long byteCount;
 
+  Transfer() {}
+
+  Transfer(Saved saved) {
+    pinId = saved.pinId();
+    coverage = saved.coverage();
+    position = saved.position();
+    sequences = saved.sequences();
+    isFullSync = saved.isFullSync();
+    earlierRowCount = saved.earlierRowCount();
+    byteCount = saved.byteCount();
+  }
+
   /** Returns the id of the pin that the current round reads. */
   public long getPinId() {
     return pinId;
   }
 
   /** Returns whether any round is or was a full sync. */
+  @Override
   public boolean isFullSync() {
     return isFullSync;
   }
@@ -57,6 +81,7 @@ public final class Transfer {
   }
 
   /** Returns the causal context of the last accepted chunk. It covers those of all others. */
+  @Override
   public VersionVector getSequences() {
     return sequences;
   }
@@ -120,36 +145,8 @@ public final class Transfer {
     return true;
   }
 
-  void encode(ByteWriter writer) {
-    CoverageCodec.encode(coverage, writer.writeLong(pinId));
-    CatchUpMessagePositionCodec.encode(position, writer);
-    sequences.encode(writer);
-    writer.writeBoolean(isFullSync).writeVarLong(earlierRowCount).writeVarLong(byteCount);
-  }
-
-  static Transfer decode(ByteReader reader) {
-    var transfer = new Transfer();
-    transfer.pinId = reader.readLong();
-    transfer.coverage = CoverageCodec.decode(reader);
-    transfer.position = CatchUpMessagePositionCodec.decode(reader);
-    transfer.sequences = VersionVector.decode(reader);
-    transfer.isFullSync = reader.readBoolean();
-    transfer.earlierRowCount = reader.readVarLong();
-    transfer.byteCount = reader.readVarLong();
-    return transfer;
-  }
-
-  /** Reads format version 1, in which a catch-up had one pin, with the id {@code catchUpId}. */
-  static Transfer decodeVersion1(ByteReader reader, long catchUpId) {
-    var transfer = new Transfer();
-    transfer.pinId = catchUpId;
-    transfer.position = CatchUpMessagePositionCodec.decode(reader);
-    transfer.byteCount = reader.readVarLong();
-    transfer.sequences = VersionVector.decode(reader);
-    if (transfer.position.isFullSync()) {
-      transfer.startFullSync();
-    }
-    return transfer;
+  Saved save() {
+    return new Saved(pinId, coverage, position, sequences, isFullSync, earlierRowCount, byteCount);
   }
 
   private void startFullSync() {

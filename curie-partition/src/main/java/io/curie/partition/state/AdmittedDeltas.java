@@ -1,6 +1,7 @@
 package io.curie.partition.state;
 
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Delta;
 import io.curie.crdt.Dot;
@@ -8,8 +9,7 @@ import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.stream.DeltaLog;
 import io.curie.partition.stream.StreamEntry.Header;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Encoded;
 import io.curie.protocol.Limits;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -39,6 +39,14 @@ import org.jspecify.annotations.Nullable;
 final class AdmittedDeltas {
 
   private static final int KEY_BATCH_BYTES = 1 << 20;
+
+  @Encoded
+  record Saved(
+      List<LoadedKey> loadedKeys,
+      List<UnloadedDeltas.Saved> unloaded,
+      KeyListing.@Nullable Saved listing) {}
+
+  record LoadedKey(RecordKey key, List<byte[]> deltas) {}
 
   private record Batch(RecordKey key, List<Delta> deltas, List<Dot> unloadedDots, boolean isLast) {}
 
@@ -162,31 +170,29 @@ final class AdmittedDeltas {
     return hasUnloadedDeltas() && !deltasByKey.isEmpty();
   }
 
-  void save(ByteWriter writer) {
-    writer.writeVarInt(deltasByKey.size());
+  Saved save() {
+    List<LoadedKey> loadedKeys = new ArrayList<>();
     deltasByKey.forEach(
-        (key, deltas) -> {
-          key.encode(writer);
-          writer.writeList(deltas, (delta, output) -> output.writeBytes(delta.toBytes()));
-        });
-    writer.writeList(unloadedByActor.values(), UnloadedDeltas::encode);
-    if (hasUnloadedDeltas()) {
-      writer.writeNullable(listing, KeyListing::encode);
-    }
+        (key, deltas) ->
+            loadedKeys.add(new LoadedKey(key, Lists.transform(deltas, Delta::toBytes))));
+    return new Saved(
+        loadedKeys,
+        unloadedByActor.values().stream().map(UnloadedDeltas::save).toList(),
+        listing == null ? null : listing.save());
   }
 
-  void load(ByteReader saved) {
-    for (int count = saved.readCount(); count > 0; count--) {
+  void load(@Nullable Saved saved) {
+    if (saved == null) {
+      return;
+    }
+    for (LoadedKey loaded : saved.loadedKeys()) {
       deltasByKey.put(
-          RecordKey.decode(saved),
-          new ArrayList<>(saved.readList(input -> Delta.fromBytes(input.readBytes()))));
+          loaded.key(), new ArrayList<>(Lists.transform(loaded.deltas(), Delta::fromBytes)));
     }
-    saved
-        .readList(input -> UnloadedDeltas.decode(log, input))
-        .forEach(unloaded -> unloadedByActor.put(unloaded.getActor(), unloaded));
-    if (hasUnloadedDeltas()) {
-      listing = saved.readNullable(input -> KeyListing.decode(log, input));
+    for (UnloadedDeltas.Saved unloaded : saved.unloaded()) {
+      unloadedByActor.put(unloaded.first().actor(), new UnloadedDeltas(log, unloaded));
     }
+    listing = saved.listing() == null ? null : new KeyListing(log, saved.listing());
   }
 
   boolean isEmpty() {

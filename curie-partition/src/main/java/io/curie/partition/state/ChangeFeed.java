@@ -3,6 +3,7 @@ package io.curie.partition.state;
 import io.curie.crdt.RecordKey;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Encoded;
 import io.curie.runtime.Tuning;
 import io.curie.storage.SequenceLog;
 import io.curie.storage.Store;
@@ -26,6 +27,9 @@ final class ChangeFeed {
   /** No key starts with this byte, which is not valid in UTF-8. */
   private static final int REFERENCE_TAG = 0xFF;
 
+  @Encoded
+  record Saved(long publishedSequence) {}
+
   private final SequenceLog log;
   private final SequenceLog catchUpKeys;
   private final long retainedBytes;
@@ -33,21 +37,20 @@ final class ChangeFeed {
   /** The last sequence of {@link #catchUpKeys} that has a position. */
   private long publishedSequence;
 
-  /** Opens the feed from what {@link #save} wrote to {@code saved}, if it wrote anything. */
-  ChangeFeed(Store store, int partition, Tuning tuning, @Nullable ByteReader saved) {
+  ChangeFeed(Store store, int partition, Tuning tuning, @Nullable Saved saved) {
     log = openLog(store, partition, 'f', tuning);
     catchUpKeys = openLog(store, partition, 'c', tuning);
     retainedBytes = tuning.changeFeedBytes();
-    publishedSequence = saved != null && saved.hasRemaining() ? saved.readVarLong() : 0;
+    publishedSequence = saved == null ? 0 : saved.publishedSequence();
   }
 
   /** Drops the oldest changes beyond the bound, but never the last one, and saves the rest. */
-  void save(ByteWriter writer) {
+  Saved save() {
     for (SequenceLog each : List.of(log, catchUpKeys)) {
       each.truncatePrefix(each.findTruncationPoint(each.getLastSequence(), retainedBytes));
       each.save();
     }
-    writer.writeVarLong(publishedSequence);
+    return new Saved(publishedSequence);
   }
 
   long getPosition() {

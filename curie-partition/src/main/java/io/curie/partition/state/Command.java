@@ -2,6 +2,7 @@ package io.curie.partition.state;
 
 import io.curie.control.api.Epoch;
 import io.curie.control.api.EpochCodec;
+import io.curie.control.migration.Version3Epoch;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
@@ -44,20 +45,15 @@ public sealed interface Command {
    * @param isVersion1 whether the change feed gets an entry per delta that changes its record, as
    *     in format version 1, instead of one per admitted key
    */
-  @Tag({10, Advance.VERSION_1_TAG})
+  @Tag({11, Advance.VERSION_1_TAG, Advance.VERSION_2_TAG})
   record Advance(Epoch epoch, boolean isVersion1) implements Command {
     private static final int VERSION_1_TAG = 1;
-
-    int getTag() {
-      return isVersion1 ? VERSION_1_TAG : CommandCodec.ADVANCE_TAG;
-    }
-
-    void encodeFields(ByteWriter writer) {
-      EpochCodec.encode(epoch, writer);
-    }
+    private static final int VERSION_2_TAG = 10;
 
     static Advance decodeFields(ByteReader reader, int tag) {
-      return new Advance(EpochCodec.decode(reader), tag == VERSION_1_TAG);
+      return tag == CommandCodec.ADVANCE_TAG
+          ? new Advance(EpochCodec.decode(reader), reader.readBoolean())
+          : new Advance(Version3Epoch.decode(reader), tag == VERSION_1_TAG);
     }
   }
 
@@ -180,6 +176,7 @@ public sealed interface Command {
   static WorkClass getWorkClass(byte[] bytes) {
     return switch (bytes[0]) {
       case Advance.VERSION_1_TAG,
+          Advance.VERSION_2_TAG,
           CommandCodec.STAGE_DELTAS_TAG,
           StageDeltas.BEYOND_GAP_TAG,
           CommandCodec.ADVANCE_TAG ->

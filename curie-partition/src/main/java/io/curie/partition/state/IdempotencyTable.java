@@ -3,6 +3,7 @@ package io.curie.partition.state;
 import io.curie.partition.state.OutcomeGroup.Outcome;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Encoded;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Response.Failure;
 import io.curie.storage.Store;
@@ -32,6 +33,13 @@ final class IdempotencyTable {
               ErrorCode.IDEMPOTENCY_KEY_REUSED,
               "Idempotency-Key was used for a different request"));
 
+  @Encoded
+  record Saved(
+      long generation,
+      boolean hasCurrentRecords,
+      boolean hasPreviousRecords,
+      long version2EndGeneration) {}
+
   private final Store store;
   private final int partition;
 
@@ -49,24 +57,15 @@ final class IdempotencyTable {
    */
   private long version2EndGeneration;
 
-  IdempotencyTable(Store store, int partition, @Nullable ByteReader saved) {
+  IdempotencyTable(Store store, int partition, @Nullable Saved saved) {
     this.store = store;
     this.partition = partition;
     if (saved != null) {
-      generation = saved.readVarLong();
-      hasCurrentRecords = saved.readBoolean();
-      hasPreviousRecords = saved.readBoolean();
-      markVersion2Outcomes();
+      generation = saved.generation();
+      hasCurrentRecords = saved.hasCurrentRecords();
+      hasPreviousRecords = saved.hasPreviousRecords();
+      version2EndGeneration = saved.version2EndGeneration();
     }
-  }
-
-  /** Reads the part of the saved state that format version 3 added. */
-  void loadVersion2End(ByteReader saved) {
-    version2EndGeneration = saved.readVarLong();
-  }
-
-  void saveVersion2End(ByteWriter writer) {
-    writer.writeVarLong(version2EndGeneration);
   }
 
   /** Records that the current generation may have outcomes of format version 1 or 2. */
@@ -78,12 +77,9 @@ final class IdempotencyTable {
     return generation < version2EndGeneration;
   }
 
-  void save(ByteWriter writer) {
+  Saved save() {
     closeGroups(0);
-    writer
-        .writeVarLong(generation)
-        .writeBoolean(hasCurrentRecords)
-        .writeBoolean(hasPreviousRecords);
+    return new Saved(generation, hasCurrentRecords, hasPreviousRecords, version2EndGeneration);
   }
 
   boolean isEmpty() {

@@ -4,8 +4,7 @@ import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.stream.DeltaLog;
 import io.curie.partition.stream.StreamEntry.Header;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Encoded;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.Set;
@@ -18,6 +17,9 @@ final class KeyListing {
     /** Follows the last {@link #onListed}, and precedes the admission's first merge. */
     void onListingEnded();
   }
+
+  @Encoded
+  record Saved(VersionVector after, VersionVector through, long reportedCount) {}
 
   private final VersionVector after;
   private final VersionVector through;
@@ -34,18 +36,13 @@ final class KeyListing {
     this.headers = headers;
   }
 
-  static KeyListing decode(DeltaLog log, ByteReader reader) {
-    VersionVector after = VersionVector.decode(reader);
-    VersionVector through = VersionVector.decode(reader);
-    var listing = new KeyListing(after, through, log.readHeaders(after, through));
-    listing.reportedCount = reader.readVarLong();
-    return listing;
+  KeyListing(DeltaLog log, Saved saved) {
+    this(saved.after(), saved.through(), log.readHeaders(saved.after(), saved.through()));
+    reportedCount = saved.reportedCount();
   }
 
-  void encode(ByteWriter writer) {
-    after.encode(writer);
-    through.encode(writer);
-    writer.writeVarLong(reportedCount);
+  Saved save() {
+    return new Saved(after, through, reportedCount);
   }
 
   /** Lists deltas of about {@code partBytes}, and returns whether none is left. */

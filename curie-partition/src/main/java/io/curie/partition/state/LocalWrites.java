@@ -13,19 +13,22 @@ import io.curie.partition.state.ChangePlanner.WritePlan;
 import io.curie.partition.state.OutcomeGroup.Outcome;
 import io.curie.partition.stream.DeltaLog;
 import io.curie.partition.stream.StreamEntry;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
+import io.curie.protocol.Encoded;
 import io.curie.protocol.ErrorCode;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the writes of the partition's own site. Part of the replicated state. */
 final class LocalWrites {
   private static final int MIN_RETAINED_RESTART_COUNT = 256;
+
+  @Encoded
+  record Saved(long lastWriteEpoch, long restartSequence, SortedMap<Long, Long> restartEpochs) {}
 
   private final PartitionState state;
   private final DeltaLog deltas;
@@ -67,23 +70,15 @@ final class LocalWrites {
     this.purges = purges;
   }
 
-  void saveFields(ByteWriter writer) {
-    writer.writeVarLong(lastWriteEpoch).writeVarLong(restartSequence);
+  Saved save() {
+    return new Saved(lastWriteEpoch, restartSequence, restartEpochs);
   }
 
-  void loadFields(long savedWriteEpoch, long savedRestartSequence) {
-    lastWriteEpoch = savedWriteEpoch;
-    restartSequence = savedRestartSequence;
-  }
-
-  void saveRestarts(ByteWriter writer) {
-    writer.writeVarInt(restartEpochs.size());
-    restartEpochs.forEach((sequence, number) -> writer.writeVarLong(sequence).writeVarLong(number));
-  }
-
-  void loadRestarts(ByteReader saved) {
-    for (int count = saved.readCount(); count > 0; count--) {
-      restartEpochs.put(saved.readVarLong(), saved.readVarLong());
+  void load(@Nullable Saved saved) {
+    if (saved != null) {
+      lastWriteEpoch = saved.lastWriteEpoch();
+      restartSequence = saved.restartSequence();
+      restartEpochs.putAll(saved.restartEpochs());
     }
   }
 

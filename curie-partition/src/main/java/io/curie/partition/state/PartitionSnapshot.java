@@ -39,7 +39,7 @@ public final class PartitionSnapshot implements SnapshotSource {
     byte[] getKeyPrefix(int partition) {
       return switch (this) {
         case GENERATION -> RecordStore.getGenerationKey(partition);
-        case STATE -> PartitionState.getMetadataKey(partition);
+        case STATE -> SavedParts.getKeyPrefix(partition);
         default -> StoreKeys.getPartitionPrefix(partition);
       };
     }

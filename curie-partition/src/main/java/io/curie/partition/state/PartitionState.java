@@ -3,7 +3,6 @@ package io.curie.partition.state;
 import com.google.common.collect.Lists;
 import io.curie.control.api.CatchUp;
 import io.curie.control.api.Epoch;
-import io.curie.control.api.EpochCodec;
 import io.curie.control.api.FullSyncStatus;
 import io.curie.control.api.Pin;
 import io.curie.crdt.CrdtRecord;
@@ -19,12 +18,10 @@ import io.curie.partition.state.ChangePlanner.MergePlan;
 import io.curie.partition.state.ChangePlanner.WritePlan;
 import io.curie.partition.state.PendingAdvance.Stage;
 import io.curie.partition.stream.BranchTip;
-import io.curie.partition.stream.BranchTipCodec;
 import io.curie.partition.stream.DeltaLog;
 import io.curie.partition.stream.DeltaLogView;
 import io.curie.partition.stream.DeltaRun;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Encoded;
 import io.curie.records.PlannedChange;
 import io.curie.records.RecordBatch;
 import io.curie.records.RecordStore;
@@ -32,7 +29,6 @@ import io.curie.records.TermHistory;
 import io.curie.runtime.Tuning;
 import io.curie.storage.Store;
 import io.curie.storage.StoreReader;
-import io.curie.storage.StoreTable;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiPredicate;
@@ -44,9 +40,6 @@ import org.jspecify.annotations.Nullable;
  * The replicated state of a partition, and the meaning of each {@link Command}. Every decision that
  * clients can see is made here, in log order, so all replicas make the same one. Only its replica
  * holds it; all other code gets a {@link PartitionView}.
- *
- * <p>Row {@code 'p' + partition} in {@link StoreTable#METADATA} holds the fields of this class and
- * of its parts, in the order of {@link #save}.
  */
 public final class PartitionState implements PartitionView {
   private static final int MAX_LOADED_CHUNK_COUNT = 32;
@@ -67,6 +60,13 @@ public final class PartitionState implements PartitionView {
       onErasedData();
     }
   }
+
+  /** The stored fields of this class. Those of its parts are the other {@link SavedParts}. */
+  @Encoded
+  record Saved(
+      @Nullable Epoch epoch,
+      boolean isVersion1Admission,
+      @Nullable PendingAdvance pendingAdvance) {}
 
   private final int partition;
   private final int partitionCount;
@@ -109,9 +109,8 @@ public final class PartitionState implements PartitionView {
     this.listener = listener;
     purges = new PurgeTrigger(records, partition, listener);
     store = records.getStore();
-    byte[] row = store.get(StoreTable.METADATA, getMetadataKey(partition));
-    ByteReader saved = row == null ? null : new ByteReader(row);
-    deltas = new DeltaLog(store, partition, tuning.chunkBytes(), saved);
+    SavedParts parts = SavedParts.read(store, partition);
+    deltas = new DeltaLog(store, partition, tuning.chunkBytes(), parts.find(SavedParts.DELTAS));
     admittedDeltas =
         new AdmittedDeltas(
             deltas,
@@ -122,27 +121,33 @@ public final class PartitionState implements PartitionView {
         Math.min(
             tuning.getMemory().getAdmittedDeltaBytes() / partitionCount,
             (long) MAX_LOADED_CHUNK_COUNT * tuning.chunkBytes());
-    changes = new ChangeIndex(store, partition, tuning, deltas, saved);
+    changes = new ChangeIndex(store, partition, tuning, deltas, parts.find(SavedParts.CHANGES));
     rows =
         new StagedRows(
-            records, partition, tuning.chunkBytes(), deltas, changes, new RowEffects(), saved);
-    idempotency = new IdempotencyTable(store, partition, saved);
+            records,
+            partition,
+            tuning.chunkBytes(),
+            deltas,
+            changes,
+            new RowEffects(),
+            parts.find(SavedParts.CATCH_UP));
+    idempotency = new IdempotencyTable(store, partition, parts.find(SavedParts.IDEMPOTENCY));
     loader = new CommandLoader(records, partition, deltas, idempotency);
     planner = new ChangePlanner(records, partition, this::hasOutcome);
     feedLineage = new FeedLineage(store, partition);
     branches = new AppliedBranches(partition, partitionCount, this::getRecord);
-    long lastWriteEpoch = saved == null ? 0 : saved.readVarLong();
-    long restartSequence = saved == null ? 0 : saved.readVarLong();
+    Saved saved = parts.find(SavedParts.EPOCH);
     if (saved != null) {
-      Epoch savedEpoch = saved.readNullable(EpochCodec::decode);
-      if (savedEpoch != null) {
-        setEpoch(savedEpoch);
+      isVersion1Admission = saved.isVersion1Admission();
+      pendingAdvance = saved.pendingAdvance();
+      if (saved.epoch() != null) {
+        setEpoch(saved.epoch());
       }
     }
-    feed = new ChangeFeed(store, partition, tuning, saved);
+    feed = new ChangeFeed(store, partition, tuning, parts.find(SavedParts.FEED));
     writes =
         new LocalWrites(this, deltas, admittedDeltas, rows, idempotency, branches, feed, purges);
-    writes.loadFields(lastWriteEpoch, restartSequence);
+    writes.load(parts.find(SavedParts.WRITES));
     var historyBounds =
         new TermHistory.Bounds(
             tuning.changeFeedBytes(),
@@ -152,40 +157,21 @@ public final class PartitionState implements PartitionView {
             .getIndexes()
             .openHistory(
                 partition, historyBounds, feed::getPosition, () -> !admittedDeltas.isEmpty());
-    if (saved != null && saved.hasRemaining()) {
-      writes.loadRestarts(saved);
-      saved.readList(BranchTipCodec::decode).forEach(deltas::putTipBeyondGap);
-    }
-    if (saved != null && saved.hasRemaining()) {
-      isVersion1Admission = saved.readBoolean();
-      admittedDeltas.load(saved);
-      pendingAdvance = saved.readNullable(PendingAdvance::decode);
-      rows.loadUnfinishedStep(saved);
-      idempotency.loadVersion2End(saved);
-    }
-  }
-
-  static byte[] getMetadataKey(int partition) {
-    return new ByteWriter().writeByte('p').writeShort(partition).toByteArray();
+    admittedDeltas.load(parts.find(SavedParts.ADMISSION));
   }
 
   public void save() {
-    var writer = new ByteWriter();
-    deltas.save(writer);
-    changes.save(writer);
-    rows.save(writer);
-    idempotency.save(writer);
-    writes.saveFields(writer);
-    writer.writeNullable(epoch, EpochCodec::encode);
-    feed.save(writer);
-    writes.saveRestarts(writer);
+    var parts = new SavedParts();
+    parts.put(SavedParts.EPOCH, new Saved(epoch, isVersion1Admission, pendingAdvance));
+    parts.put(SavedParts.DELTAS, deltas.save());
+    parts.put(SavedParts.CHANGES, changes.save());
+    parts.put(SavedParts.CATCH_UP, rows.save());
+    parts.put(SavedParts.ADMISSION, admittedDeltas.save());
+    parts.put(SavedParts.WRITES, writes.save());
+    parts.put(SavedParts.IDEMPOTENCY, idempotency.save());
+    parts.put(SavedParts.FEED, feed.save());
     termHistory.save();
-    writer.writeList(deltas.listTipsBeyondGap(), BranchTipCodec::encode);
-    admittedDeltas.save(writer.writeBoolean(isVersion1Admission));
-    writer.writeNullable(pendingAdvance, PendingAdvance::encode);
-    rows.saveUnfinishedStep(writer);
-    idempotency.saveVersion2End(writer);
-    store.put(StoreTable.METADATA, getMetadataKey(partition), writer.toByteArray());
+    parts.write(store, partition);
   }
 
   /**

@@ -2,11 +2,9 @@ package io.curie.partition.state;
 
 import io.curie.control.api.CatchUp;
 import io.curie.control.api.Epoch;
-import io.curie.control.api.EpochCodec;
 import io.curie.control.api.Pin;
 import io.curie.crdt.VersionVector;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Encoded;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -17,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param stageIndex the first stage of {@link #listStages} that has not run
  */
+@Encoded
 record PendingAdvance(Epoch next, int stageIndex, VersionVector vector) {
   /** A part of an advance, which runs once all deltas within its {@link #vector} are merged. */
   sealed interface Stage {
@@ -51,15 +50,5 @@ record PendingAdvance(Epoch next, int stageIndex, VersionVector vector) {
       stages.add(new Stage.StartTransfer());
     }
     return stages;
-  }
-
-  static PendingAdvance decode(ByteReader reader) {
-    return new PendingAdvance(
-        EpochCodec.decode(reader), reader.readVarInt(), VersionVector.decode(reader));
-  }
-
-  void encode(ByteWriter writer) {
-    EpochCodec.encode(next, writer);
-    vector.encode(writer.writeVarInt(stageIndex));
   }
 }

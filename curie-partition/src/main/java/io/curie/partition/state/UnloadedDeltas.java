@@ -5,8 +5,7 @@ import io.curie.crdt.Dot;
 import io.curie.crdt.RecordKey;
 import io.curie.partition.stream.DeltaLog;
 import io.curie.partition.stream.StreamEntry.Header;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Encoded;
 import io.curie.protocol.Limits;
 import java.util.BitSet;
 import java.util.Set;
@@ -19,6 +18,9 @@ import java.util.stream.Stream;
  * them. Each occupies 12 bytes of memory.
  */
 final class UnloadedDeltas {
+  @Encoded
+  record Saved(Dot first, BitSet remaining) {}
+
   private final DeltaLog log;
   private final Dot first;
   private final Set<RecordKey> systemKeys = new TreeSet<>();
@@ -42,6 +44,10 @@ final class UnloadedDeltas {
     this(log, first, createOffsets(deltaCount));
   }
 
+  UnloadedDeltas(DeltaLog log, Saved saved) {
+    this(log, saved.first(), saved.remaining());
+  }
+
   private UnloadedDeltas(DeltaLog log, Dot first, BitSet remaining) {
     this.log = log;
     this.first = first;
@@ -58,16 +64,8 @@ final class UnloadedDeltas {
     return offsets;
   }
 
-  static UnloadedDeltas decode(DeltaLog log, ByteReader reader) {
-    var first = new Dot(reader.readInt(), reader.readVarLong());
-    return new UnloadedDeltas(log, first, BitSet.valueOf(reader.readBytes()));
-  }
-
-  void encode(ByteWriter writer) {
-    writer
-        .writeInt(first.actor())
-        .writeVarLong(first.sequence())
-        .writeBytes(remaining.toByteArray());
+  Saved save() {
+    return new Saved(first, remaining);
   }
 
   int getActor() {

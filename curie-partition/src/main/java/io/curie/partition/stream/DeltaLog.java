@@ -7,6 +7,8 @@ import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Encoded;
+import io.curie.protocol.Encoded.Fixed;
 import io.curie.storage.SequenceLog;
 import io.curie.storage.Store;
 import java.util.ArrayList;
@@ -31,6 +33,14 @@ import org.jspecify.annotations.Nullable;
 public final class DeltaLog implements DeltaLogView {
   private static final int KEY_BUCKET_COUNT = 4096;
 
+  /** The stored fields. Each actor's entries have their own rows. */
+  @Encoded
+  public record Saved(
+      VersionVector appliedSequences,
+      VersionVector gapEnd,
+      List<@Fixed Integer> actors,
+      List<BranchTip> tipsBeyondGap) {}
+
   private final Store store;
   private final int partition;
   private final int chunkBytes;
@@ -52,24 +62,23 @@ public final class DeltaLog implements DeltaLogView {
   private long unappliedCount;
   private VersionVector uncounted = VersionVector.EMPTY;
 
-  /** Opens the log from what {@link #save} wrote to {@code saved}, or empty if that is null. */
-  public DeltaLog(Store store, int partition, int chunkBytes, @Nullable ByteReader saved) {
+  /** Opens the log from {@code saved}, or empty if that is null. */
+  public DeltaLog(Store store, int partition, int chunkBytes, @Nullable Saved saved) {
     this.store = store;
     this.partition = partition;
     this.chunkBytes = chunkBytes;
     if (saved != null) {
-      appliedSequences = VersionVector.decode(saved);
-      gapEnd = VersionVector.decode(saved);
-      saved.readList(ByteReader::readInt).forEach(this::getLog);
+      appliedSequences = saved.appliedSequences();
+      gapEnd = saved.gapEnd();
+      saved.actors().forEach(this::getLog);
+      saved.tipsBeyondGap().forEach(this::putTipBeyondGap);
       resetCounts();
     }
   }
 
-  public void save(ByteWriter writer) {
+  public Saved save() {
     logs.values().forEach(SequenceLog::save);
-    appliedSequences.encode(writer);
-    gapEnd.encode(writer);
-    writer.writeList(logs.keySet(), (actor, output) -> output.writeInt(actor));
+    return new Saved(appliedSequences, gapEnd, List.copyOf(logs.keySet()), listTipsBeyondGap());
   }
 
   @Override
@@ -114,7 +123,7 @@ public final class DeltaLog implements DeltaLogView {
     }
   }
 
-  public void putTipBeyondGap(BranchTip tip) {
+  private void putTipBeyondGap(BranchTip tip) {
     tipsBeyondGap.put(tip.actor(), tip);
   }
 

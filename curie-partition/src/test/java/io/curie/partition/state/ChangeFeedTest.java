@@ -3,8 +3,6 @@ package io.curie.partition.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.crdt.RecordKey;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
 import io.curie.runtime.Tuning;
 import io.curie.storage.MemoryStorage;
 import io.curie.storage.Store;
@@ -44,9 +42,7 @@ final class ChangeFeedTest {
         feed.discardPrepared();
         prepared.clear();
       } else {
-        var saved = new ByteWriter();
-        feed.save(saved);
-        feed = new ChangeFeed(store, 0, tuning, new ByteReader(saved.toByteArray()));
+        feed = new ChangeFeed(store, 0, tuning, feed.save());
       }
 
       assertThat(feed.getPosition()).isEqualTo(expected.size());

@@ -6,8 +6,6 @@ import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.state.OutcomeGroup.Outcome;
 import io.curie.partition.stream.BranchTip;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.IdempotencyKey;
 import io.curie.storage.MemoryStorage;
@@ -112,9 +110,7 @@ final class IdempotencyTableTest {
   }
 
   private void reopenTable() {
-    var saved = new ByteWriter();
-    table.save(saved);
-    table = new IdempotencyTable(store, 0, new ByteReader(saved.toByteArray()));
+    table = new IdempotencyTable(store, 0, table.save());
   }
 
   private int countStoredBytes() {

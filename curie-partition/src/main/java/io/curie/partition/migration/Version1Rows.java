@@ -1,11 +1,11 @@
-package io.curie.partition.catchup;
+package io.curie.partition.migration;
 
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordDiff;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Encoded;
+import io.curie.records.RecordCursor;
 import io.curie.storage.Store;
 import io.curie.storage.StoreCursor;
 import io.curie.storage.StoreKeys;
@@ -26,52 +26,58 @@ import org.jspecify.annotations.Nullable;
  * <p>Row in {@link StoreTable#STAGING}: the partition and the key. Its value is the diff, or empty
  * once that is joined.
  */
-final class Version1Rows {
-  static final int END = -1;
+public final class Version1Rows {
+  public static final int END = -1;
+
+  /** The transfer that has brought the rows. */
+  public interface Source {
+    boolean isFullSync();
+
+    /** Returns the causal context of the rows. */
+    VersionVector getSequences();
+  }
+
+  /** The stored fields. */
+  @Encoded
+  public record Saved(VersionVector localSequences, @Nullable RecordKey lastKey) {}
 
   private final Store store;
   private final int partition;
   private final byte[] prefix;
-  private final Transfer transfer;
+  private final Source transfer;
 
   /** The partition's sequences just before the admission. */
   private VersionVector localSequences = VersionVector.EMPTY;
 
   private @Nullable RecordKey lastKey;
-  private long passedKeyCount;
 
-  Version1Rows(Store store, int partition, Transfer transfer, @Nullable ByteReader saved) {
+  public Version1Rows(Store store, int partition, Source transfer, @Nullable Saved saved) {
     this.store = store;
     this.partition = partition;
     this.transfer = transfer;
     prefix = StoreKeys.getPartitionPrefix(partition);
     if (saved != null) {
-      localSequences = VersionVector.decode(saved);
-      lastKey = saved.readNullable(RecordKey::decode);
-      passedKeyCount = lastKey == null ? 0 : saved.readVarLong();
+      localSequences = saved.localSequences();
+      lastKey = saved.lastKey();
     }
   }
 
-  void save(ByteWriter writer) {
-    localSequences.encode(writer);
-    writer.writeNullable(lastKey, RecordKey::encode);
-    if (lastKey != null) {
-      writer.writeVarLong(passedKeyCount);
-    }
+  public Saved save() {
+    return new Saved(localSequences, lastKey);
   }
 
-  void add(RecordKey key, byte[] diff) {
+  public void add(RecordKey key, byte[] diff) {
     store.insert(StoreTable.STAGING, getRowKey(key), diff);
   }
 
-  void admit(VersionVector appliedSequences) {
+  public void admit(VersionVector appliedSequences) {
     localSequences = appliedSequences;
   }
 
   /**
    * Returns {@code stored} joined with the admitted row of {@code key}, or null if none is left.
    */
-  @Nullable CrdtRecord join(RecordKey key, CrdtRecord stored) {
+  public @Nullable CrdtRecord join(RecordKey key, CrdtRecord stored) {
     if (lastKey != null && key.compareTo(lastKey) <= 0) {
       return null;
     }
@@ -83,7 +89,7 @@ final class Version1Rows {
     return stored.join(localSequences, diff, transfer.getSequences());
   }
 
-  void markJoined(RecordKey key) {
+  public void markJoined(RecordKey key) {
     store.put(StoreTable.STAGING, getRowKey(key), new byte[0]);
   }
 
@@ -92,14 +98,13 @@ final class Version1Rows {
    * hasBudget}. Returns the part of {@code keyCount} that is left, or {@link #END} after the last
    * key.
    */
-  int joinNext(int keyCount, Consumer<RecordKey> joiner, BooleanSupplier hasBudget) {
+  public int joinNext(int keyCount, Consumer<RecordKey> joiner, BooleanSupplier hasBudget) {
     List<RecordKey> keys =
         transfer.isFullSync() ? listAllKeys(lastKey, keyCount) : listRowKeys(lastKey, keyCount);
     int remainingCount = keyCount;
     for (RecordKey key : keys) {
       joiner.accept(key);
       lastKey = key;
-      passedKeyCount++;
       if (--remainingCount == 0 || !hasBudget.getAsBoolean()) {
         return remainingCount;
       }
@@ -108,15 +113,17 @@ final class Version1Rows {
   }
 
   /** Returns the next {@code limit} keys after {@code after} that have a record or a row. */
-  List<RecordKey> listAllKeys(@Nullable RecordKey after, int limit) {
+  public List<RecordKey> listAllKeys(@Nullable RecordKey after, int limit) {
     var keys = new TreeSet<>(listRowKeys(after, limit));
-    try (KeyCursor cursor = KeyCursor.openStored(store, partition, after)) {
-      keys.addAll(cursor.listNext(limit));
+    try (var cursor = new RecordCursor(store, partition, null, after)) {
+      for (int keyCount = 0; keyCount < limit && cursor.next(); keyCount++) {
+        keys.add(cursor.getKey());
+      }
     }
     return keys.stream().limit(limit).toList();
   }
 
-  void deleteRows() {
+  public void deleteRows() {
     store.deletePrefix(StoreTable.STAGING, prefix);
   }
 

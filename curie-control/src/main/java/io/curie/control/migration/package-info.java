@@ -1,0 +1,5 @@
+/** Converts the control group's data of earlier releases. */
+@NullMarked
+package io.curie.control.migration;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,37 @@
+package io.curie.partition.migration;
+
+import io.curie.control.api.EpochCodec;
+import io.curie.control.migration.Version3Epoch;
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import io.curie.storage.Store;
+import io.curie.storage.StoreTable;
+import java.util.Map;
+
+/** Converts a partition of format version 1, 2 or 3 when it is first opened. */
+public final class PartitionMigration {
+  private PartitionMigration() {}
+
+  /**
+   * Deletes the partition's old row, and returns its parts by name, each with version 3. The result
+   * is empty if there is no such row. The caller must store the parts before the next checkpoint.
+   */
+  public static Map<String, byte[]> takeParts(Store store, int partition) {
+    byte[] key = new ByteWriter().writeByte('p').writeShort(partition).toByteArray();
+    byte[] row = store.get(StoreTable.METADATA, key);
+    if (row == null) {
+      return Map.of();
+    }
+    Map<String, byte[]> parts = Version3Parts.splitRow(row);
+    store.delete(StoreTable.METADATA, key);
+    return parts;
+  }
+
+  /** Converts the part {@code epoch}: the current epoch, a flag, and the pending advance. */
+  public static void convertEpoch(ByteReader source, ByteWriter target) {
+    target.writeNullable(source.readNullable(Version3Epoch::decode), EpochCodec::encode);
+    target.writeBoolean(source.readBoolean());
+    target.writeNullable(source.readNullable(Version3Epoch::decode), EpochCodec::encode);
+    target.writeRaw(source.readRaw(source.remaining()));
+  }
+}
