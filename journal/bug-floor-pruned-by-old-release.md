@@ -7,4 +7,4 @@
   hold totals too. `rejoin` now lists these
   records and exits with 1.
 - **Cost:** None.
-- **Test:** `SalvageMergeTest.incrementAfterAFloorThatWasNotArchivedIsReported`, and `unarchivedFloorLeavesNoTraceOfItsAmount`, which builds both histories; expected to fail: `incrementAfterAFloorThatWasNotArchivedIsMerged`
+- **Test:** `SalvageMergeTest.incrementAfterAFloorThatWasNotArchivedIsOmittedAndReported`, and `unarchivedFloorLeavesNoTraceOfItsAmount`, which builds both histories. The [upgrade notes](../docs/install.md#data-of-release-010) state this limit.

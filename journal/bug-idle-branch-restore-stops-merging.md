@@ -6,6 +6,5 @@
 - **Failed attempt:** hiding the term of the backup's last epoch did not make the sites merge.
 - **Fix:** `backup.check` compares the [backup's terms](bug-rebuilt-site-accepts-lost-version.md) and its last epoch, and the command refuses before it changes anything.
 - **Cost:** such a backup is refused even if the restored site has already seen all of it.
-- **Still open** if the command does not reach the rolled-back site, or the backup is of 0.1.0, because nothing may then tell the branch. A salvage and a rejoin recover the site.
-  Another independent tester showed the same after a rebuild of the rolled-back site, for which no fix has been tried.
-- **Tests:** `LostVersionTest.checkReportsABackupOfALostBranchWithoutWrites`, `checkReportsALostBranchThatIsLongerThanTheNewOne`; `siteRestoredFromALostBranchWithoutWritesMerges` and `rebuiltSiteReportsItsLongerLostBranch` are expected to fail.
+- **Later:** that check missed an unreachable or rebuilt site, and backups of 0.1.0. Those are [now refused too](unchecked-restores.md).
+- **Tests:** `LostVersionTest.checkReportsABackupOfALostBranchWithoutWrites`, `checkReportsALostBranchThatIsLongerThanTheNewOne`, `rebuiltSiteReportsItsLongerLostBranch`.

@@ -6,10 +6,10 @@
 - **Fix:** [The history is complete](bug-rollback-merges-silently.md). `salvage` also verifies its files before it advises the wipe, and `rejoin`
   plans all partitions before it sends a row. For a history that 0.1.0 has already trimmed, the records bound the fork (`ForkRange`): an equal stamp in both
   copies, or a counter run that both continue, proves the deltas up to it common. The rejoin assumes the earliest fork that is left, which loses no write,
-  and lists the records that a later one would change.
+  and lists the records that a later one would change. If there are any, it [needs `--force`](unchecked-restores.md).
 - **Cost:** A salvage reads its files once more, and the rejoin of a trimmed partition at least once more; not measured.
-- **Test:** `LongHistoryTest.siteRejoinsAfterALongSplit`, `SalvageMergeTest.trimmedHistoryLosesNoWriteAndListsEachInexactRecord`; expected to fail:
-  `lastReplicatedCounterIsExactWithATrimmedHistory`, and `backupWithATrimmedHistoryContainsItsEarlierTip`: a restore compares only ids, and refuses such a backup
+- **Test:** `LongHistoryTest.siteRejoinsAfterALongSplit`, `SalvageMergeTest.trimmedHistoryLosesNoWriteAndListsEachInexactRecord`,
+  `lastReplicatedCounterOfATrimmedHistoryIsReportedBeforeTheMerge`, and `backupWithATrimmedHistoryCountsAsAnotherBranchThanItsEarlierTip`: a restore compares only ids, and refuses such a backup
 
 The list is empty if the last replicated write of each partition is still in both copies. Otherwise no merge is always exact: if the cluster has a total of 100 in
 a run that starts at its last dot, and the salvage 105 in a run of the same name, the site added 5, or was rolled back and added 105.

@@ -135,6 +135,11 @@ final class BackupCommand {
   static final class Restore extends SiteCommand {
     @Mixin private Selection selection;
 
+    @Option(
+        names = "--force",
+        description = "Restore even if the backup cannot be compared with every unretired site.")
+    private boolean isForced;
+
     @Override
     void run() throws IOException {
       Manifest manifest = selection.readManifest();
@@ -146,7 +151,7 @@ final class BackupCommand {
       }
       boolean hasChanged =
           new SiteRestore(connect(), selection.getDirectory())
-              .restoreBackup(manifest, otherSites, this::printRemark);
+              .restoreBackup(manifest, otherSites, isForced, this::printRemark);
       printResult(
           hasChanged
               ? "Restored " + manifest.id() + "."

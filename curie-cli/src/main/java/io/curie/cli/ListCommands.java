@@ -69,6 +69,9 @@ final class ListCommands {
 
     @Override
     void run() throws IOException {
+      if (cursor != null && cursor.isEmpty()) {
+        throw new IllegalArgumentException("--cursor is empty; omit it to start with every record");
+      }
       ApiClient client = connect();
       ApiRequest request =
           ApiRequest.readChanges(table, follow ? FOLLOW_WAIT_SECONDS : 0).withAfter(after);

@@ -110,7 +110,9 @@ final class RecordCommands {
         // The field is arbitrary: the selection only keeps the record's data out of the response.
         send(ApiRequest.getRecord(table, key).withParameter("fields", "_").withAfter(after));
       } catch (ApiException e) {
-        if (!e.getCode().equals("not_found")) {
+        // The erasure itself tells a dropped table from one that never existed.
+        boolean mayBeDropped = allowsAbsentRecord && e.getCode().equals("unknown_table");
+        if (!e.getCode().equals("not_found") && !mayBeDropped) {
           throw e;
         }
         if (allowsAbsentRecord) {

@@ -196,9 +196,14 @@ final class SiteAdminCommand {
         description = "Merge this backup of a lost incarnation instead of the salvages.")
     private @Nullable String backupId;
 
+    @Option(
+        names = "--force",
+        description = "Merge even if data of release 0.1.0 may make increments count twice.")
+    private boolean isForced;
+
     @Override
     void run() throws IOException {
-      var rejoin = new SiteRejoin(connect(), new BackupDirectory(root));
+      var rejoin = new SiteRejoin(connect(), new BackupDirectory(root), isForced);
       try {
         printResult(
             backupId == null

@@ -121,6 +121,7 @@ final class CommandsTest extends TlsClusterFixture {
     assertThat(execute("conflicts people --field age").assertSuccess().output()).isEmpty();
     assertThat(execute("scan people").getLines()).hasSize(3);
     assertThat(execute("changes people").assertSuccess().output()).contains("p70", "p30", "p9");
+    execute("changes people --cursor=").assertFailure(2, "--cursor is empty");
     assertThat(execute("table list").assertSuccess().output()).contains("people");
     assertThat(execute("index list people").assertSuccess().output()).contains("by_town");
     execute("index drop people by_town").assertSuccess();

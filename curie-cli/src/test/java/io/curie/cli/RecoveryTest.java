@@ -123,6 +123,46 @@ final class RecoveryTest {
   }
 
   @Test
+  void restoreAfterTheLossOfAllSitesNeedsTheirAnswersOrForce() throws IOException {
+    update(0, "x", "{'set':{'status':'open'}}");
+    execute("backup create " + backups).assertSuccess();
+    for (int site = 1; site < 3; site++) {
+      cluster.kill(cluster.listNodes(site));
+      cluster.wipe(cluster.listNodes(site));
+    }
+    cluster.wipe(cluster.listNodes(0));
+
+    execute("backup restore " + backups).assertFailure(1, "[site1, site2] were not compared");
+    assertThat(execute("status").output()).contains("has not had its first sync");
+    execute("backup restore --force " + backups).assertSuccess();
+    assertThat(scanFields(0)).hasSize(1);
+
+    wipeSite(0);
+    execute("backup restore " + backups).assertSuccess();
+    assertConvergence();
+    assertThat(scanFields(2)).hasSize(1);
+  }
+
+  @Test
+  void erasureInADroppedTableRemovesAConcurrentWrite() throws IOException {
+    assertConvergence();
+    cluster.cutGroups(List.of(List.of(2)));
+    update(2, "patient", "{'set':{'status':'open'}}");
+    update(2, "other", "{'set':{'status':'open'}}");
+    cluster
+        .connectToSite(0)
+        .send(ApiRequest.administer(AdminOperation.TABLE_DROP, Map.of("table", "cases")));
+
+    execute("erase mistyped patient --yes --allow-absent").assertFailure(3, "unknown_table");
+    execute("erase cases patient --yes --allow-absent --wait 0").assertSuccess();
+    execute("get cases patient").assertFailure(3, "unknown_table");
+
+    cluster.heal();
+    execute("erasure-status cases patient --wait 120").assertSuccess();
+    assertThat(scanFields(2)).singleElement().asString().contains("other");
+  }
+
+  @Test
   void onlySiteRetiresItsFormerIncarnation() throws IOException {
     cluster.close();
     cluster = DevCluster.create(directory.resolve("single"), ClusterShape.of(1, 3));
@@ -334,6 +374,9 @@ final class RecoveryTest {
     wipeSite(2);
     execute("backup restore -s 2 " + directory.resolve("scheduled"))
         .assertFailure(1, "has retired");
+    String url = cluster.describe().sites().get(2).nodes().getFirst().http();
+    execute("backup restore --url " + url + " " + directory.resolve("scheduled"))
+        .assertFailure(1, "the sites [site0, site1] were not compared");
 
     cluster.heal();
     execute("site rejoin -s 2 --id " + id + " " + backups).assertSuccess();

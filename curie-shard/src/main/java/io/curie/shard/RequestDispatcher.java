@@ -243,7 +243,7 @@ final class RequestDispatcher {
       callback.accept(ClientCallback.TOKEN_INVALIDATED);
       return;
     }
-    Catalog.Table table = catalog.getTable(request.table());
+    Catalog.Table table = getTable(catalog, request);
     switch (request) {
       case Request.Get get -> gets.getRecord(get, callback);
       case Request.RecordWrite write -> writes.write(table, write, callback);
@@ -273,6 +273,14 @@ final class RequestDispatcher {
               catalog.listIndexes(table.name()),
               indexes -> callback.accept(new Response.Indexes(indexes)));
     }
+  }
+
+  /** A dropped table accepts erasures, because files and other sites may still hold its records. */
+  private static Catalog.Table getTable(Catalog catalog, Request.TableRequest request) {
+    return request instanceof Request.EraseRecord
+            && catalog.getDroppedTables().contains(request.table())
+        ? new Catalog.Table(request.table(), /* requiresContext= */ true)
+        : catalog.getTable(request.table());
   }
 
   private static IndexDefinition getIndex(Catalog catalog, Catalog.Table table, String name) {

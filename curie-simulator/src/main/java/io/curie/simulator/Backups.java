@@ -39,6 +39,10 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
   /** A backup or a salvage. */
   record Image(
       String vector, List<Integer> closedActors, Value terms, List<PartitionImage> partitions) {
+    Map<String, ?> toArguments() {
+      return Map.of("vector", vector, "closed_actors", closedActors, "terms", terms);
+    }
+
     PartitionMetadata toMetadata(int partition) {
       PartitionImage image = partitions.get(partition);
       var copy =
@@ -95,17 +99,13 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
         });
   }
 
+  Map<String, Value> checkBackup(int site, Image backup) {
+    return admin.call(site, "backup.check", backup.toArguments());
+  }
+
+  /** Restores {@code backup} without asking another site, as a forced restore may. */
   void restore(int site, Image backup) {
-    restore(
-        site,
-        Map.of(
-            "vector",
-            backup.vector(),
-            "closed_actors",
-            backup.closedActors(),
-            "terms",
-            backup.terms()),
-        backup::toChunks);
+    restore(site, backup.toArguments(), backup::toChunks);
   }
 
   /** Stops {@code site}, whose nodes must not have diverged, and reads it. */

@@ -3,6 +3,7 @@ package io.curie.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.protocol.Value;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -34,13 +35,32 @@ final class InterruptedFirstSyncTest extends RejoinTestBase {
     assertThat(checkBackup(backup)).containsEntry("has_retired_writes", Value.TRUE);
   }
 
+  @Test
+  void siteCannotVouchForABackupThatClosedAnIncarnationAtAnotherEpoch() {
+    sites.isolate(2);
+    increment(2, "case", 1);
+    restoreCutOffSite(backups.createBackup(2));
+    sites.runSeconds(5);
+    retireSite(2, List.of(0, 1));
+    retireSite(0, List.of(2));
+    retireSite(1, List.of(2));
+    Value retiredActors =
+        AdminCalls.getMember(
+            backups.admin().call(0, "site.describe", Map.of("name", "site2")), "retired_actors");
+    backups.admin().call(2, "site.retire", Map.of("actors", retiredActors));
+    sites.runSeconds(5);
+    Backups.Image backup = backups.createBackup(2);
+    interruptFirstSync();
+    sites.runSeconds(3);
+
+    assertThat(checkBackup(backup)).containsEntry("has_retired_writes", Value.FALSE);
+    assertThat(AdminCalls.getMember(checkBackup(backup), "unchecked_sites").asList())
+        .contains(Value.of("site0"));
+    assertThat(backups.checkBackup(0, backup)).containsEntry("has_retired_writes", Value.TRUE);
+  }
+
   private Map<String, Value> checkBackup(Backups.Image backup) {
-    return backups
-        .admin()
-        .call(
-            1,
-            "backup.check",
-            Map.of("vector", backup.vector(), "closed_actors", backup.closedActors()));
+    return backups.checkBackup(1, backup);
   }
 
   private void interruptFirstSync() {
@@ -51,7 +71,7 @@ final class InterruptedFirstSyncTest extends RejoinTestBase {
         .callUntil(
             1,
             "site.describe",
-            Map.of("name", "site2"),
+            Map.of("name", "site0"),
             result -> !AdminCalls.getMember(result, "retired_actors").asList().isEmpty());
     sites.isolate(1);
   }

@@ -71,10 +71,34 @@ final class LostVersionTest {
   }
 
   @Test
-  @ExpectedToFail("an unchecked restore of a lost branch makes its origin rolled_back")
-  void siteRestoredFromALostBranchWithoutWritesMerges() {
+  void cutOffSiteReportsThatItCannotCheckALostBranch() {
+    Backups.Image backup = createLostBackup();
+    wipeCutOffSite();
+
+    assertThat(backups.checkBackup(1, backup))
+        .containsEntry("unchecked_sites", Value.from(List.of("site0")));
+  }
+
+  @Test
+  void checkReportsThatABackupWithoutTermsHasAnUnknownBranch() {
+    Backups.Image backup = createLostBackup();
+
+    assertThat(backups.admin().call(0, "backup.check", Map.of("vector", backup.vector())))
+        .containsEntry("has_unknown_branch", Value.TRUE);
+    assertThat(checkBackup(backup)).containsEntry("has_unknown_branch", Value.FALSE);
+  }
+
+  @Test
+  void rejoinRepairsAForcedRestoreOfALostBranch() {
     restoreCutOffSite(createLostBackup());
     sites.heal();
+    sites.runSeconds(20);
+    assertThat(new SiteOperator(sites, 0).getStatus("state")).isEqualTo(Value.of("rolled_back"));
+
+    Backups.Salvage salvage = backups.createSalvage(0);
+    cluster.wipeSite(0);
+    assertThat(cluster.startNodes()).isTrue();
+    backups.rejoin(0, salvage);
 
     assertThat(sites.awaitTotalCount()).isEqualTo(3);
   }
@@ -95,7 +119,6 @@ final class LostVersionTest {
   }
 
   @Test
-  @ExpectedToFail("only the running incarnation's last epoch is compared")
   void rebuiltSiteReportsItsLongerLostBranch() {
     Backups.Image backup = createLongLostBackup();
     sites.heal();
@@ -104,7 +127,19 @@ final class LostVersionTest {
     cluster.wipeSite(0);
     assertThat(cluster.startNodes()).isTrue();
 
-    assertThat(checkBackup(backup)).containsValue(Value.TRUE);
+    assertThat(checkBackup(backup)).containsEntry("has_other_branch", Value.TRUE);
+    Map<String, ?> arguments =
+        Map.of(
+            "cluster",
+            cluster.getConfig().getFingerprint(),
+            "vector",
+            backup.vector(),
+            "terms",
+            backup.terms());
+    assertThat(new SiteOperator(sites, 1).call("backup.restore", arguments))
+        .isInstanceOfSatisfying(
+            Response.Failure.class,
+            failure -> assertThat(failure.message()).contains("holds another branch"));
   }
 
   private Backups.Image createLongLostBackup() {
@@ -120,9 +155,7 @@ final class LostVersionTest {
   }
 
   private Map<String, Value> checkBackup(Backups.Image backup) {
-    return backups
-        .admin()
-        .call(0, "backup.check", Map.of("vector", backup.vector(), "terms", backup.terms()));
+    return backups.checkBackup(0, backup);
   }
 
   private Backups.Image createLostBackup() {
@@ -149,10 +182,14 @@ final class LostVersionTest {
   }
 
   private void restoreCutOffSite(Backups.Image backup) {
+    wipeCutOffSite();
+    backups.restore(1, backup);
+  }
+
+  private void wipeCutOffSite() {
     sites.isolate(1);
     cluster.wipeSite(1);
     cluster.getNodes(1).forEach(SimulatedNode::start);
-    backups.restore(1, backup);
   }
 
   private byte[] createLostVersion() {

@@ -114,6 +114,33 @@ final class PartialHealTest {
     assertThat(sites.awaitConvergence()).hasSize(KEY_COUNT + (siteCount - 1) * probeCount);
   }
 
+  /** Sites 0 and 3 can each relay for the other, and one of them loses its link to the source. */
+  @ParameterizedTest(name = "seed={0} cutSite={1} delaySeconds={2}")
+  @CsvSource({
+    "1, 0, 0",
+    "2, 3, 1",
+    "3, 0, 2",
+    "4, 3, 0.5",
+    "5, 0, 3",
+    "6, 3, 4",
+    "7, 0, 1.5",
+    "8, 3, 2.5"
+  })
+  void sitesOfARingConvergeIfALinkFailsDuringTheirCatchUps(
+      int seed, int cutSite, double delaySeconds) {
+    sites = new ScriptedCluster(seed, 4, TUNING);
+    writeInSplit();
+    healExcept((from, to) -> from * to == 2);
+    new RowObserver(sites, cutSite).awaitRows(1);
+    sites.runSeconds(delaySeconds);
+    List<Integer> chain = List.of(2, 3 - cutSite, cutSite, 1);
+    healExcept((from, to) -> Math.abs(chain.indexOf(from) - chain.indexOf(to)) > 1);
+    sites.runSeconds(40);
+
+    chain.forEach(site -> verifyRecord(site, "case-0"));
+    verifyVisibility(2, chain);
+  }
+
   private void writeInSplit() {
     sites.isolate(2);
     for (int index = 0; index < KEY_COUNT; index++) {

@@ -16,7 +16,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sequences of several salvages, rejoins, retirements and restores. */
 final class RejoinTest extends RejoinTestBase {
@@ -153,25 +152,6 @@ final class RejoinTest extends RejoinTestBase {
         .isInstanceOf(Response.Failure.class);
     salvageAndRejoin(2);
     assertThat(sites.awaitTotalCount()).isEqualTo(105);
-  }
-
-  @Test
-  @ExpectedToFail("a cut-off site that was restored with rejoined writes needs a rejoin of its own")
-  void cutOffSiteConvergesAfterARestoreOfRejoinedWrites() {
-    sites.isolate(2);
-    increment(2, "counted", 5);
-    Backups.Image backup = backups.createBackup(2);
-    salvageAndRejoin(2);
-    sites.isolate(2);
-    cluster.wipeSite(2);
-    cluster.getNodes(2).forEach(SimulatedNode::start);
-    backups.restore(2, backup);
-    increment(2, "counted", 20);
-
-    sites.heal();
-    sites.runSeconds(20);
-
-    assertThat(getCounts(sites.scan(0))).isEqualTo(Map.of("counted", 25L));
   }
 
   @Test

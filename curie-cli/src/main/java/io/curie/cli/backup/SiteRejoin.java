@@ -25,8 +25,10 @@ import io.curie.support.Polling;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -52,6 +54,7 @@ public final class SiteRejoin {
   private final BackupDirectory directory;
   private final BackupDirectory workDirectory;
   private final SiteRestore restore;
+  private final boolean isForced;
   private final AtomicLong changedCount = new AtomicLong();
   private final Set<RecordKey> incompleteKeys = new ConcurrentSkipListSet<>();
 
@@ -65,7 +68,9 @@ public final class SiteRejoin {
   private final Stopwatch divergenceTime = Stopwatch.createUnstarted();
   private String siteIncarnation = "";
 
-  public SiteRejoin(ApiClient site, BackupDirectory directory) {
+  /** With {@code isForced}, it also merges records whose result depends on an unknown fork. */
+  public SiteRejoin(ApiClient site, BackupDirectory directory, boolean isForced) {
+    this.isForced = isForced;
     this.site = site;
     this.directory = directory;
     workDirectory = new BackupDirectory(directory.root().resolve(WORK_DIRECTORY));
@@ -112,6 +117,8 @@ public final class SiteRejoin {
   private long mergeSalvages(List<Manifest> salvages, Consumer<String> progress)
       throws IOException {
     List<Manifest> fenced = fenceIncarnations(salvages, progress);
+    // A merge may fail, and must not make an erased record readable.
+    List<RecordKey> undeclaredKeys = eraseInKnownTables(erasedKeys);
     // A salvage that holds the rejoin of another has already given that one's writes their dots.
     fenced.sort(
         Comparator.comparingInt(
@@ -129,7 +136,8 @@ public final class SiteRejoin {
       waitForAgreement(salvage, progress);
     }
     FileTrees.deleteTree(workDirectory.root());
-    repeatErasuresAndRevocations();
+    eraseInLostTables(eraseInKnownTables(undeclaredKeys), progress);
+    repeatRevocations();
     return changedCount.get();
   }
 
@@ -138,18 +146,39 @@ public final class SiteRejoin {
     return incompleteKeys;
   }
 
-  /** The revocations come last, because they may end this command's token. */
-  private void repeatErasuresAndRevocations() throws IOException {
-    for (RecordKey key : erasedKeys) {
+  /** Erases {@code keys}, and returns those whose table this site has never had. */
+  private List<RecordKey> eraseInKnownTables(Collection<RecordKey> keys) throws IOException {
+    List<RecordKey> undeclaredKeys = new ArrayList<>();
+    for (RecordKey key : keys) {
       try {
         site.send(ApiRequest.eraseRecord(key.getTable(), key.getKey()));
       } catch (ApiException e) {
-        // The table's definition may be lost too.
         if (!e.getCode().equals("unknown_table")) {
           throw e;
         }
+        undeclaredKeys.add(key);
       }
     }
+    return undeclaredKeys;
+  }
+
+  /** A salvage may bring a table's records without its definition. */
+  private void eraseInLostTables(List<RecordKey> keys, Consumer<String> progress)
+      throws IOException {
+    Set<String> createdTables = new HashSet<>();
+    for (RecordKey key : keys) {
+      if (createdTables.add(key.getTable())) {
+        progress.accept(
+            "Creating the table %s with default options, because its definition is lost and it has erasures."
+                .formatted(key.getTable()));
+        site.send(ApiRequest.createTable(key.getTable(), /* requireContext= */ null));
+      }
+      site.send(ApiRequest.eraseRecord(key.getTable(), key.getKey()));
+    }
+  }
+
+  /** The revocations come last, because they may end this command's token. */
+  private void repeatRevocations() throws IOException {
     if (!revokedLineages.isEmpty()) {
       site.send(
           ApiRequest.administer(
@@ -251,6 +280,9 @@ public final class SiteRejoin {
     Manifest current =
         new BackupWriter(site, workDirectory, progress).createBackup(BackupWriter.Mode.INCREMENTAL);
     Map<Integer, SalvageMerge> merges = planMerges(salvage, current);
+    if (!isForced) {
+      checkForksKnown(salvage, current, merges);
+    }
     var plan =
         RejoinPlan.create(getActor(salvage), finalActors, current.decodeVector(), merges.values());
     if (plan.hasChanges()) {
@@ -278,6 +310,22 @@ public final class SiteRejoin {
       }
     }
     return plan;
+  }
+
+  private void checkForksKnown(
+      Manifest salvage, Manifest current, Map<Integer, SalvageMerge> merges) throws IOException {
+    List<RecordKey> keys = new ArrayList<>();
+    for (var merge : merges.entrySet()) {
+      SalvageMerge.RecordSource<IOException> records =
+          visitor -> forEachKey(salvage, current, merge.getKey(), visitor);
+      keys.addAll(merge.getValue().listForkDependentKeys(records));
+    }
+    if (!keys.isEmpty()) {
+      incompleteKeys.addAll(keys);
+      throw new IOException(
+          "%s was not merged: release 0.1.0 dropped the history that tells which of its writes were replicated, so %d listed records could count increments twice or regain replaced values; note their present values, repeat this with --force, and correct them from `curie backup restore-table --id %s`"
+              .formatted(salvage.id(), keys.size(), salvage.id()));
+    }
   }
 
   private Map<Integer, SalvageMerge> planMerges(Manifest salvage, Manifest current)

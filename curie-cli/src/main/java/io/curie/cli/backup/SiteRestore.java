@@ -3,7 +3,6 @@ package io.curie.cli.backup;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
 import io.curie.cli.api.ApiClient;
-import io.curie.cli.api.ApiException;
 import io.curie.cli.api.ApiRequest;
 import io.curie.control.api.AdminArguments;
 import io.curie.crdt.VersionVector;
@@ -14,7 +13,6 @@ import io.curie.protocol.AdminOperation;
 import io.curie.protocol.ByteWriter;
 import io.curie.records.KeyedRecord;
 import io.curie.shard.catalog.Credential;
-import io.curie.support.Parallel;
 import io.curie.support.Polling;
 import java.io.IOException;
 import java.time.Duration;
@@ -24,7 +22,6 @@ import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,70 +40,7 @@ public record SiteRestore(ApiClient site, BackupDirectory directory) {
     void run(long restoreId) throws IOException;
   }
 
-  /**
-   * Throws if one of {@code otherSites}, by name, has retired an incarnation without some of its
-   * writes in {@code manifest}, or has another branch. A restored site that is cut off from them
-   * could not tell.
-   */
-  void checkOtherSites(
-      Manifest manifest,
-      BackupComparison comparison,
-      Map<String, ApiClient> otherSites,
-      Consumer<String> warnings)
-      throws IOException {
-    List<Map.Entry<String, ApiClient>> sites = List.copyOf(otherSites.entrySet());
-    Parallel.runForEachIndex(
-        sites,
-        index -> {
-          String name = sites.get(index).getKey();
-          try {
-            checkOtherSite(
-                name,
-                new BackupComparison(sites.get(index).getValue(), comparison.partitions()),
-                manifest);
-          } catch (ApiException | SSLHandshakeException e) {
-            boolean isRefused =
-                !(e instanceof ApiException failure)
-                    || List.of(401, 403).contains(failure.getStatus());
-            if (isRefused && !isLinkUp(name)) {
-              throw new IOException(
-                  "%s refuses the token or the TLS handshake (%s), so the backup cannot be checked against its retirements; to restore it regardless, name this site's nodes with --url"
-                      .formatted(name, e.getMessage()),
-                  e);
-            }
-            warnings.accept(
-                "Cannot compare the backup with %s: %s".formatted(name, e.getMessage()));
-          }
-        });
-  }
-
-  private static void checkOtherSite(String name, BackupComparison comparison, Manifest manifest)
-      throws IOException {
-    JsonNode check =
-        comparison
-            .site()
-            .send(ApiRequest.administer(AdminOperation.BACKUP_CHECK, createArguments(manifest)));
-    if (check.path("is_rolled_back").asBoolean()) {
-      return; // It merges with no site.
-    }
-    if (check.path("has_retired_writes").asBoolean()) {
-      throw new IOException(
-          "the backup has unreplicated writes of an incarnation that %s has retired, or of another branch of a rolled-back site; restore a later backup, merge them with `curie site rejoin --id`, or copy them with `curie backup restore-table`"
-              .formatted(name));
-    }
-    if (check.path("lacks_rejoin").asBoolean()) {
-      throw new IOException(
-          "the backup and %s have the same writes from after and before a rejoin; salvage and rebuild that site first"
-              .formatted(name));
-    }
-    comparison.checkMergeable();
-    if (check.path("has_other_branch").asBoolean()) {
-      throw new IOException(
-          "the backup and %s hold different branches of a rolled-back site; restore a backup from after the rollback, or copy its tables with `curie backup restore-table`"
-              .formatted(name));
-    }
-  }
-
+  /** Returns the arguments of {@code backup.check} and {@code backup.restore}. */
   private static Map<String, Object> createArguments(Manifest manifest) {
     Map<String, Object> arguments = new HashMap<>();
     arguments.put("cluster", manifest.cluster());
@@ -118,26 +52,24 @@ public record SiteRestore(ApiClient site, BackupDirectory directory) {
     return arguments;
   }
 
-  private boolean isLinkUp(String name) throws IOException {
-    return site.send(ApiRequest.getStatus())
-        .path("peers")
-        .valueStream()
-        .anyMatch(
-            peer ->
-                peer.path("site").asText().equals(name) && peer.path("link").asText().equals("up"));
-  }
-
-  /** Returns once the backup is applied: true, or false if the site had seen all of it. */
+  /**
+   * Returns once the backup is applied: true, or false if the site had seen all of it.
+   *
+   * @param isForced whether to go on if a {@link RestoreCheck} is incomplete
+   */
   public boolean restoreBackup(
-      Manifest manifest, Map<String, ApiClient> otherSites, Consumer<String> warnings)
+      Manifest manifest,
+      Map<String, ApiClient> otherSites,
+      boolean isForced,
+      Consumer<String> warnings)
       throws IOException {
     if (manifest.salvage() != null) {
       throw new IllegalArgumentException(manifest.id() + " is a salvage; see `curie site rejoin`");
     }
     var comparison = BackupComparison.read(site, directory, manifest);
     comparison.checkMergeable();
-    checkOtherSites(manifest, comparison, otherSites, warnings);
     Map<String, Object> arguments = createArguments(manifest);
+    new RestoreCheck(comparison, arguments).checkSites(otherSites, isForced, warnings);
     boolean hasChanged =
         restore(
             arguments,

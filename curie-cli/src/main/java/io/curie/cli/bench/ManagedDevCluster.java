@@ -89,7 +89,7 @@ public final class ManagedDevCluster implements ManagedCluster {
     cluster.wipe(cluster.listNodes(site));
     cluster.heal();
     cluster.restart(cluster.listNodes(site));
-    new SiteRejoin(cluster.connectToSite(site), directory).run(_ -> {});
+    new SiteRejoin(cluster.connectToSite(site), directory, /* isForced= */ false).run(_ -> {});
     FileTrees.deleteTree(directory.root());
   }
 

@@ -38,6 +38,7 @@ final class BackupWriterTest {
   private final List<HttpServer> servers = new ArrayList<>();
   private final List<String> requests = new CopyOnWriteArrayList<>();
   private final AtomicBoolean checksTokens = new AtomicBoolean(true);
+  private final AtomicBoolean hasTable = new AtomicBoolean(true);
 
   @AfterEach
   void stopServers() {
@@ -93,7 +94,7 @@ final class BackupWriterTest {
     BackupWriter.createSalvages(List.of(node), directory, _ -> {});
 
     assertThat(directory.listSalvages()).map(Manifest::holdsEstimates).containsExactly(false, true);
-    var rejoin = new SiteRejoin(node, directory);
+    var rejoin = new SiteRejoin(node, directory, /* isForced= */ false);
     assertThatIOException()
         .isThrownBy(() -> rejoin.run(_ -> {}))
         .withMessageContaining("wipe it first");
@@ -110,6 +111,26 @@ final class BackupWriterTest {
   }
 
   @Test
+  void rejoinErasesBeforeItMerges(@TempDir Path root) throws IOException {
+    createRejoin(root).run(_ -> {});
+
+    assertThat(listRequestPaths())
+        .containsSubsequence("/v1/tables/cases/records/erased/erase", "/v1/admin/backup.pin")
+        .doesNotContain("/v1/tables/cases");
+  }
+
+  @Test
+  void rejoinErasesInATableWhoseDefinitionIsLost(@TempDir Path root) throws IOException {
+    hasTable.set(false);
+
+    createRejoin(root).run(_ -> {});
+
+    assertThat(listRequestPaths())
+        .containsSubsequence(
+            "/v1/admin/site.retire", "/v1/tables/cases", "/v1/tables/cases/records/erased/erase");
+  }
+
+  @Test
   void rejoinWaitsBeyondItsTimeoutUntilTheSiteChecksTokens(@TempDir Path root) throws IOException {
     SiteRejoin rejoin = createRejoin(root);
     checksTokens.set(false);
@@ -117,6 +138,10 @@ final class BackupWriterTest {
     rejoin.run(remark -> checksTokens.compareAndSet(false, remark.contains("to check the token")));
 
     assertThat(requests).anyMatch(request -> request.startsWith("/v1/admin/site.retire"));
+  }
+
+  private List<String> listRequestPaths() {
+    return requests.stream().map(request -> request.substring(0, request.indexOf(' '))).toList();
   }
 
   /** One mock answers for the salvaged site and for the rebuilt one. */
@@ -146,7 +171,7 @@ final class BackupWriterTest {
     ApiClient node = startNode(response, Duration.ofSeconds(5));
     var directory = new BackupDirectory(root);
     BackupWriter.createSalvages(List.of(node), directory, _ -> {});
-    return new SiteRejoin(node, directory);
+    return new SiteRejoin(node, directory, /* isForced= */ false);
   }
 
   /** Starts a mock node of the incarnation {@code actor}, which holds no replica. */
@@ -170,7 +195,6 @@ final class BackupWriterTest {
   }
 
   private ApiClient startNode(Map<String, ?> response, Duration timeout) throws IOException {
-    Map<String, ?> refusal = Map.of("error", Map.of("code", "no_quorum"));
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext(
         "/",
@@ -179,9 +203,14 @@ final class BackupWriterTest {
               exchange.getRequestURI().getPath()
                   + " "
                   + new String(exchange.getRequestBody().readAllBytes(), UTF_8));
-          boolean isReady = checksTokens.get();
-          byte[] body = Json.toTree(isReady ? response : refusal).toString().getBytes(UTF_8);
-          exchange.sendResponseHeaders(isReady ? 200 : 503, body.length);
+          hasTable.compareAndSet(false, exchange.getRequestMethod().equals("PUT"));
+          boolean lacksTable =
+              !hasTable.get() && exchange.getRequestURI().getPath().startsWith("/v1/tables/");
+          int status = lacksTable ? 404 : checksTokens.get() ? 200 : 503;
+          Map<String, ?> refusal =
+              Map.of("error", Map.of("code", lacksTable ? "unknown_table" : "no_quorum"));
+          byte[] body = Json.toTree(status == 200 ? response : refusal).toString().getBytes(UTF_8);
+          exchange.sendResponseHeaders(status, body.length);
           exchange.getResponseBody().write(body);
           exchange.close();
         });

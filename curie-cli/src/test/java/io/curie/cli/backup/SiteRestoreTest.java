@@ -18,7 +18,6 @@ import io.curie.partition.stream.BranchTipCodec;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,15 +26,18 @@ import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a restore concludes from the answers of a mock site named west. */
 final class SiteRestoreTest {
   private static final InetSocketAddress ADDRESS =
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+  private static final String CUT_OFF = "{'site': 'east', 'unchecked_sites': ['west']}";
 
   private final List<HttpServer> servers = new ArrayList<>();
   private final List<String> warnings = new ArrayList<>();
+  private boolean isForced;
 
   @AfterEach
   void stopServers() {
@@ -46,26 +48,61 @@ final class SiteRestoreTest {
   void failedHandshakeStopsOnlyTheRestoreOfASiteThatIsCutOff() throws Exception {
     String url = startNodeWithoutCertificate();
 
-    checkOtherSite("up", url);
+    checkOtherSite("{'unchecked_sites': []}", url);
 
     assertThat(warnings).singleElement().asString().contains("TLS handshake failed");
     assertThatIOException()
-        .isThrownBy(() -> checkOtherSite("down", url))
-        .withMessageContaining("--url");
+        .isThrownBy(() -> checkOtherSite(CUT_OFF, url))
+        .withMessageContainingAll("[west]", "--force");
   }
 
   @Test
   void nextNodeIsAskedAfterAFailedHandshake() throws Exception {
-    checkOtherSite("down", startNodeWithoutCertificate(), startNode("{'is_rolled_back': true}"));
+    checkOtherSite(CUT_OFF, startNodeWithoutCertificate(), startNode("{'is_rolled_back': true}"));
 
     assertThat(warnings).isEmpty();
   }
 
-  @Test
-  void siteWithWritesFromBeforeTheBackupsRejoinStopsTheRestore() {
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "lacks_rejoin, from after and before a rejoin",
+    "has_retired_writes, west has retired",
+    "continues_closed_actor, west has later writes",
+    "has_other_branch, different branches"
+  })
+  void conflictStopsEvenAForcedRestore(String member, String expectedMessage) {
+    isForced = true;
+
     assertThatIOException()
-        .isThrownBy(() -> checkOtherSite("down", startNode("{'lacks_rejoin': true}")))
-        .withMessageContaining("from after and before a rejoin");
+        .isThrownBy(() -> checkOtherSite(CUT_OFF, startEmptyNode("'" + member + "': true")))
+        .withMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void onlyAMergeableSiteAnswersForAThirdOne() throws IOException {
+    String report = "{'unchecked_sites': ['north', 'west']}";
+
+    checkOtherSite(report, startEmptyNode("'unchecked_sites': ['east']"));
+
+    for (String member : List.of("'unchecked_sites': ['north']", "'is_rolled_back': true")) {
+      assertThatIOException()
+          .isThrownBy(() -> checkOtherSite(report, startEmptyNode(member)))
+          .withMessageContaining("the sites [north] were not compared");
+    }
+  }
+
+  @Test
+  void unknownBranchNeedsForceUnlessTheRestoreChangesNothing() throws IOException {
+    String url = startEmptyNode("'has_unknown_branch': true");
+
+    assertThatIOException()
+        .isThrownBy(() -> checkOtherSite(CUT_OFF, url))
+        .withMessageContainingAll("0.1.0", "--force");
+    checkOtherSite("{'has_all_epochs': true}", url);
+    isForced = true;
+    checkOtherSite(CUT_OFF, url);
+
+    assertThat(warnings).singleElement().asString().contains("without a complete check");
   }
 
   @ParameterizedTest(name = "isBackupRejoined={0}")
@@ -96,26 +133,19 @@ final class SiteRestoreTest {
         .isEqualTo(BackupComparison.Relation.FORKED);
   }
 
-  private void checkOtherSite(String link, String... urls) throws IOException {
-    ApiClient site = connect(startNode("{'peers': [{'site': 'west', 'link': '" + link + "'}]}"));
-    new SiteRestore(site, new BackupDirectory(Path.of("unused")))
-        .checkOtherSites(
-            new Manifest(
-                Manifest.FORMAT_VERSION,
-                "id",
-                null,
-                "east",
-                "",
-                "",
-                null,
-                0,
-                List.of(),
-                null,
-                null,
-                null),
-            new BackupComparison(site, Map.of()),
-            Map.of("west", connect(urls)),
-            warnings::add);
+  private void checkOtherSite(String targetReport, String... urls) throws IOException {
+    var comparison =
+        new BackupComparison(
+            connect(startNode(targetReport)),
+            Map.of(0, new PartitionMetadata(0, 1, VersionVector.EMPTY)));
+    new RestoreCheck(comparison, Map.of())
+        .checkSites(Map.of("west", connect(urls)), isForced, warnings::add);
+  }
+
+  private String startEmptyNode(String reportMembers) throws IOException {
+    String tips =
+        AdminArguments.encode(writer -> writer.writeList(List.of(), BranchTipCodec::encode));
+    return startNode("{'tips': '%s', %s}".formatted(tips, reportMembers));
   }
 
   private static ApiClient connect(String... urls) throws IOException {

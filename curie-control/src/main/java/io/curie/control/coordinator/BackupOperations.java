@@ -5,6 +5,7 @@ import io.curie.control.api.CatchUp;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.PartitionProgress;
 import io.curie.control.api.Pin;
+import io.curie.control.api.TermMark;
 import io.curie.control.coordinator.ControlCommand.SetIdleTimes;
 import io.curie.crdt.Actor;
 import io.curie.crdt.VersionVector;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,7 +93,7 @@ final class BackupOperations {
         switch (operation) {
           case BACKUP_PIN -> requestPin(arguments.getLong("request_id", 1, MAX_ID));
           case BACKUP_UNPIN -> releasePin(arguments.getLong("request_id", 1, MAX_ID));
-          case BACKUP_CHECK -> checkBackup(arguments);
+          case BACKUP_CHECK -> checkBackup(arguments, retirements);
           case BACKUP_RESTORE -> requestRestore(arguments, retirements);
           default ->
               throw new IllegalArgumentException("another service has operation=" + operation);
@@ -194,21 +196,58 @@ final class BackupOperations {
     return Map.of();
   }
 
-  /** Answers for another site, which may be cut off and so know of no retirement. */
-  private Map<String, ?> checkBackup(AdminArguments arguments) {
+  /** Compares a backup with this site, for a restore in any site. */
+  private Map<String, ?> checkBackup(AdminArguments arguments, Retirements retirements) {
     VersionVector vector = arguments.decode("vector", VersionVector::decode);
     VersionVector admitted = state.getEpoch().vector();
-    VersionVector termIds = getTerms(arguments).getTermIds(vector);
+    TermHistory terms = getTerms(arguments);
     return Map.of(
+        "site",
+        environment.cluster().sites().get(environment.address().site()).name(),
         "is_rolled_back",
         state.isRolledBack(),
+        "has_all_epochs",
+        admitted.covers(vector),
         "has_retired_writes",
         hasFencedWrites(vector, arguments) || Actor.isAheadOfRejoin(vector, admitted),
         "lacks_rejoin",
         Actor.isAheadOfRejoin(admitted, vector),
+        "continues_closed_actor",
+        retirements.continuesClosedActor(getClosedActors(arguments), vector),
         "has_other_branch",
         vector.get(state.getEpoch().actor()) > state.getEpoch().number()
-            || !state.getTerms().listMismatches(admitted, vector, termIds).isEmpty());
+            || hasOtherBranch(vector, terms),
+        "has_unknown_branch",
+        hasUnknownBranch(vector, terms),
+        "unchecked_sites",
+        retirements.listUncheckedSites(vector));
+  }
+
+  /** Compares the last epoch that both sides have of each incarnation, running or not. */
+  private boolean hasOtherBranch(VersionVector vector, TermHistory terms) {
+    return listLastSharedEpochs(vector).stream()
+        .anyMatch(mark -> terms.hasOtherTerm(mark.actor(), mark.epoch(), mark.termId()));
+  }
+
+  /** An incarnation that ended before terms were kept has the same last epoch on both sides. */
+  private boolean hasUnknownBranch(VersionVector vector, TermHistory terms) {
+    return listLastSharedEpochs(vector).stream()
+        .filter(mark -> vector.get(mark.actor()) != state.getEpoch().vector().get(mark.actor()))
+        .anyMatch(
+            mark ->
+                mark.termId() == TermHistory.UNKNOWN
+                    || terms.getTermId(mark.actor(), mark.epoch()) == TermHistory.UNKNOWN);
+  }
+
+  /** Returns this site's term of each actor's last admitted epoch that {@code vector} covers. */
+  private List<TermMark> listLastSharedEpochs(VersionVector vector) {
+    VersionVector shared = vector.min(state.getEpoch().vector());
+    return IntStream.range(0, shared.size())
+        .map(shared::getActor)
+        .mapToObj(
+            actor ->
+                new TermMark(actor, shared.get(actor), state.getTermId(actor, shared.get(actor))))
+        .toList();
   }
 
   /** Before its first sync, a site knows of fences, but only the backup tells where they ended. */
@@ -266,7 +305,14 @@ final class BackupOperations {
 
     List<Integer> closedActors = getClosedActors(arguments);
     TermHistory terms = getTerms(arguments);
-    retirements.checkClosedActors(closedActors, vector);
+    if (retirements.continuesClosedActor(closedActors, vector)) {
+      throw createConflict(
+          "the backup's site had retired an incarnation of which this site has later writes; merge the backup with `curie site rejoin --id`");
+    }
+    if (hasOtherBranch(vector, terms)) {
+      throw createConflict(
+          "the backup holds another branch of a rolled-back site; restore a backup from after the rollback, or copy its tables with restore-table");
+    }
     if (base != null && !base.covers(Actor.selectSalvageActors(epoch.vector()))) {
       throw createConflict("another rejoin has just ended; repeat this one");
     }

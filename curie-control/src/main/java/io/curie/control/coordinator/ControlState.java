@@ -154,11 +154,15 @@ final class ControlState {
     return idleTimes;
   }
 
+  /** Like {@link TermHistory#getTermId}, but also finds the terms that the history has dropped. */
+  int getTermId(int actor, long epochNumber) {
+    return terms.getTerms(actor).stream().allMatch(term -> term.firstEpoch() > epochNumber)
+        ? new TermArchive(store).getTermId(actor, epochNumber)
+        : terms.getTermId(actor, epochNumber);
+  }
+
   boolean isOtherBranch(TermMark mark) {
-    int termId = terms.getTermId(mark.actor(), mark.epoch());
-    if (terms.getTerms(mark.actor()).stream().allMatch(term -> term.firstEpoch() > mark.epoch())) {
-      termId = new TermArchive(store).getTermId(mark.actor(), mark.epoch());
-    }
+    int termId = getTermId(mark.actor(), mark.epoch());
     // A catch-up does not bring its source's archive.
     return termId != mark.termId()
         && (termId != TermHistory.UNKNOWN || terms.mayHaveTrimmed(mark.actor(), mark.epoch()));

@@ -71,17 +71,39 @@ final class Retirements {
   }
 
   /**
-   * Throws if this site has or may get later writes of the {@code actors} that a backup with {@code
-   * vector} has closed. The backup lacks the floors and tombstones that those writes need.
+   * Returns whether this site has or may get later writes of the {@code actors} that a backup with
+   * {@code vector} has closed. The backup lacks the floors and tombstones that those writes need.
    */
-  void checkClosedActors(List<Integer> actors, VersionVector vector) {
+  boolean continuesClosedActor(List<Integer> actors, VersionVector vector) {
     VersionVector admitted = state.getEpoch().vector();
-    if (actors.stream()
-        .anyMatch(actor -> admitted.get(actor) > vector.get(actor) || isRunning(actor))) {
-      throw new CurieException(
-          ErrorCode.PRECONDITION_FAILED,
-          "the backup's site had retired an incarnation of which this site has later writes; merge the backup with `curie site rejoin --id`");
+    return actors.stream()
+        .anyMatch(actor -> admitted.get(actor) > vector.get(actor) || isRunning(actor));
+  }
+
+  /**
+   * Returns the names of the unretired sites that may judge a backup with {@code vector} otherwise
+   * than this one: they are silent, or may have other fences, rejoins or epochs of the backup.
+   */
+  List<String> listUncheckedSites(VersionVector vector) {
+    Set<Integer> sites =
+        new TreeSet<>(
+            listPendingSites(
+                state.getLayout().endedActors().fenced(),
+                remote -> isReadyForRejoin(remote, vector)));
+    for (PeerUpdate update : listHeardUpdates()) {
+      // A site announces no fence during a transfer, and may be ahead in a dead incarnation.
+      if (update.catchUp().rounds().isTransferring() || hasMoreOfStoppedActor(update.vector())) {
+        sites.add(update.getSite());
+      }
     }
+    return sites.stream().map(site -> cluster.sites().get(site).name()).toList();
+  }
+
+  private boolean hasMoreOfStoppedActor(VersionVector remote) {
+    VersionVector local = state.getEpoch().vector();
+    return IntStream.range(0, remote.size())
+        .map(remote::getActor)
+        .anyMatch(actor -> remote.get(actor) > local.get(actor) && !isRunning(actor));
   }
 
   /** Returns the actors that the source of {@code catchUp} has closed at its admitted vector. */

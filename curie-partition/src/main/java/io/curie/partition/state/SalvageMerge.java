@@ -94,6 +94,21 @@ public record SalvageMerge(
     return !current.getSequences().covers(salvagedSequences);
   }
 
+  /** Returns the keys whose result depends on where in {@link #forkRanges} the copies fork. */
+  public <E extends Exception> List<RecordKey> listForkDependentKeys(RecordSource<E> records)
+      throws E {
+    List<RecordKey> keys = new ArrayList<>();
+    if (hasChanges() && !forkRanges.isEmpty()) {
+      records.forEachKey(
+          (key, salvaged, existing) -> {
+            if (dependsOnUnknownFork(key, salvaged, existing)) {
+              keys.add(key);
+            }
+          });
+    }
+    return keys;
+  }
+
   /**
    * Writes the row of each key that the salvage changes, and returns the keys whose result may be
    * inexact.

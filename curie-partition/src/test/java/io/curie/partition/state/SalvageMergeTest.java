@@ -29,7 +29,6 @@ import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class SalvageMergeTest {
   private static final int SALVAGED_ACTOR = Actor.create(0, new Random(0));
@@ -206,16 +205,15 @@ final class SalvageMergeTest {
   }
 
   @Test
-  @ExpectedToFail("release 0.1.0 pruned a retired site's floors without archiving their amounts")
-  void incrementAfterAFloorThatWasNotArchivedIsMerged() {
+  void incrementAfterAFloorThatWasNotArchivedIsOmittedAndReported() {
     var cluster = new PartitionCopy();
-    rejoinAfterUnarchivedFloor(cluster);
-    assertThat(cluster.read(SHARED_KEY).fields().get("count")).isEqualTo(Value.of(5));
-  }
+    PartitionCopy salvage = createSalvageWithUnarchivedFloor(cluster, 100, 5);
+    salvage.update(SALVAGED_ACTOR, SHARED_KEY, builder().set("name", "B"));
 
-  @Test
-  void incrementAfterAFloorThatWasNotArchivedIsReported() {
-    assertThat(rejoinAfterUnarchivedFloor(new PartitionCopy())).containsExactly(SHARED_KEY);
+    assertThat(cluster.rejoin(salvage, Long.MAX_VALUE)).containsExactly(SHARED_KEY);
+
+    assertThat(cluster.read(SHARED_KEY).fields()).isEqualTo(Value.from(Map.of("name", "B")));
+    assertThat(salvage.read(SHARED_KEY).fields().get("count")).isEqualTo(Value.of(105));
   }
 
   @Test
@@ -226,10 +224,6 @@ final class SalvageMergeTest {
     assertThat(createSalvageWithUnarchivedFloor(cluster, 100, 5).encodeRecords())
         .isEqualTo(createSalvageWithUnarchivedFloor(otherCluster, 5, 100).encodeRecords());
     assertThat(cluster.encodeRecords()).isEqualTo(otherCluster.encodeRecords());
-  }
-
-  private static List<RecordKey> rejoinAfterUnarchivedFloor(PartitionCopy cluster) {
-    return cluster.rejoin(createSalvageWithUnarchivedFloor(cluster, 100, 5), Long.MAX_VALUE);
   }
 
   private static PartitionCopy createSalvageWithUnarchivedFloor(
@@ -285,7 +279,8 @@ final class SalvageMergeTest {
       }
       salvage.trimHistory(SALVAGED_ACTOR);
 
-      List<RecordKey> inexactKeys = cluster.rejoin(salvage, Long.MAX_VALUE);
+      List<RecordKey> inexactKeys = cluster.listForkDependentKeys(salvage);
+      assertThat(cluster.rejoin(salvage, Long.MAX_VALUE)).isEqualTo(inexactKeys);
       cluster.rejoin(salvage, Long.MAX_VALUE);
 
       exactCount += inexactKeys.isEmpty() ? 1 : 0;
@@ -301,9 +296,7 @@ final class SalvageMergeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "a trimmed history does not tell a continued counter from one that a rollback restarted")
-  void lastReplicatedCounterIsExactWithATrimmedHistory() {
+  void lastReplicatedCounterOfATrimmedHistoryIsReportedBeforeTheMerge() {
     var salvage = new PartitionCopy();
     var cluster = new PartitionCopy();
     salvage.startBranch(SALVAGED_ACTOR, 1);
@@ -313,19 +306,19 @@ final class SalvageMergeTest {
     salvage.update(SALVAGED_ACTOR, SHARED_KEY, builder().increment("count", 5));
     salvage.trimHistory(SALVAGED_ACTOR);
 
-    cluster.rejoin(salvage, Long.MAX_VALUE);
-
-    assertThat(cluster.read(SHARED_KEY).fields().get("count")).isEqualTo(Value.of(105));
+    assertThat(cluster.listForkDependentKeys(salvage)).containsExactly(SHARED_KEY);
   }
 
   @Test
-  @ExpectedToFail("a backup whose history release 0.1.0 trimmed counts as another branch")
-  void backupWithATrimmedHistoryContainsItsEarlierTip() {
+  void backupWithATrimmedHistoryCountsAsAnotherBranchThanItsEarlierTip() {
     var backup = new PartitionCopy();
+    var tip = new BranchTip(SALVAGED_ACTOR, 1, 1);
     backup.startBranch(SALVAGED_ACTOR, 1);
+    assertThat(backup.toCopy().containsTip(tip)).isTrue();
+
     backup.trimHistory(SALVAGED_ACTOR);
 
-    assertThat(backup.toCopy().containsTip(new BranchTip(SALVAGED_ACTOR, 1, 1))).isTrue();
+    assertThat(backup.toCopy().containsTip(tip)).isFalse();
   }
 
   @Test
@@ -385,16 +378,30 @@ final class SalvageMergeTest {
       sequences = sequences.max(source.sequences);
     }
 
-    List<RecordKey> rejoin(PartitionCopy salvage, long committedSequence) {
+    List<RecordKey> listForkDependentKeys(PartitionCopy salvage) {
+      return planMerge(salvage, Long.MAX_VALUE).listForkDependentKeys(pairRecords(salvage));
+    }
 
+    private SalvageMerge.RecordSource<RuntimeException> pairRecords(PartitionCopy salvage) {
       Set<RecordKey> keys = new TreeSet<>(records.keySet());
       keys.addAll(salvage.records.keySet());
-      SalvageMerge.RecordSource<RuntimeException> source =
-          visitor ->
-              keys.forEach(key -> visitor.visit(key, salvage.getRecord(key), getRecord(key)));
-      var merge =
-          SalvageMerge.create(
-              finalActors, SALVAGED_ACTOR, committedSequence, salvage.toCopy(), toCopy(), source);
+      return visitor ->
+          keys.forEach(key -> visitor.visit(key, salvage.getRecord(key), getRecord(key)));
+    }
+
+    private SalvageMerge planMerge(PartitionCopy salvage, long committedSequence) {
+      return SalvageMerge.create(
+          finalActors,
+          SALVAGED_ACTOR,
+          committedSequence,
+          salvage.toCopy(),
+          toCopy(),
+          pairRecords(salvage));
+    }
+
+    List<RecordKey> rejoin(PartitionCopy salvage, long committedSequence) {
+      SalvageMerge.RecordSource<RuntimeException> source = pairRecords(salvage);
+      SalvageMerge merge = planMerge(salvage, committedSequence);
       List<RecordKey> incompleteKeys =
           merge.writeRows(
               source, row -> joinRecord(row.key(), row.diff(), merge.salvagedSequences()));
