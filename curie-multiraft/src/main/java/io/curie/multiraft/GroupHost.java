@@ -9,6 +9,7 @@ import io.curie.multiraft.GroupMessage.SnapshotOffer;
 import io.curie.multiraft.GroupMessage.SnapshotReply;
 import io.curie.multiraft.ShardState.StoredReplica;
 import io.curie.raft.Leader;
+import io.curie.raft.Membership;
 import io.curie.raft.Raft;
 import io.curie.raft.RaftLog;
 import io.curie.raft.RaftMessage;
@@ -71,6 +72,7 @@ public final class GroupHost {
   private long lastTickNanos;
   private long nextTakeoverTick;
   private boolean isStopping;
+  private boolean isIsolated;
   private long lostLeadershipCount;
   private boolean isClearing;
   private boolean isApplyLagging;
@@ -151,12 +153,36 @@ public final class GroupHost {
     return stoppedReplicas;
   }
 
-  public boolean isStopped() {
-    return stoppedReplicas != null;
+  /** Keeps the replicas from exchanging any message. It must precede {@link #start}. */
+  public void isolateReplicas() {
+    isIsolated = true;
+  }
+
+  /** Returns whether the replicas are neither stopped nor isolated. */
+  public boolean isReplicating() {
+    return stoppedReplicas == null && !isIsolated;
+  }
+
+  /** Returns the membership of each group that this shard can help to refill, by group id. */
+  public Map<Integer, Membership> listCompleteReplicas() {
+    Map<Integer, Membership> memberships = new TreeMap<>();
+    for (GroupReplica<?> replica : replicas) {
+      Membership membership = replica.getLatestMembership();
+      // A wiped founder has no entries, but counts as intact until a peer remembers it.
+      if (isReplicating()
+          && replica.hasState()
+          && replica.getLastIndex() > 0
+          && !replica.raft.hasLostState()
+          && !replica.raft.hasDetachedLog()
+          && membership.voters().stream().noneMatch(this::hasDivergedFrom)) {
+        memberships.put(replica.getId(), membership);
+      }
+    }
+    return memberships;
   }
 
   public void receive(Address source, GroupMessage message) {
-    if (stoppedReplicas != null) {
+    if (!isReplicating()) {
       return;
     }
     switch (message) {
@@ -564,7 +590,11 @@ public final class GroupHost {
       return;
     }
     log.flush();
-    peers.flush();
+    if (isIsolated) {
+      peers.discardMessages();
+    } else {
+      peers.flush();
+    }
     delayProbe.checkProgress();
     // A checkpoint must save the rest of each entry in progress, so it prefers to wait for them.
     if (log.isCheckpointDue()

@@ -18,10 +18,13 @@ import io.curie.runtime.Address;
 import io.curie.runtime.Environment;
 import io.curie.runtime.PartitionMessage;
 import io.curie.runtime.work.WorkClass;
+import io.curie.storage.StoreException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -41,6 +44,8 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
 
   private final Supplier<List<StoppedReplica>> groupStopper;
   private List<StoppedReplica> stoppedReplicas = List.of();
+  private final Set<Integer> damagedPartitions = new HashSet<>();
+  private boolean isOmittingDamagedReplicas;
 
   /** {@code groupStopper} calls {@link GroupHost#stop}. */
   public PartitionReplicas(ShardServices services, Supplier<List<StoppedReplica>> groupStopper) {
@@ -165,6 +170,7 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
     stoppedReplicas =
         groupStopper.get().stream()
             .filter(stopped -> replicas.containsKey(stopped.groupId()))
+            .filter(stopped -> !damagedPartitions.contains(stopped.groupId()))
             .toList();
     replicas.values().forEach(PartitionReplica::finishStop);
     return stoppedReplicas;
@@ -185,9 +191,22 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
         || stoppedReplicas.stream().noneMatch(stopped -> stopped.groupId() == partition)) {
       return null;
     }
-    return isDetached
-        ? replica.getDetachedWrites().readPage(after)
-        : replica.readSalvagePage(after);
+    try {
+      return isDetached
+          ? replica.getDetachedWrites().readPage(after)
+          : replica.readSalvagePage(after);
+    } catch (StoreException e) {
+      if (!isOmittingDamagedReplicas) {
+        throw e;
+      }
+      damagedPartitions.add(partition);
+      return null;
+    }
+  }
+
+  /** Makes a salvage's failed read omit its replica from later salvages, and not stop the node. */
+  public void omitDamagedReplicas() {
+    isOmittingDamagedReplicas = true;
   }
 
   @Override

@@ -71,6 +71,7 @@ public final class ClusterInitializer {
             NodeConfig.DEFAULT_CACHE_MEBIBYTES,
             NodeConfig.DEFAULT_AUDIT_MEBIBYTES,
             NodeConfig.DEFAULT_SCRUB_PERIOD_MINUTES,
+            StartUnconfirmed.AFTER_COPY,
             List.of());
     CertificateAuthority authority = useTls ? CertificateAuthority.create(directory) : null;
     List<NodeFile> nodes = new ArrayList<>();

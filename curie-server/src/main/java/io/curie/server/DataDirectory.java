@@ -3,15 +3,21 @@ package io.curie.server;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.curie.shard.catalog.Credential;
 import io.curie.storage.FileSync;
+import io.curie.storage.UnreadableFileException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,10 +51,12 @@ final class DataDirectory implements AutoCloseable {
     this.lockFile = lockFile;
     root = config.dataDirectory();
     nodeIdentity = describeIdentity(config);
+    String identitySuffix =
+        config.startUnconfirmed().readIdentitySuffix(StartUnconfirmed.BOOT_ID_FILE);
     shards =
         IntStream.range(0, config.cluster().shardCount())
-            .mapToObj(shard -> new ShardDirectory(root, nodeIdentity, shard))
-            .toList();
+            .mapToObj(shard -> new ShardDirectory(root, nodeIdentity, shard, identitySuffix))
+            .collect(Collectors.toCollection(ArrayList::new));
   }
 
   /** Creates or opens the directory, and checks that it belongs to the configured node. */
@@ -70,7 +78,11 @@ final class DataDirectory implements AutoCloseable {
       }
       return directory;
     } catch (IOException e) {
-      throw new ConfigurationException("data_directory: " + root + " is not usable: " + e, e);
+      String message = "data_directory: " + root + " is not usable: " + e;
+      // A supervisor repeats no start that failed for its configuration, but a disk may recover.
+      throw e instanceof AccessDeniedException || !Files.isDirectory(root)
+          ? new ConfigurationException(message, e)
+          : new UncheckedIOException(message, e);
     }
   }
 
@@ -96,7 +108,7 @@ final class DataDirectory implements AutoCloseable {
   }
 
   private void checkIdentity() throws IOException {
-    IdentityFile identity = IdentityFile.read(root.resolve("identity"));
+    IdentityFile identity = readIdentity();
     int storedVersion =
         IntStream.range(1, FORMAT_VERSION)
             .filter(version -> identity.lines().contains("format_version=" + version))
@@ -104,7 +116,11 @@ final class DataDirectory implements AutoCloseable {
             .orElse(FORMAT_VERSION);
     identity.checkOwner(listIdentityLines(storedVersion));
     for (ShardDirectory shard : shards) {
-      shard.checkOwner();
+      try {
+        shard.checkOwner();
+      } catch (UnreadableFileException _) {
+        // ShardOpener repeats the check.
+      }
       if (storedVersion == 1) {
         shard.upgradeFromVersion1();
       }
@@ -116,6 +132,20 @@ final class DataDirectory implements AutoCloseable {
       new IdentityFile(identity.path(), listIdentityLines(FORMAT_VERSION)).write();
       FileSync.syncPath(PrivateFiles.getDirectory(root));
     }
+  }
+
+  /** A file that stays unreadable counts as damaged. The owner files hold the same identity. */
+  private IdentityFile readIdentity() throws IOException {
+    Path file = root.resolve("identity");
+    long deadlineNanos = System.nanoTime() + ShardOpener.RETRY_TIMEOUT.toNanos();
+    do {
+      try {
+        return IdentityFile.read(file);
+      } catch (UnreadableFileException _) {
+        Uninterruptibles.sleepUninterruptibly(ShardOpener.RETRY_INTERVAL);
+      }
+    } while (System.nanoTime() - deadlineNanos < 0);
+    return new IdentityFile(file, List.of());
   }
 
   /** Keeps a configuration that is copied to the node from enabling a disabled token again. */
@@ -143,6 +173,26 @@ final class DataDirectory implements AutoCloseable {
 
   ShardDirectory getShard(int shard) {
     return shards.get(shard);
+  }
+
+  /** Makes {@link #getShard} return the quarantined directory {@code name} for its shard. */
+  void selectQuarantined(String name) throws IOException {
+    for (int index = 0; index < shards.size(); index++) {
+      ShardDirectory quarantined = shards.get(index).findQuarantined(name);
+      if (quarantined != null) {
+        try {
+          quarantined.checkOwner();
+        } catch (UnreadableFileException _) {
+          // That may be the reason for the quarantine.
+        }
+        quarantined.writeOwner();
+        shards.set(index, quarantined);
+        return;
+      }
+    }
+    throw new ConfigurationException(
+        "--salvage: %s must name a directory corrupt-shardN-TIME in %s, at most one per shard"
+            .formatted(name, root));
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.curie.server;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.hash.Hashing;
+import io.curie.storage.UnreadableFileException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,7 +22,7 @@ record IdentityFile(Path path, List<String> lines) {
       Pattern.compile("format_version=1\n([a-z_.]+=[0-9a-f]+\n){5}");
 
   static IdentityFile read(Path path) throws IOException {
-    String content = Files.exists(path) ? Files.readString(path, ISO_8859_1) : "";
+    String content = Files.notExists(path) ? "" : UnreadableFileException.readText(path);
     List<String> lines = content.lines().takeWhile(line -> !line.startsWith("checksum=")).toList();
     boolean isIntact = content.equals(format(lines)) || VERSION_1.matcher(content).matches();
     return new IdentityFile(path, isIntact ? lines : List.of());

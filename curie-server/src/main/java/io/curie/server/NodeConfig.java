@@ -32,6 +32,7 @@ public record NodeConfig(
     int cacheMebibytes,
     int auditMebibytes,
     int scrubPeriodMinutes,
+    StartUnconfirmed startUnconfirmed,
     List<DialOverride> dialOverrides) {
   public static final int DEFAULT_CACHE_MEBIBYTES = 256;
   public static final int DEFAULT_AUDIT_MEBIBYTES = 1024;
@@ -127,6 +128,7 @@ public record NodeConfig(
         copy.cacheMebibytes,
         copy.auditMebibytes,
         scrubPeriodMinutes,
+        startUnconfirmed,
         copy.dialOverrides);
   }
 

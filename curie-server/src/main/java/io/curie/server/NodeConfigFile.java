@@ -70,6 +70,9 @@ final class NodeConfigFile {
         section.has("scrub_period_minutes")
             ? section.readInt("scrub_period_minutes", 1, 1_000_000)
             : NodeConfig.DEFAULT_SCRUB_PERIOD_MINUTES,
+        section.has("start_unconfirmed")
+            ? section.readString("start_unconfirmed", StartUnconfirmed::parse)
+            : StartUnconfirmed.AFTER_COPY,
         section.has("dial_overrides")
             ? section.readSections("dial_overrides", item -> readDialOverride(item, cluster))
             : List.of());
@@ -166,6 +169,7 @@ final class NodeConfigFile {
     tree.put("cache_mebibytes", config.cacheMebibytes());
     tree.put("audit_mebibytes", config.auditMebibytes());
     tree.put("scrub_period_minutes", config.scrubPeriodMinutes());
+    tree.put("start_unconfirmed", config.startUnconfirmed().toString());
     tree.put("admin_token_sha256", config.adminTokenSha256());
     Tls tls = config.tls();
     if (tls != null) {

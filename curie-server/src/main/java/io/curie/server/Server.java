@@ -18,7 +18,6 @@ import io.curie.server.net.TlsContexts;
 import io.curie.server.peer.PeerTransport;
 import io.curie.shard.MessageCodec;
 import io.curie.storage.RocksStorage;
-import io.curie.storage.StoreCorruptedException;
 import io.netty.channel.Channel;
 import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.Future;
@@ -31,7 +30,9 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,6 +46,7 @@ public final class Server implements AutoCloseable {
   private static final int FATAL_EXIT_STATUS = 70;
 
   private final NodeConfig config;
+  private final List<String> salvageNames;
   private final PrometheusRegistry registry = new PrometheusRegistry();
   private final List<ShardLoop> loops = new ArrayList<>();
   private final List<Gateway> gateways = new ArrayList<>();
@@ -52,25 +54,35 @@ public final class Server implements AutoCloseable {
   /** Everything that is open, in closing order. */
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
 
-  private Server(NodeConfig config) {
+  private Server(NodeConfig config, List<String> salvageNames) {
+    this.salvageNames = salvageNames;
     this.config = config;
   }
 
   /**
    * Opens the data directory and both listeners, and returns once they accept connections. {@code
-   * /readyz} tells when the node can serve. A fatal error in a shard halts the process.
+   * /readyz} tells when the node can serve. A fatal error in a shard halts the process. With
+   * damaged files, it waits as {@link ShardOpener} describes.
    *
    * @throws ConfigurationException if a setting is unusable, a port is taken, or the data directory
    *     is locked or belongs to another node
    */
   public static Server start(NodeConfig config) throws IOException {
+    return start(config, List.of());
+  }
+
+  /**
+   * Starts a node that serves only a salvage, unless {@code salvageNames} is empty. Those
+   * quarantined directories then stand in for the files of their shards.
+   */
+  static Server start(NodeConfig config, List<String> salvageNames) throws IOException {
     int founderCount = config.cluster().sites().get(config.site()).nodes().size();
     if (founderCount < Placement.REPLICA_COUNT) {
       throw new ConfigurationException(
           "cluster.sites[%d].nodes: lists %d, but a site needs at least %d nodes"
               .formatted(config.site(), founderCount, Placement.REPLICA_COUNT));
     }
-    var server = new Server(config);
+    var server = new Server(config, salvageNames);
     try {
       server.open();
     } catch (IOException | RuntimeException e) {
@@ -81,9 +93,10 @@ public final class Server implements AutoCloseable {
   }
 
   /** Runs a node as the main job of this process, until SIGTERM or SIGINT stops it gracefully. */
-  public static void run(NodeConfig config) throws IOException, InterruptedException {
+  public static void run(NodeConfig config, List<String> salvageNames)
+      throws IOException, InterruptedException {
     ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
-    Server server = start(config);
+    Server server = start(config, salvageNames);
     BackgroundThreads.startScanning();
     Thread.setDefaultUncaughtExceptionHandler((thread, error) -> halt(error));
     var stopped = new CountDownLatch(1);
@@ -103,6 +116,9 @@ public final class Server implements AutoCloseable {
     Endpoint clientEndpoint =
         config.getListenEndpoint("node.client_endpoint", config.node().clientEndpoint());
     DataDirectory directory = register(DataDirectory.open(config));
+    for (String name : salvageNames) {
+      directory.selectQuarantined(name);
+    }
     TlsContexts tls = loadTls();
     for (int index = 0; index < config.cluster().shardCount(); index++) {
       int shard = index;
@@ -123,7 +139,9 @@ public final class Server implements AutoCloseable {
             item ->
                 transport.overrideEndpoint(
                     item.site(), item.node(), Endpoint.parse(item.endpoint())));
-    List<ShardHost> hosts = startShards(directory, transport);
+    ShardStarter starter = startShards(directory, transport);
+    listen("node.peer_endpoint", peerEndpoint, (channel, shard) -> transport.accept(channel));
+    List<ShardHost> hosts = starter.awaitAllShards();
     hosts.forEach(host -> gateways.add(host.getGateway()));
 
     var scraper =
@@ -134,7 +152,6 @@ public final class Server implements AutoCloseable {
             loops.getFirst().getGuardedExecutor(),
             hosts.getFirst());
     var pages = new PublicPages(() -> checkAllGateways(Gateway::isReady), scraper::scrape);
-    listen("node.peer_endpoint", peerEndpoint, (channel, shard) -> transport.accept(channel));
     listen(
         "node.client_endpoint",
         clientEndpoint,
@@ -176,7 +193,7 @@ public final class Server implements AutoCloseable {
     return register(new CertificateReloader(files, ownEndpoint)).getContexts();
   }
 
-  private List<ShardHost> startShards(DataDirectory directory, PeerTransport transport)
+  private ShardStarter startShards(DataDirectory directory, PeerTransport transport)
       throws IOException {
     AuditLog auditLog =
         config.auditMebibytes() == 0
@@ -188,33 +205,34 @@ public final class Server implements AutoCloseable {
                     registry));
     RocksStorage rocks =
         register(new RocksStorage(CacheBudget.getEngineBytes(config.getCacheBytes())));
-    List<ShardStorage> storages = new ArrayList<>();
-    for (int shard = 0; shard < loops.size(); shard++) {
-      storages.add(
-          register(
-              ShardStorage.open(
-                  directory.getShard(shard), shard, rocks, loops.get(shard).getGuardedExecutor())));
-    }
-    resources.push(this::stopLoops);
     var metrics = new RequestMetrics(registry);
     var shardMetrics = new ShardMetrics(registry);
-    List<Future<ShardHost>> hosts = new ArrayList<>();
-    for (int index = 0; index < loops.size(); index++) {
-      int shard = index;
-      ShardLoop loop = loops.get(shard);
-      hosts.add(
-          loop.submitGuarded(
-              () ->
-                  new ShardHost(
-                      config,
-                      loop,
-                      storages.get(shard),
-                      transport.getNetwork(shard),
-                      auditLog,
-                      shardMetrics,
-                      metrics)));
+    boolean isSalvage = !salvageNames.isEmpty();
+    BiFunction<Integer, ShardStorage, ShardHost> hostFactory =
+        (shard, storage) ->
+            new ShardHost(
+                config,
+                loops.get(shard),
+                storage,
+                transport.getNetwork(shard),
+                auditLog,
+                shardMetrics,
+                metrics,
+                isSalvage);
+    ShardStarter starter = register(new ShardStarter(config, loops, hostFactory));
+    resources.push(this::stopLoops);
+    for (int shard = 0; shard < loops.size(); shard++) {
+      ShardDirectory files = directory.getShard(shard);
+      Executor executor = loops.get(shard).getGuardedExecutor();
+      if (isSalvage) {
+        starter.startShard(shard, ShardStorage.open(files, rocks, executor));
+      } else {
+        starter.tryStartShard(
+            new ShardOpener(files, shard, rocks, executor), transport.getNetwork(shard));
+      }
     }
-    return hosts.stream().map(host -> host.syncUninterruptibly().getNow()).toList();
+    starter.awaitStartedShards();
+    return starter;
   }
 
   private void listen(String setting, Endpoint endpoint, BiConsumer<Channel, Integer> initializer) {
@@ -254,9 +272,7 @@ public final class Server implements AutoCloseable {
 
   private static void haltShard(DataDirectory directory, int shard, Throwable error) {
     try {
-      if (error instanceof StoreCorruptedException) {
-        directory.getShard(shard).markCorrupt();
-      }
+      directory.getShard(shard).recordFailure(error);
     } catch (IOException e) {
       error.addSuppressed(e);
     } finally {

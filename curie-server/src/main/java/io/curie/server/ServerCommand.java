@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -25,6 +27,13 @@ public final class ServerCommand implements Callable<Integer> {
       description = "The node's configuration, as written by `curie init`.")
   private Path configFile;
 
+  @Option(
+      names = "--salvage",
+      paramLabel = "NAME",
+      description =
+          "Serve only `curie site salvage`, from this directory corrupt-shardN-TIME of the data directory. Repeat it for other shards.")
+  private List<String> salvageNames = new ArrayList<>();
+
   public static void main(String[] arguments) {
     System.exit(
         new CommandLine(new ServerCommand())
@@ -36,7 +45,7 @@ public final class ServerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Server.run(NodeConfig.read(configFile));
+    Server.run(NodeConfig.read(configFile), salvageNames);
     return ExitCode.OK;
   }
 

@@ -2,10 +2,16 @@ package io.curie.server;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
+import com.google.common.collect.ImmutableList;
+import io.curie.storage.FileSync;
+import io.curie.storage.StoreCorruptedException;
+import io.curie.storage.UnreadableBlocks;
+import io.curie.storage.UnreadableFileException;
 import io.curie.storage.wal.FileDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.LongPredicate;
@@ -22,12 +28,25 @@ final class ShardDirectory {
   private static final Path MACHINE_ID_FILE = Path.of("/etc/machine-id");
   private static final String CORRUPTION_MARKER = "corrupt";
 
+  /** Precedes the name of a store file in that of an empty file, which needs no read. */
+  private static final String UNREADABLE_PREFIX = "unreadable-";
+
   private final Path path;
   private final List<String> ownerLines;
+  private final String identitySuffix;
 
-  ShardDirectory(Path dataDirectory, List<String> nodeIdentity, int shard) {
-    path = dataDirectory.resolve("shard" + shard);
-    ownerLines = appendLine(nodeIdentity, "shard=" + shard);
+  /** See {@link StartUnconfirmed#readIdentitySuffix} for {@code identitySuffix}. */
+  ShardDirectory(Path dataDirectory, List<String> nodeIdentity, int shard, String identitySuffix) {
+    this(
+        dataDirectory.resolve("shard" + shard),
+        appendLine(nodeIdentity, "shard=" + shard),
+        identitySuffix);
+  }
+
+  private ShardDirectory(Path path, List<String> ownerLines, String identitySuffix) {
+    this.identitySuffix = identitySuffix;
+    this.path = path;
+    this.ownerLines = ownerLines;
   }
 
   Path getStorePath() {
@@ -52,11 +71,12 @@ final class ShardDirectory {
     Path owner = getLogPath().resolve(OWNER_FILE);
     String machineId =
         Files.isReadable(MACHINE_ID_FILE) ? Files.readString(MACHINE_ID_FILE).strip() : "";
-    return "machine_id=%s inode=%s created=%s"
+    return "machine_id=%s inode=%s created=%s%s"
         .formatted(
             machineId,
             Files.getAttribute(owner, "unix:ino"),
-            RestoreMarker.readCreationTime(owner));
+            RestoreMarker.readCreationTime(owner),
+            identitySuffix);
   }
 
   /** Changes the file identity if a copy has been restored over the shard's files. */
@@ -91,15 +111,44 @@ final class ShardDirectory {
     return Files.notExists(getStorePath()) && Files.notExists(getLogPath());
   }
 
-  /** Returns why the files must not be used, or null if no damage is known. */
-  @Nullable String findDamage() throws IOException {
+  /** Throws {@link StoreCorruptedException} if an earlier run has found corrupt data. */
+  void checkCorruptionMarker() {
     if (Files.exists(path.resolve(CORRUPTION_MARKER))) {
-      return "a checksum failed during the previous run";
+      throw new StoreCorruptedException("a checksum failed during an earlier run", null);
     }
+  }
+
+  /**
+   * Reads the owner files, and each store file that an earlier run failed to read.
+   *
+   * @throws StoreCorruptedException if the store and the log are no pair
+   * @throws UnreadableFileException if a read fails
+   */
+  void checkFiles() throws IOException {
+    checkOwner();
     IdentityFile storeOwner = readOwner(getStorePath());
     boolean isPair =
         storeOwner.isIntact() && storeOwner.lines().equals(readOwner(getLogPath()).lines());
-    return isEmpty() || isPair ? null : "store/owner and log/owner are missing, damaged or differ";
+    if (!isPair && !isEmpty()) {
+      throw new StoreCorruptedException(
+          "store/owner and log/owner are missing, damaged or differ", null);
+    }
+    for (Path marker : listFiles(path, UNREADABLE_PREFIX + "*")) {
+      String name = marker.getFileName().toString().substring(UNREADABLE_PREFIX.length());
+      if (!Files.notExists(getStorePath().resolve(name))) {
+        UnreadableBlocks.scanFile(getStorePath().resolve(name)).checkReadable();
+      }
+      Files.delete(marker);
+    }
+  }
+
+  /** Reads the log's segments and end marks, and returns those with a failed read. */
+  List<UnreadableBlocks> scanLogFiles() throws IOException {
+    List<UnreadableBlocks> results = new ArrayList<>();
+    for (Path file : listFiles(getLogPath(), "{*.wal,end0,end1}")) {
+      results.add(UnreadableBlocks.scanFile(file));
+    }
+    return results.stream().filter(blocks -> !blocks.offsets().isEmpty()).toList();
   }
 
   /** Durably creates both directories if they are missing, and marks them as this shard's. */
@@ -117,14 +166,61 @@ final class ShardDirectory {
     }
   }
 
-  void markCorrupt() throws IOException {
-    Files.writeString(path.resolve(CORRUPTION_MARKER), "");
+  /** Tells the next start about the {@code error} that halts this run, if it concerns the files. */
+  void recordFailure(Throwable error) throws IOException {
+    if (error instanceof StoreCorruptedException) {
+      Files.writeString(path.resolve(CORRUPTION_MARKER), "");
+    } else if (error instanceof UnreadableFileException e && !e.getFileName().isEmpty()) {
+      Files.writeString(path.resolve(UNREADABLE_PREFIX + e.getFileName()), "");
+    }
   }
 
   /** Renames the store and the log together, and returns their new parent directory. */
   Path quarantine() throws IOException {
-    String name = "corrupt-" + path.getFileName() + "-" + System.currentTimeMillis();
-    return Files.move(path, path.resolveSibling(name), ATOMIC_MOVE);
+    return Files.move(path, createQuarantinePath(""), ATOMIC_MOVE);
+  }
+
+  /**
+   * Replaces a file by a copy with zeros for {@code blocks}, and returns the original's new path.
+   */
+  Path replaceFile(UnreadableBlocks blocks) throws IOException {
+    Path file = blocks.file();
+    // A crash must leave no record in the shard's directory that a purge would miss.
+    Path copy = createQuarantinePath("-copy");
+    try {
+      blocks.copyWithZeros(copy);
+      Path original = Files.createLink(createQuarantinePath("-" + file.getFileName()), file);
+      Files.move(copy, file, ATOMIC_MOVE);
+      FileSync.syncPath(PrivateFiles.getDirectory(file));
+      return original;
+    } finally {
+      Files.deleteIfExists(copy);
+    }
+  }
+
+  /** Returns the result of a {@link #quarantine} of this shard, or null if {@code name} is none. */
+  @Nullable ShardDirectory findQuarantined(String name) {
+    var other = new ShardDirectory(path.resolveSibling(name), ownerLines, identitySuffix);
+    return name.startsWith(getQuarantinePrefix()) && Files.isDirectory(other.getStorePath())
+        ? other
+        : null;
+  }
+
+  private String getQuarantinePrefix() {
+    return "corrupt-" + path.getFileName() + "-";
+  }
+
+  private Path createQuarantinePath(String suffix) {
+    return path.resolveSibling(getQuarantinePrefix() + System.currentTimeMillis() + suffix);
+  }
+
+  private static List<Path> listFiles(Path directory, String glob) throws IOException {
+    if (Files.notExists(directory)) {
+      return List.of();
+    }
+    try (var files = Files.newDirectoryStream(directory, glob)) {
+      return ImmutableList.sortedCopyOf(files);
+    }
   }
 
   private static IdentityFile readOwner(Path directory) throws IOException {

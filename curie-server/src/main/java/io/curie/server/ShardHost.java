@@ -42,7 +42,8 @@ final class ShardHost implements Backend {
       ShardNetwork network,
       @Nullable AuditLog auditLog,
       ShardMetrics shardMetrics,
-      RequestMetrics metrics) {
+      RequestMetrics metrics,
+      boolean isSalvage) {
     var random = new SplittableRandom(new SecureRandom().nextLong());
     var memory = MemoryBudget.forShard(config.cluster().shardCount());
     var environment =
@@ -61,6 +62,9 @@ final class ShardHost implements Backend {
     shard = new Shard(environment, log, storage.store(), caches);
     network.setUnreachableListener(shard::onUnreachable);
     network.start(shard::receive);
+    if (isSalvage) {
+      shard.restrictToSalvage();
+    }
     shard.start(
         config.node().peerEndpoint() + "\n" + storage.fileIdentity(), storage.isCopiedAfter());
     shardMetrics.addShard(

@@ -25,7 +25,7 @@ abstract class ChildNodeFixture {
     private NodeMain() {}
 
     public static void main(String[] arguments) throws Exception {
-      Server.run(NodeConfig.read(Path.of(arguments[0])));
+      Server.run(NodeConfig.read(Path.of(arguments[0])), List.of());
     }
   }
 

@@ -11,6 +11,7 @@ import io.curie.storage.wal.WriteAheadLog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -149,10 +150,20 @@ final class DataDirectoryTest {
     assertThat(recoverShard(config)).isEqualTo(Outcome.QUARANTINED);
   }
 
+  @Test
+  void identityThatStaysUnreadableIsWrittenAgain() throws Exception {
+    NodeConfig config = configs.getFirst();
+    writeShard(config, 0);
+    var identity = UnreadableFile.create(config.dataDirectory().resolve("identity"), directory);
+
+    assertThat(recoverShard(config)).isEqualTo(Outcome.INTACT);
+    assertThat(identity.file()).hasSameBinaryContentAs(identity.original());
+  }
+
   /** Logs records of one byte. After each of the first ones, a checkpoint stores the position. */
   private void writeShard(NodeConfig config, int shard) throws Exception {
     try (var data = DataDirectory.open(config);
-        var storage = ShardStorage.open(data.getShard(shard), shard, rocks, completions::add)) {
+        var storage = ShardStorage.open(data.getShard(shard), rocks, completions::add)) {
       var log = new WriteAheadLog(storage.logDisk(), SEGMENT_BYTES, random);
       assertThat(log.recover(0, _ -> {})).isTrue();
       for (int index = 0; index < RECORD_COUNT; index++) {
@@ -176,15 +187,15 @@ final class DataDirectoryTest {
     try (var data = DataDirectory.open(config)) {
       try {
         return readShard(config, data.getShard(0));
-      } catch (StoreCorruptedException _) {
-        data.getShard(0).markCorrupt();
+      } catch (StoreCorruptedException e) {
+        data.getShard(0).recordFailure(e);
         return readShard(config, data.getShard(0));
       }
     }
   }
 
   private Outcome readShard(NodeConfig config, ShardDirectory shard) throws IOException {
-    try (var storage = ShardStorage.open(shard, 0, rocks, _ -> {});
+    try (var storage = new ShardOpener(shard, 0, rocks, _ -> {}).tryOpen(Duration.ZERO, true);
         var quarantined = Files.newDirectoryStream(config.dataDirectory(), "corrupt-shard0-*")) {
       byte[] row = storage.store().get(StoreTable.METADATA, KEY);
       List<Integer> records = new ArrayList<>();

@@ -107,7 +107,7 @@ final class FatalErrorTest extends ChildNodeFixture {
   }
 
   /** The properties at the end of a complete file name its column family. */
-  private static boolean isInRecordsTable(Path file) {
+  static boolean isInRecordsTable(Path file) {
     try (FileChannel channel = FileChannel.open(file)) {
       ByteBuffer tail = ByteBuffer.allocate(4096);
       channel.read(tail, channel.size() - tail.capacity());

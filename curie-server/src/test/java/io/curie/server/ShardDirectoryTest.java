@@ -17,23 +17,23 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 final class ShardDirectoryTest {
   @Test
   void fileIdentitySurvivesARenameButNotACopy(@TempDir Path root) throws IOException {
-    var original = new ShardDirectory(root.resolve("original"), List.of(), 0);
+    var original = new ShardDirectory(root.resolve("original"), List.of(), 0, "");
     original.writeOwner();
     String identity = original.readFileIdentity();
-    var copy = new ShardDirectory(root.resolve("copy"), List.of(), 0);
+    var copy = new ShardDirectory(root.resolve("copy"), List.of(), 0, "");
     Files.copy(
         original.getLogPath().resolve("owner"),
         Files.createDirectories(copy.getLogPath()).resolve("owner"));
     Files.move(root.resolve("original"), root.resolve("renamed"));
 
     assertThat(copy.readFileIdentity()).isNotEqualTo(identity);
-    assertThat(new ShardDirectory(root.resolve("renamed"), List.of(), 0).readFileIdentity())
+    assertThat(new ShardDirectory(root.resolve("renamed"), List.of(), 0, "").readFileIdentity())
         .isEqualTo(identity);
   }
 
   @Test
   void restoredStoreIsACopyButAReopenedOneIsNot(@TempDir Path root) throws IOException {
-    var shard = new ShardDirectory(root, List.of(), 0);
+    var shard = new ShardDirectory(root, List.of(), 0, "");
     shard.writeOwner();
     Files.createFile(shard.getStorePath().resolve("IDENTITY"));
     long startMillis = System.currentTimeMillis();
@@ -135,7 +135,7 @@ final class ShardDirectoryTest {
   }
 
   private static ShardDirectory createShard(Path root) throws IOException {
-    var shard = new ShardDirectory(root, List.of(), 0);
+    var shard = new ShardDirectory(root, List.of(), 0, "");
     shard.writeOwner();
     Files.createFile(shard.getLogPath().resolve("end0"));
     Files.createFile(shard.getLogPath().resolve("end1"));

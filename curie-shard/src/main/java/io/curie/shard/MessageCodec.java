@@ -35,6 +35,7 @@ public final class MessageCodec {
   private static final int PING = 8;
   private static final int PONG = 9;
   private static final int KEEP_ALIVE = 10;
+  private static final int REFILL = 20;
 
   private MessageCodec() {}
 
@@ -48,6 +49,7 @@ public final class MessageCodec {
       case RequestMessage request -> RequestMessageCodec.encode(request, writer.writeByte(REQUEST));
       case KeepAlive keepAlive -> KeepAliveCodec.encode(keepAlive, writer.writeByte(KEEP_ALIVE));
       case ScrubDigest digest -> ScrubDigestCodec.encode(digest, writer.writeByte(SCRUB));
+      case RefillMessage refill -> RefillMessageCodec.encode(refill, writer.writeByte(REFILL));
       case LocalMessage(int actor, Message content) ->
           encode(content, writer.writeByte(LOCAL).writeInt(actor));
       case RelayMessage(List<Address> route, long processId, Message content) ->
@@ -93,6 +95,7 @@ public final class MessageCodec {
       case REQUEST -> RequestMessageCodec.decode(reader);
       case KEEP_ALIVE -> KeepAliveCodec.decode(reader);
       case SCRUB -> ScrubDigestCodec.decode(reader);
+      case REFILL -> RefillMessageCodec.decode(reader);
       default -> throw MalformedDataException.unknownTag("message", tag);
     };
   }

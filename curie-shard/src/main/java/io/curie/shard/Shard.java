@@ -51,6 +51,7 @@ import org.jspecify.annotations.Nullable;
  * escapes means a broken invariant, and must stop the node.
  */
 public final class Shard {
+  private final Environment host;
   private final Address address;
   private final WorkScheduler work;
   private final RelayNetwork relays;
@@ -68,6 +69,7 @@ public final class Shard {
 
   public Shard(Environment host, WriteAheadLog log, Store store, CacheBudget caches) {
     records = new RecordStore(store, caches);
+    this.host = host;
     address = host.address();
     relays = new RelayNetwork(host, this::getNodeIds, this::getRelaySites, this::dispatchMessage);
     network = new IncarnationNetwork(relays, address.site(), this::getActor);
@@ -130,14 +132,44 @@ public final class Shard {
     groups.start(location, isCopiedAfter);
     control.start(groups);
     router.start(control::reportIndexedEpoch);
-    scrubber.start(control::reportScrub);
-    purger.start();
+    if (groups.isReplicating()) {
+      scrubber.start(control::reportScrub);
+      purger.start();
+    }
     majorityMonitor.start();
   }
 
   /** Handles a message from the authenticated shard {@code sender}. */
   public void receive(Address sender, Message received) {
-    relays.receive(sender, received);
+    if (received instanceof RefillMessage.Query query) {
+      answerRefillQuery(sender, query);
+    } else if (!(received instanceof RefillMessage)) {
+      relays.receive(sender, received);
+    }
+  }
+
+  private void answerRefillQuery(Address sender, RefillMessage.Query query) {
+    SiteDirectory directory = control.getDirectory();
+    if (sender.site() == address.site() && directory.hasLayout()) {
+      host.network()
+          .send(
+              sender,
+              RefillCheck.createReport(
+                  sender,
+                  query,
+                  host.cluster(),
+                  directory.getLayout(),
+                  groups.listCompleteReplicas()));
+    }
+  }
+
+  /**
+   * Lets the shard serve only a salvage, from files that may be outdated or damaged. It must
+   * precede {@link #start}.
+   */
+  public void restrictToSalvage() {
+    groups.isolateReplicas();
+    replicas.omitDamagedReplicas();
   }
 
   private void dispatchMessage(Address sender, Message received) {
@@ -173,7 +205,7 @@ public final class Shard {
 
   /** Returns whether the shard has joined its site and can serve requests. */
   public boolean isReady() {
-    return !groups.isStopped() && control.isReady() && majorityMonitor.hasMajority();
+    return groups.isReplicating() && control.isReady() && majorityMonitor.hasMajority();
   }
 
   public boolean isAwaitingFirstSync() {

@@ -1,16 +1,24 @@
 package io.curie.storage;
 
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
 /** Classifies RocksDB's errors. */
 final class RocksErrors {
+  private static final Pattern DATA_FILE_NAME = Pattern.compile("[0-9]+\\.sst(?=:)");
+
   private RocksErrors() {}
 
   static StoreException translate(String operation, RocksDBException cause) {
     Status status = cause.getStatus();
     String message = "cannot " + operation + ": " + cause.getMessage();
-    return status != null && (status.getCode() == Status.Code.Corruption || isFailedRead(status))
+    if (status != null && isFailedRead(status)) {
+      Matcher name = DATA_FILE_NAME.matcher(status.getState());
+      return new UnreadableFileException(name.find() ? name.group() : "", message, cause);
+    }
+    return status != null && status.getCode() == Status.Code.Corruption
         ? new StoreCorruptedException(message, cause)
         : new StoreException(message, cause);
   }
@@ -20,10 +28,9 @@ final class RocksErrors {
     return status != null && status.getSubCode() == Status.SubCode.NoSpace;
   }
 
-  /** A bad sector fails every later read too. Only RocksDB's text names the system call. */
+  /** Only RocksDB's text names the system call, whichever status code wraps it. */
   private static boolean isFailedRead(Status status) {
     String state = String.valueOf(status.getState());
-    return status.getCode() == Status.Code.IOError
-        && (state.contains("While pread offset") || state.contains("While reading file"));
+    return state.contains("While pread offset") || state.contains("While reading file");
   }
 }

@@ -1,7 +1,5 @@
 package io.curie.storage;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,7 +32,7 @@ final class RocksManifest {
     }
     // RocksDB reports a missing manifest as an I/O error.
     if (Files.exists(currentFile)
-        && !hasFile(directory, Files.readString(currentFile, ISO_8859_1).strip())) {
+        && !hasFile(directory, UnreadableFileException.readText(currentFile).strip())) {
       throw new StoreCorruptedException(
           "directory=" + directory + " lacks the manifest that CURRENT names", null);
     }

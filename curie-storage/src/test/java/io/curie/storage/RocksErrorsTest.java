@@ -10,14 +10,18 @@ import org.rocksdb.Status;
 final class RocksErrorsTest {
   @ParameterizedTest
   @CsvSource({
-    "While pread offset 1020 len 53: store/000012.sst: Input/output error, true",
-    "While fdatasync: store/000012.sst: Input/output error, false",
-    "While open a file for random read: store/000012.sst: Too many open files, false"
+    "While pread offset 1020 len 53: 1.sst/store/000012.sst: Input/output error, 000012.sst",
+    "While reading file sequentially: store/MANIFEST-000005: Input/output error, ''",
+    "While fdatasync: store/000012.sst: Input/output error,",
+    "While open a file for random read: store/000012.sst: Too many open files,"
   })
-  void onlyFailedReadsCountAsCorruption(String state, boolean isCorruption) {
+  void failedReadNamesItsFileAndIsNoCorruption(String state, String expectedFileName) {
     var cause = new RocksDBException(new Status(Status.Code.IOError, Status.SubCode.None, state));
 
-    assertThat(RocksErrors.translate("read", cause) instanceof StoreCorruptedException)
-        .isEqualTo(isCorruption);
+    StoreException error = RocksErrors.translate("read", cause);
+
+    assertThat(error).isNotInstanceOf(StoreCorruptedException.class);
+    assertThat(error instanceof UnreadableFileException e ? e.getFileName() : null)
+        .isEqualTo(expectedFileName);
   }
 }

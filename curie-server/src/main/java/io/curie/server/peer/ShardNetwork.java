@@ -33,6 +33,7 @@ public final class ShardNetwork implements Network {
   private final Map<Integer, SiblingLink> siblingLinks = new HashMap<>();
   private BiConsumer<Address, Message> receiver = (source, message) -> {};
   private Consumer<Address> unreachableListener = peer -> {};
+  private boolean isStarted;
 
   ShardNetwork(PeerTransport transport, Address address, ShardLoop loop, MemoryBudget memory) {
     this.transport = transport;
@@ -42,9 +43,13 @@ public final class ShardNetwork implements Network {
     siblingOutputLimit = memory.getSiblingOutputLimit();
   }
 
-  /** Starts to deliver messages to {@code newReceiver}, whose exceptions are fatal. */
+  /** Delivers all later messages to {@code newReceiver}, whose exceptions are fatal. */
   public void start(BiConsumer<Address, Message> newReceiver) {
     receiver = newReceiver;
+    if (isStarted) {
+      return;
+    }
+    isStarted = true;
     loop.getScheduler().repeat(TICK, this::tickLinks);
     loop.getScheduler().repeat(ACKNOWLEDGMENT_PERIOD, this::acknowledgeProgress);
   }

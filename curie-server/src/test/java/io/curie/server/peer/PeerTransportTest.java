@@ -462,6 +462,7 @@ final class PeerTransportTest {
                       8,
                       0,
                       own.scrubPeriodMinutes(),
+                      own.startUnconfirmed(),
                       List.of());
             });
     var receiver = new TestNode(configs.get(1));

@@ -86,7 +86,7 @@ record SalvageService(SiteClient siteClient, SiteDirectory directory) {
                                         writer -> BackupPageCodec.encode(page, writer)))))
                         : new Response.Failure(
                             ErrorCode.NO_QUORUM,
-                            "node %d has no stopped replica of partition %d"
+                            "node %d has no stopped replica of partition %d that it can read; repeat the salvage"
                                 .formatted(nodeId, partition))));
   }
 

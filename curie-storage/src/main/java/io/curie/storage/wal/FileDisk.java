@@ -3,8 +3,6 @@ package io.curie.storage.wal;
 import io.curie.storage.FileSync;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,11 +30,6 @@ public final class FileDisk implements Disk, AutoCloseable {
   public static final long DEFAULT_RESERVE_BYTES = 256 << 20;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(FileDisk.class);
-
-  /** See {@link FileChannel#read(ByteBuffer, long)}. */
-  interface PositionalReader {
-    int read(ByteBuffer target, long position) throws IOException;
-  }
 
   private interface IoTask {
     void run() throws IOException;
@@ -105,9 +98,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   public byte[] readFile(String name) {
     try {
       FileSync.syncPath(directory.resolve(name));
-      try (FileChannel file = FileChannel.open(directory.resolve(name))) {
-        return readBlocks(name, Math.toIntExact(file.size()), file::read);
-      }
+      return Files.readAllBytes(directory.resolve(name));
     } catch (IOException exception) {
       throw wrapFailure(exception);
     }
@@ -191,31 +182,6 @@ public final class FileDisk implements Disk, AutoCloseable {
     try (endMarkFiles) {
       frameWriter.close();
     }
-  }
-
-  /** Leaves zeros for each unreadable block, which recovery treats like any other damage. */
-  static byte[] readBlocks(String name, int sizeBytes, PositionalReader file) {
-    byte[] content = new byte[sizeBytes];
-    boolean hasFailed = false;
-    int offset = 0;
-    while (offset < sizeBytes) {
-      int length = Math.min(BLOCK_BYTES - offset % BLOCK_BYTES, sizeBytes - offset);
-      try {
-        int readCount = file.read(ByteBuffer.wrap(content, offset, length), offset);
-        offset = readCount < 0 ? sizeBytes : offset + readCount;
-      } catch (IOException exception) {
-        if (!hasFailed) {
-          LOGGER.error(
-              "Cannot read the log segment {} at offset={}: {}",
-              name,
-              offset,
-              exception.toString());
-        }
-        hasFailed = true;
-        offset += length;
-      }
-    }
-    return content;
   }
 
   private boolean allocateFile(Path file, int sizeBytes) throws IOException {

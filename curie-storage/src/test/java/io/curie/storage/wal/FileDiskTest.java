@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.fail;
 
-import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -54,24 +53,6 @@ final class FileDiskTest {
       assertThat(isIntact).isTrue();
       assertThat(values).isEqualTo(IntStream.range(0, 20).boxed().toList());
     }
-  }
-
-  @Test
-  void unreadableBlockBecomesInvalidSectors() {
-    byte[] content =
-        FileDisk.readBlocks(
-            "a.wal",
-            3 * Disk.BLOCK_BYTES,
-            (target, position) -> {
-              if (position == Disk.BLOCK_BYTES) {
-                throw new IOException("Input/output error");
-              }
-              target.put(Sectors.createBlankBlock());
-              return Disk.BLOCK_BYTES;
-            });
-
-    assertThat(content).startsWith(Sectors.createBlankBlock());
-    assertThat(Sectors.findDamageEnd(content)).isEqualTo(2 * Disk.BLOCK_BYTES);
   }
 
   @Test

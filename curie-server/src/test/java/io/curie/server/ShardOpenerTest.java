@@ -1,0 +1,169 @@
+package io.curie.server;
+
+import static io.curie.server.ShardOpener.RETRY_TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.google.common.collect.ImmutableList;
+import io.curie.storage.RocksStorage;
+import io.curie.storage.StoreCorruptedException;
+import io.curie.storage.StoreTable;
+import io.curie.storage.UnreadableFileException;
+import io.curie.storage.wal.EndMark;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@EnabledOnOs(OS.LINUX)
+final class ShardOpenerTest {
+  private static final byte[] KEY = {1};
+  private static final Duration LONG_OUTAGE = Duration.ofDays(1);
+
+  private final RocksStorage rocks = new RocksStorage(8 << 20);
+  @TempDir private Path root;
+  private ShardDirectory directory;
+  private ShardOpener opener;
+
+  @BeforeEach
+  void writeShard() throws Exception {
+    directory = new ShardDirectory(root, List.of(), 0, "");
+    opener = new ShardOpener(directory, 0, rocks, _ -> {});
+    BlockingQueue<Runnable> completions = new LinkedBlockingQueue<>();
+    try (var storage = ShardStorage.open(directory, rocks, completions::add)) {
+      var isDurable = new AtomicBoolean();
+      storage.store().put(StoreTable.METADATA, KEY, KEY);
+      storage.store().checkpoint(() -> isDurable.set(true));
+      while (!isDurable.get()) {
+        completions.take().run();
+      }
+      storage.logDisk().resetEndMark(new EndMark(1, 0, 0, true));
+      storage.logDisk().resetEndMark(new EndMark(2, 0, 0, true));
+    }
+    Files.write(directory.getLogPath().resolve("a.wal"), KEY);
+  }
+
+  @AfterEach
+  void closeStorage() {
+    rocks.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "log/owner",
+        "log/{end?,*.wal}",
+        "store/owner",
+        "store/CURRENT",
+        "store/MANIFEST*",
+        "store/*.sst"
+      })
+  void readErrorsOfAnyLengthCostNothingWhileThePeersCannotRefill(String glob) throws IOException {
+    List<UnreadableFile> files = makeUnreadable(glob);
+    assertThat(opener.tryOpen(Duration.ZERO, /* canRefill= */ true)).isNull();
+    assertThat(opener.tryOpen(LONG_OUTAGE, /* canRefill= */ false)).isNull();
+
+    for (UnreadableFile file : files) {
+      file.restoreFile();
+    }
+
+    assertThat(readRow(LONG_OUTAGE, /* canRefill= */ true)).isEqualTo(KEY);
+    assertThat(listFiles(root, "corrupt-*")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "log/owner",
+        "log/{end?,*.wal}",
+        "store/owner",
+        "store/CURRENT",
+        "store/MANIFEST*",
+        "store/*.sst"
+      })
+  void lastingReadErrorsQuarantineTheShardOnceThePeersCanRefill(String glob) throws IOException {
+    makeUnreadable(glob);
+
+    assertThat(readRow(RETRY_TIMEOUT, /* canRefill= */ true)).isNull();
+    assertThat(listFiles(root, "corrupt-shard0-*")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"log/marker", "store/IDENTITY", "store/OPTIONS*"})
+  void unreadableFileWithoutDataDoesNotDelayTheStart(String glob) throws IOException {
+    makeUnreadable(glob);
+
+    assertThat(readRow(Duration.ZERO, /* canRefill= */ false)).isEqualTo(KEY);
+  }
+
+  @Test
+  void unreadableEndMarkBecomesAGarbledOne() throws IOException {
+    makeUnreadable("log/end1");
+    assertThat(opener.tryOpen(Duration.ZERO, /* canRefill= */ false)).isNull();
+
+    try (var storage = opener.tryOpen(RETRY_TIMEOUT, /* canRefill= */ false)) {
+      assertThat(storage.store().get(StoreTable.METADATA, KEY)).isEqualTo(KEY);
+      assertThat(storage.logDisk().readEndMark())
+          .extracting(EndMark::logPosition, EndMark::isExact)
+          .containsExactly(1L, false);
+    }
+    assertThat(listFiles(root, "corrupt-shard0-*-end1")).hasSize(1);
+  }
+
+  @Test
+  void startRepeatsTheReadThatHaltedTheNode() throws IOException {
+    UnreadableFile file = makeUnreadable("store/*.sst").getFirst();
+    directory.checkFiles();
+    directory.recordFailure(catchThrowable(() -> UnreadableFileException.readText(file.file())));
+    assertThatThrownBy(directory::checkFiles).isInstanceOf(UnreadableFileException.class);
+
+    file.restoreFile();
+    directory.checkFiles();
+
+    assertThat(listFiles(root.resolve("shard0"), "{unreadable,corrupt}*")).isEmpty();
+  }
+
+  @Test
+  void shardWithAFailedChecksumKeepsItsFilesUntilThePeersCanRefill() throws IOException {
+    directory.recordFailure(new StoreCorruptedException("block checksum mismatch", null));
+
+    assertThat(opener.tryOpen(Duration.ZERO, /* canRefill= */ false)).isNull();
+    assertThat(readRow(RETRY_TIMEOUT, /* canRefill= */ false)).isEqualTo(KEY);
+    assertThat(readRow(Duration.ZERO, /* canRefill= */ true)).isNull();
+  }
+
+  private byte[] readRow(Duration elapsed, boolean canRefill) throws IOException {
+    try (var storage = opener.tryOpen(elapsed, canRefill)) {
+      return storage.store().get(StoreTable.METADATA, KEY);
+    }
+  }
+
+  private List<UnreadableFile> makeUnreadable(String glob) throws IOException {
+    Path pattern = root.resolve("shard0").resolve(glob);
+    var files = ImmutableList.<UnreadableFile>builder();
+    for (Path file : listFiles(pattern.getParent(), pattern.getFileName().toString())) {
+      files.add(UnreadableFile.create(file, root));
+    }
+    assertThat(files.build()).isNotEmpty();
+    return files.build();
+  }
+
+  static List<Path> listFiles(Path parent, String glob) throws IOException {
+    try (var files = Files.newDirectoryStream(parent, glob)) {
+      return ImmutableList.sortedCopyOf(files);
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package io.curie.shard;
+
+import io.curie.control.api.SiteLayout;
+import io.curie.multiraft.GroupHost;
+import io.curie.raft.Membership;
+import io.curie.runtime.Address;
+import io.curie.runtime.ClusterConfig;
+import io.curie.runtime.Message;
+import io.curie.runtime.Network;
+import io.curie.shard.RefillMessage.Query;
+import io.curie.shard.RefillMessage.Report;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+
+/**
+ * Tells a shard with damaged files whether each of its groups has a majority without it. The shard
+ * answers no query while it asks, so two shards that ask at once never count on each other.
+ */
+public final class RefillCheck {
+  private static final Duration REPORT_LIFETIME = Duration.ofSeconds(3);
+
+  private final Address address;
+  private final Network network;
+  private final Set<Integer> nodeIds = new TreeSet<>();
+  private final Map<Integer, Report> reportsByNode = new TreeMap<>();
+
+  public RefillCheck(Address address, List<Integer> founderIds, Network network) {
+    this.address = address;
+    this.network = network;
+    nodeIds.addAll(founderIds);
+  }
+
+  /** Returns the answer to the {@code query} of the shard {@code sender}. */
+  static Report createReport(
+      Address sender,
+      Query query,
+      ClusterConfig cluster,
+      SiteLayout layout,
+      Map<Integer, Membership> completeReplicas) {
+    Map<Integer, String> peerEndpoints = new TreeMap<>();
+    layout.nodes().forEach(node -> peerEndpoints.put(node.id(), node.peerEndpoint()));
+    List<Integer> requiredGroups =
+        IntStream.concat(
+                IntStream.range(0, cluster.partitionCount())
+                    .filter(partition -> cluster.getShardIndex(partition) == sender.shard()),
+                sender.shard() == 0 ? IntStream.of(GroupHost.CONTROL_GROUP) : IntStream.empty())
+            .filter(group -> layout.hasReplica(group, sender.node()))
+            .boxed()
+            .toList();
+    return new Report(
+        query.sendNanos(), layout.version(), peerEndpoints, requiredGroups, completeReplicas);
+  }
+
+  /** Asks the site's founders, and every node that a report has named. */
+  public void sendQueries(long nowNanos) {
+    for (int nodeId : nodeIds) {
+      if (nodeId != address.node()) {
+        network.send(new Address(address.site(), nodeId, address.shard()), new Query(nowNanos));
+      }
+    }
+  }
+
+  /** Records a report, and drops any other message. */
+  public void receive(Address sender, Message message) {
+    if (message instanceof Report report && sender.site() == address.site()) {
+      reportsByNode.put(sender.node(), report);
+      Map<Integer, String> endpoints = findNewestReport().orElseThrow().peerEndpoints();
+      endpoints.forEach((id, endpoint) -> network.setEndpoint(address.site(), id, endpoint));
+      nodeIds.addAll(endpoints.keySet());
+    }
+  }
+
+  public boolean canRefill(long nowNanos) {
+    reportsByNode
+        .values()
+        .removeIf(report -> nowNanos - report.sendNanos() > REPORT_LIFETIME.toNanos());
+    return findNewestReport()
+        .filter(report -> report.requiredGroups().stream().allMatch(this::hasMajority))
+        .isPresent();
+  }
+
+  private Optional<Report> findNewestReport() {
+    return reportsByNode.values().stream().max(Comparator.comparingLong(Report::layoutVersion));
+  }
+
+  private boolean hasMajority(int group) {
+    Map<Integer, Membership> membershipsByNode = new TreeMap<>();
+    reportsByNode.forEach(
+        (node, report) ->
+            membershipsByNode.compute(node, (_, _) -> report.completeReplicas().get(group)));
+    return membershipsByNode.values().stream()
+        .max(Comparator.comparingLong(Membership::index))
+        .filter(
+            latest ->
+                membershipsByNode.keySet().stream().filter(latest::isVoter).count()
+                    >= latest.getQuorumSize())
+        .isPresent();
+  }
+}
