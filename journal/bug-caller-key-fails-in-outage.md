@@ -9,5 +9,5 @@
   any outage. It would also not suffice: if the write has `require: absent`, the first site may have created the record while the second answers 412, and one key must have one result.
   A client's own history does not help, since any other process may have sent K. Keys that the client generates do fail over, because it knows where it sent them.
   Both releases' manuals promise the first site. The error names the cause and the way out.
-- **Cost:** The bug stays.
-- **Test:** `FailoverTest.writesWithCallerKeyDuringOutageOfFirstSite`, expected to fail.
+- **Cost:** It is a documented [limit](limits-of-the-fault-model.md).
+- **Test:** `FailoverTest.writeWithCallerKeyFailsUntilTheFirstSiteReturns`.

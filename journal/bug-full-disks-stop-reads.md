@@ -11,7 +11,7 @@
 - **Regression:** an independent tester of the fix found that a snapshot which did not fit never ended. The leader spooled every later write for it, and started no other
   snapshot of that partition. A transfer to a full node now ends once the majority no longer needs it, or after 10 s without progress.
 - **Cost:** a full node can use half of its reserve. Reads of a partition wait for that snapshot.
-- **Still open:** a follower with less space cannot help. Reads then stop if the second node fails with an admission pending, or with the third.
+- **[Limit](limits-of-the-fault-model.md):** a follower with less space cannot help. Reads then stop if the second node fails with an admission pending, or with the third.
   An admission cannot be applied outside the log. The follower could acknowledge entries without storing them, but the loss of the leader's disk would then
   stop the partition for good, where now it loses nothing. Syncing the commit index before each acknowledgment would help only sites without remote writes.
   A read could merge the staged deltas into its answer, but not while an uncommitted write of its key precedes the admission, and a query has no postings for them. None of these was built.

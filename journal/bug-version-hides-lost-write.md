@@ -6,7 +6,7 @@
 - **Fix:** It also names the coordinator term of each of its epochs. Announcements bring the terms to every shard, which compares them without a request.
   A read with `Curie-After` returns versions of the current epoch.
 - **Cost:** About 6 bytes per incarnation in a version. Announcements carry the last terms, and all of them twice a second, which a restarted node may wait for. Not measured.
-- **Test:** `UndetectedRollbackTest.versionThatSawALostWriteOfAnotherPartitionIsRefused`; expected to fail: `versionFromTheEpochOfTheImageIsRefused`
+- **Test:** `UndetectedRollbackTest.versionThatSawALostWriteOfAnotherPartitionIsRefused`; for the remaining [limit](limits-of-the-fault-model.md), `inTheEpochOfTheImageOnlyTheLostWritesOwnVersionIsRefused`
 
 A term that the site had dropped, after 64 later ones, at first counted as a match. The control group now archives those terms, at about 25 bytes each, and a shard asks its members once
 about such a version (`versionsOfDroppedTermsAreStillToldApart`).

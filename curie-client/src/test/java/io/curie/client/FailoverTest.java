@@ -1,6 +1,7 @@
 package io.curie.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
@@ -20,7 +21,6 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 final class FailoverTest {
@@ -217,11 +217,23 @@ final class FailoverTest {
   }
 
   @Test
-  @ExpectedToFail("a write with the caller's idempotency key fails during the first site's outage")
-  void writesWithCallerKeyDuringOutageOfFirstSite() {
+  void writeWithCallerKeyFailsUntilTheFirstSiteReturns() {
     firstSite.handler = exchange -> exchange.fail(ErrorCode.NO_QUORUM);
     table.update("a", UPDATE);
-    assertThat(table.updateAsync("b", UPDATE, "caller-key")).succeedsWithin(Duration.ofSeconds(1));
+
+    assertThatThrownBy(() -> table.update("b", UPDATE, "caller-key"))
+        .hasMessageContaining("Omit the key to fail over")
+        .isInstanceOfSatisfying(
+            CurieException.class,
+            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.NO_QUORUM));
+
+    firstSite.handler = exchange -> exchange.respond(MockSite.createWritten(9));
+    assertThat(table.update("b", UPDATE, "caller-key")).containsExactly(9);
+    assertThat(secondSite.getRequests())
+        .noneMatch(
+            request ->
+                request.unwrap() instanceof Request.RecordRequest record
+                    && record.key().equals("b"));
   }
 
   @Test

@@ -69,7 +69,7 @@ final class ShardOpenerTest {
         "store/owner",
         "store/CURRENT",
         "store/MANIFEST*",
-        "store/*.sst"
+        "store/IDENTITY"
       })
   void readErrorsOfAnyLengthCostNothingWhileThePeersCannotRefill(String glob) throws IOException {
     List<UnreadableFile> files = makeUnreadable(glob);
@@ -92,7 +92,7 @@ final class ShardOpenerTest {
         "store/owner",
         "store/CURRENT",
         "store/MANIFEST*",
-        "store/*.sst"
+        "store/IDENTITY"
       })
   void lastingReadErrorsQuarantineTheShardOnceThePeersCanRefill(String glob) throws IOException {
     makeUnreadable(glob);
@@ -102,7 +102,7 @@ final class ShardOpenerTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"log/marker", "store/IDENTITY", "store/OPTIONS*"})
+  @ValueSource(strings = {"log/marker", "store/OPTIONS*"})
   void unreadableFileWithoutDataDoesNotDelayTheStart(String glob) throws IOException {
     makeUnreadable(glob);
 

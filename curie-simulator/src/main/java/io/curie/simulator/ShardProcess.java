@@ -88,7 +88,7 @@ final class ShardProcess implements Clock, Network {
                 this::completeWorkerTask));
     var log = new WriteAheadLog(disk, SEGMENT_BYTES, random);
     shard = new Shard(environment, log, store, new CacheBudget(cluster.getRecordCacheBytes(), 0));
-    execute(() -> shard.start(node.toString(), _ -> false));
+    execute(() -> shard.start(node.getLocation(), _ -> false));
   }
 
   boolean isReady() {

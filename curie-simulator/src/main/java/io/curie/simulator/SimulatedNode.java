@@ -40,6 +40,7 @@ final class SimulatedNode {
   private boolean isDiskFailing;
   private boolean isDiskFull;
   private boolean isDecommissioned;
+  private String locationSuffix = "";
   private boolean isRestarting;
   private int pendingCallCount;
 
@@ -100,6 +101,16 @@ final class SimulatedNode {
       var address = new Address(site, id, shard);
       processes.add(new ShardProcess(cluster, this, address, disk.log(), disk.storage()));
     }
+  }
+
+  /** Starts the node as after a reboot with the setting {@code start_unconfirmed}. */
+  void startUnconfirmed() {
+    locationSuffix = " boot_id=" + random.nextLong();
+    start();
+  }
+
+  String getLocation() {
+    return this + locationSuffix;
   }
 
   /** Cuts the power, so that unsynced writes are lost or torn. */

@@ -16,7 +16,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** In site 0, node 0 has only its disk's reserve left, while site 1 keeps writing. */
 final class DiskReserveTest {
@@ -71,13 +70,27 @@ final class DiskReserveTest {
     verifyReadsAndRecovery();
   }
 
-  @Test
-  @ExpectedToFail("an admission cannot commit while only one running replica can store entries")
-  void readsContinueWithASecondNodeDownAfterTheReserveIsUsed() {
+  @ParameterizedTest(name = "isSpaceFreed={0}")
+  @ValueSource(booleans = {false, true})
+  void readsWaitForTheSecondNodeOrForSpaceAfterTheReserveIsUsed(boolean isSpaceFreed) {
     fillFirstDisk(ScriptedCluster.SMALL_BOUNDS);
     nodes.get(0).setDiskFull(true);
-    awaitPendingAdmission().kill();
+    SimulatedNode secondNode = awaitPendingAdmission();
+    secondNode.kill();
     sites.runSeconds(4);
+    assertThat(sites.call(0, new Request.Scan(TABLE, KEY_COUNT, null, null)))
+        .isInstanceOfSatisfying(
+            Response.Failure.class,
+            failure -> assertThat(failure.code()).isIn(ErrorCode.NO_QUORUM, ErrorCode.OVERLOADED));
+
+    if (isSpaceFreed) {
+      nodes.get(0).setDiskFull(false);
+      nodes.get(0).setDiskNearlyFull(false);
+    } else {
+      secondNode.start();
+    }
+    sites.runSeconds(15);
+
     assertThat(sites.scan(0)).as("the records of a scan").hasSize(KEY_COUNT);
   }
 

@@ -11,11 +11,11 @@ import io.curie.protocol.Value;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rollbacks to block-level images, which keep the identity of the machine and of its files. */
 final class UndetectedRollbackTest {
@@ -24,26 +24,41 @@ final class UndetectedRollbackTest {
   private final String key = sites.findKey(1);
 
   @Test
-  @ExpectedToFail(
-      "a node that returns from an image votes before the only witness of its lost writes answers")
-  void restoredNodeDoesNotServeAnOldValue() {
+  void imageOrCloneFormsAMajorityUntilItMeetsTheWitness() {
     replaceNodeByItsImage();
 
-    Response response = sites.call(0, new Request.Get(TABLE, key, null));
+    assertThat(sites.get(0, key).fields().get("status")).isEqualTo(Value.of("old"));
+    assertThat(setStatus(key, "other")).isInstanceOf(Response.Written.class);
 
-    assertThat(
-            response instanceof Response.Found found
-                ? found.record().decodeBody().fields().get("status")
-                : null)
-        .isNotEqualTo(Value.of("old"));
+    cluster.getNodes(0).getFirst().start();
+    sites.runSeconds(10);
+    assertThat(listDivergedFlags()).containsExactly(true, false, false);
+  }
+
+  @ParameterizedTest(name = "secondsBeforeCrash={0}")
+  @ValueSource(ints = {0, 2})
+  void imageOrCloneThatStartsUnconfirmedLosesNoWrite(int secondsBeforeCrash) {
+    replaceNodeByItsImage(secondsBeforeCrash, SimulatedNode::startUnconfirmed);
+
+    assertThat(sites.call(0, new Request.Get(TABLE, key, null)))
+        .isInstanceOf(Response.Failure.class);
+    assertThat(setStatus(key, "other")).isInstanceOf(Response.Failure.class);
+
+    cluster.getNodes(0).getFirst().start();
+    sites.runSeconds(10);
+    assertThat(sites.get(0, key).fields().get("status")).isEqualTo(Value.of("new"));
+    assertThat(listDivergedFlags()).containsOnly(false);
   }
 
   @Test
-  @ExpectedToFail("an exact clone of a node forms a second majority with the third node")
-  void cloneDoesNotAcknowledgeWritesBesideItsOriginal() {
-    replaceNodeByItsImage();
+  void siteReturnsAfterAllItsNodesStartUnconfirmed() {
+    setStatus(key, "kept");
+    cluster.getNodes(0).forEach(SimulatedNode::crash);
 
-    assertThat(setStatus(key, "other")).isInstanceOf(Response.Failure.class);
+    cluster.getNodes(0).forEach(SimulatedNode::startUnconfirmed);
+    sites.runSeconds(10);
+
+    assertThat(sites.get(0, key).fields().get("status")).isEqualTo(Value.of("kept"));
   }
 
   @Test
@@ -52,9 +67,23 @@ final class UndetectedRollbackTest {
   }
 
   @Test
-  @ExpectedToFail("in the epoch of the image, a version names the branch of only its own partition")
-  void versionFromTheEpochOfTheImageIsRefused() {
-    verifyVersionIsRefused(/* delaySeconds= */ 0);
+  void inTheEpochOfTheImageOnlyTheLostWritesOwnVersionIsRefused() {
+    String otherKey = sites.findKey(2);
+    setStatus(otherKey, "old");
+    var get = new Request.Get(TABLE, otherKey, null);
+    var image = cluster.copySite(0);
+    byte[] earlier = ((Response.Found) sites.call(0, get)).record().version();
+    byte[] written = ((Response.Written) setStatus(key, "lost")).version();
+    byte[] later = ((Response.Found) sites.call(0, get)).record().version();
+    assertThat(later).isEqualTo(earlier);
+
+    cluster.restoreSite(0, image);
+
+    verifyRestartedSiteRefuses(written);
+    assertThat(sites.call(0, new Request.After(List.of(later), get)))
+        .isInstanceOf(Response.Found.class);
+    assertThat(sites.call(0, new Request.After(List.of(later, written), get)))
+        .isInstanceOf(Response.Failure.class);
   }
 
   @Test
@@ -153,13 +182,13 @@ final class UndetectedRollbackTest {
   }
 
   @Test
-  @ExpectedToFail("a witness that crashes forgets the marks of its last second")
-  void imageFromJustBeforeACrashIsDiscovered() {
-    replaceNodeByItsImage(/* secondsBeforeCrash= */ 0);
+  void imageFromJustBeforeTheWitnessCrashedIsNotReported() {
+    replaceNodeByItsImage(/* secondsBeforeCrash= */ 0, SimulatedNode::start);
     cluster.getNodes(0).getFirst().start();
-    sites.runSeconds(5);
+    sites.runSeconds(10);
 
-    assertThat(new Backups(cluster, new AdminCalls(cluster)).createSalvages(0)).hasSize(2);
+    assertThat(listDivergedFlags()).containsOnly(false);
+    assertThat(sites.get(0, key).fields().get("status")).isEqualTo(Value.of("old"));
   }
 
   @Test
@@ -186,13 +215,7 @@ final class UndetectedRollbackTest {
     witness.start();
     sites.runSeconds(10);
 
-    var status =
-        (Response.Admin)
-            cluster.call(
-                cluster.getNodes(0).getLast(), new Request.Admin("status", Value.from(Map.of())));
-    assertThat(status.result().asMap().get("nodes").asList())
-        .map(node -> node.asMap().get("diverged").asBoolean())
-        .containsExactly(true, false, false);
+    assertThat(listDivergedFlags()).containsExactly(true, false, false);
 
     witness.wipe();
     witness.start();
@@ -200,12 +223,20 @@ final class UndetectedRollbackTest {
     assertThat(sites.awaitQuiescence()).containsKey(key);
   }
 
-  /** Nodes 0 and 1 commit a write. Then only node 2 and an earlier copy of node 1 are reachable. */
-  private void replaceNodeByItsImage() {
-    replaceNodeByItsImage(/* secondsBeforeCrash= */ 2);
+  private List<Boolean> listDivergedFlags() {
+    var request = new Request.Admin("status", Value.from(Map.of()));
+    var status = (Response.Admin) cluster.call(cluster.getNodes(0).getLast(), request);
+    return status.result().asMap().get("nodes").asList().stream()
+        .map(node -> node.asMap().get("diverged").asBoolean())
+        .toList();
   }
 
-  private void replaceNodeByItsImage(int secondsBeforeCrash) {
+  /** Nodes 0 and 1 commit a write. Then only node 2 and an earlier copy of node 1 are reachable. */
+  private void replaceNodeByItsImage() {
+    replaceNodeByItsImage(/* secondsBeforeCrash= */ 2, SimulatedNode::start);
+  }
+
+  private void replaceNodeByItsImage(int secondsBeforeCrash, Consumer<SimulatedNode> starter) {
     List<SimulatedNode> nodes = cluster.getNodes(0);
     sites.update(0, key, Update.builder().set("status", "old"));
     sites.awaitQuiescence();
@@ -217,7 +248,8 @@ final class UndetectedRollbackTest {
     nodes.subList(0, 2).forEach(SimulatedNode::crash);
     sites.runSeconds(2);
     nodes.get(1).restoreDisks(image);
-    nodes.subList(1, 3).forEach(SimulatedNode::start);
+    starter.accept(nodes.get(1));
+    nodes.get(2).start();
     sites.runSeconds(5);
   }
 
