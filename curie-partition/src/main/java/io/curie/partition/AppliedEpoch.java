@@ -1,11 +1,13 @@
 package io.curie.partition;
 
-/** The highest epoch that any replica of a shard has started to apply. */
+import io.curie.control.api.Epoch;
+
+/** The highest {@link Epoch#catalogEpoch} that any replica of a shard has started to apply. */
 public final class AppliedEpoch {
   private long number;
 
-  void accumulate(long epochNumber) {
-    number = Math.max(number, epochNumber);
+  void accumulate(long catalogEpoch) {
+    number = Math.max(number, catalogEpoch);
   }
 
   long getNumber() {

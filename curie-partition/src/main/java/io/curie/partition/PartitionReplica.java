@@ -97,7 +97,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
     catchUpSource = new CatchUpSource(environment, services.work(), services.rowWindows());
     restartDetector = new RestartDetector(group, () -> getState().getLocalSequence());
     state = openState();
-    services.appliedEpoch().accumulate(state.getEpochNumber());
+    services.appliedEpoch().accumulate(state.getCatalogEpoch());
     readGate = new ReadGate(services, group, state);
     releaseReads = services.environment().scheduler().createTrigger(() -> readGate.releaseReads());
     lastRotationNanos = getNowNanos();
@@ -223,7 +223,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
     ApplyResult result = null;
     switch (command) {
       case Command.Advance(Epoch epoch, _) -> {
-        services.appliedEpoch().accumulate(epoch.number());
+        services.appliedEpoch().accumulate(epoch.catalogEpoch());
         if (leader != null) {
           // Reads on the followers wait in ReadGate until this entry is applied there.
           group.announceCommitIndex();
@@ -372,7 +372,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
   @Override
   public void finishInstall() {
     state = openState();
-    services.appliedEpoch().accumulate(state.getEpochNumber());
+    services.appliedEpoch().accumulate(state.getCatalogEpoch());
     readGate = new ReadGate(services, group, state);
     lastRotationNanos = getNowNanos();
     isCleared = false;

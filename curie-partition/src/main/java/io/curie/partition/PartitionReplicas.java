@@ -92,7 +92,7 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
   }
 
   @Override
-  public long getAppliedEpoch() {
+  public long getAppliedCatalogEpoch() {
     return services.appliedEpoch().getNumber();
   }
 

@@ -7,8 +7,8 @@ public interface Partitions {
   /** Returns the local replica of {@code partition}, or null if the shard has none. */
   @Nullable Partition get(int partition);
 
-  /** Returns the highest epoch that a replica has started to apply, or 0 if none is known. */
-  default long getAppliedEpoch() {
+  /** Returns the highest catalog epoch that a replica has started to apply, or 0. */
+  default long getAppliedCatalogEpoch() {
     return 0;
   }
 }

@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 /** Maps records to partitions. The mapping is part of the disk and wire formats. */
 public final class Partitioner {
+  /** The partition that holds all of {@link Limits#SYSTEM_TABLE}. */
+  public static final int SYSTEM_PARTITION = 0;
+
   private static final long FNV_OFFSET_BASIS = 0xcbf29ce484222325L;
   private static final long FNV_PRIME = 0x100000001b3L;
 
@@ -15,7 +18,7 @@ public final class Partitioner {
    */
   public static int getPartition(String table, String key, int partitionCount) {
     if (table.equals(Limits.SYSTEM_TABLE)) {
-      return 0;
+      return SYSTEM_PARTITION;
     }
     long hash = hashText(hashText(FNV_OFFSET_BASIS, table) * FNV_PRIME, key);
     hash = (hash ^ (hash >>> 33)) * 0xff51afd7ed558ccdL;

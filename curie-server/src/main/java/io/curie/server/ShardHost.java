@@ -114,9 +114,13 @@ final class ShardHost implements Backend {
   }
 
   @Override
-  public void refreshEpoch(Runnable onDone) {
-    ShardLoop loop = gateway.getLoop();
-    loop.runGuarded(() -> shard.refreshEpoch(() -> loop.execute(onDone)));
+  public void awaitFreshCatalog(Consumer<Boolean> callback) {
+    shard.awaitFreshCatalog(callback);
+  }
+
+  @Override
+  public void refreshEpoch(Consumer<Boolean> callback) {
+    shard.refreshEpoch(callback);
   }
 
   @Override

@@ -98,11 +98,6 @@ final class RequestDispatcher {
    */
   void dispatch(
       Request request, boolean allowsStaleness, long deadlineNanos, Consumer<Response> callback) {
-    // A wait for versions or the first sync may have brought a restriction of the token.
-    if (ClientCallback.hasInvalidToken(callback)) {
-      callback.accept(ClientCallback.TOKEN_INVALIDATED);
-      return;
-    }
     RequestDispatcher dispatcher =
         Request.Keyed.acceptsRequest(request)
             ? new RequestDispatcher(this, createWriter(request, deadlineNanos))
@@ -205,18 +200,20 @@ final class RequestDispatcher {
     if (request.table().equals(Limits.SYSTEM_TABLE)) {
       throw CurieException.invalidRequest("table " + Limits.SYSTEM_TABLE + " is reserved");
     }
-    Catalog cached = catalogs.get();
-    if (catalogs.isFresh() && canUseCached(cached, request)) {
-      execute(cached, request, allowsStaleness, callback);
-    } else {
-      drops.withResolvedDrops(
-          request.table()::equals,
-          callback,
-          catalog -> {
-            checkDeadline(deadlineNanos);
-            execute(catalog, request, allowsStaleness, callback);
-          });
-    }
+    Consumer<Catalog> action =
+        catalog -> {
+          checkDeadline(deadlineNanos);
+          execute(catalog, request, allowsStaleness, callback);
+        };
+    catalogService.withFreshCatalog(
+        callback,
+        cached -> {
+          if (canUseCached(cached, request)) {
+            action.accept(cached);
+          } else {
+            drops.withResolvedDrops(request.table()::equals, callback, action);
+          }
+        });
   }
 
   /** A name that the cached catalog lacks may be new, and reads of definitions are never stale. */

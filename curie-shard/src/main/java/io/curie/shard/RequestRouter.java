@@ -71,7 +71,7 @@ import java.util.function.LongConsumer;
  * authorization.
  */
 public final class RequestRouter {
-  private static final int MAX_LONG_POLL_COUNT = 1024;
+  private static final int MAX_WAITING_REQUEST_COUNT = 1024;
   private static final Duration CONFIRMATION_PERIOD = Duration.ofSeconds(1);
 
   private static final Failure OVERLOADED =
@@ -94,7 +94,7 @@ public final class RequestRouter {
   private final RefusalClassifier refusalClassifier;
   private final CallServer callServer;
   private final RequestDispatcher dispatcher;
-  private int longPollCount;
+  private int waitingRequestCount;
 
   /**
    * Loads the stored catalog and defines its indexes, so it must run before any log is replayed.
@@ -152,8 +152,7 @@ public final class RequestRouter {
     var readBatcher = new ReadBatcher(environment, monitor);
     executor =
         new ReplicaExecutor(
-            new RecordExecutor(
-                environment, partitions, monitor, readBatcher, renderer, catalogs, limits),
+            new RecordExecutor(environment, partitions, monitor, readBatcher, renderer, limits),
             new QueryExecutor(scheduler, work, readBatcher, renderer, records, catalogs, limits),
             new SiteCounter(siteClient, epochs),
             new TermDirectory(siteClient, epochs),
@@ -211,16 +210,28 @@ public final class RequestRouter {
     catalogs.refresh(callback);
   }
 
+  /** See {@link CatalogCache#awaitFreshCopy}. */
+  public void awaitFreshCatalog(Consumer<Boolean> callback) {
+    catalogs.awaitFreshCopy(callback);
+  }
+
   /**
-   * Runs {@code onDone} once {@link #isCatalogFresh} reflects every admission before this call, or
-   * the control members have failed to answer.
+   * Calls back with true once {@link #isCatalogFresh} reflects every admission before this call, or
+   * with false if neither the control members nor the system partition answer.
    */
-  public void refreshEpoch(Runnable onDone) {
-    if (directory.hasLayout() && environment.cluster().sites().size() > 1) {
-      epochs.readCurrentEpoch(_ -> onDone.run());
-    } else {
-      onDone.run();
+  public void refreshEpoch(Consumer<Boolean> callback) {
+    if (!directory.hasLayout() || environment.cluster().sites().size() == 1) {
+      callback.accept(true);
+      return;
     }
+    epochs.readCurrentEpoch(
+        epoch -> {
+          if (epoch == null) {
+            catalogs.refresh(callback);
+          } else {
+            callback.accept(true);
+          }
+        });
   }
 
   /** Builds this shard's copy of {@code index} again. Meanwhile queries use other replicas. */
@@ -249,31 +260,36 @@ public final class RequestRouter {
   /** Serves {@code request}. {@code callback} runs exactly once, possibly during this call. */
   public void submit(Request request, Consumer<Response> callback) {
     Request operation = request.unwrap();
-    if (operation instanceof Request.Admin admin && isForCoordinator(admin)) {
-      // Operators need the status most during an overload.
-      controlHandler.accept(addIdempotencyKey(admin, request), callback);
-    } else if (!directory.hasLayout()) {
+    boolean isControl = isControlRequest(operation);
+    boolean hasVersions = request instanceof Request.After;
+    if (!directory.hasLayout() && (hasVersions || !isForCoordinator(operation))) {
       callback.accept(NO_LAYOUT);
-    } else if (operation instanceof Request.GetTopology) {
-      callback.accept(siteClient.selector().getTopology());
-    } else if (operation instanceof Request.ReadChanges read && read.waitMillis() > 0) {
-      admitLongPoll(request, callback);
+    } else if (isControl && !hasVersions) {
+      dispatch(request, callback);
+    } else if (isControl
+        || (operation instanceof Request.ReadChanges read && read.waitMillis() > 0)) {
+      admitWaitingRequest(request, callback);
     } else {
       admit(request, callback);
     }
   }
 
-  private static boolean isForCoordinator(Request.Admin request) {
-    AdminOperation operation = request.findOperation();
-    return operation != null && operation.getService() == AdminOperation.Service.COORDINATOR;
+  /** These bypass admission control and the first sync: operators need them most at such times. */
+  private static boolean isControlRequest(Request operation) {
+    return operation instanceof Request.GetTopology || isForCoordinator(operation);
+  }
+
+  private static boolean isForCoordinator(Request request) {
+    return request instanceof Request.Admin admin
+        && admin.findOperation() instanceof AdminOperation operation
+        && operation.getService() == AdminOperation.Service.COORDINATOR;
   }
 
   private static Request.Admin addIdempotencyKey(Request.Admin admin, Request request) {
     AdminOperation operation = admin.findOperation();
-    Request inner = request instanceof Request.After(_, Request wrapped) ? wrapped : request;
     if (operation == null
         || !operation.changesNodes()
-        || !(inner instanceof Request.Keyed keyed)
+        || !(request instanceof Request.Keyed keyed)
         || !(admin.arguments() instanceof Value.ObjectValue object)) {
       return admin;
     }
@@ -315,19 +331,19 @@ public final class RequestRouter {
             }));
   }
 
-  /** Long polls mostly wait, so they have their own bound and take no slot from other requests. */
-  private void admitLongPoll(Request request, Consumer<Response> callback) {
-    if (longPollCount == MAX_LONG_POLL_COUNT) {
+  /** Requests that mostly wait have their own bound, and take no slot from the others. */
+  private void admitWaitingRequest(Request request, Consumer<Response> callback) {
+    if (waitingRequestCount == MAX_WAITING_REQUEST_COUNT) {
       callback.accept(OVERLOADED);
       return;
     }
-    longPollCount++;
+    waitingRequestCount++;
     dispatch(
         request,
         ClientCallback.wrapCallback(
             callback,
             response -> {
-              longPollCount--;
+              waitingRequestCount--;
               callback.accept(response);
             }));
   }
@@ -337,12 +353,14 @@ public final class RequestRouter {
   }
 
   private void dispatch(Request request, long deadlineNanos, Consumer<Response> callback) {
-    if (!directory.getLayout().isOpen() && !isRestoreStep(request.unwrap())) {
+    if (!isControlRequest(request.unwrap())
+        && !directory.getLayout().isOpen()
+        && !isRestoreStep(request.unwrap())) {
       firstSyncGate.awaitOpening(() -> dispatch(request, deadlineNanos, callback), callback);
       return;
     }
     if (!(request instanceof Request.After(List<byte[]> versions, Request operation))) {
-      dispatcher.dispatch(request, /* allowsStaleness= */ true, deadlineNanos, callback);
+      startOperation(request, /* allowsStaleness= */ true, deadlineNanos, callback);
       return;
     }
     List<Version> required;
@@ -356,7 +374,7 @@ public final class RequestRouter {
         required,
         () -> {
           var raiser = new VersionRaiser(tokens, epochs);
-          dispatcher.dispatch(
+          startOperation(
               operation,
               /* allowsStaleness= */ false,
               deadlineNanos,
@@ -364,6 +382,21 @@ public final class RequestRouter {
                   callback, response -> callback.accept(raiser.raiseVersions(response))));
         },
         callback);
+  }
+
+  /** Starts a request whose waits have ended. Any of them may have brought a revocation. */
+  private void startOperation(
+      Request request, boolean allowsStaleness, long deadlineNanos, Consumer<Response> callback) {
+    Request operation = request.unwrap();
+    if (ClientCallback.hasInvalidToken(callback)) {
+      callback.accept(ClientCallback.TOKEN_INVALIDATED);
+    } else if (operation instanceof Request.Admin admin && isForCoordinator(admin)) {
+      controlHandler.accept(addIdempotencyKey(admin, request), callback);
+    } else if (operation instanceof Request.GetTopology) {
+      callback.accept(siteClient.selector().getTopology());
+    } else {
+      dispatcher.dispatch(request, allowsStaleness, deadlineNanos, callback);
+    }
   }
 
   private void execute(ReplicaRequest request, Consumer<ReplicaReply> callback) {

@@ -246,8 +246,13 @@ public final class Shard {
   }
 
   /** See {@link RequestRouter#refreshEpoch}. */
-  public void refreshEpoch(Runnable onDone) {
-    router.refreshEpoch(onDone);
+  public void refreshEpoch(Consumer<Boolean> callback) {
+    router.refreshEpoch(callback);
+  }
+
+  /** See {@link RequestRouter#awaitFreshCatalog}. */
+  public void awaitFreshCatalog(Consumer<Boolean> callback) {
+    router.awaitFreshCatalog(callback);
   }
 
   /**

@@ -5,6 +5,7 @@ import io.curie.control.api.EpochService;
 import io.curie.control.api.TermMark;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Partitioner;
 import io.curie.protocol.Response;
 import io.curie.protocol.Response.Failure;
 import io.curie.runtime.Scheduler;
@@ -74,9 +75,20 @@ final class VersionWaiter {
             checkTerms(
                 versions,
                 Math.max(deadlineNanos, siteClient.getDeadlineNanos(MIN_TERM_TIMEOUT)),
-                () -> catalogs.awaitDefinitions(required, onCovered, onFailure),
+                () -> awaitDefinitions(onCovered, onFailure),
                 onFailure),
         onFailure);
+  }
+
+  private void awaitDefinitions(Runnable onCovered, Consumer<Response> onFailure) {
+    catalogs.awaitFreshCopy(
+        isFresh -> {
+          if (isFresh) {
+            onCovered.run();
+          } else {
+            onFailure.accept(Scatter.createNoQuorumFailure(Partitioner.SYSTEM_PARTITION));
+          }
+        });
   }
 
   private void checkTerms(

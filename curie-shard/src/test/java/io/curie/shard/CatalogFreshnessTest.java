@@ -12,6 +12,7 @@ import io.curie.shard.catalog.Credentials;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -204,7 +205,7 @@ final class CatalogFreshnessTest {
   @Test
   void copyStaysStaleWhileTheSystemPartitionIsUnreadableAfterAHeal() {
     site.damagedReplicas.addAll(List.of(List.of(0, 0), List.of(1, 0), List.of(2, 0)));
-    site.remoteEpochs = VersionVector.EMPTY.with(FakeSite.ACTOR + 1, 1000);
+    site.admitCatalogChange(VersionVector.EMPTY.with(FakeSite.ACTOR + 1, 1000));
     site.runFor(Duration.ofSeconds(3));
     assertThat(acceptsToken(3)).isFalse();
   }
@@ -220,7 +221,7 @@ final class CatalogFreshnessTest {
   @Test
   void copyStaysStaleThroughARestartOfAllMembers() {
     site.damagedReplicas.addAll(List.of(List.of(0, 0), List.of(1, 0), List.of(2, 0)));
-    site.remoteEpochs = VersionVector.EMPTY.with(FakeSite.ACTOR + 1, 1000);
+    site.admitCatalogChange(VersionVector.EMPTY.with(FakeSite.ACTOR + 1, 1000));
     for (int node = 0; node < 5; node++) {
       site.crashNode(node, /* isWiped= */ false);
     }
@@ -229,10 +230,13 @@ final class CatalogFreshnessTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3, true", "150, false"})
+  @CsvSource({"3, true", "3, false", "150, true", "150, false"})
   void restartOfAllMembersKeepsTheirDecision(int epochCount, boolean isAccepted) {
     site.damagedReplicas.addAll(List.of(List.of(0, 0), List.of(1, 0), List.of(2, 0)));
     site.remoteEpochs = VersionVector.EMPTY.with(FakeSite.ACTOR + 1, epochCount);
+    if (!isAccepted) {
+      site.admitCatalogChange(site.remoteEpochs);
+    }
     site.runFor(Duration.ofSeconds(3));
     restartAllNodes();
     assertThat(acceptsToken(3)).isEqualTo(isAccepted);
@@ -244,9 +248,10 @@ final class CatalogFreshnessTest {
 
   @ParameterizedTest
   @CsvSource({"30, 10", "1, 1000"})
-  void readEpochsDoNotCountAsAHealAfterARestart(int stepCount, int epochsPerStep) {
+  void membersKeepTheirCatalogEpochThroughARestart(int stepCount, int epochsPerStep) {
     for (int step = 1; step <= stepCount; step++) {
-      site.remoteEpochs = VersionVector.EMPTY.with(FakeSite.ACTOR + 1, (long) step * epochsPerStep);
+      site.admitCatalogChange(
+          VersionVector.EMPTY.with(FakeSite.ACTOR + 1, (long) step * epochsPerStep));
       site.runFor(Duration.ofSeconds(1));
     }
     site.stoppedNodes.addAll(List.of(0, 1));
@@ -276,7 +281,7 @@ final class CatalogFreshnessTest {
     site.stoppedNodes.add(4);
     site.runFor(Duration.ofSeconds(3));
     site.damagedReplicas.addAll(List.of(List.of(0, 0), List.of(1, 0), List.of(2, 0)));
-    site.remoteEpochs = VersionVector.EMPTY.with(FakeSite.ACTOR + 1, 150);
+    site.admitCatalogChange(VersionVector.EMPTY.with(FakeSite.ACTOR + 1, 150));
     site.runFor(Duration.ofSeconds(3));
     site.crashNode(4, /* isWiped= */ false);
     site.stoppedNodes.clear();
@@ -290,7 +295,7 @@ final class CatalogFreshnessTest {
     site.damagedReplicas.add(List.of(2, 0));
     site.runFor(Duration.ofSeconds(3));
     site.stoppedNodes.addAll(List.of(0, 1));
-    site.remoteEpochs = VersionVector.EMPTY.with(FakeSite.ACTOR + 1, 150);
+    site.admitCatalogChange(VersionVector.EMPTY.with(FakeSite.ACTOR + 1, 150));
     site.runFor(Duration.ofSeconds(8));
     site.crashNode(2, /* isWiped= */ false);
     site.stoppedNodes.remove(2);
@@ -301,6 +306,22 @@ final class CatalogFreshnessTest {
     site.damagedReplicas.clear();
     site.runFor(Duration.ofSeconds(3));
     assertThat(List.of(2, 3, 4)).allMatch(this::acceptsToken);
+  }
+
+  @Test
+  void onlyCopyWithAnAdmittedChangeReachesTheOtherShards() {
+    // Node 5 is no control member.
+    var largeSite = new FakeSite(6, 1, 10, 1);
+    largeSite.runFor(Duration.ofMillis(100));
+    largeSite.admitCatalogChange(VersionVector.EMPTY.with(FakeSite.ACTOR + 1, 1));
+    largeSite.getRouter(5).refreshCatalog(_ -> {});
+    largeSite.runUntil(largeSite.getRouter(5)::isCatalogFresh);
+    largeSite.damagedReplicas.addAll(List.of(List.of(0, 0), List.of(1, 0), List.of(2, 0)));
+    List<RequestRouter> members = IntStream.range(0, 5).mapToObj(largeSite::getRouter).toList();
+    assertThat(members).noneMatch(RequestRouter::isCatalogFresh);
+
+    largeSite.runFor(Duration.ofSeconds(3));
+    assertThat(members).allMatch(RequestRouter::isCatalogFresh);
   }
 
   private void restartAllNodes() {

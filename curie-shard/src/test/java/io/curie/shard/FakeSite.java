@@ -95,6 +95,7 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
   private final Map<Address, RecordStore> recordStores = new HashMap<>();
   private final List<Consumer<Epoch>> listeners = new ArrayList<>();
   private long epochNumber = 1;
+  private long catalogEpoch;
   private long nowNanos;
 
   /** Starts a site that has the table {@link #TABLE}. */
@@ -281,6 +282,12 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
     task.run();
   }
 
+  /** Starts an unannounced epoch that admits {@code epochs} with a change of the system table. */
+  void admitCatalogChange(VersionVector epochs) {
+    remoteEpochs = epochs;
+    catalogEpoch = ++epochNumber;
+  }
+
   private void endEpoch() {
     epochNumber++;
     Epoch epoch = getLatestEpoch();
@@ -300,7 +307,8 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
   @Override
   public Epoch getLatestEpoch() {
     VersionVector vector = remoteEpochs.with(ACTOR, epochNumber);
-    return new Epoch(epochNumber, ACTOR, vector, List.of(), null, List.of(), List.of(0L, 1234L));
+    return new Epoch(
+        epochNumber, ACTOR, vector, List.of(), null, List.of(), List.of(0L, 1234L), catalogEpoch);
   }
 
   @Override

@@ -3,11 +3,13 @@ package io.curie.shard;
 import static io.curie.shard.FakeSite.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.control.api.AdminArguments;
 import io.curie.crdt.Mutation;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.state.WriteCommand;
 import io.curie.partition.state.WriteId;
+import io.curie.protocol.AdminOperation;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.IdempotencyKey;
 import io.curie.protocol.Limits;
@@ -20,6 +22,7 @@ import io.curie.shard.catalog.Catalog;
 import io.curie.shard.replica.Tokens;
 import io.curie.shard.replica.Version;
 import io.curie.shard.rpc.ClientCallback;
+import io.curie.shard.rpc.Scatter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,9 +32,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Requests that race with the admission of another site's definitions. */
 final class RemoteDefinitionTest {
@@ -68,11 +71,10 @@ final class RemoteDefinitionTest {
   }
 
   @Test
-  void versionDoesNotWaitOnceTheSystemPartitionIsKnownToLackAMajority() {
+  void versionWithoutACatalogChangeDoesNotNeedTheSystemPartition() {
     Request write = addVersion(createWrite());
     site.stoppedNodes.addAll(List.of(0, 1));
     site.remoteEpochs = REMOTE_EPOCHS;
-    assertThat(site.execute(GATEWAY_NODE, write)).isInstanceOf(Response.Written.class);
 
     List<Response> responses = site.submit(GATEWAY_NODE, write);
     site.runFor(Duration.ofMillis(50));
@@ -82,14 +84,13 @@ final class RemoteDefinitionTest {
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})
   void writeIsCheckedAgainIfItsLeaderKnowsAHeal(boolean isBulk, boolean isRevoked) {
-    site.runFor(Duration.ofMillis(100)); // The heal needs a later epoch number than the copy.
     Request.UpdateRecord write = createWrite();
     var isTokenInvalid = new AtomicBoolean();
     List<Response> responses =
         submitAsClient(
             isBulk ? new Request.Bulk(TABLE, List.of(write), null) : write, isTokenInvalid);
     site.runUntil(() -> true);
-    site.remoteEpochs = REMOTE_EPOCHS;
+    site.admitCatalogChange(REMOTE_EPOCHS);
     isTokenInvalid.set(isRevoked);
     site.runUntil(() -> !responses.isEmpty());
 
@@ -106,7 +107,7 @@ final class RemoteDefinitionTest {
     var isTokenInvalid = new AtomicBoolean();
     List<Response> responses = submitAsClient(addVersion(createWrite()), isTokenInvalid);
     site.runFor(Duration.ofSeconds(1));
-    site.remoteEpochs = REMOTE_EPOCHS;
+    site.admitCatalogChange(REMOTE_EPOCHS);
     isTokenInvalid.set(true);
     site.runUntil(() -> !responses.isEmpty());
 
@@ -122,7 +123,9 @@ final class RemoteDefinitionTest {
         putTable,
         new Request.Keyed("key-1", putTable),
         new Request.DropIndex(TABLE, "by_field"),
-        new Request.Admin("credential.create", credential));
+        new Request.Admin("credential.create", credential),
+        new Request.GetTopology(),
+        new Request.Keyed("key-2", new Request.Admin("node.drain", Value.from(Map.of()))));
   }
 
   @ParameterizedTest
@@ -133,7 +136,7 @@ final class RemoteDefinitionTest {
     var isTokenInvalid = new AtomicBoolean();
     List<Response> responses = submitAsClient(addVersion(request), isTokenInvalid);
     site.runFor(Duration.ofSeconds(1));
-    site.remoteEpochs = REMOTE_EPOCHS;
+    site.admitCatalogChange(REMOTE_EPOCHS);
     isTokenInvalid.set(true);
     site.runUntil(() -> !responses.isEmpty());
 
@@ -141,10 +144,32 @@ final class RemoteDefinitionTest {
     assertThat(site.groups.getFirst().changes).hasSize(changeCount);
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void everyOperationAwaitsItsVersionAndChecksItsTokenAgain(AdminOperation operation) {
+    var isTokenInvalid = new AtomicBoolean();
+    List<Response> responses =
+        submitAsClient(
+            addVersion(new Request.Admin(operation, Value.from(Map.of()))), isTokenInvalid);
+    site.runFor(Duration.ofSeconds(1));
+    assertThat(responses).isEmpty();
+
+    site.admitCatalogChange(REMOTE_EPOCHS);
+    isTokenInvalid.set(true);
+    site.runUntil(() -> !responses.isEmpty());
+    assertThat(responses).containsExactly(ClientCallback.TOKEN_INVALIDATED);
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "the members cannot tell a short split from the epochs that follow any loss",
-      withExceptions = AssertionError.class)
+  void nodeOperationKeepsItsIdempotencyKeyAfterItsVersionArrives() {
+    var drain = new Request.Keyed("key-1", new Request.Admin("node.drain", Value.from(Map.of())));
+    site.admitCatalogChange(REMOTE_EPOCHS);
+    // The fake coordinator returns its arguments.
+    assertThat(site.execute(GATEWAY_NODE, addVersion(drain)))
+        .isEqualTo(new Response.Admin(Value.from(Map.of(AdminArguments.IDEMPOTENCY_KEY, "key-1"))));
+  }
+
+  @Test
   void restrictionOfAShortSplitSurvivesTheLossOfTheSystemPartition() {
     site.execute(createWrite(), Response.Written.class);
     site.stoppedNodes.addAll(List.of(0, 1));
@@ -152,13 +177,11 @@ final class RemoteDefinitionTest {
         Catalog.getTableKey(TABLE), Catalog.toDefinition(new Catalog.Table(TABLE, true)));
     site.runFor(Duration.ofSeconds(3));
 
-    assertThat(site.execute(GATEWAY_NODE, createWrite())).isInstanceOf(Response.Failure.class);
+    assertThat(site.execute(GATEWAY_NODE, createWrite()))
+        .isEqualTo(Scatter.createNoQuorumFailure(0));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a read of the members' copies does not release the waiters of a refresh",
-      withExceptions = AssertionError.class)
   void requestAfterAPauseSucceedsWithoutTheSystemPartition() {
     assertThat(writeAfterPause(Duration.ZERO)).isInstanceOf(Response.Written.class);
   }
@@ -210,6 +233,6 @@ final class RemoteDefinitionTest {
                 Mutation.of(update, Mutation.Protection.NONE),
                 null,
                 WriteId.of(new IdempotencyKey.Serial(new UUID(1, 1), 0), 0)));
-    site.remoteEpochs = REMOTE_EPOCHS;
+    site.admitCatalogChange(REMOTE_EPOCHS);
   }
 }

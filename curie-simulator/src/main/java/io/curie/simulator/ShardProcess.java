@@ -123,6 +123,10 @@ final class ShardProcess implements Clock, Network {
         });
   }
 
+  void runOnShard(Consumer<Shard> task) {
+    execute(() -> task.accept(shard));
+  }
+
   void handOffLeaderships(Runnable onDone) {
     execute(() -> shard.handOffLeaderships(onDone));
   }

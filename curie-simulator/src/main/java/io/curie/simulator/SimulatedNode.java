@@ -3,6 +3,7 @@ package io.curie.simulator;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.runtime.Address;
+import io.curie.shard.Shard;
 import io.curie.storage.MemoryStorage;
 import io.curie.storage.Store;
 import io.curie.storage.wal.MemoryDisk;
@@ -292,6 +293,13 @@ final class SimulatedNode {
                 pendingCallCount--;
                 callback.accept(response);
               });
+    }
+  }
+
+  /** Runs {@code task} on the thread of a random shard, unless the node is down. */
+  void runOnShard(Consumer<Shard> task) {
+    if (isRunning()) {
+      random.chooseElement(processes).runOnShard(task);
     }
   }
 

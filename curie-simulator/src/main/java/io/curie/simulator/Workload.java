@@ -33,6 +33,7 @@ final class Workload {
   private final RandomSource random;
   private final List<String> keys;
   private final QueryChecker queries;
+  private final RevocationChecker revocations;
   private final Map<String, List<Write.Context>> contexts = new HashMap<>();
   private final List<Acknowledgment> acknowledgments = new ArrayList<>();
   private final long meanIntervalNanos;
@@ -53,6 +54,7 @@ final class Workload {
     deleteProbability = random.nextDouble(0.4);
     contextProbability = random.nextDouble();
     hasSafeWrites = random.nextBoolean();
+    revocations = new RevocationChecker(cluster, random.split());
   }
 
   boolean hasSafeWrites() {
@@ -67,6 +69,7 @@ final class Workload {
   void start(Duration duration) {
     endNanos = cluster.getEvents().getNowNanos() + duration.toNanos();
     scheduleBurst();
+    revocations.start(duration, site -> new SiteClient(cluster, faults, site));
   }
 
   /** Starts several requests to {@code site} within a few milliseconds, unless the time is up. */

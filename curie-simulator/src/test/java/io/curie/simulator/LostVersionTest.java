@@ -104,9 +104,6 @@ final class LostVersionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the coordinator's operations ignore versions",
-      withExceptions = AssertionError.class)
   void coordinatorOperationRefusesAMissingVersion() {
     sites.isolate(1);
     Update update = Update.builder().increment("count", 1).build();

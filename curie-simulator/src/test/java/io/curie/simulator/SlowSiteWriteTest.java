@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes in a site with a delay between its nodes, while another site writes too. */
 final class SlowSiteWriteTest {
@@ -21,9 +20,6 @@ final class SlowSiteWriteTest {
 
   /** About 5% of these writes fail even if leaders accept every epoch. */
   @Test
-  @ExpectedToFail(
-      value = "leaders refuse the epoch of most writes, whose resend shares the first deadline",
-      withExceptions = AssertionError.class)
   void fewerThanATenthOfWritesFailWithoutAHeal() {
     long failureCount =
         LongStream.rangeClosed(1, SEED_COUNT).map(SlowSiteWriteTest::countFailedWrites).sum();

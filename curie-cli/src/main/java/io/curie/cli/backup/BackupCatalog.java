@@ -1,11 +1,11 @@
 package io.curie.cli.backup;
 
 import io.curie.protocol.Limits;
+import io.curie.protocol.Partitioner;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.Value;
 import io.curie.records.KeyedRecord;
 import io.curie.shard.catalog.Catalog;
-import io.curie.shard.catalog.cache.CatalogCache;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -19,7 +19,7 @@ final class BackupCatalog {
     Map<String, Value> definitions = new HashMap<>();
     try (var reader =
         PartitionReader.open(
-            directory, directory.readChain(manifest), CatalogCache.SYSTEM_PARTITION)) {
+            directory, directory.readChain(manifest), Partitioner.SYSTEM_PARTITION)) {
       for (KeyedRecord next = reader.readRecord(); next != null; next = reader.readRecord()) {
         if (next.key().getTable().equals(Limits.SYSTEM_TABLE) && next.record().isPresent()) {
           RecordBody body = RecordBody.fromBytes(next.record().render(null, List.of()));

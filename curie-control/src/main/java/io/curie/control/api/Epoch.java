@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param closedActors the retired actors of which no site has admitted, or will admit, more than
  *     {@code vector}
  * @param asOfMillis per site index, the wall time up to which its writes are visible; 0 if none is
+ * @param catalogEpoch the last epoch, up to this one, that admitted a catch-up or another site's
+ *     change of the system table; 0 if none did
  */
 @Encoded
 public record Epoch(
@@ -28,4 +30,5 @@ public record Epoch(
     List<Pin> pins,
     @Nullable CatchUp catchUp,
     List<@Signed Integer> closedActors,
-    List<Long> asOfMillis) {}
+    List<Long> asOfMillis,
+    long catalogEpoch) {}

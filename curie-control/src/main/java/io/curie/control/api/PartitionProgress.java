@@ -36,6 +36,8 @@ import java.util.List;
  * @param matchedActors the actors of the sites that this leader has found to hold no lost local
  *     branch
  * @param peerMatches the unadmitted epochs that are known to have the same deltas in another site
+ * @param catalogChanges the unadmitted epochs within {@code admissibleEpochs} that change the
+ *     system table
  */
 @Encoded
 public record PartitionProgress(
@@ -56,7 +58,15 @@ public record PartitionProgress(
     FullSyncStatus fullSync,
     List<@Signed Integer> divergedActors,
     List<@Signed Integer> matchedActors,
-    List<PeerMatch> peerMatches) {
+    List<PeerMatch> peerMatches,
+    List<OriginEpoch> catalogChanges) {
+
+  /** One epoch of a remote actor. */
+  public record OriginEpoch(@Fixed int actor, long number) {
+    public boolean isCoveredBy(VersionVector epochs) {
+      return number <= epochs.get(actor);
+    }
+  }
 
   /**
    * Per actor, the partition has the same deltas up to {@code epochs} as in the site of {@code

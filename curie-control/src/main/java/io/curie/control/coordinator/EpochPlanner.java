@@ -73,6 +73,7 @@ final class EpochPlanner {
       return createCommand(actor, VersionVector.EMPTY.with(actor, 1), List.of(), null, List.of());
     }
     received.dropAdmitted(current.vector());
+    progress.dropAdmitted(current.vector());
     long number = current.number() + 1;
     CatchUp catchUp = planCatchUp();
     List<Pin> pins = planPins(current);
@@ -140,6 +141,14 @@ final class EpochPlanner {
     return segments;
   }
 
+  /** Every catch-up or restore counts as a change, because its keys are not reported. */
+  private long planCatalogEpoch(long number, VersionVector vector, @Nullable CatchUp catchUp) {
+    boolean admitsCatchUp = catchUp != null && catchUp.admittedEpoch() == number;
+    return admitsCatchUp || progress.hasCatalogChange(vector)
+        ? number
+        : state.getEpoch().catalogEpoch();
+  }
+
   private StartEpoch createCommand(
       int actor,
       VersionVector vector,
@@ -184,7 +193,8 @@ final class EpochPlanner {
             pins,
             catchUp,
             number == 1 ? List.of() : retirements.planClosedActors(inheritedActors),
-            asOfPlanner.planAsOfMillis(number, vector, wallMillis));
+            asOfPlanner.planAsOfMillis(number, vector, wallMillis),
+            number == 1 ? 0 : planCatalogEpoch(number, vector, catchUp));
     return new StartEpoch(epoch, segments, floors, terms.equals(state.getTerms()) ? null : terms);
   }
 }

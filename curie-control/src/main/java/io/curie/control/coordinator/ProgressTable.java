@@ -1,6 +1,7 @@
 package io.curie.control.coordinator;
 
 import io.curie.control.api.PartitionProgress;
+import io.curie.control.api.PartitionProgress.OriginEpoch;
 import io.curie.control.api.PartitionProgress.PeerMatch;
 import io.curie.crdt.VersionVector;
 import io.curie.runtime.Clock;
@@ -38,6 +39,9 @@ final class ProgressTable {
 
   private final Set<Integer> matchedActors = new HashSet<>();
 
+  /** The union over all reports, since {@link #admissibleEpochs} may come from any of them. */
+  private final Set<OriginEpoch> catalogChanges = new HashSet<>();
+
   ProgressTable(Clock clock, int partitionCount) {
     this.clock = clock;
     reports = new PartitionProgress[partitionCount];
@@ -60,6 +64,7 @@ final class ProgressTable {
     releasedEpochs[partition] = Math.max(releasedEpochs[partition], progress.releasedEpoch());
     reportNanos[partition] = clock.getMonotonicNanos();
     admissibleEpochs[partition] = admissibleEpochs[partition].max(progress.admissibleEpochs());
+    catalogChanges.addAll(progress.catalogChanges());
     for (PeerMatch match : progress.peerMatches()) {
       VersionVector[] vectors =
           matchedEpochs.computeIfAbsent(match.peerActor(), _ -> createEmptyVectors());
@@ -81,6 +86,16 @@ final class ProgressTable {
       minimum = minimum.min(staged);
     }
     return minimum;
+  }
+
+  /** Forgets the changes of the system table that the committed vector {@code admitted} covers. */
+  void dropAdmitted(VersionVector admitted) {
+    catalogChanges.removeIf(change -> change.isCoveredBy(admitted));
+  }
+
+  /** Returns whether the staged epochs up to {@code vector} change the system table. */
+  boolean hasCatalogChange(VersionVector vector) {
+    return catalogChanges.stream().anyMatch(change -> change.isCoveredBy(vector));
   }
 
   /** Returns, per actor, the last epoch that some partition has staged. */

@@ -120,7 +120,7 @@ final class InSyncSitesTest implements Clock {
   }
 
   private Epoch createEpoch() {
-    return new Epoch(epochNumber, LOCAL, ADMITTED, List.of(), null, List.of(), List.of());
+    return new Epoch(epochNumber, LOCAL, ADMITTED, List.of(), null, List.of(), List.of(), 0);
   }
 
   private PeerUpdate createUpdate(VersionVector vector) {

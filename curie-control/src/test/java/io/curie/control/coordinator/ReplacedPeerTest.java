@@ -106,6 +106,6 @@ final class ReplacedPeerTest implements Clock {
   }
 
   private static Epoch createEpoch(VersionVector vector) {
-    return new Epoch(1, LOCAL, vector, List.of(), null, List.of(), List.of());
+    return new Epoch(1, LOCAL, vector, List.of(), null, List.of(), List.of(), 0);
   }
 }

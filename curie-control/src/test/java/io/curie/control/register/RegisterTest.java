@@ -230,6 +230,7 @@ final class RegisterTest {
         List.of(),
         null,
         List.of(),
-        List.of(0L));
+        List.of(0L),
+        0);
   }
 }

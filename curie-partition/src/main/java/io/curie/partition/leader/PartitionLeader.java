@@ -28,6 +28,7 @@ import io.curie.partition.stream.ReplayCredit;
 import io.curie.partition.stream.StreamExchange;
 import io.curie.partition.stream.StreamMessage;
 import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Partitioner;
 import io.curie.runtime.Address;
 import io.curie.runtime.PartitionMessage;
 import java.util.List;
@@ -50,6 +51,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
   private final BranchStarter branchStarter;
   private final BranchMatcher branchMatcher;
   private final Sealer sealer;
+  private final CatalogChangeTracker catalogChanges;
   private final EpochGrant grant;
   private final FloorPruner floorPruner;
   private final StepProposer stepProposer;
@@ -90,6 +92,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
 
     replayCredit = new ReplayCredit(services.work(), services.admissionBudget(), update);
     sealer = new Sealer(group, update);
+    catalogChanges = new CatalogChangeTracker(state.getDeltas());
 
     stepProposer = new StepProposer(state.getRows(), this::proposeStep);
     branchStarter = new BranchStarter(group, restartDetector, services.environment().random());
@@ -446,6 +449,9 @@ public final class PartitionLeader implements ChunkProposer.Host {
         state.getFullSyncStatus(),
         branchMatcher.listDivergedActors(),
         branchMatcher.listMatchedActors(),
-        streams.listPeerMatches(latestEpoch.vector()));
+        streams.listPeerMatches(latestEpoch.vector()),
+        group.getId() == Partitioner.SYSTEM_PARTITION
+            ? catalogChanges.listChanges(latestEpoch.vector(), admissibleEpochs)
+            : List.of());
   }
 }

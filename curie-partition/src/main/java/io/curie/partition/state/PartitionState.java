@@ -384,6 +384,12 @@ public final class PartitionState implements PartitionView {
     return epoch == null ? 0 : epoch.number();
   }
 
+  /** Returns {@link Epoch#catalogEpoch} of the last epoch that the state has started to apply. */
+  public long getCatalogEpoch() {
+    Epoch started = pendingAdvance == null ? epoch : pendingAdvance.next();
+    return started == null ? 0 : started.catalogEpoch();
+  }
+
   @Override
   public long getRestartSequence() {
     return writes.getRestartSequence();

@@ -60,6 +60,7 @@ public final class DeltaLog implements DeltaLogView {
 
   private long entryCountBeyondGap;
   private long unappliedCount;
+  private long truncationCount;
   private VersionVector uncounted = VersionVector.EMPTY;
 
   /** Opens the log from {@code saved}, or empty if that is null. */
@@ -247,6 +248,12 @@ public final class DeltaLog implements DeltaLogView {
             .thenComparingInt(header -> header.dot().actor()));
   }
 
+  @Override
+  public long getTruncationCount() {
+    return truncationCount;
+  }
+
+  @Override
   public StreamEntry.Header readHeader(Dot dot) {
     return StreamEntry.readHeader(getLog(dot.actor()).read(dot.sequence()), dot);
   }
@@ -385,6 +392,7 @@ public final class DeltaLog implements DeltaLogView {
   }
 
   private void truncateSuffix(int actor, long lastSequence) {
+    truncationCount++;
     getLog(actor).truncateSuffix(lastSequence);
     tipsBeyondGap.values().removeIf(tip -> tip.actor() == actor && tip.sequence() > lastSequence);
   }

@@ -34,6 +34,11 @@ public interface DeltaLogView {
 
   Set<Integer> getActors();
 
+  /** Increases whenever unapplied entries are dropped, after which others may reuse their dots. */
+  long getTruncationCount();
+
+  StreamEntry.Header readHeader(Dot dot);
+
   long getByteCount(int actor);
 
   long getStagedSequence(int actor);

@@ -38,7 +38,14 @@ final class ChunkProposerTest implements ChunkProposer.Host, PartitionState.List
     var catchUp = new CatchUp(CATCH_UP_ID, 1, 0, VersionVector.EMPTY, VersionVector.EMPTY);
     var epoch =
         new Epoch(
-            1, ACTOR, VersionVector.EMPTY.with(ACTOR, 1), List.of(), catchUp, List.of(), List.of());
+            1,
+            ACTOR,
+            VersionVector.EMPTY.with(ACTOR, 1),
+            List.of(),
+            catchUp,
+            List.of(),
+            List.of(),
+            0);
     state.apply(new Command.Advance(epoch, false));
     var work = new WorkScheduler(this, scheduler, () -> false);
     var proposer = new ChunkProposer(work, this, state.getRows(), () -> {});

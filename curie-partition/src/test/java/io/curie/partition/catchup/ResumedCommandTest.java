@@ -351,7 +351,7 @@ final class ResumedCommandTest implements PartitionState.Listener {
     VersionVector vector = createVector(number, remoteEpoch);
     state.apply(
         new Command.Advance(
-            new Epoch(number, ACTOR, vector, pins, catchUp, List.of(), List.of()), false));
+            new Epoch(number, ACTOR, vector, pins, catchUp, List.of(), List.of(), 0), false));
   }
 
   private void verifyRecords(int recordCount) {

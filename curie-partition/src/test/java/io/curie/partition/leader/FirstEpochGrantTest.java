@@ -24,7 +24,7 @@ final class FirstEpochGrantTest implements EpochService {
 
   private static Epoch createEpoch(long number) {
     return new Epoch(
-        number, 1, VersionVector.EMPTY.with(1, number), List.of(), null, List.of(), List.of());
+        number, 1, VersionVector.EMPTY.with(1, number), List.of(), null, List.of(), List.of(), 0);
   }
 
   @Override

@@ -50,7 +50,7 @@ final class Version2RetryFilterTest implements PartitionState.Listener, Clock {
   @BeforeEach
   void startEpoch() {
     var epoch =
-        new Epoch(1, 2, VersionVector.EMPTY.with(2, 1), List.of(), null, List.of(), List.of());
+        new Epoch(1, 2, VersionVector.EMPTY.with(2, 1), List.of(), null, List.of(), List.of(), 0);
     state.apply(new Command.Advance(epoch, false));
   }
 

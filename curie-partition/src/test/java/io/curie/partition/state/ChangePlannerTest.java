@@ -148,7 +148,7 @@ final class ChangePlannerTest implements PartitionState.Listener {
     VersionVector vector = VersionVector.EMPTY.with(ACTOR, number).with(REMOTE_ACTOR, number);
     state.apply(
         new Command.Advance(
-            new Epoch(number, ACTOR, vector, List.of(), null, List.of(), List.of()), false));
+            new Epoch(number, ACTOR, vector, List.of(), null, List.of(), List.of(), 0), false));
   }
 
   private boolean writeUsesWorker(Update.Builder update) {

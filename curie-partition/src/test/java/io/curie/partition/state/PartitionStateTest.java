@@ -85,7 +85,7 @@ final class PartitionStateTest implements PartitionState.Listener {
 
     state.apply(
         new Command.Advance(
-            new Epoch(4, ACTOR, vector, pins, admitted, List.of(), List.of()), false));
+            new Epoch(4, ACTOR, vector, pins, admitted, List.of(), List.of(), 0), false));
 
     assertThat(phasesAtPins).containsExactly(Phase.STAGED, Phase.APPLYING);
   }
@@ -114,6 +114,7 @@ final class PartitionStateTest implements PartitionState.Listener {
         List.of(),
         catchUp,
         List.of(),
-        List.of());
+        List.of(),
+        0);
   }
 }

@@ -122,7 +122,7 @@ final class SalvagedRemovalsTest implements PartitionState.Listener {
 
   private Epoch advanceTo(VersionVector vector, CatchUp catchUp) {
     var epoch =
-        new Epoch(vector.get(ACTOR), ACTOR, vector, List.of(), catchUp, List.of(), List.of());
+        new Epoch(vector.get(ACTOR), ACTOR, vector, List.of(), catchUp, List.of(), List.of(), 0);
     state.apply(new Command.Advance(epoch, /* isVersion1= */ false));
     return epoch;
   }

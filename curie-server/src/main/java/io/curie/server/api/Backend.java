@@ -27,9 +27,14 @@ public interface Backend {
   /** Fetches the site's latest catalog, and tells {@code callback} whether that succeeded. */
   void refreshCatalog(Consumer<Boolean> callback);
 
-  /** Runs {@code onDone} once {@link #isCatalogFresh} reflects every heal before this call. */
-  default void refreshEpoch(Runnable onDone) {
-    onDone.run();
+  /** Like {@link #refreshCatalog}, but any copy that may authorize a request suffices. */
+  default void awaitFreshCatalog(Consumer<Boolean> callback) {
+    refreshCatalog(callback);
+  }
+
+  /** Calls back with whether {@link #isCatalogFresh} reflects every admission before this call. */
+  default void refreshEpoch(Consumer<Boolean> callback) {
+    callback.accept(true);
   }
 
   boolean isReady();

@@ -87,24 +87,48 @@ public final class Gateway {
     }
   }
 
-  /** Another node may have created or revoked the credential a moment ago. */
+  /** A fresh catalog can accept a token, but only a current one can refuse it as unknown. */
   private void refreshCredential(
       Session session, Consumer<Credential> onSuccess, Consumer<Failure> onFailure) {
-    Consumer<Boolean> checkAgain =
+    callBackend(
+        backend::awaitFreshCatalog,
+        isFresh -> {
+          if (!isFresh) {
+            onFailure.accept(selectRefusal(/* isCatalogCurrent= */ false));
+          } else if (findCredential(session) instanceof Credential credential) {
+            onSuccess.accept(credential);
+          } else {
+            readCredential(session, onSuccess, onFailure);
+          }
+        });
+  }
+
+  /** Another node may have created the credential a moment ago. */
+  private void readCredential(
+      Session session, Consumer<Credential> onSuccess, Consumer<Failure> onFailure) {
+    callBackend(
+        backend::refreshCatalog,
         isCurrent -> {
           Credential credential =
               isCurrent ? findCredential(session) : findFreshCredential(session);
           if (credential != null) {
             onSuccess.accept(credential);
-          } else if (backend.isAwaitingFirstSync()) {
-            onFailure.accept(FirstSyncGate.NOT_OPEN);
           } else {
-            onFailure.accept(isCurrent && backend.isReady() ? UNAUTHENTICATED : NOT_READY);
+            onFailure.accept(selectRefusal(isCurrent));
           }
-        };
-    loop.runGuarded(
-        () ->
-            backend.refreshCatalog(isCurrent -> loop.execute(() -> checkAgain.accept(isCurrent))));
+        });
+  }
+
+  private Failure selectRefusal(boolean isCatalogCurrent) {
+    if (backend.isAwaitingFirstSync()) {
+      return FirstSyncGate.NOT_OPEN;
+    }
+    return isCatalogCurrent && backend.isReady() ? UNAUTHENTICATED : NOT_READY;
+  }
+
+  /** Runs {@code callback} in a task of its own, so that it may call the backend again. */
+  private void callBackend(Consumer<Consumer<Boolean>> method, Consumer<Boolean> callback) {
+    loop.runGuarded(() -> method.accept(result -> loop.execute(() -> callback.accept(result))));
   }
 
   /**
@@ -123,7 +147,15 @@ public final class Gateway {
     if (operation instanceof Request.Write || isReadOnly(operation) || isBootstrap(session)) {
       authorizeRequest(session, request, invalidKeys, callback);
     } else {
-      backend.refreshEpoch(() -> authorizeRequest(session, request, invalidKeys, callback));
+      callBackend(
+          backend::refreshEpoch,
+          isCurrent -> {
+            if (isCurrent) {
+              authorizeRequest(session, request, invalidKeys, callback);
+            } else {
+              callback.accept(selectRefusal(/* isCatalogCurrent= */ false));
+            }
+          });
     }
   }
 

@@ -59,6 +59,7 @@ final class GatewayTest implements Backend {
   private Role role = Role.ADMIN;
   private List<String> tables = List.of();
   private boolean isCatalogFresh = true;
+  private boolean isEpochReadable = true;
   private boolean isAwaitingFirstSync;
   private Runnable epochListener = () -> {};
   private Consumer<Response> responder;
@@ -96,6 +97,15 @@ final class GatewayTest implements Backend {
     loop.submit(() -> {}).syncUninterruptibly();
   }
 
+  /** Ends each read of the catalog that the gateway starts with {@code isSuccess}. */
+  private void completeRefreshes(boolean isSuccess) {
+    do {
+      Consumer<Boolean> callback = refreshCallback;
+      refreshCallback = null;
+      runOnLoop(() -> callback.accept(isSuccess));
+    } while (refreshCallback != null);
+  }
+
   private void startRequest(Request request) {
     runOnLoop(() -> gateway.serve(session, request, responses::add));
   }
@@ -120,7 +130,7 @@ final class GatewayTest implements Backend {
     assertThat(responses).isEmpty();
 
     role = currentRole;
-    runOnLoop(() -> refreshCallback.accept(isRefreshed));
+    completeRefreshes(isRefreshed);
     assertThat(responses)
         .<Object>map(
             response -> response instanceof Response.Failure failure ? failure.code() : response)
@@ -133,9 +143,9 @@ final class GatewayTest implements Backend {
     isAwaitingFirstSync = true;
     role = null;
     runOnLoop(() -> gateway.authenticate(session, responses::add));
-    runOnLoop(() -> refreshCallback.accept(isRefreshed));
+    completeRefreshes(isRefreshed);
     startRequest(new Request.Get("cases", "case-17", null));
-    runOnLoop(() -> refreshCallback.accept(isRefreshed));
+    completeRefreshes(isRefreshed);
 
     assertThat(responder).isNull();
     assertThat(responses)
@@ -150,10 +160,20 @@ final class GatewayTest implements Backend {
     assertThat(responder).isNull();
 
     role = null;
-    runOnLoop(() -> refreshCallback.accept(true));
+    completeRefreshes(true);
     assertThat(responses)
         .map(response -> ((Response.Failure) response).code())
         .containsExactly(ErrorCode.UNAUTHENTICATED);
+  }
+
+  @Test
+  void refusesAdministrationIfTheCurrentEpochIsUnknown() {
+    isEpochReadable = false;
+    startRequest(new Request.PutTable("cases", false));
+    assertThat(responder).isNull();
+    assertThat(responses)
+        .map(response -> ((Response.Failure) response).code())
+        .containsExactly(ErrorCode.NO_QUORUM);
   }
 
   @Test
@@ -200,7 +220,7 @@ final class GatewayTest implements Backend {
     isCatalogFresh = isFresh;
     runOnLoop(() -> responder.accept(PAGE));
     if (!isFresh) {
-      runOnLoop(() -> refreshCallback.accept(true));
+      completeRefreshes(true);
     }
 
     assertThat(responses)
@@ -384,9 +404,18 @@ final class GatewayTest implements Backend {
   }
 
   @Override
-  public void refreshEpoch(Runnable onDone) {
+  public void awaitFreshCatalog(Consumer<Boolean> callback) {
+    if (isCatalogFresh) {
+      callback.accept(true);
+    } else {
+      refreshCallback = callback;
+    }
+  }
+
+  @Override
+  public void refreshEpoch(Consumer<Boolean> callback) {
     epochListener.run();
-    onDone.run();
+    callback.accept(isEpochReadable);
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.curie.shard.admin;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Limits;
+import io.curie.protocol.Partitioner;
 import io.curie.protocol.Request;
 import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
@@ -56,18 +57,25 @@ public final class CatalogService {
    * receives the failure if there is no such catalog, or if the action throws one.
    */
   public void withCurrentCatalog(Consumer<Response> callback, Consumer<Catalog> action) {
-    catalogs.refresh(
-        isCurrent -> {
-          if (!isCurrent) {
-            callback.accept(Scatter.createNoQuorumFailure(CatalogCache.SYSTEM_PARTITION));
-            return;
-          }
-          try {
-            action.accept(catalogs.get());
-          } catch (CurieException e) {
-            callback.accept(Failure.of(e));
-          }
-        });
+    catalogs.refresh(isCurrent -> runWithCatalog(isCurrent, callback, action));
+  }
+
+  /** Like {@link #withCurrentCatalog}, but any fresh copy suffices. */
+  public void withFreshCatalog(Consumer<Response> callback, Consumer<Catalog> action) {
+    catalogs.awaitFreshCopy(isFresh -> runWithCatalog(isFresh, callback, action));
+  }
+
+  private void runWithCatalog(
+      boolean isUsable, Consumer<Response> callback, Consumer<Catalog> action) {
+    if (!isUsable) {
+      callback.accept(Scatter.createNoQuorumFailure(Partitioner.SYSTEM_PARTITION));
+      return;
+    }
+    try {
+      action.accept(catalogs.get());
+    } catch (CurieException e) {
+      callback.accept(Failure.of(e));
+    }
   }
 
   /** Declares a table, given the current {@code catalog}. */
@@ -80,8 +88,7 @@ public final class CatalogService {
     boolean isDefault = request.requireContext() == null;
     Catalog.Table existing = catalog.findTable(table.name());
     if (existing != null && (isDefault || (existing.equals(table) && !table.requiresContext()))) {
-      // An earlier attempt may just have recreated the table.
-      syncAndRespond(existing.requiresContext() && catalogs.hasRecentChange(), callback);
+      syncAndRespond(callback);
     } else if (catalog.getDroppedTables().contains(table.name())) {
       new TableRecreation(
               this,
@@ -102,13 +109,7 @@ public final class CatalogService {
   private void declareTable(Catalog.Table table, boolean isDefault, Consumer<Response> callback) {
     Requirement require = isDefault ? Requirement.ABSENT : Requirement.NONE;
     String key = Catalog.getTableKey(table.name());
-    // An earlier attempt may have changed the setting already.
-    boolean isRestriction =
-        table.requiresContext() && catalogs.get().findTable(table.name()) != null;
-    applyChanges(
-        List.of(CatalogChange.putIf(require, key, Catalog.toDefinition(table))),
-        isRestriction,
-        callback);
+    applyChanges(List.of(CatalogChange.putIf(require, key, Catalog.toDefinition(table))), callback);
   }
 
   /** Reads {@code keys} in order, and calls back with the contexts of those that exist. */
@@ -206,24 +207,14 @@ public final class CatalogService {
    * shard of the site uses them, and no other serves with a copy without them.
    */
   void applyChanges(List<CatalogChange> changes, Consumer<Response> callback) {
-    applyChanges(changes, /* isRestriction= */ false, callback);
-  }
-
-  /** A restriction also waits until other sites cannot show later writes with an earlier copy. */
-  void applyChanges(
-      List<CatalogChange> changes, boolean isRestriction, Consumer<Response> callback) {
-    writer.writeChanges(changes, () -> syncAndRespond(isRestriction, callback), callback);
+    writer.writeChanges(changes, () -> syncAndRespond(callback), callback);
   }
 
   /** Applies the {@code changes} of an administrative operation that returns {@code result}. */
   void applyChanges(
-      List<CatalogChange> changes,
-      boolean isRestriction,
-      Map<String, ?> result,
-      Consumer<Response> callback) {
+      List<CatalogChange> changes, Map<String, ?> result, Consumer<Response> callback) {
     applyChanges(
         changes,
-        isRestriction,
         response ->
             callback.accept(
                 response instanceof Failure ? response : new Response.Admin(Value.from(result))));
@@ -240,15 +231,7 @@ public final class CatalogService {
   }
 
   private void syncAndRespond(Consumer<Response> callback) {
-    syncAndRespond(/* isRestriction= */ false, callback);
-  }
-
-  private void syncAndRespond(boolean isRestriction, Consumer<Response> callback) {
-    boolean restrictsOtherSites =
-        isRestriction && siteClient.environment().cluster().sites().size() > 1;
-    syncAllShards(
-        /* awaitsBuild= */ true,
-        (_, isComplete) -> publishCatalog(isComplete && !restrictsOtherSites, callback));
+    syncAllShards(/* awaitsBuild= */ true, (_, isComplete) -> publishCatalog(isComplete, callback));
   }
 
   /** Unless {@code isSynced}, it also waits until the other shards' copies have expired. */

@@ -73,9 +73,6 @@ public final class CredentialService {
             callback.accept(new Response.Admin(Value.from(describeAll(current))));
             return;
           }
-          boolean isRestriction =
-              operation == AdminOperation.CREDENTIAL_REVOKE
-                  || operation == AdminOperation.CREDENTIAL_ROTATE;
           Plan plan;
           try {
             plan = planOperation(operation, current, arguments);
@@ -90,14 +87,12 @@ public final class CredentialService {
               throw refusal;
             }
             catalogService.runIfRepeated(
-                () ->
-                    catalogService.applyChanges(
-                        rest.changes(), isRestriction, rest.result(), callback),
+                () -> catalogService.applyChanges(rest.changes(), rest.result(), callback),
                 Response.Failure.of(refusal),
                 callback);
             return;
           }
-          catalogService.applyChanges(plan.changes(), isRestriction, plan.result(), callback);
+          catalogService.applyChanges(plan.changes(), plan.result(), callback);
         });
   }
 

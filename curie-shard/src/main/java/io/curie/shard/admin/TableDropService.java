@@ -52,8 +52,7 @@ public record TableDropService(
                 callback,
                 isEmpty -> {
                   if (isEmpty) {
-                    requestService.applyChanges(
-                        List.of(marker), /* isRestriction= */ false, Map.of(), callback);
+                    requestService.applyChanges(List.of(marker), Map.of(), callback);
                   } else {
                     callback.accept(refusal);
                   }

@@ -40,8 +40,7 @@ record TableRecreation(
         catalog -> {
           if (catalog.getDroppedTables().contains(table.name())
               && keys.containsAll(catalog.listDroppedKeys(table.name()))) {
-            catalogService.applyChanges(
-                listChanges(catalog, contexts, isUnused), table.requiresContext(), callback);
+            catalogService.applyChanges(listChanges(catalog, contexts, isUnused), callback);
           } else {
             restart.accept(catalog);
           }

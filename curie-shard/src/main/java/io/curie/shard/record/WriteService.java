@@ -126,7 +126,7 @@ public final class WriteService {
       LeaderWrite write) {
     var key = RecordKey.of(guard.getTable().name(), operation.key());
     WriteCommand draft = createDraft(guard.getTable(), key, operation);
-    long epochNumber = guard.getEpochNumber();
+    long catalogEpoch = guard.getCatalogEpoch();
     Runnable onOutdated =
         () ->
             guard.repeatChecks(
@@ -138,7 +138,7 @@ public final class WriteService {
                 new WriteCommand(
                     key, draft.mutation(), draft.context(), ids.get(operationIndex, key))),
         command ->
-            write.startAttempt(new LeaderWrite.CheckedWrite(command, epochNumber, onOutdated)));
+            write.startAttempt(new LeaderWrite.CheckedWrite(command, catalogEpoch, onOutdated)));
   }
 
   /** Returns the command without its id, whose digest takes as long as the encoding. */

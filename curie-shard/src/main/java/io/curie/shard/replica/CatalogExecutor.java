@@ -3,6 +3,7 @@ package io.curie.shard.replica;
 import io.curie.crdt.RecordKey;
 import io.curie.partition.Partition;
 import io.curie.protocol.Limits;
+import io.curie.protocol.Partitioner;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.Value;
 import io.curie.records.KeyedRecord;
@@ -56,17 +57,17 @@ public final class CatalogExecutor {
 
   public void readCatalog(ReplicaRequest.ReadCatalog request, Consumer<ReplicaReply> callback) {
     var partitions = new BitSet();
-    partitions.set(CatalogCache.SYSTEM_PARTITION);
+    partitions.set(Partitioner.SYSTEM_PARTITION);
     readBatcher.await(
         partitions,
         Partition.CURRENT_CATALOG,
         callback,
         replicas -> {
-          Snapshot current = getSnapshot(replicas.get(CatalogCache.SYSTEM_PARTITION));
+          Snapshot current = getSnapshot(replicas.get(Partitioner.SYSTEM_PARTITION));
           boolean isKnown = current.digest() == request.knownDigest();
           callback.accept(
               new ReplicaReply.Definitions(
-                  checkedPosition, isKnown ? null : current.definitions(), null));
+                  checkedPosition, isKnown ? null : current.definitions(), /* catalogEpoch= */ 0));
         });
   }
 

@@ -16,7 +16,6 @@ import io.curie.protocol.RecordData;
 import io.curie.protocol.Response.Failure;
 import io.curie.runtime.Environment;
 import io.curie.runtime.Worker;
-import io.curie.shard.catalog.cache.CatalogCache;
 import io.curie.shard.rpc.RecordStamp;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaReply.StampedRecord;
@@ -40,7 +39,6 @@ public final class RecordExecutor {
   private final ReplicaMonitor monitor;
   private final ReadBatcher readBatcher;
   private final RecordRenderer renderer;
-  private final CatalogCache catalogs;
   private final ReplyLimits limits;
   private final LargeGetQueue largeGets;
 
@@ -50,7 +48,6 @@ public final class RecordExecutor {
       ReplicaMonitor monitor,
       ReadBatcher readBatcher,
       RecordRenderer renderer,
-      CatalogCache catalogs,
       ReplyLimits limits) {
     worker = environment.worker();
     largeGets = new LargeGetQueue(environment);
@@ -58,7 +55,6 @@ public final class RecordExecutor {
     this.partitions = partitions;
     this.readBatcher = readBatcher;
     this.renderer = renderer;
-    this.catalogs = catalogs;
     this.limits = limits;
   }
 
@@ -70,7 +66,7 @@ public final class RecordExecutor {
       replica.write(
           request.command(),
           request.maxQueueNanos(),
-          epoch -> catalogs.isWithinWindow(request.checkedEpochNumber(), epoch),
+          epoch -> epoch.catalogEpoch() <= request.catalogEpoch(),
           result -> callback.accept(toReply(replica, result)));
     }
   }

@@ -222,7 +222,7 @@ public final class CallClient {
     PendingCall call = pendingCalls.remove(message.callId());
     if (call != null) {
       recordActivity(call.peer);
-      watermark.observeEpoch(message.epochNumber());
+      watermark.observeEpoch(message.catalogEpoch());
       call.callback.accept(message.reply());
     }
   }

@@ -5,8 +5,8 @@ import io.curie.control.api.EpochService;
 import io.curie.partition.Partitions;
 
 /**
- * The highest epoch whose writes a shard may have read. Replies and logs can bring them before the
- * epoch's announcement arrives.
+ * The highest {@link Epoch#catalogEpoch} of the epochs whose writes a shard may have read. Replies
+ * and logs can bring them before the epoch's announcement arrives.
  */
 public final class EpochWatermark {
   private final EpochService epochs;
@@ -24,7 +24,8 @@ public final class EpochWatermark {
 
   public long getNumber() {
     Epoch latest = epochs.getLatestEpoch();
-    long localNumber = Math.max(partitions.getAppliedEpoch(), latest == null ? 0 : latest.number());
+    long localNumber =
+        Math.max(partitions.getAppliedCatalogEpoch(), latest == null ? 0 : latest.catalogEpoch());
     return Math.max(observedNumber, localNumber);
   }
 }

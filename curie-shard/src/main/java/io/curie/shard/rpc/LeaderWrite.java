@@ -15,12 +15,12 @@ import java.util.function.Consumer;
  */
 public final class LeaderWrite {
   /**
-   * A command that follows the definitions of the epoch {@code epochNumber}.
+   * A command that follows the definitions of {@code catalogEpoch}.
    *
    * @param onOutdated runs if the leader has refused that epoch; it must start another attempt, or
    *     fail the write
    */
-  public record CheckedWrite(EncodedWrite encoded, long epochNumber, Runnable onOutdated) {}
+  public record CheckedWrite(EncodedWrite encoded, long catalogEpoch, Runnable onOutdated) {}
 
   private final SiteClient siteClient;
   private final int partition;
@@ -65,7 +65,7 @@ public final class LeaderWrite {
             partition,
             command.encoded(),
             Math.max(0, remainingNanos * 2 / 3),
-            command.epochNumber());
+            command.catalogEpoch());
     siteClient
         .calls()
         .call(leader, request, callDeadlineNanos, reply -> onReply(command, leader, reply));

@@ -243,11 +243,10 @@ public interface ReplicaReply {
   /**
    * A {@link CatalogCopy}, whose {@code definitions} are null if the caller does not need them.
    *
-   * @param checkedEpoch the last epoch whose definitions a cached copy is known to have, if any
+   * @param catalogEpoch that of a cached copy; 0 for a read of the system table, which is current
    */
   @Tag(13)
-  record Definitions(
-      @Fixed long version, @Nullable Value definitions, @Nullable CatalogEpoch checkedEpoch)
+  record Definitions(@Fixed long version, @Nullable Value definitions, long catalogEpoch)
       implements ReplicaReply {}
 
   /** The indexes that the shard has yet to build. */

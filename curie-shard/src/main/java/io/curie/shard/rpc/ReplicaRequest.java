@@ -29,11 +29,11 @@ public sealed interface ReplicaRequest {
   /**
    * Asks the leader to apply a write; {@link ReplicaReply.Written}.
    *
-   * @param checkedEpochNumber the epoch with whose definitions the gateway has checked the write
+   * @param catalogEpoch that of the {@link CatalogCopy} with which the gateway has checked the
+   *     write
    */
   @Tag(0)
-  record WriteRecord(
-      int partition, EncodedWrite command, long maxQueueNanos, long checkedEpochNumber)
+  record WriteRecord(int partition, EncodedWrite command, long maxQueueNanos, long catalogEpoch)
       implements ReplicaRequest {}
 
   /** Reads one record; {@link ReplicaReply.Found}, or {@code not_found}. */

@@ -46,10 +46,11 @@ public sealed interface RequestMessage extends Message {
   /**
    * Ends a call.
    *
-   * @param epochNumber the server's {@link EpochWatermark}
+   * @param catalogEpoch the server's {@link EpochWatermark}
    */
   @Tag(4)
-  record Reply(@Fixed long callId, long epochNumber, ReplicaReply reply) implements RequestMessage {
+  record Reply(@Fixed long callId, long catalogEpoch, ReplicaReply reply)
+      implements RequestMessage {
     @Override
     public long getHeldBytes() {
       return reply.getSizeBytes();

@@ -1,19 +1,19 @@
 package io.curie.shard.catalog.cache;
 
+import static java.util.stream.Collectors.partitioningBy;
+import static java.util.stream.Collectors.toCollection;
+
 import io.curie.control.api.Epoch;
 import io.curie.control.api.EpochService;
 import io.curie.control.api.SiteDirectory;
-import io.curie.crdt.VersionVector;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
-import io.curie.protocol.ErrorCode;
-import io.curie.protocol.MalformedDataException;
-import io.curie.protocol.Response.Failure;
+import io.curie.protocol.Partitioner;
 import io.curie.protocol.Value;
 import io.curie.shard.catalog.Catalog;
+import io.curie.shard.migration.CatalogMigration;
 import io.curie.shard.rpc.CatalogCopy;
-import io.curie.shard.rpc.CatalogEpoch;
-import io.curie.shard.rpc.CatalogEpochCodec;
+import io.curie.shard.rpc.CatalogCopyCodec;
 import io.curie.shard.rpc.EpochWatermark;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest;
@@ -23,36 +23,32 @@ import io.curie.storage.Store;
 import io.curie.storage.StoreTable;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 
 /**
  * A shard's copy of the catalog. It is persisted, so a restarted shard maintains its indexes from
  * the first log entry on.
  *
- * <p>Requests may use the copy only while it is fresh. A read of the system table makes it fresh
- * for {@link #MAX_AGE}, within a {@link RemoteWriteWindow}. A shard that cannot read that table
- * takes the newest copy of the {@link CatalogQuorum} instead, which has every acknowledged change.
+ * <p>Requests may use the copy only while it is fresh, which has two conditions:
+ *
+ * <ul>
+ *   <li>For other sites' changes, it has reached the {@link Epoch#catalogEpoch} of every epoch that
+ *       the shard has seen.
+ *   <li>For local changes, which must work while epochs stall, it was read within {@link #MAX_AGE}.
+ * </ul>
+ *
+ * <p>A shard that cannot read the system table takes the newest copy of the {@link CatalogQuorum},
+ * which has every acknowledged local change.
  */
 public final class CatalogCache {
-  public static final int SYSTEM_PARTITION = 0;
-
   public static final Duration MAX_AGE = Duration.ofSeconds(2);
   private static final byte[] STORE_KEY = {'k'};
-
-  /** A control member's {@link CatalogEpoch}, since format version 3. */
-  private static final byte[] EPOCH_KEY = {'k', 'e'};
-
-  private static final int FORMAT = 3;
-  private static final int FIRST_VERSIONED_FORMAT = 3;
+  private static final int FORMAT = 4;
   private static final Duration REFRESH_PERIOD = Duration.ofSeconds(1);
-
-  /** Without a heal, a site admits far less than a heal's span in this time after a read. */
-  private static final Duration RECENT_READ_AGE = Duration.ofSeconds(4);
 
   /** The quorum is read once the copy expires within this time. */
   private static final Duration QUORUM_READ_MARGIN = Duration.ofMillis(800);
@@ -63,9 +59,13 @@ public final class CatalogCache {
   private static final Duration MIN_REFRESH_INTERVAL = Duration.ofMillis(5);
 
   private static final int MAX_WAITER_COUNT = 1 << 15;
-  private static final Failure DEFINITIONS_TIMEOUT =
-      new Failure(
-          ErrorCode.OVERLOADED, "the definitions that the version saw were not read in time");
+
+  /**
+   * A request for a copy that has reached {@code catalogEpoch}.
+   *
+   * @param readNumber the first read of the system table that starts after the request
+   */
+  private record Waiter(long catalogEpoch, long readNumber, Consumer<Boolean> callback) {}
 
   private final SiteClient siteClient;
   private final SiteDirectory directory;
@@ -73,7 +73,7 @@ public final class CatalogCache {
   private final Store store;
   private final IndexBuilder indexBuilder;
   private final CatalogQuorum quorum;
-  private final RemoteWriteWindow remoteWindow;
+  private final EpochWatermark watermark;
   private final Consumer<Runnable> checkpointRequester;
 
   private Catalog catalog;
@@ -81,27 +81,15 @@ public final class CatalogCache {
   /** What the store holds of {@link #catalog}. */
   private CatalogCopy stored;
 
-  private @Nullable CatalogEpoch storedEpoch;
   private boolean isDurable = true;
 
   /** The last version at which {@link #catalog} is known to have been current. */
   private long checkedVersion;
 
   private boolean isReadingQuorum;
-  private long changeExpiryNanos;
-
-  /** The last epoch whose definitions were unreadable because their partition had no majority. */
-  private @Nullable Epoch unreadableEpoch;
-
-  /** The time from which the site's epochs count as stopped, unless another one arrives. */
-  private long epochDeadlineNanos;
-
-  /** The tasks of {@link #awaitDefinitions}, with the epochs that they require. */
-  private final Map<Runnable, VersionVector> requiredEpochsByTask = new LinkedHashMap<>();
-
   private long expiryNanos = Long.MIN_VALUE;
-  private long recentReadExpiryNanos = Long.MIN_VALUE;
-  private List<Consumer<Boolean>> waiters = new ArrayList<>();
+  private List<Waiter> waiters = new ArrayList<>();
+  private long readCount;
   private boolean isRefreshing;
 
   /** {@code checkpointRequester} runs its argument once the writes to {@code store} are durable. */
@@ -114,7 +102,7 @@ public final class CatalogCache {
       Consumer<Runnable> checkpointRequester,
       IndexBuilder indexBuilder) {
     quorum = new CatalogQuorum(siteClient, directory, epochs);
-    remoteWindow = new RemoteWriteWindow(epochs, watermark);
+    this.watermark = watermark;
     this.checkpointRequester = checkpointRequester;
     this.siteClient = siteClient;
     this.directory = directory;
@@ -124,56 +112,44 @@ public final class CatalogCache {
     byte[] bytes = store.get(StoreTable.METADATA, STORE_KEY);
     stored =
         bytes == null
-            ? new CatalogCopy(CatalogCopy.NO_VERSION, Value.from(Map.of()))
-            : decode(new ByteReader(bytes));
+            ? new CatalogCopy(CatalogCopy.NO_VERSION, Value.from(Map.of()), /* catalogEpoch= */ 0)
+            : decode(new ByteReader(bytes), store);
     catalog = new Catalog(stored.definitions());
-    byte[] epochBytes = store.get(StoreTable.METADATA, EPOCH_KEY);
-    storedEpoch = epochBytes == null ? null : CatalogEpochCodec.decode(new ByteReader(epochBytes));
-    remoteWindow.recordRead(storedEpoch);
     checkedVersion = stored.version();
-    changeExpiryNanos = siteClient.getDeadlineNanos(MAX_AGE);
     indexBuilder.setDefinitions(catalog);
   }
 
-  private static CatalogCopy decode(ByteReader reader) {
+  private static CatalogCopy decode(ByteReader reader, Store store) {
     int format = reader.readByte();
-    if (format < 1 || format > FORMAT) {
-      throw new MalformedDataException(
-          "stored catalog has format=" + format + ", not 1 to " + FORMAT);
-    }
-    long version = format < FIRST_VERSIONED_FORMAT ? CatalogCopy.NO_VERSION : reader.readVarLong();
-    return new CatalogCopy(version, Value.decode(reader));
+    return format == FORMAT
+        ? CatalogCopyCodec.decode(reader)
+        : CatalogMigration.convertCopy(format, reader, store);
   }
 
-  /** Starts the periodic refresh, which also notices definitions from other sites. */
+  /** Starts to read the system table periodically, and after each admission that changes it. */
   public void start() {
     siteClient.environment().scheduler().repeat(REFRESH_PERIOD, this::startRefresh);
-    siteClient.environment().scheduler().repeat(QUORUM_READ_PERIOD, this::extendIfOverdue);
+    siteClient.environment().scheduler().repeat(QUORUM_READ_PERIOD, this::readQuorumIfOverdue);
     epochs.addListener(
-        epoch -> {
-          remoteWindow.recordEpoch(epoch, !siteClient.hasPassed(recentReadExpiryNanos));
-          epochDeadlineNanos = siteClient.getDeadlineNanos(MAX_AGE);
-          if (remoteWindow.isExceeded()) {
-            refresh(_ -> {});
+        _ -> {
+          if (lacksAdmittedChange() || readCount == 0) {
+            startRefresh();
           }
         });
   }
 
-  /** Returns whether requests may use {@link #get} without a {@link #refresh}. */
+  /** Returns whether requests may use {@link #get} at once. */
   public boolean isFresh() {
-    return !hasExpired() && !remoteWindow.isExceeded();
+    return !hasExpired() && !lacksAdmittedChange();
   }
 
-  /** Returns the number of the epoch at which the copy's window starts, or 0. */
-  public long getCheckedEpochNumber() {
-    return remoteWindow.getCheckedEpochNumber();
+  private boolean lacksAdmittedChange() {
+    return stored.catalogEpoch() < watermark.getNumber();
   }
 
-  /**
-   * Returns whether any shard's copy with {@code checkedEpochNumber} is usable in {@code epoch}.
-   */
-  public boolean isWithinWindow(long checkedEpochNumber, Epoch epoch) {
-    return remoteWindow.isWithinWindow(checkedEpochNumber, epoch);
+  /** Returns {@link CatalogCopy#catalogEpoch} of the latest copy. */
+  public long getCatalogEpoch() {
+    return stored.catalogEpoch();
   }
 
   /** Returns whether no refresh has succeeded for {@link #MAX_AGE}. */
@@ -181,67 +157,34 @@ public final class CatalogCache {
     return siteClient.hasPassed(expiryNanos);
   }
 
-  /** Returns whether the copy may have a change that is younger than {@link #MAX_AGE}. */
-  public boolean hasRecentChange() {
-    return !siteClient.hasPassed(changeExpiryNanos);
-  }
-
-  private void extendIfOverdue() {
-    if (isReadingQuorum
-        || !directory.hasLayout()
-        || siteClient.getDeadlineNanos(QUORUM_READ_MARGIN) < expiryNanos) {
+  private void readQuorumIfOverdue() {
+    boolean expiresSoon = siteClient.getDeadlineNanos(QUORUM_READ_MARGIN) >= expiryNanos;
+    if (isReadingQuorum || !directory.hasLayout() || !(expiresSoon || lacksAdmittedChange())) {
       return;
     }
     isReadingQuorum = true;
     long newExpiryNanos = siteClient.getDeadlineNanos(MAX_AGE);
-    Runnable advanceWindow = remoteWindow.prepareExtension();
     quorum.readCopies(
         checkedVersion,
         copies -> {
           isReadingQuorum = false;
-          if (!copies.isEmpty()) {
-            copies.forEach(this::adoptCopy);
-            advanceWindow.run();
-            expiryNanos = Math.max(expiryNanos, newExpiryNanos);
-            storeReadEpoch(remoteWindow.followsUnreadHeal(epochs.getLatestEpoch()));
-            runUnblockedTasks();
+          if (copies.isEmpty()) {
+            return;
           }
+          if (copies.stream().allMatch(copy -> copy.catalogEpoch() < stored.catalogEpoch())) {
+            // This may be the only shard that read the change before its partition failed.
+            publishCopy(_ -> {});
+          }
+          copies.forEach(this::adoptCopy);
+          expiryNanos = Math.max(expiryNanos, newExpiryNanos);
+          completeWaiters(this::isSatisfied, true);
         });
   }
 
-  /** Only a heal, read or unread, takes a checkpoint of its own. */
-  private void storeReadEpoch(boolean hasUnreadHeal) {
-    CatalogEpoch read = remoteWindow.getReadEpoch();
-    if (read == null || !quorum.isLocalShardMember()) {
-      return;
-    }
-    boolean hadUnreadHeal = storedEpoch != null && !storedEpoch.mayLag();
-    boolean hasReadHeal =
-        storedEpoch != null
-            && RemoteWriteWindow.spansHeal(
-                storedEpoch.epoch(), read.epoch(), /* mayStartLag= */ false);
-    boolean needsCheckpoint = hasReadHeal || hasUnreadHeal != hadUnreadHeal;
-    if (needsCheckpoint
-        || storedEpoch == null
-        || !RemoteWriteWindow.coversRemoteEpochs(storedEpoch.epoch(), read.epoch().vector())) {
-      storedEpoch = new CatalogEpoch(read.epoch(), /* mayLag= */ !hasUnreadHeal, hasUnreadHeal);
-      var encoded = new ByteWriter();
-      CatalogEpochCodec.encode(storedEpoch, encoded);
-      store.put(StoreTable.METADATA, EPOCH_KEY, encoded.toByteArray());
-    }
-    if (hasUnreadHeal) {
-      remoteWindow.recordRead(storedEpoch);
-    }
-    if (needsCheckpoint) {
-      checkpointRequester.accept(() -> {});
-    }
-  }
-
-  private void adoptCopy(ReplicaReply.Definitions copy) {
-    if (copy.definitions() != null) {
-      installIfNewer(new CatalogCopy(copy.version(), copy.definitions()));
-    }
-    remoteWindow.recordRead(copy.checkedEpoch());
+  private void adoptCopy(ReplicaReply.Definitions reply) {
+    // Definitions are omitted only if their version is not newer than checkedVersion.
+    Value definitions = Objects.requireNonNullElse(reply.definitions(), stored.definitions());
+    mergeCopy(new CatalogCopy(reply.version(), definitions, reply.catalogEpoch()));
   }
 
   /** Tells {@code callback} whether the quorum has stored this copy, or a newer one. */
@@ -254,14 +197,14 @@ public final class CatalogCache {
     return new ReplicaReply.Definitions(
         checkedVersion,
         checkedVersion > request.knownVersion() ? stored.definitions() : null,
-        remoteWindow.getReadEpoch());
+        stored.catalogEpoch());
   }
 
   /** Runs {@code onDurable} once {@code copy}, or a newer one, would survive a restart. */
   public void storeCopy(CatalogCopy copy, Runnable onDurable) {
-    installIfNewer(copy);
+    mergeCopy(copy);
     if (stored.version() < copy.version()) {
-      install(new CatalogCopy(checkedVersion, stored.definitions()));
+      install(new CatalogCopy(checkedVersion, stored.definitions(), stored.catalogEpoch()));
     }
     awaitDurable(onDurable);
   }
@@ -289,53 +232,39 @@ public final class CatalogCache {
    * with false if the system table is unavailable. Concurrent calls share one read.
    */
   public void refresh(Consumer<Boolean> callback) {
+    addWaiter(Long.MAX_VALUE, callback);
+  }
+
+  /**
+   * Calls back with true, possibly during this call, once the copy is at least as new as a fresh
+   * one is now, whatever its source. Calls back with false if no such copy is available.
+   */
+  public void awaitFreshCopy(Consumer<Boolean> callback) {
+    if (isFresh()) {
+      callback.accept(true);
+    } else {
+      addWaiter(watermark.getNumber(), callback);
+    }
+  }
+
+  private void addWaiter(long catalogEpoch, Consumer<Boolean> callback) {
     if (waiters.size() == MAX_WAITER_COUNT || !directory.hasLayout()) {
       callback.accept(false);
     } else {
-      waiters.add(callback);
+      waiters.add(new Waiter(catalogEpoch, readCount + 1, callback));
       startRefresh();
     }
   }
 
-  /**
-   * Runs {@code task} once the copy has the definitions of the admitted epochs {@code required}, or
-   * their partition has no majority, in which case the other partitions must serve. If the read
-   * fails for another reason, {@code onFailure} runs instead. Each call needs a distinct {@code
-   * task}.
-   */
-  public void awaitDefinitions(
-      VersionVector required, Runnable task, Consumer<? super Failure> onFailure) {
-    if (!needsRead(required)) {
-      task.run();
-      return;
-    }
-    requiredEpochsByTask.put(task, required);
-    refresh(
-        isCurrent -> {
-          if (requiredEpochsByTask.remove(task) == null) {
-            return;
-          }
-          if (isCurrent) {
-            task.run();
-          } else {
-            onFailure.accept(DEFINITIONS_TIMEOUT);
-          }
-        });
+  private boolean isSatisfied(Waiter waiter) {
+    return waiter.catalogEpoch() <= stored.catalogEpoch() && !hasExpired();
   }
 
-  private boolean needsRead(VersionVector required) {
-    return !remoteWindow.covers(required)
-        && !RemoteWriteWindow.coversRemoteEpochs(unreadableEpoch, required);
-  }
-
-  private void runUnblockedTasks() {
-    for (Runnable task : List.copyOf(requiredEpochsByTask.keySet())) {
-      VersionVector required = requiredEpochsByTask.get(task);
-      if (required != null && !needsRead(required)) {
-        requiredEpochsByTask.remove(task);
-        task.run();
-      }
-    }
+  private void completeWaiters(Predicate<Waiter> condition, boolean result) {
+    Map<Boolean, List<Waiter>> groups =
+        waiters.stream().collect(partitioningBy(condition, toCollection(ArrayList::new)));
+    waiters = Objects.requireNonNull(groups.get(false));
+    Objects.requireNonNull(groups.get(true)).forEach(waiter -> waiter.callback().accept(result));
   }
 
   private void startRefresh() {
@@ -343,46 +272,41 @@ public final class CatalogCache {
       return;
     }
     isRefreshing = true;
+    readCount++;
 
-    List<Consumer<Boolean>> batch = waiters;
-    waiters = new ArrayList<>();
     long newExpiryNanos = siteClient.getDeadlineNanos(MAX_AGE);
-    long newReadExpiryNanos = siteClient.getDeadlineNanos(RECENT_READ_AGE);
-    Runnable advanceWindow = remoteWindow.prepareAdvance();
+    long catalogEpoch = watermark.getNumber();
     CatalogCopy known = stored;
-    Epoch startEpoch = epochs.getLatestEpoch();
     Scatter.start(
         siteClient,
-        SYSTEM_PARTITION,
+        Partitioner.SYSTEM_PARTITION,
         ReplicaReply.Definitions.class,
         new ReplicaRequest.ReadCatalog(catalog.getDigest()),
         reply -> {
-          // The quorum may have supplied a newer copy during the read.
-          if (reply.version() >= checkedVersion || known.equals(stored)) {
-            Value definitions =
-                Objects.requireNonNullElse(reply.definitions(), known.definitions());
-            updateCopy(new CatalogCopy(reply.version(), definitions));
+          Value definitions = Objects.requireNonNullElse(reply.definitions(), known.definitions());
+          if (known.equals(stored)) {
+            // After a rollback of the site, the stored version and epoch may be from a lost branch.
+            long retainedEpoch = Math.min(known.catalogEpoch(), watermark.getNumber());
+            updateCopy(
+                new CatalogCopy(
+                    reply.version(), definitions, Math.max(catalogEpoch, retainedEpoch)));
+          } else {
+            // The quorum has supplied a copy during the read, which may be newer.
+            mergeCopy(new CatalogCopy(reply.version(), definitions, catalogEpoch));
           }
           expiryNanos = Math.max(expiryNanos, newExpiryNanos);
-          recentReadExpiryNanos = newReadExpiryNanos;
-          advanceWindow.run();
-          storeReadEpoch(/* hasUnreadHeal= */ false);
-          finishRefresh(batch, true);
+          finishRefresh(true);
         },
-        failure -> {
-          if (failure.code() == ErrorCode.NO_QUORUM) {
-            // A recent epoch shows that the partition had a majority after the start of the read.
-            unreadableEpoch =
-                siteClient.hasPassed(epochDeadlineNanos) ? epochs.getLatestEpoch() : startEpoch;
-          }
-          finishRefresh(batch, false);
-        });
+        _ -> finishRefresh(false));
   }
 
-  private void installIfNewer(CatalogCopy copy) {
-    if (copy.version() > checkedVersion) {
-      updateCopy(copy);
-    }
+  /** The definitions with the higher version include all admissions that the others include. */
+  private void mergeCopy(CatalogCopy copy) {
+    updateCopy(
+        new CatalogCopy(
+            Math.max(copy.version(), checkedVersion),
+            copy.version() > checkedVersion ? copy.definitions() : stored.definitions(),
+            Math.max(copy.catalogEpoch(), stored.catalogEpoch())));
   }
 
   /** The version rises with each write to the partition, which alone is no reason to store it. */
@@ -390,6 +314,7 @@ public final class CatalogCache {
     checkedVersion = copy.version();
     if (stored.version() == CatalogCopy.NO_VERSION
         || stored.version() > copy.version()
+        || stored.catalogEpoch() != copy.catalogEpoch()
         || !stored.definitions().equals(copy.definitions())) {
       install(copy);
     }
@@ -398,10 +323,9 @@ public final class CatalogCache {
   private void install(CatalogCopy copy) {
     stored = copy;
     isDurable = false;
-    changeExpiryNanos = siteClient.getDeadlineNanos(MAX_AGE);
     catalog = new Catalog(copy.definitions());
-    var encoded = new ByteWriter().writeByte(FORMAT).writeVarLong(copy.version());
-    copy.definitions().encode(encoded);
+    var encoded = new ByteWriter().writeByte(FORMAT);
+    CatalogCopyCodec.encode(copy, encoded);
     store.put(StoreTable.METADATA, STORE_KEY, encoded.toByteArray());
     indexBuilder.setDefinitions(catalog);
     if (quorum.isLocalShardMember()) {
@@ -409,16 +333,16 @@ public final class CatalogCache {
     }
   }
 
-  private void finishRefresh(List<Consumer<Boolean>> batch, boolean isCurrent) {
+  private void finishRefresh(boolean isCurrent) {
     siteClient.schedule(
         MIN_REFRESH_INTERVAL,
         () -> {
           isRefreshing = false;
-          if (!waiters.isEmpty()) {
+          if (!waiters.isEmpty() || (isCurrent && lacksAdmittedChange())) {
             startRefresh();
           }
         });
-    runUnblockedTasks();
-    batch.forEach(waiter -> waiter.accept(isCurrent));
+    completeWaiters(this::isSatisfied, true);
+    completeWaiters(waiter -> waiter.readNumber() <= readCount, isCurrent);
   }
 }
