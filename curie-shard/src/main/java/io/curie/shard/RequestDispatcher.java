@@ -11,6 +11,7 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Value;
 import io.curie.records.IndexDefinition;
+import io.curie.shard.admin.CatalogPublisher;
 import io.curie.shard.admin.CatalogService;
 import io.curie.shard.admin.CatalogWriter;
 import io.curie.shard.admin.CredentialService;
@@ -46,6 +47,7 @@ final class RequestDispatcher {
   private final GetService gets;
   private final WriteService writes;
   private final QueryService queries;
+  private final CatalogPublisher publisher;
   private final CatalogService catalogService;
   private final TableDropService drops;
   private final CredentialService credentials;
@@ -67,7 +69,8 @@ final class RequestDispatcher {
     gets = new GetService(siteClient, localExecutor.records());
     writes = new WriteService(siteClient, directory, catalogs, renderer.contextAuthenticator());
     queries = new QueryService(siteClient, epochs, tokens, localExecutor.counter());
-    catalogService = new CatalogService(siteClient, catalogs, gets, new CatalogWriter(writes));
+    publisher = new CatalogPublisher(siteClient, directory, catalogs, barrier.controlHandler());
+    catalogService = new CatalogService(publisher, gets, new CatalogWriter(writes));
     drops = new TableDropService(siteClient, catalogService, queries, barrier);
     credentials =
         new CredentialService(catalogService, directory, siteClient.environment().clock());
@@ -84,9 +87,10 @@ final class RequestDispatcher {
     gets = shared.gets;
     writes = shared.writes;
     queries = shared.queries;
+    publisher = shared.publisher;
     drops = shared.drops;
     maintenance = shared.maintenance;
-    catalogService = new CatalogService(siteClient, catalogs, gets, writer);
+    catalogService = new CatalogService(publisher, gets, writer);
     credentials =
         new CredentialService(catalogService, directory, siteClient.environment().clock());
   }

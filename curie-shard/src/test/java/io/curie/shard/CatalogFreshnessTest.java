@@ -9,6 +9,7 @@ import io.curie.protocol.Response;
 import io.curie.protocol.Value;
 import io.curie.shard.catalog.Credential;
 import io.curie.shard.catalog.Credentials;
+import io.curie.shard.catalog.cache.CatalogCache;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +64,19 @@ final class CatalogFreshnessTest {
     cutLinks(4, 0, 1, 2, 3);
     assertThat(site.execute(0, REVOCATION)).isInstanceOf(Response.Admin.class);
     assertThat(acceptsToken(4)).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, true"})
+  void revocationOutlastsOldCopiesOnlyIfItsGatewayMayNotKnowAllNodes(
+      long layoutVersion, boolean isWaitExpected) {
+    site.committedLayoutVersion = layoutVersion;
+    List<Response> responses = site.submit(0, REVOCATION);
+    site.runFor(CatalogCache.MAX_AGE.minusMillis(50));
+    assertThat(responses.isEmpty()).isEqualTo(isWaitExpected);
+
+    site.runFor(CatalogCache.MAX_AGE);
+    assertThat(responses).singleElement().isInstanceOf(Response.Admin.class);
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.curie.control.api.EndedActors;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.EpochService;
+import io.curie.control.api.LayoutVersion;
 import io.curie.control.api.PartitionProgress;
 import io.curie.control.api.ShardWeight;
 import io.curie.control.api.SiteDirectory;
@@ -75,6 +76,9 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
 
   /** Whether scans of partition 0 wait, without a refusal. */
   boolean isSystemPartitionStalled;
+
+  /** The shards know only version 1. */
+  long committedLayoutVersion = 1;
 
   VersionVector remoteEpochs = VersionVector.EMPTY;
 
@@ -248,7 +252,10 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
   }
 
   /** Stands for a coordinator whose peers have all of its epochs. */
-  private static Value answerAdmin(Request.Admin admin) {
+  private Value answerAdmin(Request.Admin admin) {
+    if (admin.findOperation() == AdminOperation.LAYOUT_GET_VERSION) {
+      return Value.from(Map.of(LayoutVersion.FIELD, committedLayoutVersion));
+    }
     VersionVector epochs = VersionVector.EMPTY.with(0, 1);
     return admin.findOperation() == AdminOperation.SITE_GET_EPOCHS
         ? new SiteEpochs(epochs, epochs, epochs).toValue()

@@ -79,6 +79,7 @@ final class RevocationChecker {
       client.submit(
           request,
           response -> {
+            cluster.log(() -> "site" + client.getSite() + " " + request + ": " + response);
             if (!(response instanceof Response.Failure)) {
               onSuccess.run();
             }

@@ -1,6 +1,6 @@
 package io.curie.control.coordinator;
 
-import io.curie.control.api.AdminArguments;
+import io.curie.control.api.LayoutVersion;
 import io.curie.control.api.SiteDirectory;
 import io.curie.control.api.SiteLayout;
 import io.curie.control.coordinator.CoordinatorMessage.AdminReply;
@@ -23,7 +23,6 @@ import java.util.function.Supplier;
 /** Sends one shard's administrative operations to the coordinator, and retries them briefly. */
 public final class AdminClient {
 
-  static final String LAYOUT_VERSION = "layout_version";
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(400);
   private static final int STATUS_ATTEMPT_COUNT = 2;
   private static final int CHANGE_ATTEMPT_COUNT = 10;
@@ -84,12 +83,7 @@ public final class AdminClient {
     submit(
         AdminOperation.LAYOUT_GET_VERSION,
         Value.NULL,
-        response ->
-            callback.accept(
-                response instanceof Response.Admin(Value result)
-                    ? OptionalLong.of(
-                        new AdminArguments(result).getLong(LAYOUT_VERSION, 0, Long.MAX_VALUE))
-                    : OptionalLong.empty()));
+        response -> callback.accept(LayoutVersion.parseResponse(response)));
   }
 
   /**

@@ -2,6 +2,7 @@ package io.curie.control.coordinator;
 
 import com.google.common.hash.Hashing;
 import io.curie.control.api.AdminArguments;
+import io.curie.control.api.LayoutVersion;
 import io.curie.control.api.SiteEpochs;
 import io.curie.control.api.SiteLayout;
 import io.curie.control.coordinator.CoordinatorMessage.AdminReply;
@@ -157,6 +158,6 @@ final class AdminHandler {
   }
 
   private Value describeLayoutVersion() {
-    return Value.from(Map.of(AdminClient.LAYOUT_VERSION, state.getLayout().version()));
+    return Value.from(Map.of(LayoutVersion.FIELD, state.getLayout().version()));
   }
 }

@@ -13,18 +13,12 @@ import io.curie.records.IndexDefinition;
 import io.curie.shard.catalog.Catalog;
 import io.curie.shard.catalog.cache.CatalogCache;
 import io.curie.shard.record.GetService;
-import io.curie.shard.rpc.ReplicaReply;
-import io.curie.shard.rpc.ReplicaRequest;
 import io.curie.shard.rpc.Scatter;
 import io.curie.shard.rpc.SiteClient;
-import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -33,22 +27,17 @@ import java.util.function.Consumer;
  * {@code require_context: true}, which must win.
  */
 public final class CatalogService {
-  private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(2);
-  private static final Failure UNPUBLISHED =
-      new Failure(
-          ErrorCode.OUTCOME_UNKNOWN,
-          "the definitions are saved, but no majority of the control members has confirmed them");
-
+  private final CatalogPublisher publisher;
   private final SiteClient siteClient;
   private final CatalogCache catalogs;
   private final GetService gets;
   private final CatalogWriter writer;
 
-  public CatalogService(
-      SiteClient siteClient, CatalogCache catalogs, GetService gets, CatalogWriter writer) {
+  public CatalogService(CatalogPublisher publisher, GetService gets, CatalogWriter writer) {
     this.gets = gets;
-    this.siteClient = siteClient;
-    this.catalogs = catalogs;
+    this.publisher = publisher;
+    siteClient = publisher.siteClient();
+    catalogs = publisher.catalogs();
     this.writer = writer;
   }
 
@@ -88,7 +77,7 @@ public final class CatalogService {
     boolean isDefault = request.requireContext() == null;
     Catalog.Table existing = catalog.findTable(table.name());
     if (existing != null && (isDefault || (existing.equals(table) && !table.requiresContext()))) {
-      syncAndRespond(callback);
+      publisher.publishChanges(callback);
     } else if (catalog.getDroppedTables().contains(table.name())) {
       new TableRecreation(
               this,
@@ -152,7 +141,7 @@ public final class CatalogService {
   public void refuseUnlessRepeated(Failure refusal, Response success, Consumer<Response> callback) {
     runIfRepeated(
         () ->
-            syncAndRespond(
+            publisher.publishChanges(
                 response -> callback.accept(response instanceof Failure ? response : success)),
         refusal,
         callback);
@@ -190,7 +179,7 @@ public final class CatalogService {
   /** Describes {@code indexes}. One is ready if all shards that answer have built it. */
   public void describeIndexes(
       List<IndexDefinition> indexes, Consumer<List<Response.IndexInfo>> callback) {
-    syncAllShards(
+    publisher.syncAllShards(
         /* awaitsBuild= */ false,
         (building, _) ->
             callback.accept(
@@ -207,7 +196,7 @@ public final class CatalogService {
    * shard of the site uses them, and no other serves with a copy without them.
    */
   void applyChanges(List<CatalogChange> changes, Consumer<Response> callback) {
-    writer.writeChanges(changes, () -> syncAndRespond(callback), callback);
+    writer.writeChanges(changes, () -> publisher.publishChanges(callback), callback);
   }
 
   /** Applies the {@code changes} of an administrative operation that returns {@code result}. */
@@ -228,48 +217,5 @@ public final class CatalogService {
   /** See {@link CatalogWriter#runIfRepeated}. */
   void runIfRepeated(Runnable action, Failure refusal, Consumer<Response> callback) {
     writer.runIfRepeated(action, refusal, callback);
-  }
-
-  private void syncAndRespond(Consumer<Response> callback) {
-    syncAllShards(/* awaitsBuild= */ true, (_, isComplete) -> publishCatalog(isComplete, callback));
-  }
-
-  /** Unless {@code isSynced}, it also waits until the other shards' copies have expired. */
-  private void publishCatalog(boolean isSynced, Consumer<Response> callback) {
-    catalogs.refresh(
-        isCurrent -> {
-          if (isCurrent) {
-            catalogs.publishCopy(
-                isStored -> {
-                  if (isStored && !isSynced) {
-                    siteClient.schedule(
-                        CatalogCache.MAX_AGE, () -> callback.accept(new Response.Done()));
-                  } else {
-                    callback.accept(isStored ? new Response.Done() : UNPUBLISHED);
-                  }
-                });
-          } else {
-            callback.accept(UNPUBLISHED);
-          }
-        });
-  }
-
-  /** Calls back with the indexes that some shard is building, and whether all have answered. */
-  private void syncAllShards(
-      boolean awaitsBuild, BiConsumer<Set<IndexDefinition>, Boolean> callback) {
-    siteClient.broadcast(
-        _ -> new ReplicaRequest.SyncCatalog(awaitsBuild),
-        SYNC_TIMEOUT,
-        replies -> {
-          Set<IndexDefinition> building = new HashSet<>();
-          for (ReplicaReply reply : replies.values()) {
-            if (reply instanceof ReplicaReply.CatalogSynced synced) {
-              building.addAll(synced.buildingIndexes());
-            }
-          }
-          callback.accept(
-              building,
-              replies.values().stream().allMatch(ReplicaReply.CatalogSynced.class::isInstance));
-        });
   }
 }
