@@ -247,7 +247,7 @@ public final class RequestRouter {
       case RequestMessage.Call call -> callServer.onCall(source, call);
       case RequestMessage.Reply reply -> siteClient.calls().onReply(reply);
       case RequestMessage.Running running -> siteClient.calls().onRunning(running.callId());
-      case RequestMessage.Open open -> callServer.onOpen(source, open.clientId());
+      case RequestMessage.Open open -> callServer.onOpen(source, open);
       case RequestMessage.Opened opened -> siteClient.calls().onOpened(source, opened);
     }
   }

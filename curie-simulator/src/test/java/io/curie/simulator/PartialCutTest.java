@@ -124,9 +124,10 @@ final class PartialCutTest {
         });
     sites.runSeconds(5);
     for (int second = 0; second < 5; second++) {
-      Message open = network.addIncarnation(route.get(0), route.get(2), new RequestMessage.Open(1));
+      Message open =
+          network.addIncarnation(route.get(0), route.get(2), new RequestMessage.Open(1, 0));
       network.send(route.get(1), route.get(2), new RelayMessage(route, -1, open));
-      network.send(route.get(0), route.get(2), new RequestMessage.Open(2));
+      network.send(route.get(0), route.get(2), new RequestMessage.Open(2, 0));
       sites.runSeconds(1);
     }
     assertThat(answeredIds).contains(2L).doesNotContain(1L);

@@ -18,13 +18,12 @@ final class SlowSiteWriteTest {
   private static final int SEED_COUNT = 3;
   private static final int WRITE_COUNT = 200;
 
-  /** About 5% of these writes fail even if leaders accept every epoch. */
   @Test
-  void fewerThanATenthOfWritesFailWithoutAHeal() {
+  void noWriteFails() {
     long failureCount =
         LongStream.rangeClosed(1, SEED_COUNT).map(SlowSiteWriteTest::countFailedWrites).sum();
 
-    assertThat(failureCount).isLessThan(SEED_COUNT * WRITE_COUNT / 10);
+    assertThat(failureCount).isZero();
   }
 
   private static long countFailedWrites(long seed) {

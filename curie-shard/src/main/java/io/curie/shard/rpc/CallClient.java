@@ -34,6 +34,9 @@ public final class CallClient {
   /** A server confirms a channel at once, and a call that has not left can move at no cost. */
   private static final int MAX_OPENING_TICK_COUNT = 1;
 
+  /** Bounds the round trip that extends these three limits, since a sample may span a pause. */
+  private static final long MAX_ROUND_TRIP_NANOS = Duration.ofMillis(500).toNanos();
+
   /** A write first confirms a channel that was idle for longer, since its server may be down. */
   private static final long MAX_IDLE_NANOS = Duration.ofMillis(250).toNanos();
 
@@ -57,6 +60,9 @@ public final class CallClient {
 
     long lastCountedTick;
 
+    /** The duration of the last channel confirmation, or of any faster call since. */
+    long roundTripNanos;
+
     Peer(Address address) {
       this.address = address;
     }
@@ -74,6 +80,7 @@ public final class CallClient {
     final long deadlineNanos;
     final Consumer<ReplicaReply> callback;
     boolean isSent;
+    long sentNanos;
     boolean isReroutable;
     int silentTickCount;
 
@@ -179,6 +186,9 @@ public final class CallClient {
     boolean hasServerRestarted =
         peer.channelId != NO_CHANNEL && peer.channelId != opened.channelId();
     recordActivity(peer);
+    if (opened.sentNanos() instanceof Long sentNanos) {
+      peer.roundTripNanos = Math.clamp(getNowNanos() - sentNanos, 0, MAX_ROUND_TRIP_NANOS);
+    }
     // A confirmation may have waited through a pause, so it is no newer than the last request for
     // one.
     boolean isOvertaken =
@@ -222,6 +232,8 @@ public final class CallClient {
     PendingCall call = pendingCalls.remove(message.callId());
     if (call != null) {
       recordActivity(call.peer);
+      call.peer.roundTripNanos =
+          Math.min(call.peer.roundTripNanos, call.peer.lastReceiveNanos - call.sentNanos);
       watermark.observeEpoch(message.catalogEpoch());
       call.callback.accept(message.reply());
     }
@@ -248,6 +260,7 @@ public final class CallClient {
       return; // The next tick ends the call.
     }
     call.isSent = true;
+    call.sentNanos = getNowNanos();
     call.silentTickCount = 0;
     var message =
         new RequestMessage.Call(
@@ -260,7 +273,7 @@ public final class CallClient {
     if (nowNanos >= peer.nextOpenNanos) {
       peer.lastOpenNanos = nowNanos;
       peer.nextOpenNanos = nowNanos + TICK.toNanos() / 2;
-      environment.network().send(peer.address, new RequestMessage.Open(clientId));
+      environment.network().send(peer.address, new RequestMessage.Open(clientId, nowNanos));
     }
   }
 
@@ -282,11 +295,14 @@ public final class CallClient {
       peer.silentTickCount = peer.lastCountedTick == tickCount - 1 ? peer.silentTickCount + 1 : 1;
       peer.lastCountedTick = tickCount;
     }
+    long roundTripTickCount = peer.roundTripNanos / TICK.toNanos();
     boolean isPeerSilent =
         call.isSent
-            ? peer.silentTickCount > MAX_PEER_SILENT_TICK_COUNT
-            : peer.silentTickCount > MAX_OPENING_TICK_COUNT || peer.isSuspected;
-    return ++call.silentTickCount > MAX_SILENT_TICK_COUNT || (call.isReroutable && isPeerSilent);
+            ? peer.silentTickCount > MAX_PEER_SILENT_TICK_COUNT + roundTripTickCount
+            : peer.silentTickCount > MAX_OPENING_TICK_COUNT + roundTripTickCount
+                || peer.isSuspected;
+    return ++call.silentTickCount > MAX_SILENT_TICK_COUNT + roundTripTickCount
+        || (call.isReroutable && isPeerSilent);
   }
 
   private void expireCalls() {

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Executes the calls of other shards at most once each, and sends heartbeats for slow ones.
@@ -58,7 +59,11 @@ public final class CallServer {
     replyLimit = environment.tuning().getMemory().getReplyLimit();
   }
 
-  public void onOpen(Address client, long clientId) {
+  public void onOpen(Address client, RequestMessage.Open open) {
+    confirmChannel(client, open.clientId(), open.sentNanos());
+  }
+
+  private void confirmChannel(Address client, long clientId, @Nullable Long sentNanos) {
     Channel channel = channelsByClientId.get(clientId);
     if (channel == null) {
       channel = new Channel(environment.random().nextLong() | 1, new ReplayWindow(clientId));
@@ -69,7 +74,8 @@ public final class CallServer {
     }
     environment
         .network()
-        .send(client, new RequestMessage.Opened(clientId, channel.id(), getNowSeconds()));
+        .send(
+            client, new RequestMessage.Opened(clientId, channel.id(), getNowSeconds(), sentNanos));
   }
 
   private long getNowSeconds() {
@@ -79,13 +85,13 @@ public final class CallServer {
   public void onCall(Address client, RequestMessage.Call call) {
     Channel channel = channelsByClientId.get(call.clientId());
     if (channel == null || channel.id() != call.channelId()) {
-      onOpen(client, call.clientId());
+      confirmChannel(client, call.clientId(), /* sentNanos= */ null);
     } else if (channel.seenCallIds().add(call.callId())) {
       var runningCall = new RunningCall(client, call.callId());
       if (call.request() instanceof ReplicaRequest.WriteRecord
           && getNowSeconds() - call.openSeconds() > MAX_WRITE_AGE.toSeconds()) {
         sendReply(runningCall, new ReplicaReply.Failed(EXPIRED));
-        onOpen(client, call.clientId());
+        confirmChannel(client, call.clientId(), /* sentNanos= */ null);
       } else {
         execute(runningCall, call.request());
       }

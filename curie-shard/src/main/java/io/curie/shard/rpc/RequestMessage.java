@@ -4,6 +4,7 @@ import io.curie.protocol.Encoded;
 import io.curie.protocol.Encoded.Fixed;
 import io.curie.protocol.Encoded.Tag;
 import io.curie.runtime.Message;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A message of the at-most-once call protocol between the request routers of one site. See {@link
@@ -12,17 +13,26 @@ import io.curie.runtime.Message;
 @Encoded
 public sealed interface RequestMessage extends Message {
 
-  /** Asks for a channel for the client that is named {@code clientId} until it restarts. */
+  /**
+   * Asks for a channel for the client that is named {@code clientId} until it restarts.
+   *
+   * @param sentNanos the client's monotonic time
+   */
   @Tag(0)
-  record Open(@Fixed long clientId) implements RequestMessage {}
+  record Open(@Fixed long clientId, @Fixed long sentNanos) implements RequestMessage {}
 
   /**
    * Names the only channel on which the server accepts calls from {@code clientId}.
    *
    * @param openSeconds the server's monotonic time
+   * @param sentNanos that of the {@link Open}, or null if this answers a call on a closed channel
    */
   @Tag(1)
-  record Opened(@Fixed long clientId, @Fixed long channelId, long openSeconds)
+  record Opened(
+      @Fixed long clientId,
+      @Fixed long channelId,
+      long openSeconds,
+      @Nullable @Fixed Long sentNanos)
       implements RequestMessage {}
 
   /**
