@@ -2,14 +2,20 @@ package io.curie.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.control.migration.Version3Epoch;
 import io.curie.crdt.VersionVector;
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Value;
+import io.curie.shard.catalog.Catalog;
 import io.curie.shard.catalog.Credential;
 import io.curie.shard.catalog.Credentials;
 import io.curie.shard.catalog.cache.CatalogCache;
+import io.curie.storage.Store;
+import io.curie.storage.StoreTable;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes 0, 1 and 2 hold the system table, and all five are control members. */
 final class CatalogFreshnessTest {
@@ -336,6 +343,41 @@ final class CatalogFreshnessTest {
 
     largeSite.runFor(Duration.ofSeconds(3));
     assertThat(members).allMatch(RequestRouter::isCatalogFresh);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void copyOfAnEarlierReleaseLoadsButDoesNotAuthorize(int format) {
+    Value table = Catalog.toDefinition(new Catalog.Table("contacts", true));
+    var row = new ByteWriter().writeByte(format);
+    if (format == 3) {
+      row.writeVarLong(1);
+    }
+    Value.from(Map.of(Catalog.getTableKey("contacts"), table)).encode(row);
+    site.damagedReplicas.addAll(List.of(List.of(0, 0), List.of(1, 0), List.of(2, 0)));
+    site.admitCatalogChange(VersionVector.EMPTY); // Each epoch of an earlier release counts as one.
+    for (int node = 0; node < 5; node++) {
+      Store store = site.getRecords(node, 0).getStore();
+      store.put(StoreTable.METADATA, new byte[] {'k'}, row.toByteArray());
+      store.checkpoint(() -> {});
+    }
+
+    restartAllNodes();
+    assertThat(site.getRouter(3).getCatalog().findTable("contacts")).isNotNull();
+    assertThat(site.getRouter(3).isCatalogFresh()).isFalse();
+
+    site.damagedReplicas.clear();
+    site.runFor(Duration.ofSeconds(3));
+    assertThat(acceptsToken(3)).isTrue();
+  }
+
+  @Test
+  void epochOfAnEarlierReleaseCountsAsACatalogChange() {
+    var writer = new ByteWriter().writeVarLong(17).writeInt(FakeSite.ACTOR);
+    VersionVector.EMPTY.with(FakeSite.ACTOR, 17).encode(writer);
+    writer.writeRaw(new byte[4]); // No pins, catch-up, closed actors or times.
+    assertThat(Version3Epoch.decode(new ByteReader(writer.toByteArray())).catalogEpoch())
+        .isEqualTo(17);
   }
 
   private void restartAllNodes() {

@@ -23,7 +23,9 @@ public final class Version3Epoch {
     CatchUp catchUp = reader.readNullable(Version3Epoch::decodeCatchUp);
     List<Integer> closedActors = ControlCodecs.readIds(reader);
     List<Long> asOfMillis = reader.readList(ByteReader::readVarLong);
-    return new Epoch(number, actor, vector, pins, catchUp, closedActors, asOfMillis);
+    // These versions do not say which epochs changed the catalog, so each one counts.
+    return new Epoch(
+        number, actor, vector, pins, catchUp, closedActors, asOfMillis, /* catalogEpoch= */ number);
   }
 
   private static Pin decodePin(ByteReader reader) {

@@ -6,8 +6,6 @@ import static java.util.stream.Collectors.toCollection;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.EpochService;
 import io.curie.control.api.SiteDirectory;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
 import io.curie.protocol.Partitioner;
 import io.curie.protocol.Value;
 import io.curie.shard.catalog.Catalog;
@@ -21,6 +19,7 @@ import io.curie.shard.rpc.Scatter;
 import io.curie.shard.rpc.SiteClient;
 import io.curie.storage.Store;
 import io.curie.storage.StoreTable;
+import io.curie.storage.StoredFormat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,7 +46,13 @@ import java.util.function.Predicate;
 public final class CatalogCache {
   public static final Duration MAX_AGE = Duration.ofSeconds(2);
   private static final byte[] STORE_KEY = {'k'};
-  private static final int FORMAT = 4;
+  private static final StoredFormat<CatalogCopy> FORMAT =
+      new StoredFormat<>(
+          "catalog",
+          4,
+          CatalogCopyCodec::encode,
+          CatalogCopyCodec::decode,
+          CatalogMigration.CONVERTERS);
   private static final Duration REFRESH_PERIOD = Duration.ofSeconds(1);
 
   /** The quorum is read once the copy expires within this time. */
@@ -109,21 +114,15 @@ public final class CatalogCache {
     this.epochs = epochs;
     this.store = store;
     this.indexBuilder = indexBuilder;
+    CatalogMigration.deleteEpochRow(store);
     byte[] bytes = store.get(StoreTable.METADATA, STORE_KEY);
     stored =
         bytes == null
             ? new CatalogCopy(CatalogCopy.NO_VERSION, Value.from(Map.of()), /* catalogEpoch= */ 0)
-            : decode(new ByteReader(bytes), store);
+            : FORMAT.fromBytes(bytes);
     catalog = new Catalog(stored.definitions());
     checkedVersion = stored.version();
     indexBuilder.setDefinitions(catalog);
-  }
-
-  private static CatalogCopy decode(ByteReader reader, Store store) {
-    int format = reader.readByte();
-    return format == FORMAT
-        ? CatalogCopyCodec.decode(reader)
-        : CatalogMigration.convertCopy(format, reader, store);
   }
 
   /** Starts to read the system table periodically, and after each admission that changes it. */
@@ -324,9 +323,7 @@ public final class CatalogCache {
     stored = copy;
     isDurable = false;
     catalog = new Catalog(copy.definitions());
-    var encoded = new ByteWriter().writeByte(FORMAT);
-    CatalogCopyCodec.encode(copy, encoded);
-    store.put(StoreTable.METADATA, STORE_KEY, encoded.toByteArray());
+    store.put(StoreTable.METADATA, STORE_KEY, FORMAT.toBytes(copy));
     indexBuilder.setDefinitions(catalog);
     if (quorum.isLocalShardMember()) {
       awaitDurable(() -> {}); // No shard publishes the changes of other sites.
