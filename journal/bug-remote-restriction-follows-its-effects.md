@@ -19,13 +19,11 @@
 - **Rejected design.** Reading the register before every write, which would load the control members with each shard's write rate.
 - **Fifth fix.** After a restart of all control members, none knew the epoch of its copy, and all copies counted. Members now store that epoch, with a checkpoint
   at each heal, read or not. An epoch from a periodic checkpoint can be 30 s old, so it counts for 90 s instead of 10.
-- **Still open.** If the definitions' partition fails between a heal and the first read of it, the copies still count if the split was under 10 s, or under 90 s if a control member
-  also restarts and [no running one has noticed the heal](bug-restarted-member-revives-token.md). They then look as after a failure without a heal, where the other partitions must serve, so no lower limit helps; see the second failed attempt.
-  Telling the two apart takes a mark in each epoch that admits a change of the definitions. That changes the stored epochs of the control group and of every partition, and is not built.
-  (`RemoteDefinitionTest.restrictionOfAShortSplitSurvivesTheLossOfTheSystemPartition`)
-- **Cost.** These commands take 2 s. After a heal's admission, and when a reply overtakes an announcement, requests wait for one read of the definitions.
-  Writes in flight at a heal are sent twice, and each control member checkpoints its first shard. Without a control majority, an administrative change with any but the bootstrap token waits a second longer.
-  With slow links inside a site, leaders also refuse writes without a heal, and [more of them fail](bug-slow-site-resends-writes.md).
-  If that partition is unreadable just after a heal, the site answers `no_quorum` until it returns.
-- **Tests.** `RemoteRestrictionTest`, `RemoteDefinitionTest`, `GatewayTest.refusesAdministrationWithATokenThatAMissedHealHasRevoked`, `CatalogFreshnessTest.copyStaysStaleWhileTheSystemPartitionIsUnreadableAfterAHeal`,
+- **What remained.** If the definitions' partition failed between a heal and the first read of it, the copies still counted if the split was under 10 s, or under 90 s if a control member
+  also restarted and [no running one had noticed the heal](bug-restarted-member-revives-token.md). They then looked as after a failure without a heal, so no lower limit helped.
+- **Final fix.** The [catalog epoch](catalog-epoch.md) replaces all of these time limits, and the origin's wait. The numbers in replies and writes stay, and now name that epoch.
+  An administrative change is refused if neither the register nor the system table can be read.
+- **Cost.** After an admission that changes the definitions, requests wait for one read of them, writes in flight are sent twice, and each control member checkpoints its first shard.
+  If that partition fails before any shard has read it, the site answers `no_quorum` until it returns.
+- **Tests.** `RevocationTest`, `RemoteRestrictionTest`, `RemoteDefinitionTest`, `GatewayTest.refusesAdministrationWithATokenThatAMissedHealHasRevoked`, `CatalogFreshnessTest.copyStaysStaleWhileTheSystemPartitionIsUnreadableAfterAHeal`,
   `copyStaysStaleThroughARestartOfAllMembers` and `restartOfAllMembersKeepsTheirDecision`.

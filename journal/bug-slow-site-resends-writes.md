@@ -18,5 +18,7 @@
 
 - **Rejected attempt.** New deadlines for the resend. That is only a larger timeout: the needless refusals and their latency stay, and a write's attempts can last twice as long.
   It was not tried on real processes. Removing the check would let a revoked token write after a heal.
-- **Open.** A leader cannot tell a slow write from one that missed a change of the definitions. That takes a mark in each epoch that admits such a change, which is not built.
-- **Test.** `SlowSiteWriteTest.fewerThanATenthOfWritesFailWithoutAHeal`, expected to fail. It passes without the leader's check.
+- **Fix.** With the [catalog epoch](catalog-epoch.md), a leader refuses only a write that has missed a change. That alone leaves 30 failures of 600.
+- **Second fix.** `CallClient` adds each peer's round trip, up to 500 ms, to its limits. That leaves none. A channel's confirmation echoes the time of its request, which gives the sample.
+  A call's duration includes the server's work, so it can only lower the estimate. Below 100 ms the limits are unchanged. Neither fix was measured on real processes.
+- **Test.** `SlowSiteWriteTest.noWriteFails`.

@@ -7,6 +7,5 @@
 - **Second fix.** With 150 ms between a site's nodes, a tester saw 1 of 36 such queries use a replaced index. The wait was skipped once a read was 200 ms overdue, and
   a read of the control members' copies counted for the current epoch, whatever they held. Now only the epoch whose definitions were read counts, and only a read
   that has failed with `no_quorum` lifts the wait, for the epochs up to then. After another failure the request gets `overloaded`.
-- **Cost.** A request whose version is under a second old can wait for one read in its site. Concurrent requests share it.
-  Just after the definitions' partition has lost its majority, that read takes about 4 s to fail.
+- **Replaced by** the [catalog epoch](catalog-epoch.md). The request waits only if an admission has changed the definitions, and gets `no_quorum` if no copy has that change.
 - **Tests.** `RemoteRestrictionTest.versionCoversTheDefinitionsBeforeItsWrite`, `RemoteDefinitionTest.versionAwaitsAnOverdueReadOfTheDefinitions`.

@@ -21,7 +21,7 @@ the displayed value of a register, as the truth:
 | It expires, but unbroken contact with the control group extends it | Wrong: [a node that cannot read the table missed revocations](bug-revoked-token-in-partial-cut.md) |
 | **It expires, and a majority of the control members holds each acknowledged change** | Chosen |
 
-The 2 s are on the monotonic clock, and decide only how long a revocation can take, never what data survives.
+The 2 s are on the monotonic clock, and decide only how long a revocation can take, never what data survives. Other sites' changes follow the [catalog epoch](catalog-epoch.md).
 
 ## Tokens
 

@@ -11,7 +11,6 @@ import io.curie.protocol.Value;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rebuilt site gets a version that saw a write which another site's rollback has lost. */
 final class LostVersionTest {
