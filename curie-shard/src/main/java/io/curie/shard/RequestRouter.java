@@ -280,9 +280,9 @@ public final class RequestRouter {
   }
 
   private static boolean isForCoordinator(Request request) {
-    return request instanceof Request.Admin admin
-        && admin.findOperation() instanceof AdminOperation operation
-        && operation.getService() == AdminOperation.Service.COORDINATOR;
+    AdminOperation operation =
+        request instanceof Request.Admin admin ? admin.findOperation() : null;
+    return operation != null && operation.getService() == AdminOperation.Service.COORDINATOR;
   }
 
   private static Request.Admin addIdempotencyKey(Request.Admin admin, Request request) {

@@ -93,9 +93,10 @@ public final class Gateway {
     callBackend(
         backend::awaitFreshCatalog,
         isFresh -> {
+          Credential credential = findCredential(session);
           if (!isFresh) {
             onFailure.accept(selectRefusal(/* isCatalogCurrent= */ false));
-          } else if (findCredential(session) instanceof Credential credential) {
+          } else if (credential != null) {
             onSuccess.accept(credential);
           } else {
             readCredential(session, onSuccess, onFailure);

@@ -186,7 +186,8 @@ public final class CallClient {
     boolean hasServerRestarted =
         peer.channelId != NO_CHANNEL && peer.channelId != opened.channelId();
     recordActivity(peer);
-    if (opened.sentNanos() instanceof Long sentNanos) {
+    Long sentNanos = opened.sentNanos();
+    if (sentNanos != null) {
       peer.roundTripNanos = Math.clamp(getNowNanos() - sentNanos, 0, MAX_ROUND_TRIP_NANOS);
     }
     // A confirmation may have waited through a pause, so it is no newer than the last request for
