@@ -16,7 +16,7 @@ entries of a hash map. Most errors for an unknown tag omitted the tag, and a dec
 
 A record is `@Encoded`, and `curie-codegen` (about 440 lines) writes its codec. The change removed about 1,900 lines of other main code.
 Layouts that are not a list of components keep their own methods, which the generated code calls: flag bytes (`Update`, `SiteLayout`), old
-versions (`CatchUp`, `ReadContext`), and records, deltas and postings, which are read in place.
+versions (`ReadContext`; stored state has [converters](versioned-state.md) instead), and records, deltas and postings, which are read in place.
 
 The cost: reordering a record's components now changes a format silently. For stored bytes, only the fixtures of `CompatibilityTest` notice.
 

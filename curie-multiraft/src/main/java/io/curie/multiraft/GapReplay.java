@@ -64,15 +64,16 @@ final class GapReplay {
         log.readRecordsAfterGaps(
             uncoveredGaps::add,
             reader -> {
-              if (ShardRecord.read(reader) instanceof Summary summary) {
+              if (ShardRecordCodec.decode(reader) instanceof Summary summary) {
                 uncoveredGaps.tailSet(summary.startPosition()).clear();
               }
             });
     if (!hasEnd || !uncoveredGaps.isEmpty()) {
-      log.readRecordsAfterGaps(_ -> {}, reader -> replayEntries(ShardRecord.read(reader)));
+      log.readRecordsAfterGaps(_ -> {}, reader -> replayEntries(ShardRecordCodec.decode(reader)));
       return false;
     }
-    return log.readRecordsAfterGaps(_ -> {}, reader -> replayRecord(ShardRecord.read(reader)));
+    return log.readRecordsAfterGaps(
+        _ -> {}, reader -> replayRecord(ShardRecordCodec.decode(reader)));
   }
 
   /** Returns whether a replica that is not refilled yet has entries that only the log holds. */
@@ -84,7 +85,7 @@ final class GapReplay {
   /** Copies the deferred entries to the store, as far as the disk's space allows. It blocks. */
   void copyDeferredUpdates() {
     visitedRecordCount = 0;
-    log.readRecoveredRecords(reader -> copyRecord(ShardRecord.read(reader)));
+    log.readRecoveredRecords(reader -> copyRecord(ShardRecordCodec.decode(reader)));
     if (log.hasReserve()) {
       writePendingRows();
       deferredIndexes.clear();
@@ -95,7 +96,7 @@ final class GapReplay {
   void bufferDeferredUpdates() {
     log.readRecoveredRecords(
         reader -> {
-          if (ShardRecord.read(reader)
+          if (ShardRecordCodec.decode(reader)
                   instanceof ReplicaUpdate(int groupId, LogUpdate update, long previousTerm)
               && isDeferred(groupId, update)) {
             new DetachedUpdates(store, groupId).addUpdate(update, previousTerm);

@@ -80,7 +80,8 @@ final class ShardLog {
     checkpointNanos = environment.clock().getMonotonicNanos();
     durableCheckpointPosition = state.checkpointPosition;
     if (log.recover(
-        state.checkpointPosition, reader -> state.apply(trimmer.apply(ShardRecord.read(reader))))) {
+        state.checkpointPosition,
+        reader -> state.apply(trimmer.apply(ShardRecordCodec.decode(reader))))) {
       return true;
     }
     gapReplay = new GapReplay(log, state, store, trimmer, environment.tuning().retainedLogBytes());
@@ -96,7 +97,7 @@ final class ShardLog {
 
   /** Reads the records of {@link #recover} again. */
   void readRecoveredRecords(Consumer<ShardRecord> visitor) {
-    log.readRecoveredRecords(reader -> visitor.accept(ShardRecord.read(reader)));
+    log.readRecoveredRecords(reader -> visitor.accept(ShardRecordCodec.decode(reader)));
   }
 
   /**

@@ -6,24 +6,13 @@ import io.curie.protocol.Encoded;
 import io.curie.protocol.Encoded.Fixed;
 import io.curie.protocol.Encoded.Tag;
 import io.curie.raft.LogUpdate;
+import io.curie.raft.LogUpdateCodec;
 import io.curie.raft.ReplicaState;
 import java.util.List;
 
 /** A record of the write-ahead log: one change to the {@link ShardState}. */
 @Encoded
 sealed interface ShardRecord {
-
-  /** Reads a record, and converts one of an earlier format version. */
-  static ShardRecord read(ByteReader reader) {
-    ShardRecord record = ShardRecordCodec.decode(reader);
-    return record instanceof LegacyReplicaUpdate(int groupId, LogUpdate update)
-        ? new ReplicaUpdate(groupId, update, 0)
-        : record;
-  }
-
-  /** An update from before format version 3. It never follows a gap that a summary covers. */
-  @Tag(0)
-  record LegacyReplicaUpdate(int groupId, LogUpdate update) implements ShardRecord {}
 
   @Tag(1)
   record ReplicaCreation(int groupId, ReplicaState state) implements ShardRecord {
@@ -49,8 +38,18 @@ sealed interface ShardRecord {
   record PeerMark(int node, LogMark mark) implements ShardRecord {}
 
   /** {@code previousTerm} is the term of the entry before the update's first index. */
-  @Tag(5)
-  record ReplicaUpdate(int groupId, LogUpdate update, long previousTerm) implements ShardRecord {}
+  @Tag({5, ReplicaUpdate.VERSION_2_TAG})
+  record ReplicaUpdate(int groupId, LogUpdate update, long previousTerm) implements ShardRecord {
+    /** Has no {@code previousTerm}, and never follows a gap that a summary covers. */
+    private static final int VERSION_2_TAG = 0;
+
+    static ReplicaUpdate decodeFields(ByteReader reader, int tag) {
+      return new ReplicaUpdate(
+          reader.readVarInt(),
+          LogUpdateCodec.decode(reader),
+          tag == VERSION_2_TAG ? 0 : reader.readVarLong());
+    }
+  }
 
   /**
    * States where the records from {@code startPosition} up to this one have left the replicas that

@@ -105,8 +105,6 @@ final class ShardState {
       }
       case GenerationStart start -> lineage.apply(start);
       case ShardRecord.Summary _ -> {}
-      case ShardRecord.LegacyReplicaUpdate _ ->
-          throw new IllegalArgumentException("a legacy update was not converted");
       case PeerMark(int node, var mark) -> {
         peerMarks.put(node, mark);
         recordMark(node, mark);

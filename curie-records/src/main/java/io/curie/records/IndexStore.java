@@ -1,11 +1,12 @@
 package io.curie.records;
 
-import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Encoded;
 import io.curie.protocol.Where;
 import io.curie.storage.Store;
 import io.curie.storage.StoreReader;
 import io.curie.storage.StoreTable;
+import io.curie.storage.StoredFormat;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -27,16 +28,15 @@ import org.jspecify.annotations.Nullable;
  * thread-safe.
  */
 public final class IndexStore {
-  /**
-   * Holds the next index id, then each index's definition, id and build position, then {@link
-   * #TERMS_VERSION}.
-   */
-  private static final byte[] STATE_KEY = {'i'};
+  static final byte[] STATE_KEY = {'i', 's'};
+
+  private static final StoredFormat<Saved> FORMAT =
+      new StoredFormat<>("indexes", 3, IndexStoreSavedCodec::encode, IndexStoreSavedCodec::decode);
 
   /**
-   * Version 1, which the state does not name, had no terms for the objects in an array, and no
-   * {@link ConflictPostings}. Version 2 missed some conflicts between objects, and did not bound
-   * the copies of a key.
+   * Raise it together with the version of {@link #FORMAT}. Version 1 had no terms for the objects
+   * in an array, and no {@link ConflictPostings}. Version 2 missed some conflicts between objects,
+   * and did not bound the copies of a key.
    */
   static final int TERMS_VERSION = 3;
 
@@ -49,6 +49,12 @@ public final class IndexStore {
   private static final int MIN_BLOCKS_PER_BUFFER = 32;
 
   private static final int BUFFER_BYTES_PER_TERM_LOG_ENTRY = 128;
+
+  /** The row {@link #STATE_KEY} in {@link StoreTable#METADATA}. */
+  @Encoded
+  record Saved(int nextIndexId, List<SavedIndex> indexes) {}
+
+  record SavedIndex(IndexDefinition definition, int id, byte @Nullable [] buildPosition) {}
 
   private final Store store;
   private final TagStates tagStates;
@@ -67,16 +73,11 @@ public final class IndexStore {
     termLog = new TermLog((int) Math.max(1, bufferBytes / BUFFER_BYTES_PER_TERM_LOG_ENTRY));
     byte[] state = store.get(StoreTable.METADATA, STATE_KEY);
     if (state != null) {
-      var reader = new ByteReader(state);
-      nextIndexId = reader.readVarInt();
-      writers.addAll(reader.readList(this::readWriter));
-      int termsVersion = reader.hasRemaining() ? reader.readVarInt() : 1;
-      if (termsVersion == 1) {
-        getDefinitions().stream().filter(IndexDefinition::hasNestedField).forEach(this::reset);
-      }
-      if (termsVersion < TERMS_VERSION) {
-        IndexMigration.schedule(store);
-        saveState();
+      Saved saved = FORMAT.fromBytes(state);
+      nextIndexId = saved.nextIndexId();
+      for (SavedIndex index : saved.indexes()) {
+        writers.add(
+            openWriter(new IndexLayout(index.definition(), index.id()), index.buildPosition()));
       }
     }
     divideBuffer();
@@ -353,18 +354,13 @@ public final class IndexStore {
   }
 
   private void saveState() {
-    var state = new ByteWriter().writeVarInt(nextIndexId).writeVarInt(writers.size());
+    List<SavedIndex> indexes = new ArrayList<>();
     for (IndexWriter writer : writers) {
-      IndexDefinitionCodec.encode(writer.getLayout().getDefinition(), state);
-      state.writeVarInt(writer.getLayout().getId());
-      state.writeNullable(writer.getBuildPosition(), (position, out) -> out.writeBytes(position));
+      IndexLayout layout = writer.getLayout();
+      indexes.add(
+          new SavedIndex(layout.getDefinition(), layout.getId(), writer.getBuildPosition()));
     }
-    store.put(StoreTable.METADATA, STATE_KEY, state.writeVarInt(TERMS_VERSION).toByteArray());
-  }
-
-  private IndexWriter readWriter(ByteReader reader) {
-    var layout = new IndexLayout(IndexDefinitionCodec.decode(reader), reader.readVarInt());
-    return openWriter(layout, reader.readNullable(ByteReader::readBytes));
+    store.put(StoreTable.METADATA, STATE_KEY, FORMAT.toBytes(new Saved(nextIndexId, indexes)));
   }
 
   private IndexWriter openWriter(IndexLayout layout, byte @Nullable [] buildPosition) {

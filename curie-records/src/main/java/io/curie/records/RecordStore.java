@@ -3,6 +3,7 @@ package io.curie.records;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Delta;
 import io.curie.crdt.RecordKey;
+import io.curie.records.migration.IndexMigration;
 import io.curie.runtime.memory.CacheBudget;
 import io.curie.storage.NonBlockingReader;
 import io.curie.storage.ReadAhead;
@@ -50,6 +51,7 @@ public final class RecordStore {
     cache = new RecordCache(values, memory.getObjectBytes());
     generations = new Generations(store);
     rows = new RecordRows(store, cache, generations);
+    var migration = IndexMigration.start(store, IndexStore.STATE_KEY);
     var indexes =
         new IndexStore(
             store,
@@ -60,7 +62,7 @@ public final class RecordStore {
     tagSweep = new TagSweep(derived.indexes());
     prepared = new PreparedRecords(rows, derived, tagSweep);
     writeBack = new WriteBack(rows, derived, tagSweep);
-    new IndexMigration(rows, derived, writeBack).run();
+    migration.run(new Reindexer(rows, derived, writeBack));
   }
 
   /** Reads a record without the cache, for example from a snapshot. */

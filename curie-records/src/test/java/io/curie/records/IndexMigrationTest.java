@@ -7,13 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Mutation;
 import io.curie.crdt.RecordKey;
+import io.curie.protocol.ByteWriter;
 import io.curie.protocol.Update;
 import io.curie.protocol.Where;
+import io.curie.records.migration.IndexMigration;
 import io.curie.storage.MemoryStorage;
 import io.curie.storage.Store;
 import io.curie.storage.StoreTable;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -114,14 +115,15 @@ final class IndexMigrationTest {
     saveWithVersion(store, termsVersion);
   }
 
-  private static void saveWithVersion(Store store, int termsVersion) {
-    byte[] stateKey = {'i'};
-    byte[] state = store.get(StoreTable.METADATA, stateKey);
-    state[state.length - 1] = (byte) termsVersion;
-    store.put(
-        StoreTable.METADATA,
-        stateKey,
-        Arrays.copyOf(state, state.length - (termsVersion == 1 ? 1 : 0)));
+  /** Stores the definitions as the release with {@code termsVersion} did. */
+  static void saveWithVersion(Store store, int termsVersion) {
+    byte[] state = store.get(StoreTable.METADATA, IndexStore.STATE_KEY);
+    var oldState = new ByteWriter().writeRaw(state, 1, state.length - 1);
+    if (termsVersion > 1) {
+      oldState.writeVarInt(termsVersion);
+    }
+    store.delete(StoreTable.METADATA, IndexStore.STATE_KEY);
+    store.put(StoreTable.METADATA, new byte[] {'i'}, oldState.toByteArray());
     store.checkpoint(() -> {});
   }
 }

@@ -17,6 +17,7 @@ import io.curie.protocol.FieldPath;
 import io.curie.protocol.Grouping;
 import io.curie.protocol.Update;
 import io.curie.protocol.Where;
+import io.curie.records.migration.IndexMigration;
 import io.curie.storage.MemoryStorage;
 import io.curie.storage.Store;
 import io.curie.storage.StoreCursor;

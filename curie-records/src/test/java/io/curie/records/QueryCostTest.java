@@ -13,7 +13,6 @@ import io.curie.protocol.Where;
 import io.curie.storage.MemoryStorage;
 import io.curie.storage.Store;
 import io.curie.storage.StoreTable;
-import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -70,9 +69,7 @@ final class QueryCostTest {
     store.put(StoreTable.RECORDS, storeKey, DeltaChain.encodeRow(createConflict()));
     new RecordList(store, DerivedData.CONFLICT_LIST_ID, CrdtRecord::hasConflicts)
         .moveEntry(storeKey, Visibility.NEITHER, Visibility.BOTH);
-    byte[] stateKey = {'i'};
-    byte[] state = store.get(StoreTable.METADATA, stateKey);
-    store.put(StoreTable.METADATA, stateKey, Arrays.copyOf(state, state.length - 1));
+    IndexMigrationTest.saveWithVersion(store, 1);
 
     for (int start = 0; start < 2; start++) {
       store.checkpoint(() -> {});

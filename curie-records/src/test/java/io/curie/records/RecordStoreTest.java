@@ -19,7 +19,6 @@ import io.curie.storage.StoreSnapshot;
 import io.curie.storage.StoreTable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -53,9 +52,7 @@ final class RecordStoreTest {
     IndexDefinition nested = RecordWriter.defineIndex("status", "identifier.value");
     RecordWriter.buildIndexes(records, INDEX, nested);
     assertThat(new RecordStore(store, 1 << 20).getIndexes().isReady(nested)).isTrue();
-    byte[] stateKey = {'i'};
-    byte[] state = store.get(StoreTable.METADATA, stateKey);
-    store.put(StoreTable.METADATA, stateKey, Arrays.copyOf(state, state.length - 1));
+    IndexMigrationTest.saveWithVersion(store, 1);
 
     var upgraded = new RecordStore(store, 1 << 20);
 

@@ -4,10 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.Value;
+import io.curie.runtime.Tuning;
 import io.curie.simulator.SimulatedNode.ShardDisk;
-import io.curie.storage.Store;
-import io.curie.storage.StoreTable;
-import io.curie.storage.wal.EndMark;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,55 +21,47 @@ import org.junit.jupiter.params.provider.MethodSource;
  * crashed during a heal. The replicas of a partition have checkpoints in different phases.
  *
  * <p>400 records had {@code visits=1}. During the split site 1 deleted every tenth; it opened the
- * others and added 1 to them, and site 0 added 10. In the images with conflicts, site 0 had also
+ * others and added 1 to them, and site 0 added 10. Except in the images of 0.1.0, site 0 had also
  * closed them, a little earlier.
  */
 final class UpgradeDuringHealTest {
   static List<Path> listImages() throws IOException {
     try (var files = Files.list(Path.of("src/test/fixtures"))) {
-      return files.sorted().toList();
+      return files.filter(Files::isRegularFile).sorted().toList();
     }
   }
 
   @ParameterizedTest
   @MethodSource("listImages")
   void healEndsWithEveryEdit(Path image) throws IOException {
-    // Seed 1 made the images, and would draw their random segment ids again.
-    var cluster =
-        new SimulatedCluster(2, ClusterSettings.of(2, 3, 4, 1, ScriptedCluster.SMALL_BOUNDS));
+    Tuning tuning =
+        image.getFileName().toString().startsWith("stream-")
+            ? HealImageWriter.STREAM_BOUNDS
+            : ScriptedCluster.SMALL_BOUNDS;
+    // A seed that made an image would draw its random segment ids again.
+    var cluster = new SimulatedCluster(2, ClusterSettings.of(2, 3, 4, 1, tuning));
     try (var input = new DataInputStream(new GZIPInputStream(Files.newInputStream(image)))) {
       for (int site = 0; site < 2; site++) {
         for (SimulatedNode node : cluster.getNodes(site)) {
           List<ShardDisk> disks = node.copyDisks();
-          readDisk(input, disks.getFirst());
+          DiskImages.readDisk(input, disks.getFirst());
           node.restoreDisks(disks);
         }
       }
     }
-    assertThat(cluster.startNodes()).isTrue();
+    startAndVerifySites(cluster);
 
+    List.of(0, 1).forEach(site -> cluster.getNodes(site).forEach(SimulatedNode::crash));
+    startAndVerifySites(cluster);
+  }
+
+  private static void startAndVerifySites(SimulatedCluster cluster) {
+    assertThat(cluster.startNodes()).isTrue();
     Map<String, RecordBody> records = new ConvergenceChecker(cluster).awaitConvergence(_ -> null);
 
     assertThat(records.values())
         .hasSize(360)
         .extracting(record -> (Value) record.fields())
         .containsOnly(Value.from(Map.of("status", "open", "visits", 12)));
-  }
-
-  private static void readDisk(DataInputStream input, ShardDisk disk) throws IOException {
-    for (int fileCount = input.readInt(); fileCount > 0; fileCount--) {
-      disk.log().putFile(input.readUTF(), readBytes(input));
-    }
-    disk.log().resetEndMark(EndMark.ZERO);
-    try (Store store = disk.storage().openStore(Runnable::run)) {
-      while (input.readBoolean()) {
-        store.put(StoreTable.valueOf(input.readUTF()), readBytes(input), readBytes(input));
-      }
-      store.checkpoint(() -> {});
-    }
-  }
-
-  private static byte[] readBytes(DataInputStream input) throws IOException {
-    return input.readNBytes(input.readInt());
   }
 }
