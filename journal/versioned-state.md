@@ -27,7 +27,7 @@ The names, lengths and versions of the parts add about 85 bytes to a partition's
 
 ## What the fixtures found
 
-Making `CatchUp` a plain record broke one row that embeds an `Epoch`, in the catalog cache. All existing tests and 30 seeds passed, because no fixture of 0.2.0 held a catch-up.
+Making `CatchUp` a plain record broke one row that embeds an `Epoch`, in the catalog cache. The existing upgrade tests and 30 seeds passed, because no fixture of 0.2.0 held a catch-up.
 One of the 12 new disk images failed on it: a node that was upgraded while it applied a catch-up did not start.
 
 `HealImageWriter` opens each node's checkpoint after every simulated millisecond, and saves all disks once a partition is in the required phase. So an image's phase is checked by the code that wrote it.

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.curie.server.migration.Version1Directory;
 import io.curie.shard.catalog.Credential;
 import io.curie.storage.FileSync;
 import io.curie.storage.UnreadableFileException;
@@ -121,8 +122,9 @@ final class DataDirectory implements AutoCloseable {
       } catch (UnreadableFileException _) {
         // ShardOpener repeats the check.
       }
-      if (storedVersion == 1) {
-        shard.upgradeFromVersion1();
+      if (storedVersion == 1
+          && Version1Directory.upgradeShard(shard.getStorePath(), shard.getLogPath())) {
+        shard.writeOwner();
       }
     }
     if (!identity.isIntact() && !shards.stream().allMatch(ShardDirectory::isEmpty)) {

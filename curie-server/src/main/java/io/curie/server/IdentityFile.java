@@ -3,12 +3,12 @@ package io.curie.server;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.hash.Hashing;
+import io.curie.server.migration.Version1Directory;
 import io.curie.storage.UnreadableFileException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.regex.Pattern;
 
 /**
  * Lines of {@code name=value} that state whose data a directory holds. On disk a checksum follows
@@ -17,14 +17,10 @@ import java.util.regex.Pattern;
  * @param lines empty if the file is missing or damaged
  */
 record IdentityFile(Path path, List<String> lines) {
-  /** Version 1 has no checksum. */
-  private static final Pattern VERSION_1 =
-      Pattern.compile("format_version=1\n([a-z_.]+=[0-9a-f]+\n){5}");
-
   static IdentityFile read(Path path) throws IOException {
     String content = Files.notExists(path) ? "" : UnreadableFileException.readText(path);
     List<String> lines = content.lines().takeWhile(line -> !line.startsWith("checksum=")).toList();
-    boolean isIntact = content.equals(format(lines)) || VERSION_1.matcher(content).matches();
+    boolean isIntact = content.equals(format(lines)) || Version1Directory.isIdentity(content);
     return new IdentityFile(path, isIntact ? lines : List.of());
   }
 

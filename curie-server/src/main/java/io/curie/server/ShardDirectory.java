@@ -7,7 +7,6 @@ import io.curie.storage.FileSync;
 import io.curie.storage.StoreCorruptedException;
 import io.curie.storage.UnreadableBlocks;
 import io.curie.storage.UnreadableFileException;
-import io.curie.storage.wal.FileDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -156,14 +155,6 @@ final class ShardDirectory {
     List<String> lines = appendLine(ownerLines, "pair_id=" + UUID.randomUUID());
     new IdentityFile(getStorePath().resolve(OWNER_FILE), lines).write();
     new IdentityFile(getLogPath().resolve(OWNER_FILE), lines).write();
-  }
-
-  /** Adds the files that format version 1 lacks. It is safe to repeat after a crash. */
-  void upgradeFromVersion1() throws IOException {
-    if (Files.exists(getStorePath().resolve("CURRENT")) && Files.exists(getLogPath())) {
-      FileDisk.addEndMark(getLogPath());
-      writeOwner();
-    }
   }
 
   /** Tells the next start about the {@code error} that halts this run, if it concerns the files. */

@@ -94,7 +94,9 @@ final class RandomRecords {
       case "CurieException" -> CurieException.invalidRequest("message");
       case "VersionVector" -> VersionVector.EMPTY.with(random.nextInt(9), random.nextLong(1, 999));
       case "RecordKey" -> RecordKey.of("cases", "key" + random.nextInt(9));
-      case "ReplicaState" -> ReplicaState.createInitial(List.of(0, 1, 2), random.nextInt(9));
+      case "ReplicaState" -> createReplicaState();
+      case "Suffix" -> new ReplicaState.Suffix(createReplicaState(), 0);
+      case "Lineage" -> createDefaultInstance(rawType);
       case "ReadContext" -> null; // DecoderFuzzTest covers it.
       default ->
           rawType.isEnum()
@@ -102,6 +104,16 @@ final class RandomRecords {
               : createRecord(
                   rawType.isRecord() ? rawType : chooseElement(listRecordTypes(rawType)));
     };
+  }
+
+  private ReplicaState createReplicaState() {
+    return ReplicaState.createInitial(List.of(0, 1, 2), random.nextInt(9));
+  }
+
+  private static Object createDefaultInstance(Class<?> type) throws ReflectiveOperationException {
+    var constructor = type.getDeclaredConstructor();
+    constructor.setAccessible(true);
+    return constructor.newInstance();
   }
 
   private Object createCollection(AnnotatedParameterizedType type)

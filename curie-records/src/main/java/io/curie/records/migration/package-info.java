@@ -1,0 +1,5 @@
+/** Converts the indexes of earlier releases. */
+@NullMarked
+package io.curie.records.migration;
+
+import org.jspecify.annotations.NullMarked;
