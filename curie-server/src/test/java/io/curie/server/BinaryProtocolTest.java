@@ -12,8 +12,10 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import java.io.DataInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.Socket;
+import java.net.SocketException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -65,6 +67,42 @@ final class BinaryProtocolTest {
     new Hello(FakeNode.TOKEN, 0).encode(output);
     flush();
     assertThat(readReply()).isEqualTo(new Reply(Frames.HELLO_REQUEST_ID, DONE));
+  }
+
+  @Test
+  void refusesARequestThatWaitedTooLongInTheSocketBuffer() throws Exception {
+    Duration transferTimeout = Duration.ofSeconds(2);
+    var release = new CompletableFuture<Boolean>();
+    try (var busyNode = new FakeNode(transferTimeout);
+        Socket client = busyNode.connect()) {
+      new Hello(FakeNode.TOKEN, 0).encode(output);
+      Update update = Update.builder().set("note", "x".repeat(300_000)).build();
+      Frames.writeRequest(1, new Request.UpdateRecord("cases", "large", update, null), output);
+      // So many waiting requests make the node stop reading.
+      for (int requestId = 2; requestId < 100; requestId++) {
+        Frames.writeRequest(requestId, GET, output);
+      }
+      var lastRequest = new ByteWriter();
+      Frames.writeRequest(100, new Request.EraseRecord("cases", "unread", null), lastRequest);
+      busyNode.blockWorker(release);
+      try {
+        client.getOutputStream().write(output.toByteArray());
+        Thread.sleep(transferTimeout);
+        client.getOutputStream().write(lastRequest.toByteArray());
+        Thread.sleep(transferTimeout.multipliedBy(2));
+      } finally {
+        release.complete(true);
+      }
+
+      try {
+        while (readReply(client).requestId() != 100) {
+          assertThat(busyNode.calls).isEmpty();
+        }
+      } catch (EOFException | SocketException _) {
+        // The node has closed the connection instead of reading the last request.
+      }
+      assertThat(busyNode.calls).isEmpty();
+    }
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.curie.server;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Value;
 import java.io.IOException;
@@ -120,6 +121,41 @@ final class HttpConnectionTest {
       readUntilClosed(sendText(request));
     }
     assertThat(node.calls).hasSize(1);
+  }
+
+  @Test
+  void refusesAWriteThatWaitedTooLongInTheSocketBuffer() throws Exception {
+    Duration transferTimeout = Duration.ofSeconds(3);
+    try (var slowNode = new FakeNode(transferTimeout);
+        Socket socket = slowNode.connect()) {
+      FakeNode.Call first = stopReading(slowNode, socket);
+      socket
+          .getOutputStream()
+          .write((HEAD_START + "Connection: close\r\n\r\n{}").getBytes(ISO_8859_1));
+      Thread.sleep(transferTimeout.plusSeconds(1));
+
+      first.responder().accept(new Response.Done());
+
+      assertThat(readUntilClosed(socket))
+          .containsSubsequence("HTTP/1.1 200", "HTTP/1.1 200", "HTTP/1.1 429");
+      assertThat(slowNode.calls)
+          .map(FakeNode.Call::request)
+          .singleElement()
+          .isInstanceOf(Request.Get.class);
+    }
+  }
+
+  /** Sends two reads, and returns the first, behind which the second waits. */
+  private static FakeNode.Call stopReading(FakeNode target, Socket socket) throws Exception {
+    String read =
+        "GET /v1/tables/cases/records/k HTTP/1.1\r\nAuthorization: Bearer "
+            + FakeNode.TOKEN
+            + "\r\n\r\n";
+    target.script = _ -> null;
+    socket.getOutputStream().write(read.repeat(2).getBytes(ISO_8859_1));
+    FakeNode.Call first = target.takeCall();
+    target.script = _ -> new Response.Done();
+    return first;
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.curie.server.api;
 
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Response;
 import io.curie.runtime.memory.MemoryBudget;
 import io.curie.runtime.memory.MemoryPool;
 import io.curie.server.net.ShardLoop;
@@ -17,6 +19,12 @@ import java.util.Set;
 public final class ConnectionLimits {
   /** Charged for each request on top of its bytes, which also bounds the number of requests. */
   public static final int REQUEST_OVERHEAD_BYTES = 1024;
+
+  /** The response to a request that {@link #hasWaitedTooLong}. */
+  public static final Response.Failure WAITED_TOO_LONG =
+      new Response.Failure(
+          ErrorCode.OVERLOADED,
+          "the request waited too long behind its connection's other requests");
 
   private static final Duration SWEEP_PERIOD = Duration.ofSeconds(1);
   private static final Duration PROGRESS_CHECK_PERIOD = Duration.ofMillis(250);
@@ -67,8 +75,13 @@ public final class ConnectionLimits {
     return inputMemory.openAccount();
   }
 
-  public long getTransferTimeoutNanos() {
-    return transferTimeoutNanos;
+  /**
+   * Returns whether a request has waited too long to start. Its client may have retried elsewhere,
+   * so a write must not outlast its idempotency record. The connection must then close, because
+   * later requests may have waited as long in the client's socket buffer.
+   */
+  public boolean hasWaitedTooLong(long arrivalNanos) {
+    return loop.getMonotonicNanos() - arrivalNanos > transferTimeoutNanos;
   }
 
   /** Returns a cleared deadline that closes {@code channel} when it expires. */

@@ -13,6 +13,7 @@ import io.curie.server.api.ClientErrors;
 import io.curie.server.api.ConnectionLimits;
 import io.curie.server.api.Gateway;
 import io.curie.server.api.Session;
+import io.curie.server.net.ArrivalTracker;
 import io.curie.server.net.Sockets;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -52,6 +53,7 @@ final class BinaryConnection extends ChannelInboundHandlerAdapter {
   private final Session session;
   private final ConnectionLimits.Deadline readDeadline;
   private final ConnectionLimits.Deadline writeDeadline;
+  private final ArrivalTracker arrivals;
   private final Runnable flushTrigger;
   private final ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
   private final Queue<RequestFrame> waitingFrames = new ArrayDeque<>();
@@ -74,6 +76,7 @@ final class BinaryConnection extends ChannelInboundHandlerAdapter {
     output = limits.createOutput(channel);
     readDeadline = limits.createDeadline(channel);
     writeDeadline = limits.createDeadline(channel);
+    arrivals = ArrivalTracker.install(channel, gateway.getLoop()::getMonotonicNanos);
     flushTrigger = gateway.getLoop().createFlushTrigger(this::flush);
   }
 
@@ -138,7 +141,7 @@ final class BinaryConnection extends ChannelInboundHandlerAdapter {
 
   private void serve(long requestId, byte[] frame) {
     pendingRequestCount++;
-    waitingFrames.add(new RequestFrame(requestId, frame, gateway.getLoop().getMonotonicNanos()));
+    waitingFrames.add(new RequestFrame(requestId, frame, arrivals.getArrivalNanos()));
     decodeFrames();
   }
 
@@ -171,7 +174,7 @@ final class BinaryConnection extends ChannelInboundHandlerAdapter {
 
   private void updateAutoRead() {
     boolean hasRoom = waitingFrames.size() < MAX_WAITING_FRAME_COUNT;
-    channel.config().setAutoRead(hasRoom && channel.isWritable() && !isInputShutdown);
+    arrivals.setReading(hasRoom && channel.isWritable() && !isInputShutdown);
   }
 
   private void serveDecoded(
@@ -200,13 +203,10 @@ final class BinaryConnection extends ChannelInboundHandlerAdapter {
         });
   }
 
-  /** The client may have retried elsewhere, so a write must not outlast its idempotency record. */
   private void checkQueueTime(long arrivalNanos) {
-    long queueNanos = gateway.getLoop().getMonotonicNanos() - arrivalNanos;
-    if (queueNanos > gateway.getLimits().getTransferTimeoutNanos()) {
-      throw new CurieException(
-          ErrorCode.OVERLOADED,
-          "the request waited too long behind its connection's large requests");
+    if (gateway.getLimits().hasWaitedTooLong(arrivalNanos)) {
+      isInputShutdown = true;
+      throw ConnectionLimits.WAITED_TOO_LONG.toException();
     }
   }
 

@@ -10,6 +10,7 @@ import io.curie.server.api.ClientErrors;
 import io.curie.server.api.ConnectionLimits;
 import io.curie.server.api.Gateway;
 import io.curie.server.api.Session;
+import io.curie.server.net.ArrivalTracker;
 import io.curie.server.net.Sockets;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -62,7 +63,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
           ErrorCode.INVALID_REQUEST,
           "a compressed body is not supported; send no Content-Encoding, and no Transfer-Encoding other than chunked");
 
-  private record Part(HttpObject object, int memoryBytes) {}
+  private record Part(HttpObject object, int memoryBytes, long arrivalNanos) {}
 
   private record ParsedRequest(Arguments arguments, Request request) {}
 
@@ -71,6 +72,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final PublicPages pages;
   private final ConnectionLimits.Deadline deadline;
   private final ConnectionLimits.Output output;
+  private final ArrivalTracker arrivals;
   private final Runnable flushTrigger;
   private final InputQuota inputQuota;
   private final Runnable onAuthenticated;
@@ -104,6 +106,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     output = gateway.getLimits().createOutput(channel);
     deadline = gateway.getLimits().createDeadline(channel);
     deadline.startTransferTimeout();
+    arrivals = ArrivalTracker.install(channel, gateway.getLoop()::getMonotonicNanos);
     flushTrigger = gateway.getLoop().createFlushTrigger(channel::flush);
   }
 
@@ -120,7 +123,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    var part = new Part((HttpObject) message, decoder.takePartBytes());
+    var part = new Part((HttpObject) message, decoder.takePartBytes(), arrivals.getArrivalNanos());
     backlog.add(part);
     backlogBytes += part.memoryBytes();
     processBacklog();
@@ -152,12 +155,12 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
           headBytes = part.memoryBytes();
         }
         try {
-          processPart(part.object());
+          processPart(part.object(), part.arrivalNanos());
         } finally {
           ReferenceCountUtil.release(part.object());
         }
       }
-      channel.config().setAutoRead(backlog.isEmpty() && !isInputShutdown);
+      arrivals.setReading(backlog.isEmpty() && !isInputShutdown);
       reportHeldBytes();
       if (isInputShutdown && !isBlocked && backlog.isEmpty()) {
         isBlocked = true;
@@ -168,13 +171,13 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private void processPart(HttpObject part) {
+  private void processPart(HttpObject part, long arrivalNanos) {
     if (part.decoderResult().isFailure()) {
       boolean isTooLarge = part.decoderResult().cause() instanceof TooLongFrameException;
       sendAndClose(createReply(isTooLarge ? HEAD_TOO_LARGE : MALFORMED));
     } else if (part instanceof HttpRequest head) {
       deadline.startTransferTimeout();
-      exchange = new Exchange(head);
+      exchange = new Exchange(head, arrivalNanos);
       exchange.authenticate();
     } else if (exchange != null) {
       exchange.receiveContent((HttpContent) part);
@@ -249,13 +252,15 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** One request and its response. */
   private final class Exchange {
     private final HttpRequest head;
+    private final long arrivalNanos;
     private final RequestTarget target;
     private final RequestBody body;
     private final @Nullable Session caller;
     private @Nullable List<FieldPath> selectedFields;
 
-    Exchange(HttpRequest head) {
+    Exchange(HttpRequest head, long arrivalNanos) {
       this.head = head;
+      this.arrivalNanos = arrivalNanos;
       target = RequestTarget.parse(head.uri());
       body = new RequestBody(gateway.getLimits(), HttpUtil.getContentLength(head, 0L));
       caller =
@@ -371,6 +376,12 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     private void serveParsed(Session authenticatedCaller, Supplier<ParsedRequest> parser) {
       try {
         ParsedRequest parsed = parser.get();
+        if (!head.method().equals(HttpMethod.GET)
+            && gateway.getLimits().hasWaitedTooLong(arrivalNanos)) {
+          HttpUtil.setKeepAlive(head, false);
+          respond(ConnectionLimits.WAITED_TOO_LONG);
+          return;
+        }
         Arguments arguments = parsed.arguments();
         selectedFields = arguments.findFields();
         gateway.serve(
