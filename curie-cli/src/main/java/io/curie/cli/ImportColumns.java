@@ -2,12 +2,13 @@ package io.curie.cli;
 
 import com.google.common.base.Splitter;
 import io.curie.cli.transfer.ColumnOptions;
+import io.curie.cli.transfer.RowOptions;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The options of {@code import} that map columns to keys and fields. */
+/** The options of {@code import} that map a file's rows and columns to records. */
 final class ImportColumns {
   /** A comma before a space is part of a title, as in {@code Name, first}. */
   private static final String SEPARATOR = ",(?! )";
@@ -60,6 +61,25 @@ final class ImportColumns {
       description = "The first of the 100 years that a two-digit year can mean.")
   private @Nullable Integer firstYear;
 
+  @Option(
+      names = "--header-row",
+      paramLabel = "LINE",
+      description =
+          "The line of the CSV header, from 1. The lines above it are skipped (default: search the first 20).")
+  private @Nullable Integer headerLineNumber;
+
+  @Option(
+      names = "--skip-footer",
+      paramLabel = "N",
+      description = "Skip the last N CSV rows that are not empty, such as totals and notes.")
+  private int footerRowCount;
+
+  @Option(
+      names = "--single-header",
+      description =
+          "Read each CSV row below the header as data, even if its values are column titles.")
+  private boolean hasSingleHeader;
+
   ColumnOptions toOptions() {
     return new ColumnOptions(
         keyNames,
@@ -68,7 +88,8 @@ final class ImportColumns {
         renames,
         skippedNames,
         splitMissingMarkers(),
-        firstYear);
+        firstYear,
+        new RowOptions(headerLineNumber, footerRowCount, hasSingleHeader));
   }
 
   private List<String> splitMissingMarkers() {

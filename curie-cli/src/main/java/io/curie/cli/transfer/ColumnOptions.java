@@ -20,9 +20,11 @@ public record ColumnOptions(
     List<String> renames,
     List<String> skippedNames,
     List<String> missingMarkers,
-    @Nullable Integer firstYear) {
+    @Nullable Integer firstYear,
+    RowOptions rows) {
   public static final ColumnOptions DEFAULT =
-      new ColumnOptions(List.of(), null, List.of(), List.of(), List.of(), List.of(), null);
+      new ColumnOptions(
+          List.of(), null, List.of(), List.of(), List.of(), List.of(), null, RowOptions.DEFAULT);
 
   public ColumnOptions {
     if (keyPrefix != null && !keyNames.isEmpty()) {

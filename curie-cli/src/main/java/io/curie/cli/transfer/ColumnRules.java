@@ -106,6 +106,10 @@ final class ColumnRules {
     return hasDefaultKey() ? List.of(RecordJson.KEY) : options.keyNames();
   }
 
+  RowOptions getRowOptions() {
+    return options.rows();
+  }
+
   boolean hasDefaultKey() {
     return options.keyNames().isEmpty() && options.keyPrefix() == null;
   }

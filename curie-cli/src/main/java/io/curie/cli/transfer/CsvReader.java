@@ -45,17 +45,24 @@ final class CsvReader implements RowReader {
   private final RepeatedHeaders repeatedHeaders;
   private final CsvHeader header;
   private final CsvRowParser rowParser;
+  private final RowOptions options;
+  private final Consumer<String> remarks;
+
+  /** The last rows that were split, which are the declared footer if the file ends here. */
+  private final Queue<SplitRow> lookahead = new ArrayDeque<>();
+
+  private boolean hasRejectedRows;
   private long rowCount;
   private boolean requiresSavedKeys;
 
   CsvReader(TextInput input, ColumnRules rules, Consumer<String> remarks) throws IOException {
     this.input = input;
-    HeaderSearch.Result search = HeaderSearch.findHeader(input, rules);
+    this.remarks = remarks;
+    options = rules.getRowOptions();
+    HeaderSearch.Result search = HeaderSearch.seekHeader(input, rules);
     HeaderSearch.Line headerLine = search.header();
     skippedLineCount = headerLine.number() - 1;
-    for (int index = 0; index < skippedLineCount; index++) {
-      input.getReader().readLine();
-    }
+
     rawRows = new RawRows(input.getReader());
     parser = headerLine.format().parse(rawRows);
     records = parser.iterator();
@@ -88,6 +95,7 @@ final class CsvReader implements RowReader {
   @Override
   public void requireSavedKeys() {
     requiresSavedKeys = true;
+    hasRejectedRows = true;
   }
 
   @Override
@@ -124,11 +132,9 @@ final class CsvReader implements RowReader {
   /** Reads ahead until it is known whether a record follows the rows that may be a footer. */
   private void classifyRows() throws IOException {
     Queue<SplitRow> footer = new ArrayDeque<>();
-    for (SplitRow row = splitRow(); row != null; row = splitRow()) {
-      if (row.cells().stream().allMatch(cell -> CsvText.stripPadding(cell).isEmpty())) {
-        continue;
-      }
-      if (repeatedHeaders.isRepeatedHeader(row.cells(), row.lineNumber())) {
+    for (SplitRow row = readTableRow(); row != null; row = readTableRow()) {
+      if (!options.hasSingleHeader()
+          && repeatedHeaders.isRepeatedHeader(row.cells(), row.lineNumber())) {
         summaryRows.startSection();
         if (!footer.isEmpty()) {
           break;
@@ -147,6 +153,26 @@ final class CsvReader implements RowReader {
       }
     }
     classifiedRows.addAll(footer);
+  }
+
+  /** Returns the next row that is neither empty nor in the declared footer. */
+  private @Nullable SplitRow readTableRow() throws IOException {
+    while (lookahead.size() <= options.footerRowCount()) {
+      SplitRow row = splitRow();
+      if (row == null) {
+        // A file of rejected rows has no footer, but is imported with the same options.
+        if (!lookahead.isEmpty() && !hasRejectedRows) {
+          remarks.accept("skipped the footer from line " + lookahead.element().lineNumber());
+          lookahead.clear();
+        }
+        break;
+      }
+      if (!row.cells().stream().allMatch(cell -> CsvText.stripPadding(cell).isEmpty())) {
+        lookahead.add(row);
+        hasRejectedRows |= !rowParser.getReservedCell(ERROR_NAME, row.cells()).isEmpty();
+      }
+    }
+    return lookahead.poll();
   }
 
   @Override

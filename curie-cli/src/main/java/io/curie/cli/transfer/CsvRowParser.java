@@ -164,11 +164,11 @@ final class CsvRowParser {
     List<String> texts =
         cells.stream().map(CsvText::stripPadding).filter(text -> !text.matches("-*")).toList();
     return texts.stream().noneMatch(text -> Character.isDigit(text.charAt(0)))
-        && 2 * texts.stream().filter(UNIT.asMatchPredicate()).count() > texts.size();
+        && (texts.isEmpty() || 2 * texts.stream().filter(UNIT.asMatchPredicate()).count() > texts.size());
   }
 
   private static String describeNonRecord(String content) {
-    return "%s%s; remove it, or if it is a record, empty its %s in the file of rejected rows"
+    return "%s%s; remove it, skip it with --skip-footer if it ends the file, or if it is a record, empty its %s in the file of rejected rows"
         .formatted(NON_RECORD_ERROR, content, RowReader.ERROR_NAME);
   }
 
@@ -211,7 +211,7 @@ final class CsvRowParser {
     return cell.isEmpty() ? RowBaseline.MISSING : RowBaseline.parse(cell);
   }
 
-  private String getReservedCell(String name, List<String> cells) {
+  String getReservedCell(String name, List<String> cells) {
     int index = header.getReservedIndex(name);
     return index < 0 || index >= cells.size() ? "" : CsvText.stripPadding(cells.get(index));
   }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVFormat;
@@ -23,6 +24,9 @@ final class HeaderSearch {
   private static final int MAX_HEADER_LINE_NUMBER = 20;
   private static final int MAX_SAMPLE_LINE_COUNT = 500;
   private static final int MAX_HEADER_CHAR_COUNT = 1 << 20;
+
+  private static final Pattern REJECTS_HEADER =
+      Pattern.compile("\"?" + RowReader.ERROR_NAME + "\"?[,;\t|]");
 
   /** The row that starts in a line, as it splits in {@code format}. */
   record Line(int number, CSVFormat format, List<String> cells) {
@@ -36,10 +40,39 @@ final class HeaderSearch {
 
   private HeaderSearch() {}
 
-  /** Returns the header without consuming {@code input}. */
-  static Result findHeader(TextInput input, ColumnRules rules) throws IOException {
+  /** Returns the header, and consumes the lines of {@code input} above it. */
+  static Result seekHeader(TextInput input, ColumnRules rules) throws IOException {
+    Integer declaredNumber = rules.getRowOptions().headerLineNumber();
+    // A file of rejected rows has no titles, but is imported with the same options.
+    if (declaredNumber == null
+        || peekLines(input.getReader()).stream()
+            .limit(1)
+            .anyMatch(text -> REJECTS_HEADER.matcher(text).lookingAt())) {
+      Result result = findHeader(input, rules, 1, MAX_HEADER_LINE_NUMBER);
+      skipLines(input, result.header().number() - 1);
+      return result;
+    }
+    skipLines(input, declaredNumber - 1);
+    return findHeader(input, rules, declaredNumber, declaredNumber);
+  }
+
+  private static void skipLines(TextInput input, int lineCount) throws IOException {
+    for (int number = 1; number <= lineCount; number++) {
+      String text = input.getReader().readLine();
+      if (text == null) {
+        return;
+      }
+      input.finishRow(number, List.of(text));
+    }
+  }
+
+  /** Searches the lines {@code firstNumber}, at which {@code input} is, to {@code lastNumber}. */
+  private static Result findHeader(
+      TextInput input, ColumnRules rules, int firstNumber, int lastNumber) throws IOException {
     List<String> allTexts = peekLines(input.getReader());
-    List<String> texts = allTexts.subList(0, Math.min(allTexts.size(), MAX_HEADER_LINE_NUMBER));
+    List<String> texts =
+        allTexts.subList(0, Math.min(allTexts.size(), lastNumber - firstNumber + 1));
+    boolean isDeclared = firstNumber == lastNumber;
     List<String> names =
         new ArrayList<>(
             rules.getKeyNames().isEmpty()
@@ -55,11 +88,13 @@ final class HeaderSearch {
               .setDelimiter(separator)
               .setIgnoreSurroundingSpaces(true)
               .get();
-      List<Line> lines = splitRows(allTexts, format);
+      List<Line> lines = splitRows(allTexts, format, firstNumber);
       linesByFormat.put(format, lines);
+      Predicate<Line> shapeTest =
+          isDeclared ? line -> line.countFilledCells() > 0 : createWidthTest(lines);
       lines.stream()
-          .filter(line -> line.number() <= MAX_HEADER_LINE_NUMBER)
-          .filter(names.isEmpty() ? createWidthTest(lines) : createNameTest(names, rules))
+          .filter(line -> line.number() <= lastNumber)
+          .filter(names.isEmpty() ? shapeTest : createNameTest(names, rules))
           .findFirst()
           .ifPresent(candidates::add);
     }
@@ -79,9 +114,10 @@ final class HeaderSearch {
                         : 0)
             .thenComparingInt(Line::number)
             .thenComparingInt(line -> -line.cells().size()));
-    int lastNumber = candidates.isEmpty() ? texts.size() : candidates.getFirst().number();
-    for (int number = 1; number <= lastNumber; number++) {
-      input.checkEncoding(number, texts.get(number - 1));
+    int checkedCount =
+        candidates.isEmpty() ? texts.size() : candidates.getFirst().number() - firstNumber + 1;
+    for (int index = 0; index < checkedCount; index++) {
+      input.checkEncoding(firstNumber + (long) index, texts.get(index));
     }
     if (!candidates.isEmpty()) {
       Line header = candidates.getFirst();
@@ -99,14 +135,18 @@ final class HeaderSearch {
       return new Result(
           header, cellCounts.length < 2 ? 0 : cellCounts[(cellCounts.length - 1) / 2]);
     }
+    String expected = names.isEmpty() ? "header" : "column named " + String.join(" or ", names);
+    if (isDeclared) {
+      throw new IllegalArgumentException(
+          "line %d has no %s; correct --header-row, or name the key column with --key"
+              .formatted(firstNumber, expected));
+    }
     throw new IllegalArgumentException(
         texts.stream().allMatch(String::isBlank)
             ? "the file is empty; it needs a header row"
             : ("lines 1 to %d have no %s; name the key column with --key or set --generate-keys, add a header"
-                    + " row, or separate cells with commas, semicolons, tabs or |")
-                .formatted(
-                    texts.size(),
-                    names.isEmpty() ? "header" : "column named " + String.join(" or ", names)));
+                    + " row or name its line with --header-row, or separate cells with commas, semicolons, tabs or |")
+                .formatted(texts.size(), expected));
   }
 
   private static double computeSplitShare(List<Line> lines, Line header) {
@@ -130,7 +170,7 @@ final class HeaderSearch {
     for (Line line : lines) {
       if (line.number() < header.number() && line.countFilledCells() >= header.countFilledCells()) {
         throw new IllegalArgumentException(
-            "the header may be in line %d or %d; name one of its columns, as in --type NAME=string"
+            "the header may be in line %d or %d; name its line with --header-row"
                 .formatted(line.number(), header.number()));
       }
     }
@@ -151,7 +191,7 @@ final class HeaderSearch {
               ? 2 * line.countFilledCells() > header.countFilledCells()
               : records.stream().anyMatch(record -> matchesForm(form, describeForm(record))))) {
         throw new IllegalArgumentException(
-            "line %d looks like a record, but the header is in line %d; move the header above the records, or delete the titles"
+            "line %d looks like a record, but the header is in line %d; move the header above the records, or skip the lines above it with --header-row %2$d"
                 .formatted(line.number(), header.number()));
       }
     }
@@ -225,7 +265,8 @@ final class HeaderSearch {
   }
 
   /** Returns the first rows. A line that starts no row in {@code format} has no cells. */
-  private static List<Line> splitRows(List<String> texts, CSVFormat format) throws IOException {
+  private static List<Line> splitRows(List<String> texts, CSVFormat format, int firstNumber)
+      throws IOException {
     List<Line> rows = new ArrayList<>();
     int index = 0;
     while (index < texts.size() && rows.size() < MAX_HEADER_LINE_NUMBER) {
@@ -239,7 +280,7 @@ final class HeaderSearch {
       } catch (UncheckedIOException e) {
         cells = List.of();
       }
-      rows.add(new Line(index + 1, format, cells));
+      rows.add(new Line(firstNumber + index, format, cells));
       index += lineCount;
     }
     return rows;

@@ -39,6 +39,10 @@ final class JsonLinesReader implements RowReader {
   private Map<String, Value> errorMembers = Map.of();
 
   JsonLinesReader(TextInput input, ColumnRules rules) {
+    if (!rules.getRowOptions().equals(RowOptions.DEFAULT)) {
+      throw new IllegalArgumentException(
+          "--header-row, --skip-footer and --single-header apply only to CSV");
+    }
     this.input = input;
     this.rules = rules;
     mapper = new MemberMapper(rules);

@@ -25,11 +25,15 @@ final class RepeatedHeaders {
   /** A title that is as likely a value, such as the number of a question. */
   private static final Pattern SMALL_NUMBER = Pattern.compile("-?[0-9]{1,3}([.,][0-9]+)?");
 
-  /** A hexadecimal id or UUID. Unlike in the title {@code bed1}, a letter follows a digit. */
+  /**
+   * A hexadecimal id or UUID. Unlike in the title {@code bed1}, a letter follows a digit, or it is
+   * longer.
+   */
   private static final Pattern HEXADECIMAL_ID =
-      Pattern.compile("(?i)(?=.*[0-9][a-f])[0-9a-f-]{4,}");
+      Pattern.compile("(?i)(?=.*[0-9][a-f])[0-9a-f-]{4,}|[0-9a-f]{6,}");
 
   private final CsvHeader header;
+  private final List<String> exactTitles;
   private final List<String> titles;
 
   /** The titles that are evidence of a header, with and without their types. */
@@ -48,6 +52,7 @@ final class RepeatedHeaders {
   /** The {@code headerCells} are as the file has them, without the names of untitled columns. */
   RepeatedHeaders(CsvHeader header, List<String> headerCells, ColumnRules rules) {
     this.header = header;
+    exactTitles = headerCells.stream().map(RepeatedHeaders::stripQuotes).toList();
     titles = headerCells.stream().map(RepeatedHeaders::normalizeTitle).toList();
     knownTitles.addAll(titles);
     headerCells.forEach(cell -> knownTitles.add(normalizeTitle(rules.parseTitle(cell).name())));
@@ -56,8 +61,8 @@ final class RepeatedHeaders {
   }
 
   /**
-   * Returns whether {@code cells} repeat the header. Call it for each row that is not empty, in
-   * order.
+   * Returns whether {@code cells} repeat the header exactly, apart from padding. Call it for each
+   * row that is not empty, in order.
    *
    * @throws IllegalArgumentException if the row may be a header with other columns, or if a
    *     repeated header may be a record
@@ -67,10 +72,11 @@ final class RepeatedHeaders {
       return false;
     }
     List<String> texts = cells.stream().map(this::normalizeCell).toList();
-    boolean isRepeated =
-        IntStream.range(0, Math.max(texts.size(), titles.size()))
-            .allMatch(index -> getCell(texts, index).equals(getCell(titles, index)));
+    boolean isRepeated = hasEqualCells(texts, titles);
     if (isRepeated) {
+      if (!hasEqualCells(cells.stream().map(RepeatedHeaders::stripQuotes).toList(), exactTitles)) {
+        throw createError(lineNumber, "the header in another spelling", "remove it");
+      }
       skippedLineNumber = lineNumber;
     } else if (mayBeOtherHeader(texts)) {
       throw createError(
@@ -84,6 +90,11 @@ final class RepeatedHeaders {
       throw createError(skippedLineNumber, "a repeated header", "remove it");
     }
     return isRepeated;
+  }
+
+  private static boolean hasEqualCells(List<String> left, List<String> right) {
+    return IntStream.range(0, Math.max(left.size(), right.size()))
+        .allMatch(index -> getCell(left, index).equals(getCell(right, index)));
   }
 
   /** Exported and rejected rows are records, but a file may have been appended to them. */
@@ -264,7 +275,7 @@ final class RepeatedHeaders {
   private static IllegalArgumentException createError(
       long lineNumber, String headerKind, String headerFix) {
     return new IllegalArgumentException(
-        "line %d is %s, or a record whose values are column titles; if it is a header, %s; if all rows are records, add an empty column %s"
-            .formatted(lineNumber, headerKind, headerFix, RowReader.ERROR_NAME));
+        "line %d is %s, or a record whose values are column titles; if it is a header, %s; if all rows are records, set --single-header"
+            .formatted(lineNumber, headerKind, headerFix));
   }
 }

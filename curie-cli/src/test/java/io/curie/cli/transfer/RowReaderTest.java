@@ -19,7 +19,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class RowReaderTest {
   private static final String EXPECTED_RECORD =
@@ -257,6 +256,7 @@ final class RowReaderTest {
           M/F,(years),[°C],YYYY-MM-DD => true
           name,in days,mg/dL,-        => true
           ,#age,#weight,#date+onset   => true
+          ,-,-,                       => true
           f,34,years,(none)           => false
           f,,years,                   => false
           f,N/A,n/a,N/A               => false
@@ -547,9 +547,6 @@ final class RowReaderTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an id whose digits all follow its letters may be a title, such as decade10",
-      withExceptions = IllegalArgumentException.class)
   void recordWithAShortRandomIdMayHaveATitleInAnotherColumn() throws IOException {
     recordWithANumberMayRepeatColumnTitles(
         "--key id", "id,fever,cough,rash,main/4f2a9c1e,fever,,,fever/cfab3810,fever,cough,,rash");
@@ -576,7 +573,10 @@ final class RowReaderTest {
     byte[] bytes = lines.replace('/', '\n').getBytes(UTF_8);
     assertThatThrownBy(() -> readRows(Format.CSV, bytes, option.split(" ")))
         .hasMessageStartingWith("line " + lineNumber)
-        .hasMessageContainingAll("or a record whose values are column titles", "_error");
+        .hasMessageContainingAll("or a record whose values are column titles", "--single-header");
+    assertThat(readRows(Format.CSV, bytes, (option + " --single-header true").split(" ")))
+        .hasSize(2)
+        .allMatch(row -> row.startsWith("{"));
 
     byte[] markedBytes = ("_error," + lines.replace("/", "\n,")).getBytes(UTF_8);
     assertThat(readRows(Format.CSV, markedBytes, option.split(" ")))
@@ -585,9 +585,12 @@ final class RowReaderTest {
   }
 
   @Test
-  void respelledHeaderIsSkippedAndTitleAsValueIsNot() throws IOException {
-    byte[] bytes = "id,home_state\nc1,ID\nID,Home State\nc2,WA".getBytes(UTF_8);
+  void onlyAnExactRepeatOfTheHeaderIsSkipped() throws IOException {
+    byte[] bytes = "id,home_state\nc1,ID\nid, home_state\nc2,WA".getBytes(UTF_8);
     assertThat(readRows(Format.CSV, bytes, "--key", "id")).hasSize(2);
+    byte[] checkboxes = "fever,cough\nFever,Cough\nno,no".getBytes(UTF_8);
+    assertThatThrownBy(() -> readRows(Format.CSV, checkboxes, "--generate-keys", "m-"))
+        .hasMessageContaining("line 2 is the header in another spelling");
   }
 
   @Test
@@ -607,7 +610,7 @@ final class RowReaderTest {
   }
 
   /** Returns each row as its record in JSON, or as its line number and error. */
-  private static List<String> readRows(Format format, byte[] bytes, String... arguments)
+  static List<String> readRows(Format format, byte[] bytes, String... arguments)
       throws IOException {
     ListMultimap<String, String> values = ArrayListMultimap.create();
     for (int index = 0; index < arguments.length; index += 2) {
@@ -622,7 +625,14 @@ final class RowReaderTest {
                 values.get("--rename"),
                 values.get("--skip"),
                 values.get("--missing"),
-                null));
+                null,
+                new RowOptions(
+                    values.get("--header-row").stream()
+                        .map(Integer::valueOf)
+                        .findAny()
+                        .orElse(null),
+                    Integer.parseInt(Iterables.getFirst(values.get("--skip-footer"), "0")),
+                    values.containsKey("--single-header"))));
     var input = new TextInput(new ByteArrayInputStream(bytes), UTF_8);
     RowReader reader =
         format == Format.CSV
