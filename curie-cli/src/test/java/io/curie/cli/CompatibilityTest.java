@@ -12,6 +12,10 @@ import io.curie.server.Server;
 import io.curie.support.FreePorts;
 import io.curie.support.Polling;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
@@ -71,6 +75,34 @@ final class CompatibilityTest {
     execute("update cases typed --increment contact_count=3 --idempotency-key third-visit")
         .assertSuccess();
     assertContent("conflicted", "logged", "typed");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFixtures")
+  void unknownKeyIsRefusedOnlyIfItMayRepeatABulkOfTheFirstRelease(Path fixture) throws Exception {
+    extractArchive(fixture);
+    startSite("data");
+    boolean isFirstRelease = fixture.toString().contains("0.1.0");
+    String token = Files.readString(directory.resolve("admin-token")).strip();
+    HttpRequest bulk =
+        HttpRequest.newBuilder(URI.create(url + "/v1/tables/cases/bulk"))
+            .header("Authorization", "Bearer " + token)
+            .header("Idempotency-Key", "resent")
+            .POST(
+                HttpRequest.BodyPublishers.ofString(
+                    "{\"operations\":[{\"key\":\"typed\",\"increment\":{\"contact_count\":1}}]}"))
+            .build();
+
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      assertThat(client.send(bulk, HttpResponse.BodyHandlers.ofString()).body())
+          .contains(isFirstRelease ? "idempotency_key_reused" : "\"version\"");
+    }
+    CommandResult single =
+        execute("update cases typed --increment contact_count=1 --idempotency-key resent");
+
+    assertThat(single.errors().contains("0.1.0 may have applied")).isEqualTo(isFirstRelease);
+    assertThat(getRecord("typed").at("/fields/contact_count").asInt())
+        .isEqualTo(isFirstRelease ? 5 : 6);
   }
 
   @ParameterizedTest

@@ -26,17 +26,14 @@ import org.jspecify.annotations.Nullable;
  * IV. Thread-safe.
  *
  * <pre>
- * token           = 3 long(state tag) byte(count) int(creation id)* encrypted(context) long(MAC)
- * version 2 token = 2 long(state tag) encrypted(context) long(MAC)
- * version 1 token = context long(MAC)
- * entity tag      = 0 long(state tag) long(hash of a selected path)* | long(state tag)
+ * token      = 3 long(state tag) byte(count) int(creation id)* encrypted(context) long(MAC)
+ * entity tag = 0 long(state tag) long(hash of a selected path)* | long(state tag)
  * </pre>
  *
  * The short entity tag does not tell which fields its read selected.
  */
 public final class ContextAuthenticator {
   private static final int TOKEN_VERSION = 3;
-  private static final int FIRST_ENCRYPTED_VERSION = 2;
   private static final int ENTITY_TAG_PREFIX = 0;
   private static final int STATE_TAG_BYTES = Long.BYTES;
 
@@ -101,22 +98,19 @@ public final class ContextAuthenticator {
         .readList(ByteReader::readInt);
   }
 
-  /** Returns the length of what precedes the context in an encrypted {@code token}. */
+  /** Returns the length of what precedes the context in {@code token}. */
   private static int getHeaderLength(byte[] token) {
-    return token[0] == TOKEN_VERSION
-        ? CONTEXT_OFFSET + 1 + Byte.toUnsignedInt(token[CONTEXT_OFFSET]) * Integer.BYTES
-        : CONTEXT_OFFSET;
+    return CONTEXT_OFFSET + 1 + Byte.toUnsignedInt(token[CONTEXT_OFFSET]) * Integer.BYTES;
   }
 
   /** Returns the input of the MAC of {@code token}, up to its context. */
   private static ByteWriter startMessage(RecordKey key, byte[] token) {
     var message = new ByteWriter(512);
     key.encode(message);
-    if (token[0] == TOKEN_VERSION) {
-      // No context starts with 0, so the messages of two token versions never coincide.
-      message.writeByte(0).writeRaw(token, CONTEXT_OFFSET, getHeaderLength(token) - CONTEXT_OFFSET);
-    }
-    return message;
+    // No context starts with 0, so no MAC of an earlier token version is valid.
+    return message
+        .writeByte(0)
+        .writeRaw(token, CONTEXT_OFFSET, getHeaderLength(token) - CONTEXT_OFFSET);
   }
 
   /**
@@ -125,26 +119,22 @@ public final class ContextAuthenticator {
    * @throws CurieException unless {@link #sign} returned {@code token} for {@code key}
    */
   public ReadContext verify(RecordKey key, byte[] token) {
-    if (token.length > CONTEXT_OFFSET && token.length > getHeaderLength(token) + Long.BYTES) {
-      boolean isEncrypted = token[0] == TOKEN_VERSION || token[0] == FIRST_ENCRYPTED_VERSION;
+    if (token.length > CONTEXT_OFFSET && token[0] > 0 && token[0] < TOKEN_VERSION) {
+      throw new CurieException(
+          ErrorCode.PRECONDITION_FAILED, "context is from version 0.1.0; read the record again");
+    }
+    if (token.length > CONTEXT_OFFSET
+        && token[0] == TOKEN_VERSION
+        && token.length > getHeaderLength(token) + Long.BYTES) {
       byte[] plaintext = token.clone();
-      if (isEncrypted) {
-        applyKeystream(plaintext);
-      }
-      int offset = isEncrypted ? getHeaderLength(token) : 0;
+      applyKeystream(plaintext);
+      int offset = getHeaderLength(token);
       int length = token.length - offset - Long.BYTES;
       ByteWriter message = startMessage(key, token);
       message.writeRaw(plaintext, offset, length);
       if (computeMac(message) == readLong(token, offset + length)) {
-        ReadContext context = ReadContext.decode(new ByteReader(plaintext, offset, length));
-        if (!isEncrypted) {
-          // It names neither the fields nor the branch that its read saw.
-          throw new CurieException(
-              ErrorCode.PRECONDITION_FAILED,
-              "context is from version 0.1.0; read the record again");
-        }
         // The state tag is part of the IV, so the MAC has verified it too.
-        return context;
+        return ReadContext.decode(new ByteReader(plaintext, offset, length));
       }
     }
     if (alternate != null) {

@@ -16,7 +16,6 @@ import io.curie.partition.catchup.PinnedState;
 import io.curie.partition.leader.BranchIndex;
 import io.curie.partition.leader.PartitionLeader;
 import io.curie.partition.leader.RestartDetector;
-import io.curie.partition.leader.Version2RetryFilter;
 import io.curie.partition.leader.WriteHolds;
 import io.curie.partition.scrub.ReplicaScrub;
 import io.curie.partition.state.ApplyResult;
@@ -68,9 +67,6 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
   private final DeferredMerges deferredMerges = new DeferredMerges();
   private ReadGate readGate;
   private @Nullable PartitionLeader leader;
-
-  /** Is null exactly if {@link #leader} is. */
-  private @Nullable Version2RetryFilter retryFilter;
 
   private boolean isCleared;
 
@@ -423,15 +419,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
       Predicate<Epoch> acceptsEpoch,
       Consumer<ApplyResult> callback) {
     long deadlineNanos = getNowNanos() + maxQueueNanos;
-    Runnable write = () -> writeIfLeader(command, deadlineNanos, acceptsEpoch, callback);
-    group.awaitElection(
-        () -> {
-          if (retryFilter == null) {
-            write.run();
-          } else {
-            retryFilter.checkWrite(command, write, callback);
-          }
-        });
+    group.awaitElection(() -> writeIfLeader(command, deadlineNanos, acceptsEpoch, callback));
   }
 
   @Override
@@ -451,6 +439,12 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
               "a replica that the partition's majority needs has no disk space"));
     } else if (leader == null) {
       callback.accept(new ApplyResult.NotLeader());
+    } else if (command.namedId() != null && state.mayRepeatVersion2Bulk(command.namedId())) {
+      // A transient error would be retried until the outcome has expired.
+      callback.accept(
+          ApplyResult.reject(
+              ErrorCode.IDEMPOTENCY_KEY_REUSED,
+              "release 0.1.0 may have applied this Idempotency-Key before the upgrade; check the record, and send no key of your own in the 21 minutes after the upgrade"));
     } else {
       leader.write(command, deadlineNanos, acceptsEpoch, measureDelay(callback));
     }
@@ -583,11 +577,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
               branches,
               epoch);
       leader = started;
-      retryFilter =
-          new Version2RetryFilter(
-              services.environment().clock(),
-              services.environment().scheduler(),
-              state.openVersion2Outcomes());
+
       started.propose(new Command.StartFeedBranch(services.environment().random().nextLong()));
       started.learnEpoch(epoch);
       started.sendHeartbeats();
@@ -598,7 +588,6 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
     scrub.cancelStep();
     PartitionLeader stopped = leader;
     leader = null;
-    retryFilter = null;
     if (stopped != null) {
       stopped.close();
     }

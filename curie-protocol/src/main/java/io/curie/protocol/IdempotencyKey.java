@@ -7,8 +7,20 @@ import org.jspecify.annotations.Nullable;
 public sealed interface IdempotencyKey {
   /** A key that the application chose. Its reuse for another write to the record is refused. */
   record Named(String text) implements IdempotencyKey {
+    private static final String GENERATED_PREFIX = "curie-generated-";
+
     public Named {
       Limits.checkIdempotencyKey(text);
+    }
+
+    /** Returns a random key for one HTTP request and its retries. */
+    public static Named generate() {
+      return new Named(GENERATED_PREFIX + UUID.randomUUID());
+    }
+
+    /** Returns whether the key is from {@link #generate}, so that no other request has used it. */
+    public boolean isGenerated() {
+      return text.startsWith(GENERATED_PREFIX);
     }
   }
 

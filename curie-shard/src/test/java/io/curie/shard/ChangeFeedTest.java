@@ -4,11 +4,14 @@ import static io.curie.shard.FakeSite.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.crdt.RecordKey;
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Response.ChangePage;
 import io.curie.protocol.Update;
+import io.curie.shard.replica.Tokens;
 import io.curie.shard.rpc.ClientCallback;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -110,6 +113,19 @@ final class ChangeFeedTest {
         .filteredOn(change -> change.record() != null)
         .extracting(Response.Change::key)
         .containsExactly("key");
+  }
+
+  @Test
+  void cursorWithoutBranchesHasExpired() {
+    var tokens = new Tokens(site.cluster.secrets().current());
+    byte[] scope = new ByteWriter().writeByte(0xFF).writeString(TABLE).toByteArray();
+    ByteReader payload = tokens.verify(scope, readChanges(10, null).cursor(), "invalid cursor");
+    byte[] cursor =
+        tokens.sign(
+            scope, new ByteWriter().writeRaw(payload.readRaw(payload.remaining() - Long.BYTES)));
+
+    assertThat(site.executeFailing(new Request.ReadChanges(TABLE, 10, cursor, 0)))
+        .isEqualTo(ErrorCode.CURSOR_EXPIRED);
   }
 
   @Test

@@ -4,13 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.curie.protocol.AdminOperation;
+import io.curie.protocol.IdempotencyKey;
 import io.curie.protocol.ReadOnlyOperations;
 import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -172,7 +172,7 @@ public record ApiRequest(
   }
 
   private static ApiRequest createWrite(String method, String path, @Nullable JsonNode body) {
-    return create(method, path, body).withIdempotencyKey(UUID.randomUUID().toString());
+    return create(method, path, body).withIdempotencyKey(IdempotencyKey.Named.generate().text());
   }
 
   private static String getPath(String... segments) {

@@ -164,7 +164,8 @@ final class CsvRowParser {
     List<String> texts =
         cells.stream().map(CsvText::stripPadding).filter(text -> !text.matches("-*")).toList();
     return texts.stream().noneMatch(text -> Character.isDigit(text.charAt(0)))
-        && (texts.isEmpty() || 2 * texts.stream().filter(UNIT.asMatchPredicate()).count() > texts.size());
+        && (texts.isEmpty()
+            || 2 * texts.stream().filter(UNIT.asMatchPredicate()).count() > texts.size());
   }
 
   private static String describeNonRecord(String content) {

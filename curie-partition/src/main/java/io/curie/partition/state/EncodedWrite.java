@@ -9,18 +9,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * A {@link WriteCommand} on its way to the log, which the leader need not decode.
  *
- * @param namedId its id, if that has a {@link WriteId#namedKey}
+ * @param namedId its id, if the application chose its idempotency key
  */
 @Encoded
 public record EncodedWrite(byte[] bytes, @Nullable WriteId namedId) {
   public static EncodedWrite of(WriteCommand command) {
+    return of(command, /* hasCallerKey= */ false);
+  }
+
+  public static EncodedWrite of(WriteCommand command, boolean hasCallerKey) {
     var writer = new ByteWriter(256);
-    WriteId id = command.id();
-    WriteCommandCodec.encode(
-        new WriteCommand(
-            command.key(), command.mutation(), command.context(), id.withoutNamedKey()),
-        writer);
-    return new EncodedWrite(writer.toByteArray(), id.namedKey() == null ? null : id);
+    WriteCommandCodec.encode(command, writer);
+    return new EncodedWrite(writer.toByteArray(), hasCallerKey ? command.id() : null);
   }
 
   public RecordKey readKey() {

@@ -1,20 +1,16 @@
 package io.curie.partition.state;
 
 import io.curie.partition.state.OutcomeGroup.Outcome;
-import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.Encoded;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Response.Failure;
 import io.curie.storage.Store;
-import io.curie.storage.StoreCursor;
-import io.curie.storage.StoreKeys;
 import io.curie.storage.StoreTable;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,7 +60,10 @@ final class IdempotencyTable {
       generation = saved.generation();
       hasCurrentRecords = saved.hasCurrentRecords();
       hasPreviousRecords = saved.hasPreviousRecords();
-      version2EndGeneration = saved.version2EndGeneration();
+      // An empty table does not rotate, so its saved end may lie ahead although all have expired.
+      int liveGenerationCount = hasCurrentRecords ? 2 : hasPreviousRecords ? 1 : 0;
+      version2EndGeneration =
+          Math.min(saved.version2EndGeneration(), generation + liveGenerationCount);
     }
   }
 
@@ -73,8 +72,16 @@ final class IdempotencyTable {
     version2EndGeneration = generation + 2;
   }
 
-  boolean mayHaveVersion2Outcomes() {
-    return generation < version2EndGeneration;
+  /**
+   * Returns whether the write {@code id} may repeat an operation of a bulk that format version 1 or
+   * 2 applied. Those stored its outcome under a hash of its position, where no retry finds it.
+   */
+  boolean mayRepeatVersion2Bulk(WriteId id) {
+    if (generation >= version2EndGeneration) {
+      return false;
+    }
+    Outcome outcome = readGroup(id.group()).find(id.slot());
+    return outcome == null || outcome.bodyDigest() != id.bodyDigest();
   }
 
   Saved save() {
@@ -100,7 +107,7 @@ final class IdempotencyTable {
   }
 
   /** Returns the outcomes of {@code group} for reading, without extending their lifetime. */
-  OutcomeGroup readGroup(WriteId.Group group) {
+  private OutcomeGroup readGroup(WriteId.Group group) {
     OutcomeGroup outcomes = openGroups.get(group);
     if (outcomes != null) {
       return outcomes;
@@ -110,40 +117,6 @@ final class IdempotencyTable {
       row = store.get(StoreTable.IDEMPOTENCY, getRowKey(generation - 1, group));
     }
     return row == null ? new OutcomeGroup() : OutcomeGroup.fromBytes(row);
-  }
-
-  /** Returns the groups of named keys that may have no row yet. */
-  List<WriteId.Group> listOpenNamedGroups() {
-    return openGroups.entrySet().stream()
-        .filter(entry -> entry.getValue().hasOtherDigest(0))
-        .map(Map.Entry::getKey)
-        .toList();
-  }
-
-  /**
-   * Visits the groups of named keys among the {@code rowCount} rows after {@code lastRowKey}, or
-   * the first if that is null. Returns the last of these rows' keys, or null at the end of the
-   * table.
-   */
-  byte @Nullable [] visitStoredNamedGroups(
-      byte @Nullable [] lastRowKey, int rowCount, Consumer<WriteId.Group> visitor) {
-    byte[] prefix = StoreKeys.getPartitionPrefix(partition);
-    byte[] rowKey = lastRowKey == null ? prefix : StoreKeys.getSuccessor(lastRowKey);
-    try (StoreCursor rows =
-        store.openCursor(StoreTable.IDEMPOTENCY, rowKey, StoreKeys.getPrefixEnd(prefix), false)) {
-      for (int count = 0; count < rowCount; count++) {
-        if (!rows.next()) {
-          return null;
-        }
-        rowKey = rows.getKey();
-        if (OutcomeGroup.fromBytes(rows.getValue()).hasOtherDigest(0)) {
-          var reader = new ByteReader(rowKey, prefix.length, rowKey.length - prefix.length);
-          reader.readVarLong();
-          visitor.accept(WriteId.Group.decode(reader));
-        }
-      }
-    }
-    return rowKey;
   }
 
   /**

@@ -371,8 +371,8 @@ public final class PartitionState implements PartitionView {
   }
 
   /** Call it only after all entries of earlier releases are applied. */
-  public Version2Outcomes openVersion2Outcomes() {
-    return new Version2Outcomes(idempotency);
+  public boolean mayRepeatVersion2Bulk(WriteId id) {
+    return idempotency.mayRepeatVersion2Bulk(id);
   }
 
   public boolean hasIdempotencyRecords() {

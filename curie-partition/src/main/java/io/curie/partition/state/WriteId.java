@@ -7,7 +7,6 @@ import io.curie.protocol.IdempotencyKey;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,23 +14,16 @@ import org.jspecify.annotations.Nullable;
  * consecutive writes of one source share a group, which is one row of the {@link IdempotencyTable}.
  *
  * @param bodyDigest tells a retry from another write that reuses a named key; equal within a group
- * @param version2Id the id under which format versions 1 and 2 stored the outcome, if it differs. A
- *     bulk that an upgrade interrupted is retried after it.
- * @param namedKey the client's key, for the leader's {@link Version2Outcomes}. It is not logged.
+ * @param version2Id the id under which format versions 1 and 2 stored the outcome, if it differs.
+ *     Only log entries of format version 3 have one.
  */
-public record WriteId(
-    Group group,
-    int slot,
-    long bodyDigest,
-    @Nullable WriteId version2Id,
-    IdempotencyKey.@Nullable Named namedKey) {
+public record WriteId(Group group, int slot, long bodyDigest, @Nullable WriteId version2Id) {
   private static final int SLOT_BITS = 14;
   private static final int SLOT_MASK = (1 << SLOT_BITS) - 1;
   private static final int HAS_VERSION_2_ID = 1 << SLOT_BITS;
-  private static final int HAS_NAMED_KEY = 2 << SLOT_BITS;
 
   public WriteId(Group group, int slot, long bodyDigest) {
-    this(group, slot, bodyDigest, null, null);
+    this(group, slot, bodyDigest, null);
   }
 
   /** The source of serial keys and the high bits of their numbers, or the hash of a named key. */
@@ -66,18 +58,7 @@ public record WriteId(
    */
   public static WriteId of(
       IdempotencyKey.Named key, int ordinal, RecordKey recordKey, long bodyDigest) {
-    return new WriteId(hashKey(key, 0, recordKey), ordinal, bodyDigest, null, key);
-  }
-
-  /** Adds the {@link #version2Id} of the operation at {@code operationIndex} in a bulk. */
-  public WriteId withVersion2Id(
-      IdempotencyKey.Named key, int operationIndex, RecordKey recordKey, long bulkDigest) {
-    var storedId = new WriteId(hashKey(key, operationIndex, recordKey), 0, bulkDigest);
-    return new WriteId(group, slot, bodyDigest, storedId, namedKey);
-  }
-
-  public WriteId withoutNamedKey() {
-    return new WriteId(group, slot, bodyDigest, version2Id, null);
+    return new WriteId(hashKey(key, recordKey), ordinal, bodyDigest);
   }
 
   /** Returns whether the key is the application's. A serial key has no digest. */
@@ -85,12 +66,7 @@ public record WriteId(
     return bodyDigest != 0;
   }
 
-  private static Group hashKey(IdempotencyKey.Named key, int operationIndex, RecordKey recordKey) {
-    return createKeyHasher(key, recordKey).apply(operationIndex);
-  }
-
-  /** Returns a function from an operation's index to its group. It is not thread-safe. */
-  static IntFunction<Group> createKeyHasher(IdempotencyKey.Named key, RecordKey recordKey) {
+  private static Group hashKey(IdempotencyKey.Named key, RecordKey recordKey) {
     MessageDigest digest;
     try {
       digest = MessageDigest.getInstance("SHA-256");
@@ -98,26 +74,19 @@ public record WriteId(
       throw new IllegalStateException("every JVM provides SHA-256", e);
     }
     var input = new ByteWriter(128).writeString(key.text());
-    int prefixLength = input.size();
-    return operationIndex -> {
-      input.truncate(prefixLength);
-      recordKey.encode(input.writeVarInt(operationIndex));
-      digest.update(input.array(), 0, input.size());
-      var hash = ByteBuffer.wrap(digest.digest());
-      return new Group(hash.getLong(), hash.getLong(), 0);
-    };
+    // The 0 keeps the hashes equal to the stored ones.
+    recordKey.encode(input.writeVarInt(0));
+    digest.update(input.array(), 0, input.size());
+    var hash = ByteBuffer.wrap(digest.digest());
+    return new Group(hash.getLong(), hash.getLong(), 0);
   }
 
   void encode(ByteWriter writer) {
     group.encode(writer);
-    int flags =
-        (version2Id == null ? 0 : HAS_VERSION_2_ID) | (namedKey == null ? 0 : HAS_NAMED_KEY);
+    int flags = version2Id == null ? 0 : HAS_VERSION_2_ID;
     writer.writeShort(slot | flags).writeVarLong(bodyDigest);
     if (version2Id != null) {
       version2Id.encode(writer);
-    }
-    if (namedKey != null) {
-      writer.writeString(namedKey.text());
     }
   }
 
@@ -126,8 +95,6 @@ public record WriteId(
     int flaggedSlot = reader.readShort();
     long bodyDigest = reader.readVarLong();
     WriteId version2Id = (flaggedSlot & HAS_VERSION_2_ID) == 0 ? null : decode(reader);
-    var namedKey =
-        (flaggedSlot & HAS_NAMED_KEY) == 0 ? null : new IdempotencyKey.Named(reader.readString());
-    return new WriteId(group, flaggedSlot & SLOT_MASK, bodyDigest, version2Id, namedKey);
+    return new WriteId(group, flaggedSlot & SLOT_MASK, bodyDigest, version2Id);
   }
 }

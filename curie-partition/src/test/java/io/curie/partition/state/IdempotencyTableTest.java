@@ -69,25 +69,57 @@ final class IdempotencyTableTest {
   }
 
   @Test
-  void bulkRetriedAfterUpgradeFindsItsVersion2Outcome() {
+  void loggedRetryOfABulkFindsItsVersion2Outcome() {
     var key = new IdempotencyKey.Named("bulk");
     var recordKey = RecordKey.of("cases", "case");
     WriteId id = WriteId.of(key, 0, recordKey, 1);
-    WriteId retryId = id.withVersion2Id(key, 5, recordKey, 77);
+    var storedGroup = new WriteId.Group(5, 5, 0);
+    var retryId = new WriteId(id.group(), 0, 1, new WriteId(storedGroup, 0, 77));
     table.openGroup(retryId.version2Id().group()).add(0, Outcome.of(77, null));
 
     assertThat(table.findOutcome(retryId)).isEqualTo(Outcome.of(77, null));
-    assertThat(table.findOutcome(id.withVersion2Id(key, 5, recordKey, 78)).failure()).isNotNull();
+    assertThat(
+            table
+                .findOutcome(new WriteId(id.group(), 0, 1, new WriteId(storedGroup, 0, 78)))
+                .failure())
+        .isNotNull();
   }
 
   @Test
-  void bulkRetriedAfterUpgradeFinishesItsFirstRecord() {
+  void loggedRetryOfABulkFinishesItsFirstRecord() {
     var key = new IdempotencyKey.Named("bulk");
     var recordKey = RecordKey.of("cases", "case");
-    WriteId secondId = WriteId.of(key, 1, recordKey, 1).withVersion2Id(key, 1, recordKey, 77);
+    WriteId.Group group = WriteId.of(key, 1, recordKey, 1).group();
+    var secondId = new WriteId(group, 1, 1, new WriteId(new WriteId.Group(1, 1, 0), 0, 77));
     table.openGroup(secondId.group()).add(0, Outcome.of(77, null));
 
     assertThat(table.findOutcome(secondId)).isNull();
+  }
+
+  @Test
+  void unknownKeyMayRepeatABulkUntilAllVersion2OutcomesHaveExpired() {
+    WriteId id = WriteId.of(new IdempotencyKey.Named("key"), 0, RecordKey.of("cases", "case"), 1);
+    var storedId = new WriteId(new WriteId.Group(5, 5, 0), 0, 77);
+    table.openGroup(storedId.group()).add(0, Outcome.of(77, null));
+    assertThat(table.mayRepeatVersion2Bulk(id)).isFalse();
+    table.markVersion2Outcomes();
+
+    for (int rotationCount = 0; rotationCount < 2; rotationCount++) {
+      reopenTable();
+      assertThat(table.mayRepeatVersion2Bulk(id)).isTrue();
+      assertThat(table.mayRepeatVersion2Bulk(storedId)).isFalse();
+      table.rotate();
+    }
+
+    assertThat(table.mayRepeatVersion2Bulk(id)).isFalse();
+    assertThat(table.findOutcome(storedId)).isNull();
+  }
+
+  @Test
+  void tableThatIsEmptyAtItsUpgradeRefusesNoKey() {
+    table.markVersion2Outcomes();
+    reopenTable();
+    assertThat(table.mayRepeatVersion2Bulk(createId(1, 0))).isFalse();
   }
 
   @Test

@@ -27,7 +27,6 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -62,8 +61,8 @@ public final class ChangeFeedRead {
   private final Map<String, Change> changesByKey = new LinkedHashMap<>();
   private List<Long> positions = List.of();
 
-  /** Detects a rollback that has reused the positions. Cursors of version 0.1.0 have none. */
-  private OptionalLong digest = OptionalLong.empty();
+  /** Detects a rollback that has reused the positions. Is unused while there are none. */
+  private long digest;
 
   private @Nullable PageCursor scanCursor;
   private Duration pollInterval = MIN_POLL_INTERVAL;
@@ -111,9 +110,11 @@ public final class ChangeFeedRead {
     }
     positions = payload.readList(ByteReader::readVarLong);
     scanCursor = payload.readNullable(PageCursorCodec::decode);
-    if (payload.hasRemaining()) {
-      digest = OptionalLong.of(payload.readLong());
+    if (!payload.hasRemaining()) {
+      throw new CurieException(
+          ErrorCode.CURSOR_EXPIRED, "cursor is from version 0.1.0; start the feed again");
     }
+    digest = payload.readLong();
   }
 
   public void startRound() {
@@ -137,7 +138,7 @@ public final class ChangeFeedRead {
 
   private void mergeParts(List<Part<ReplicaReply.Changes>> parts, int limit) {
     long newDigest = parts.stream().mapToLong(part -> part.reply().startDigest()).sum();
-    if (newDigest != digest.orElse(newDigest)) {
+    if (!positions.isEmpty() && newDigest != digest) {
       callback.accept(ChangeExecutor.CURSOR_EXPIRED);
       return;
     }
@@ -163,7 +164,7 @@ public final class ChangeFeedRead {
       part.partitions().stream().forEach(id -> positions.set(id, newPositions.next()));
     }
 
-    digest = OptionalLong.of(newDigest);
+    digest = newDigest;
     reservation.shrinkTo(sizeBytes);
     if (scanCursor != null && changesByKey.size() < request.limit()) {
       continueScan(scanCursor, sizeBytes);
@@ -195,7 +196,7 @@ public final class ChangeFeedRead {
           new ByteWriter()
               .writeInt(actor)
               .writeList(positions, (position, output) -> output.writeVarLong(position));
-      payload.writeNullable(scanCursor, PageCursorCodec::encode).writeLong(digest.orElseThrow());
+      payload.writeNullable(scanCursor, PageCursorCodec::encode).writeLong(digest);
       byte[] cursor = tokens.sign(getScope(), payload);
       callback.accept(new Response.ChangePage(List.copyOf(changesByKey.values()), cursor));
     } else if (hasMore) {

@@ -37,6 +37,14 @@ public final class WriteService {
     WriteId get(int operationIndex, RecordKey key);
   }
 
+  /** Marks the ids of a key that the application chose. */
+  private record CallerKeyIds(WriteIds ids) implements WriteIds {
+    @Override
+    public WriteId get(int operationIndex, RecordKey key) {
+      return ids.get(operationIndex, key);
+    }
+  }
+
   private static final WriteId NO_ID = new WriteId(new WriteId.Group(0, 0, 0), 0, 0);
 
   private final SiteClient siteClient;
@@ -136,7 +144,8 @@ public final class WriteService {
         () ->
             EncodedWrite.of(
                 new WriteCommand(
-                    key, draft.mutation(), draft.context(), ids.get(operationIndex, key))),
+                    key, draft.mutation(), draft.context(), ids.get(operationIndex, key)),
+                ids instanceof CallerKeyIds),
         command ->
             write.startAttempt(new LeaderWrite.CheckedWrite(command, catalogEpoch, onOutdated)));
   }
@@ -167,8 +176,10 @@ public final class WriteService {
   /** A request without a key gets one here, because this service retries it too. */
   private WriteIds assignWriteIds(Request.Write request, int operationCount) {
     return switch (request.idempotencyKey()) {
-      case IdempotencyKey.Named named ->
-          (_, key) -> WriteId.of(named, 0, key, computeDigest(request));
+      case IdempotencyKey.Named named -> {
+        WriteIds ids = (_, key) -> WriteId.of(named, 0, key, computeDigest(request));
+        yield named.isGenerated() ? ids : new CallerKeyIds(ids);
+      }
       case IdempotencyKey.Serial serial -> (index, _) -> WriteId.of(serial, index);
       case null -> {
         var serial = new IdempotencyKey.Serial(keySource, nextKeyNumber);
@@ -197,13 +208,12 @@ public final class WriteService {
                       earlier.lastOrdinal() + 1, combineDigests(earlier.digest(), next.digest())));
       ordinals[index] = operations.lastOrdinal();
     }
-    long bulkDigest = computeDigest(bulk);
-    return (index, key) -> {
-      String keyText = bulk.operations().get(index).key();
-      long digest = Objects.requireNonNull(operationsByKey.get(keyText)).digest();
-      return WriteId.of(named, ordinals[index], key, digest)
-          .withVersion2Id(named, index, key, bulkDigest);
-    };
+    return new CallerKeyIds(
+        (index, key) -> {
+          String keyText = bulk.operations().get(index).key();
+          long digest = Objects.requireNonNull(operationsByKey.get(keyText)).digest();
+          return WriteId.of(named, ordinals[index], key, digest);
+        });
   }
 
   private static long computeDigest(Request.Write write) {

@@ -51,8 +51,7 @@ public record RecordRenderer(
   byte[] signVersion(Partition partition) {
     BranchTip tip = partition.findLocalTip();
     if (tip == null && partition.getSequences().size() > 0) {
-      // Earlier releases read a tip after the vector, and every site with these epochs has this
-      // one.
+      // A token's term marks follow a tip, and every site with these epochs has this one.
       tip = new BranchTip(partition.getSequences().getActor(0), 1, BranchTip.UNKNOWN_BRANCH);
     }
     return tokens.signVersion(
