@@ -7,3 +7,4 @@
   if none remains. A record's body could not carry them, because earlier clients read its end as the surviving edit.
 - **Cost:** 5 bytes per context and 16 characters per row. Reads hash one more entry; unmeasured. Files of earlier releases are not checked.
 - **Test:** `ImportedRowTest.rowOfRecreatedRecordIsRejected`.
+- **Since 0.3.0:** The partition checks that the [export's context](reimporting-exports.md) observed the record's creation.

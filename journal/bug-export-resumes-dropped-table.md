@@ -6,3 +6,4 @@
 - **Fix:** It has the creation ids of up to 100 of the last records, and the export starts over unless most remain.
 - **Cost:** Like any long scan, a resumed export still has single records that were deleted or erased after it read them.
 - **Test:** `TransferTest.interruptedImportAndExportResume`.
+- **Since 0.3.0:** It has their state tags instead, so the export also starts over if most of them were edited.

@@ -6,3 +6,4 @@
 - **Fix:** The baseline has the read's version, for which the import waits. After a secret's rotation it cannot, and goes on without.
 - **Cost:** `_base` grows by the version.
 - **Test:** `ImportedRowTest.siteThatLacksTheExportedValuesRefusesTheFile`.
+- **Since 0.3.0:** The [export's context](reimporting-exports.md) gives `site_behind` by itself.

@@ -14,6 +14,4 @@
   | --- | --- | --- | --- |
   | `closed` | `transferred` | The exported `open` | An exported conflict of `closed` and `open` |
   | One record, with a new `outcome` in JSON or a typed column | No `outcome` | The selected name `death_date` | An exported conflict of `outcome` |
-
-- **Tests:** `LegacyExportTest` and `RowMergeTest.legacyExportMergesASetThatChangedInBoth`. `RowMergeTest.legacyExportKeepsBothTextsOfAFieldThatChangedInBoth` and
-  `LegacyExportTest.singleJsonRowFillsInASelectedField` are expected to fail.
+- **Since 0.3.0:** Such a `_base` is [refused](reimporting-exports.md) (`ImportedRowTest.rowWithAnInvalidContextOrAnEarlierBaseIsRejected`).

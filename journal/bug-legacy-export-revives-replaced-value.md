@@ -6,4 +6,4 @@
 - **Fix:** If every digest matches the row or the record, no field changed in both, and the merge is exact. Otherwise the row may write only
   fields whose exported value the table still has, and is rejected if it needs more. Trying other spellings could not cover arrays or conflicts.
 - **Cost:** In such an export, a real edit of a field that also changed in the table is rejected instead of merged. A new field can be rejected too. [A later fix](bug-legacy-export-edits-refused.md) narrows both.
-- **Tests:** `RowMergeTest.legacyExportRevivesNoReplacedValue` and `legacyExportMergesEditsOfDifferentFields`, with a `_base` that 480df3e4 computed.
+- **Since 0.3.0:** Such a `_base` is [refused](reimporting-exports.md) (`ImportedRowTest.rowWithAnInvalidContextOrAnEarlierBaseIsRejected`).

@@ -6,3 +6,4 @@
 - **Fix:** It takes one. A conflict still needs one update per value, so `RecordSimulation` first runs the series in memory.
 - **Cost:** One simulation for each row with a conflict; unmeasured.
 - **Test:** `ImportedRowTest.rejectedRowChangesNothing`.
+- **Since 0.3.0:** A row with conflicts is [one atomic write](reimporting-exports.md) too, and the simulation is gone.

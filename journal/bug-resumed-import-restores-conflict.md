@@ -9,3 +9,4 @@
 - **Cost:** One read and one checkpoint per batch and further value; unmeasured. A partly written row whose record was edited is rejected.
   `restore-table` has no such log, so finish it before you edit its table.
 - **Test:** `TransferTest.resumedImportKeepsChoiceOfHiddenValue`.
+- **Since 0.3.0:** A row is [one atomic write](reimporting-exports.md), so the checkpoint needs no such entries.

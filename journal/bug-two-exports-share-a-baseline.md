@@ -6,3 +6,4 @@
 - **Fix:** The `_base` of a row with a counter includes a random digest.
 - **Cost:** 8 characters in such a row. Exports of 0.1.0 have no such digest, so two of an unchanged record cannot be told from copies of one.
 - **Test:** `UneditedValuesTest.equalCounterEditsOfTwoExportsBothCount`, which replays one scan to get equal versions.
+- **Since 0.3.0:** `_base` has a random [export id](reimporting-exports.md).

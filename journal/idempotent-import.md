@@ -38,8 +38,7 @@ observes nothing. A conflict takes one write per value, the displayed one last. 
 - A leader with a slower clock could reverse the order, so a concurrent `Put` takes a timestamp above the record's others.
 - Sets and counters inside conflicting objects are written on their own. Inside a hidden object, a counter's run would become
   visible, and count twice, at that site's next increment.
-- A crash can leave a conflict partly written. A resumed import completes a record that differs from its row only in the row's
-  conflicts. The price is that it reopens a conflict that someone resolved in between, for rows after the checkpoint.
+- As separate requests, a crash could leave a conflict partly written. Since 0.3.0 the writes of a row are [one log entry](reimporting-exports.md#decisions).
 
 A property test copies the records of random five-site histories, twice each. It disproved one guess at seed 8: the later writes
 first had `require: exists`, but a record that survived a delete and has only conflicts is absent after its first step.

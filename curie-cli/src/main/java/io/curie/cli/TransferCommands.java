@@ -9,6 +9,7 @@ import io.curie.cli.transfer.Progress;
 import io.curie.cli.transfer.WritePolicy;
 import io.curie.client.CurieClient;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.RecordImport;
 import java.io.Console;
 import java.io.IOException;
 import java.nio.charset.Charset;
@@ -178,8 +179,8 @@ final class TransferCommands {
       if (emptyCells == WritePolicy.EmptyCells.CLEAR && !overwrite) {
         throw new IllegalArgumentException("--empty clear needs --overwrite");
       }
-      WritePolicy.Mode mode = overwrite ? WritePolicy.Mode.OVERWRITE : WritePolicy.Mode.MERGE;
-      return new WritePolicy(replace ? WritePolicy.Mode.REPLACE : mode, emptyCells);
+      RecordImport.Mode mode = overwrite ? RecordImport.Mode.OVERWRITE : RecordImport.Mode.MERGE;
+      return new WritePolicy(replace ? RecordImport.Mode.REPLACE : mode, emptyCells);
     }
 
     /** A pipe cannot be read again, so the rejected rows of an earlier one must stay. */

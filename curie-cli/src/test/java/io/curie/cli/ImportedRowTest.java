@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.hash.Hashing;
-import com.google.common.primitives.Longs;
 import io.curie.cli.api.ClusterFile;
 import io.curie.cli.api.Json;
 import io.curie.client.CurieRecord;
@@ -20,6 +19,7 @@ import io.curie.protocol.Value;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -41,6 +41,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A row applies whole or not at all, and changes only its own fields. */
 @Timeout(300)
 final class ImportedRowTest extends TransferFixture {
+  /** Lies inside the encrypted context of a decoded _base. */
+  private static final int CONTEXT_BYTE_INDEX = 50;
+
   @Test
   void replaceRestoresAndConfirmsRecordThatSurvivedDelete() {
     Table table = createTable("survived");
@@ -107,7 +110,7 @@ final class ImportedRowTest extends TransferFixture {
     replaceInFile(file, "Dacula", "Leeds");
     execute("import objects " + file + " --replace").assertFailure(2, "were not exported");
     replaceInFile(file, "\"city\":\"Leeds\"", "");
-    execute("import objects " + file).assertFailure(2, "address is in conflict");
+    execute("import objects " + file + " --replace").assertFailure(2, "address is in conflict");
     assertThat(readTable("objects")).isEqualTo(expected);
 
     execute("export objects " + file).assertSuccess();
@@ -453,7 +456,7 @@ final class ImportedRowTest extends TransferFixture {
   @Test
   void siteThatLacksTheExportedValuesRefusesTheFile() throws IOException {
     createTable("lagging").update("other", Update.builder().set("name", "Bo").build());
-    String outdatedRow = invalidateVersion(execute("export lagging - --format jsonl").output());
+    String outdatedRow = invalidateContext(execute("export lagging - --format jsonl").output());
     client.getTable("lagging").update("k", Update.builder().set("name", "Ann").build());
     execute("verify --scan lagging --wait 60").assertSuccess();
     execute("dev cut 0").assertSuccess();
@@ -473,24 +476,32 @@ final class ImportedRowTest extends TransferFixture {
   }
 
   /** Returns {@code row} as if the secret had been rotated since its export. */
-  private static String invalidateVersion(String row) {
-    String baseline = Json.parse(row).path("_base").asText();
-    int dotIndex = baseline.indexOf('.');
-    byte[] digests = Base64.getUrlDecoder().decode(baseline.substring(1, dotIndex));
-    byte[] version = Base64.getUrlDecoder().decode(baseline.substring(dotIndex + 1));
-    version[version.length - 1]++;
-    int checksumOffset = digests.length - 6;
-    long checksum =
-        Hashing.sipHash24()
-            .newHasher()
-            .putBytes(digests, 0, checksumOffset)
-            .putBytes(version)
-            .hash()
-            .asLong();
-    System.arraycopy(Longs.toByteArray(checksum), 2, digests, checksumOffset, 6);
-    Base64.Encoder encoder = Base64.getUrlEncoder().withoutPadding();
-    return row.replace(
-        baseline, "b" + encoder.encodeToString(digests) + "." + encoder.encodeToString(version));
+  private static String invalidateContext(String row) {
+    String base = Json.parse(row).path("_base").asText();
+    byte[] bytes = Base64.getUrlDecoder().decode(base.substring(1));
+    bytes[CONTEXT_BYTE_INDEX]++;
+    int checksumOffset = bytes.length - Integer.BYTES;
+    ByteBuffer.wrap(bytes)
+        .putInt(checksumOffset, Hashing.crc32c().hashBytes(bytes, 0, checksumOffset).asInt());
+    return row.replace(base, "c" + Base64.getUrlEncoder().withoutPadding().encodeToString(bytes));
+  }
+
+  @Test
+  void rowWithAnInvalidContextOrAnEarlierBaseIsRejected() throws IOException {
+    createTable("invalid");
+    Path file = exportCase("invalid", "jsonl");
+    RecordContent expected = readRecord("invalid", "k");
+    String command = "import invalid --overwrite " + file;
+
+    Files.writeString(file, invalidateContext(Files.readString(file).replace("Leeds", "York")));
+    execute(command).assertFailure(2, "context is no longer valid");
+    replaceInFile(
+        file,
+        "(?<=_base\":\")[^\"]+",
+        "bK1bF7-LSThNxWKMNfLLnaZGejDYoWs41lrODgHwM1hO8L3po9arrsII8mhzPw7fd");
+    execute(command).assertFailure(2, "export the table again");
+
+    assertThat(readRecord("invalid", "k")).isEqualTo(expected);
   }
 
   @Test

@@ -11,12 +11,12 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Imports of edited exports and of corrected rejected rows. */
 final class ReimportedFileTest extends TransferFixture {
@@ -64,9 +64,6 @@ final class ReimportedFileTest extends TransferFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the merge compares values, not writes",
-      withExceptions = AssertionError.class)
   void removalKeepsAnElementThatWasAddedAgain() throws IOException {
     Table table = createTable("readded");
     Path file = exportCase("readded", "jsonl");
@@ -80,9 +77,6 @@ final class ReimportedFileTest extends TransferFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the merge compares values, not writes",
-      withExceptions = AssertionError.class)
   void counterEditCountsOnceAroundADecrement() throws IOException {
     Table table = createTable("decremented");
     Path file = exportCase("decremented", "jsonl");
@@ -147,9 +141,6 @@ final class ReimportedFileTest extends TransferFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the import's context would also remove the hidden city, so it removes neither",
-      withExceptions = AssertionError.class)
   void editOfASelectedMemberReplacesItsValueBesideAHiddenOne() throws IOException {
     Path file = exportAndCorrectCity("hidden", Map.of("city", "Salem"));
 
@@ -253,28 +244,20 @@ final class ReimportedFileTest extends TransferFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the merge compares values, not writes",
-      withExceptions = AssertionError.class)
   void equalCounterEditOfASecondExportCountsOrIsRejected() throws IOException {
-    createTable("equal").update("k", Update.builder().increment("n", 5).build());
-    for (String name : new String[] {"first.jsonl", "second.jsonl"}) {
-      execute("export equal " + directory.resolve(name)).assertSuccess();
-      replaceInFile(directory.resolve(name), "\"n\":5", "\"n\":6");
+    createTable("separate").update("k", Update.builder().increment("n", 5).build());
+    List<Path> files = List.of(directory.resolve("first.jsonl"), directory.resolve("second.jsonl"));
+    for (Path file : files) {
+      execute("export separate " + file).assertSuccess();
+      replaceInFile(file, "\"n\":5", "\"n\":6");
     }
-    execute("import equal " + directory.resolve("first.jsonl")).assertSuccess();
 
-    execute("import equal " + directory.resolve("second.jsonl"));
+    files.forEach(file -> execute("import separate " + file).assertSuccess());
 
-    boolean isRejected = Files.exists(directory.resolve("second.jsonl.rejected.jsonl"));
-    assertThat(execute("get equal k").parseJson().at("/fields/n").asInt())
-        .isEqualTo(isRejected ? 6 : 7);
+    assertThat(execute("get separate k").parseJson().at("/fields/n").asInt()).isEqualTo(7);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "no update sets deleted_concurrently on an existing record",
-      withExceptions = AssertionError.class)
   void replaceRestoresTheMarkOfAKeptRecord() throws IOException {
     Table table = createTable("marked");
     Path file =

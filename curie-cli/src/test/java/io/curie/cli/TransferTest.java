@@ -21,8 +21,8 @@ import io.curie.client.CurieRecord;
 import io.curie.client.Table;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.RecordContent;
+import io.curie.protocol.RecordImport;
 import io.curie.protocol.Request;
-import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
@@ -123,7 +123,7 @@ final class TransferTest extends TransferFixture {
     assertThat(execute("import rejects " + rejects + " -t n=counter --overwrite").getLines())
         .containsExactly("1 created, 1 updated, 0 unchanged, 0 rejected");
     assertThat(execute("export rejects - --format csv").getLines())
-        .map(line -> line.replaceFirst("(?<=,)b[\\w.-]+", "BASE"))
+        .map(line -> line.replaceFirst("(?<=,)c[\\w-]+", "BASE"))
         .containsExactlyInAnyOrder(
             "\uFEFF\"key\",\"n:counter\",\"_base\",\"_extra\"",
             "\"a\",\"3\",BASE,",
@@ -217,26 +217,6 @@ final class TransferTest extends TransferFixture {
     results.getFirst().assertFailure(2, "another export");
   }
 
-  @ParameterizedTest
-  @CsvSource({"MERGE,1", "MERGE,2", "REPLACE,1", "RESTORE,1"})
-  void partlyWrittenConflictsAreCompleted(WritePolicy.Mode mode, int stepCount) throws IOException {
-    String name = "partial-" + mode + stepCount;
-    Table table = client.getTable(name);
-    table.create(false);
-    RecordContent expected = readTable("source").get("typed");
-    expected
-        .toEditSteps()
-        .subList(0, stepCount)
-        .forEach(edits -> table.update("typed", new Update(edits, false, null, Requirement.NONE)));
-
-    new ContentWriter(client, name, new WritePolicy(mode, null), false)
-        .write(
-            List.of(new KeyedContent("typed", expected)),
-            mode == WritePolicy.Mode.RESTORE ? Set.of() : Set.of("typed"));
-
-    assertThat(readTable(name)).containsExactly(Map.entry("typed", expected));
-  }
-
   @Test
   void resumedImportKeepsChoiceOfDisplayedValue() throws IOException {
     assertResumeKeepsChoice("displayed", "=closed");
@@ -308,7 +288,8 @@ final class TransferTest extends TransferFixture {
 
     table.update("k", Update.builder().increment("visits", 1).build());
     Map<String, RecordContent> incremented = readTable(name);
-    Files.writeString(file, Files.readString(file).replace("Anne", "Annie"));
+    Files.writeString(
+        file, Files.readString(file).replace("Anne", "Annie").replace("70002", "70005"));
     execute(command).assertFailure(2, "the counter visits changed both");
     assertThat(readTable(name)).isEqualTo(incremented);
     execute("import %s %s.rejected.%s --skip visits".formatted(name, file, format)).assertSuccess();
@@ -328,7 +309,7 @@ final class TransferTest extends TransferFixture {
     Map<String, RecordContent> expected = readTable("unversioned");
     String command = "import unversioned " + file + " --overwrite";
 
-    Files.writeString(file, Files.readString(file).replaceFirst(",b[\\w-]{8}", ",b"));
+    Files.writeString(file, Files.readString(file).replaceFirst(",c[\\w-]{8}", ",c"));
     execute(command).assertFailure(2, "_base was changed or truncated");
     Files.writeString(file, "key,phone:string,status:string,_extra\nk,111,open,\n");
     execute(command).assertFailure(2, "does not show which of them is newer");
@@ -427,7 +408,7 @@ final class TransferTest extends TransferFixture {
     createTable("live").update("typed", Update.builder().set("status", "deceased").build());
     Map<String, RecordContent> expected = readTable("live");
 
-    new ContentWriter(client, "live", WritePolicy.RESTORE, false)
+    new ContentWriter(client, "live", WritePolicy.DEFAULT, false)
         .write(List.of(new KeyedContent("typed", readRecord("source", "typed"))), Set.of());
 
     assertThat(readTable("live")).isEqualTo(expected);
@@ -439,7 +420,7 @@ final class TransferTest extends TransferFixture {
     List<String> lines = new ArrayList<>(List.of("key,status"));
     IntStream.range(0, 2000).forEach(index -> lines.add("k" + index + ",open"));
     Path file = Files.write(directory.resolve("crashed.csv"), lines);
-    var policy = new WritePolicy(WritePolicy.Mode.OVERWRITE, null);
+    var policy = new WritePolicy(RecordImport.Mode.OVERWRITE, null);
     var options =
         new ImportOptions("crashed", Format.CSV, UTF_8, ColumnOptions.DEFAULT, policy, false);
     var paths =
@@ -492,7 +473,7 @@ final class TransferTest extends TransferFixture {
             Format.JSONL,
             UTF_8,
             ColumnOptions.DEFAULT,
-            new WritePolicy(WritePolicy.Mode.MERGE, null),
+            new WritePolicy(RecordImport.Mode.MERGE, null),
             false);
     var paths =
         new Importer.Paths(file, Path.of(file + ".rejected.jsonl"), Path.of(file + ".checkpoint"));
@@ -512,7 +493,7 @@ final class TransferTest extends TransferFixture {
   @Test
   void interruptedPipeWritesNoTruncatedRow() {
     Table table = createTable("truncated");
-    var policy = new WritePolicy(WritePolicy.Mode.MERGE, null);
+    var policy = new WritePolicy(RecordImport.Mode.MERGE, null);
     var options =
         new ImportOptions("truncated", Format.CSV, UTF_8, ColumnOptions.DEFAULT, policy, false);
     var paths = new Importer.Paths(null, directory.resolve("truncated.rejected.csv"), null);

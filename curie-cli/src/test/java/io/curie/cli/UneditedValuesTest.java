@@ -140,26 +140,26 @@ final class UneditedValuesTest extends TransferFixture {
   }
 
   @Test
-  void conflictIsCompletedAfterTwoInterruptions() throws IOException {
+  void conflictIsWholeAfterAnInterruption() throws IOException {
     createTable("resumed");
     Path file =
         Files.writeString(
             directory.resolve("resumed.jsonl"),
             """
             {"key":"k","fields":{"a":1},"conflicts":{"a":[{"value":1},{"value":2},{"value":3}]}}""");
-    for (int bulkCount : List.of(2, 1)) {
-      var remainingCount = new AtomicInteger(bulkCount);
-      Function<Request, Response> handler =
-          request -> {
-            Response response = client.execute(request);
-            return request.unwrap() instanceof Request.Bulk && remainingCount.decrementAndGet() == 0
-                ? new Response.Failure(ErrorCode.INTERNAL, "injected")
-                : response;
-          };
-      try (var node = new ScriptedNode(handler)) {
-        node.execute("import resumed " + file, directory).assertFailure(5, "injected");
-      }
+    Function<Request, Response> handler =
+        request -> {
+          Response response = client.execute(request);
+          return request.unwrap() instanceof Request.Bulk
+              ? new Response.Failure(ErrorCode.INTERNAL, "injected")
+              : response;
+        };
+
+    try (var node = new ScriptedNode(handler)) {
+      node.execute("import resumed " + file, directory).assertFailure(5, "injected");
     }
+
+    assertThat(readRecord("resumed", "k").fields().get(FieldPath.of("a"))).hasSize(3);
 
     try (var node = new ScriptedNode(client::execute)) {
       node.execute("import resumed " + file, directory).assertSuccess();
@@ -221,7 +221,7 @@ final class UneditedValuesTest extends TransferFixture {
   }
 
   @Test
-  void replaceRestoresValuesOfAKeptRecordAndReportsItsMissingMark() throws IOException {
+  void replaceRestoresValuesAndMarkOfAKeptRecord() throws IOException {
     Table table = createTable("kept");
     Path file =
         Files.writeString(
@@ -232,12 +232,7 @@ final class UneditedValuesTest extends TransferFixture {
     RecordContent expected = readRecord("kept", "k");
     table.get("k").orElseThrow().edit().keep().set("a", 2).save();
 
-    for (String option : List.of(" --dry-run", "", "")) {
-      execute(command + option).assertFailure(2, "except for deleted_concurrently");
-    }
-
-    assertThat(readRecord("kept", "k").fields()).isEqualTo(expected.fields());
-    table.get("k").orElseThrow().delete();
+    assertThat(execute(command + " --dry-run").assertSuccess().output()).contains("1 updated");
     execute(command).assertSuccess();
     execute(command).assertSuccess();
     assertThat(readRecord("kept", "k")).isEqualTo(expected);

@@ -136,6 +136,7 @@ final class Dispatcher implements EventLoop.Handler {
 
   private static boolean hasContext(Request request) {
     return (request instanceof Request.UpdateRecord write && write.update().context() != null)
+        || (request instanceof Request.ImportRecord row && row.context() != null)
         || (request instanceof Request.DeleteRecord delete && delete.context() != null)
         || (request instanceof Request.Bulk bulk
             && bulk.operations().stream().anyMatch(Dispatcher::hasContext));

@@ -24,6 +24,9 @@ final class IdempotencyKeys {
           write.require(),
           write.overwrite(),
           createKey(1));
+    } else if (request instanceof Request.ImportRecord write) {
+      return new Request.ImportRecord(
+          write.table(), write.key(), write.row(), write.context(), createKey(1));
     } else if (request instanceof Request.EraseRecord write) {
       return new Request.EraseRecord(write.table(), write.key(), createKey(1));
     }

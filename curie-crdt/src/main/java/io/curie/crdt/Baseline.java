@@ -301,6 +301,12 @@ final class Baseline {
     }
   }
 
+  /** Returns whether the counter that the read displayed was neither removed nor replaced since. */
+  boolean hasRemainingCounter(byte[] path) {
+    List<Entry> remaining = listRemainingCounterEntries(path);
+    return !remaining.isEmpty() && Counters.getValue(remaining).equals(getCounterValue(path));
+  }
+
   /** Returns what remains of {@link #listCounterEntries}, without any later increment. */
   private List<Entry> listRemainingCounterEntries(byte[] path) {
     List<Entry> entries = reader.list(EntryKey.appendKind(path, EntryKey.COUNTER));

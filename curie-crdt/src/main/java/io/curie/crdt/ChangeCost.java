@@ -29,6 +29,13 @@ public final class ChangeCost {
             .toList());
   }
 
+  /** Estimates the deltas of {@code mutation}, each of which may decode the whole record. */
+  public static long estimateDeltaCount(Mutation mutation) {
+    return mutation instanceof Mutation.Import imported
+        ? imported.row().content().estimateStepCount()
+        : 1;
+  }
+
   /** Estimates applying {@code delta}, whose own size is included. */
   public static long estimateBytes(CrdtRecord record, Delta delta) {
     boolean isRewritten =

@@ -149,6 +149,14 @@ final class Counters {
     return EntryKey.concatenate(path, new byte[] {EntryKey.COUNTER, ASSIGNMENT});
   }
 
+  /**
+   * Returns the id under which a counter stores the first increment with {@code id} and {@code
+   * amount}.
+   */
+  static long computeIncrementId(long id, BigInteger amount) {
+    return Summary.mixBits(Summary.mixBits(id) + amount.longValue());
+  }
+
   static byte[] createIdempotentKey(byte[] path, Dot run, long id) {
     var writer = new ByteWriter().writeRaw(path).writeByte(EntryKey.COUNTER);
     DotCodec.encode(run, writer);

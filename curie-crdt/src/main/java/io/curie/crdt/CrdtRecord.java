@@ -262,6 +262,27 @@ public final class CrdtRecord {
   }
 
   /**
+   * Like {@link #evaluate}, also for an import. The deltas have consecutive dots, and none is
+   * empty.
+   */
+  public List<Delta> evaluateAll(
+      Mutation mutation,
+      @Nullable ReadContext context,
+      Dot firstDot,
+      long timestampMillis,
+      long restartSequence,
+      VersionVector sequences) {
+    if (mutation instanceof Mutation.Import row) {
+      return new ImportEvaluator(
+              this, row, context, firstDot, timestampMillis, restartSequence, sequences)
+          .listDeltas();
+    }
+    Delta delta =
+        evaluate(mutation, context, firstDot, timestampMillis, restartSequence, sequences);
+    return delta.isEmpty() ? List.of() : List.of(delta);
+  }
+
+  /**
    * Returns the record after {@code delta}, or this instance if the delta has no effect. Each delta
    * must be applied once, after all that its origin had applied.
    */

@@ -461,7 +461,7 @@ final class DeltaBuilder {
     List<Entry> entries = reader.list(EntryKey.appendKind(path, EntryKey.COUNTER));
     checkCounterRange(Counters.getValue(entries), amount);
     Set<Long> usedIds = Counters.collectIdempotentFloors(entries).keySet();
-    long storedId = Summary.mixBits(Summary.mixBits(id) + amount.longValue());
+    long storedId = Counters.computeIncrementId(id, amount);
     while (usedIds.contains(storedId)) {
       storedId++;
     }

@@ -6,9 +6,11 @@ import io.curie.protocol.Encoded;
 import io.curie.protocol.Encoded.Tag;
 import io.curie.protocol.FieldEdit;
 import io.curie.protocol.FieldEditCodec;
+import io.curie.protocol.RecordImport;
 import io.curie.protocol.Requirement;
 import io.curie.protocol.Update;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A client's write to one record, without its context. */
 @Encoded
@@ -86,6 +88,21 @@ public sealed interface Mutation {
               reader.readEnum(Requirement.values()),
               reader.readEnum(Protection.values()),
               tag == 6 ? reader.readEnum(Rules.values()) : Rules.VERSION_2);
+    }
+  }
+
+  /**
+   * Applies a row of an import; see {@link ImportEvaluator}.
+   *
+   * @param keepRefusal the error if the row would lift {@code deleted_concurrently}; null if it may
+   */
+  @Encoded
+  @Tag(20)
+  record Import(
+      RecordImport row, Protection protection, @Nullable CurieException keepRefusal, Rules rules)
+      implements Mutation {
+    public Import(RecordImport row, Protection protection, @Nullable CurieException keepRefusal) {
+      this(row, protection, keepRefusal, Rules.CURRENT);
     }
   }
 

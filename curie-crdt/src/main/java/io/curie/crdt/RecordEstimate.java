@@ -118,15 +118,17 @@ public final class RecordEstimate {
   private boolean evaluateWrite(
       Mutation mutation, @Nullable ReadContext context, int observedCount, long timestampMillis) {
     try {
-      Delta delta =
-          record.evaluate(
+      List<Delta> deltas =
+          record.evaluateAll(
               context == null ? mutation : dropUnchangedCheck(mutation),
               context == null ? null : translateContext(context, observedCount),
               new Dot(actor, estimatedSequence + 1),
-              timestampMillis);
-      estimatedSequence += delta.isEmpty() ? 0 : 1;
-      record = record.apply(delta);
-      return !delta.isEmpty();
+              timestampMillis,
+              /* restartSequence= */ 0,
+              record.getFrontier());
+      estimatedSequence += deltas.size();
+      record = record.applyAll(deltas);
+      return !deltas.isEmpty();
     } catch (CurieException _) {
       return false; // The replicas have probably refused it too.
     }

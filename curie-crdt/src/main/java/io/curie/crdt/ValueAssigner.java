@@ -516,7 +516,7 @@ final class ValueAssigner {
     }
   }
 
-  private static boolean canHold(int kind, Value value) {
+  static boolean canHold(int kind, Value value) {
     return switch (kind) {
       case EntryKey.ELEMENT ->
           value instanceof Value.ArrayValue array

@@ -32,6 +32,11 @@ public final class Limits {
   public static final int MAX_EXPANDED_BULK_BYTES = 256 << 20;
 
   /**
+   * Limits the sum of a record's sizes before each further value of an imported row's conflicts.
+   */
+  public static final int MAX_IMPORT_PROCESSED_BYTES = 64 << 20;
+
+  /**
    * Limits the {@code where} and {@code fields} of a read, which each shard that it asks receives.
    */
   public static final int MAX_EXPANDED_SELECTION_BYTES = 2 << 20;

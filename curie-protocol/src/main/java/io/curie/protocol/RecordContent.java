@@ -26,6 +26,8 @@ public record RecordContent(
     boolean deletedConcurrently,
     SortedSet<FieldPath> sharedPaths) {
 
+  public static final RecordContent EMPTY = new RecordContent(new TreeMap<>(), false);
+
   public RecordContent {
     fields = Collections.unmodifiableSortedMap(new TreeMap<>(fields));
     sharedPaths = Collections.unmodifiableSortedSet(new TreeSet<>(sharedPaths));
@@ -37,6 +39,38 @@ public record RecordContent(
 
   public RecordContent withFields(SortedMap<FieldPath, List<TypedValue>> newFields) {
     return new RecordContent(newFields, deletedConcurrently, sharedPaths);
+  }
+
+  public void encode(ByteWriter writer) {
+    writer.writeVarInt(fields.size());
+    fields.forEach(
+        (path, values) ->
+            FieldPathCodec.encode(path, writer).writeList(values, TypedValueCodec::encode));
+    writer
+        .writeBoolean(deletedConcurrently)
+        .writeList(List.copyOf(sharedPaths), FieldPathCodec::encode);
+  }
+
+  public static RecordContent decode(ByteReader reader) {
+    SortedMap<FieldPath, List<TypedValue>> fields = new TreeMap<>();
+    for (int count = reader.readCount(); count > 0; count--) {
+      FieldPath path = FieldPathCodec.decode(reader);
+      List<TypedValue> values = reader.readList(TypedValueCodec::decode);
+      if (values.isEmpty() || fields.put(path, values) != null) {
+        throw new MalformedDataException("content has a field twice, or without a value");
+      }
+    }
+    return new RecordContent(
+        fields, reader.readBoolean(), new TreeSet<>(reader.readList(FieldPathCodec::decode)));
+  }
+
+  /** Estimates the size of {@link #toEditSteps}. */
+  public int estimateStepCount() {
+    int stepCount = 1;
+    for (List<TypedValue> values : fields.values()) {
+      stepCount += values.size() - 1;
+    }
+    return stepCount;
   }
 
   /** Decodes an encoded {@link RecordBody}. */

@@ -215,6 +215,47 @@ public sealed interface Request {
     }
   }
 
+  /** Applies a row of an import. {@code context} is that of the read that exported the row. */
+  @Tag(40)
+  record ImportRecord(
+      String table,
+      String key,
+      RecordImport row,
+      byte @Nullable [] context,
+      @With(IdempotencyKeyCodec.class) @Nullable IdempotencyKey idempotencyKey)
+      implements RecordWrite {
+    public ImportRecord(
+        String table,
+        String key,
+        RecordImport row,
+        byte @Nullable [] context,
+        @Nullable IdempotencyKey idempotencyKey) {
+      checkRecordAddress(table, key);
+      if ((row.mode() == RecordImport.Mode.EDIT) != (context != null)) {
+        throw CurieException.invalidRequest(
+            "mode edit needs context, and no other mode accepts it");
+      }
+      this.table = table;
+      this.key = key;
+      this.row = row;
+      this.context = context;
+      this.idempotencyKey = idempotencyKey;
+    }
+  }
+
+  /** Returns {@link Response.ImportPreviews}, as if {@code imports} were applied in order. */
+  @Tag(41)
+  record PreviewImports(String table, List<ImportRecord> imports) implements TableRequest {
+    public PreviewImports {
+      Limits.checkTableName(table);
+      Limits.checkItemCount("import count", imports.size());
+      imports = List.copyOf(imports);
+      if (!imports.stream().allMatch(each -> each.table().equals(table))) {
+        throw CurieException.invalidRequest("imports must be in the preview's table");
+      }
+    }
+  }
+
   /** Removes a record for good, defeating concurrent and later writes. */
   @Tag(3)
   record EraseRecord(
@@ -230,7 +271,8 @@ public sealed interface Request {
   /**
    * Applies each operation atomically; returns {@link Response.BulkResults}.
    *
-   * @param operations updates and deletes in {@code table}, without idempotency keys of their own
+   * @param operations updates, deletes and imports in {@code table}, without idempotency keys of
+   *     their own
    */
   @Tag(4)
   record Bulk(

@@ -19,6 +19,7 @@ public sealed interface Response
         Response.BulkResults,
         Response.Found,
         Response.Records,
+        Response.ImportPreviews,
         Response.RecordPage,
         Response.KeyPage,
         Response.ChangePage,
@@ -81,6 +82,10 @@ public sealed interface Response
   /** One element for each requested key, in order; null for an absent record. */
   @Tag(6)
   record Records(List<@Nullable RecordData> records) implements Response {}
+
+  /** One element for each import, in order. */
+  @Tag(40)
+  record ImportPreviews(List<ImportPreview> previews) implements Response {}
 
   /** A page of a scan. */
   @Tag(7)

@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 
 /** At least one instance of each message type. */
@@ -45,6 +46,8 @@ final class Samples {
         new Request.Keyed("retried", new Request.DropIndex("cases", "by_status")),
         new Request.Get("cases", "a", null),
         new Request.MultiGet("cases", List.of("a", "b"), FIELDS),
+        createImport(),
+        new Request.PreviewImports("cases", List.of(createImport())),
         new Request.Scan("cases", 10, OPAQUE, List.of()),
         new Request.ListConflicts("cases", 10, null),
         new Request.ReadChanges("cases", 10, OPAQUE, 5000),
@@ -89,6 +92,10 @@ final class Samples {
         new Response.BulkResults(List.of(new Response.Written(OPAQUE), failure)),
         new Response.Found(record),
         new Response.Records(Arrays.asList(record, null)),
+        new Response.ImportPreviews(
+            List.of(
+                new ImportPreview(
+                    ImportPreview.Outcome.OTHER_VALUE, FIELDS.get(0), failure, OPAQUE, null))),
         new Response.RecordPage(List.of(record), OPAQUE),
         new Response.KeyPage(List.of("a"), null),
         new Response.ChangePage(
@@ -126,5 +133,18 @@ final class Samples {
     writer.writeValue(Value.of("open"));
     writer.endConflict();
     return writer.finish(true);
+  }
+
+  private static Request.ImportRecord createImport() {
+    List<TypedValue> values =
+        List.of(new TypedValue(TypedValue.Type.COUNTER, Value.of(2)), TypedValue.plain(Value.NULL));
+    var content = new RecordContent(new TreeMap<>(Map.of(FIELDS.get(0), values)), true);
+    var export = new RecordImport.Export(-7, FIELDS, RecordContent.EMPTY);
+    return new Request.ImportRecord(
+        "cases",
+        "a",
+        new RecordImport(RecordImport.Mode.EDIT, content, FIELDS, export),
+        OPAQUE,
+        null);
   }
 }

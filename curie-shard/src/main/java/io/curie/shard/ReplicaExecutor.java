@@ -31,6 +31,7 @@ record ReplicaExecutor(
       case ReplicaRequest.HoldWrites hold -> callback.accept(records.holdWrites(hold));
       case ReplicaRequest.ReadRecords read -> records.readRecords(read, callback);
       case ReplicaRequest.CheckRecords check -> records.checkRecords(check, callback);
+      case ReplicaRequest.PreviewImports preview -> records.previewImports(preview, callback);
       case ReplicaRequest.CheckTip check -> records.checkTip(check, callback);
       case ReplicaRequest.ReadPage read -> queries.readPage(read, callback);
       case ReplicaRequest.CountMatches count -> queries.countMatches(count, callback);

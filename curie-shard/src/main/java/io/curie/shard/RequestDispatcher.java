@@ -253,6 +253,7 @@ final class RequestDispatcher {
       case Request.Count count ->
           queries.count(getIndex(catalog, table, count.index()), count, allowsStaleness, callback);
       case Request.Bulk bulk -> writes.writeBulk(table, bulk, callback);
+      case Request.PreviewImports preview -> writes.previewImports(table, preview, callback);
       case Request.MultiGet get -> new MultiGet(siteClient, epochs, get, callback).startAttempt();
       case Request.Scan scan -> queries.scan(scan, callback);
       case Request.ListConflicts list -> queries.listConflicts(list, callback);

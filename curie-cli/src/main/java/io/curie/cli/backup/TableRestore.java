@@ -4,9 +4,12 @@ import io.curie.cli.api.ApiClient;
 import io.curie.cli.api.ApiRequest;
 import io.curie.cli.transfer.ContentWriter;
 import io.curie.cli.transfer.KeyedContent;
+import io.curie.cli.transfer.Responses;
 import io.curie.cli.transfer.WritePolicy;
 import io.curie.client.CurieClient;
 import io.curie.protocol.AdminOperation;
+import io.curie.protocol.RecordContent;
+import io.curie.protocol.RecordData;
 import io.curie.records.KeyedRecord;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -18,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies records from a backup into another table, as new writes that keep their types and
@@ -28,9 +32,6 @@ public final class TableRestore {
   private static final int BATCH_RECORD_COUNT = 256;
   private static final int BATCH_BYTES = 2 << 20;
   private static final int MAX_PRINTED_ERROR_COUNT = 10;
-
-  /** Each object of a record up to this size is within the limits of one update. */
-  private static final int MAX_UNDIVIDED_RECORD_BYTES = 512 << 10;
 
   /** What happened to the records. */
   public record Counts(long copiedCount, long erasedCount, long rejectedCount) {
@@ -62,8 +63,8 @@ public final class TableRestore {
   /** Copies {@code sourceTable} to {@code targetTable}. */
   public Counts copyTable(Manifest manifest, String sourceTable, String targetTable)
       throws IOException {
-    var writer = new ContentWriter(client, targetTable, WritePolicy.RESTORE, /* isDryRun= */ false);
-    checkTarget(manifest, sourceTable, targetTable, writer);
+    var writer = new ContentWriter(client, targetTable, WritePolicy.DEFAULT, /* isDryRun= */ false);
+    checkTarget(manifest, sourceTable, targetTable);
     directory.forEachPartition(
         manifest,
         reader ->
@@ -75,8 +76,7 @@ public final class TableRestore {
    * Throws if {@code targetTable} holds anything that an earlier run of this copy cannot have
    * written.
    */
-  private void checkTarget(
-      Manifest manifest, String sourceTable, String targetTable, ContentWriter writer)
+  private void checkTarget(Manifest manifest, String sourceTable, String targetTable)
       throws IOException {
     var foreignCount = new LongAdder();
     if (site.send(ApiRequest.listTables())
@@ -94,10 +94,7 @@ public final class TableRestore {
               forEachBatch(
                   reader,
                   sourceTable,
-                  batch ->
-                      foreignCount.add(
-                          -writer.countCopies(
-                              batch.stream().map(TableRestore::toContent).toList()))));
+                  batch -> foreignCount.add(-countCopies(batch, targetTable))));
     }
     if (foreignCount.sum() > 0) {
       throw new IOException(
@@ -106,8 +103,23 @@ public final class TableRestore {
     }
   }
 
-  private static KeyedContent toContent(KeyedRecord keyed) {
-    return new KeyedContent(keyed.key().getKey(), keyed.record().toContent());
+  /** Counts the records that {@code table} holds, whole or as an interrupted restore left them. */
+  private long countCopies(List<KeyedRecord> batch, String table) throws IOException {
+    List<@Nullable RecordData> copies = Responses.fetchRecords(client, table, listKeys(batch));
+    long copyCount = 0;
+    for (int index = 0; index < batch.size(); index++) {
+      RecordData copy = copies.get(index);
+      if (copy != null
+          && LargeRecordCopy.isPartOf(
+              copy.decodeContent(), batch.get(index).record().toContent())) {
+        copyCount++;
+      }
+    }
+    return copyCount;
+  }
+
+  private static List<String> listKeys(List<KeyedRecord> batch) {
+    return batch.stream().map(keyed -> keyed.key().getKey()).toList();
   }
 
   @FunctionalInterface
@@ -151,12 +163,14 @@ public final class TableRestore {
       if (erasedKeys.contains(keyed.key().getKey())) {
         continue;
       }
-      KeyedContent content = toContent(keyed);
-      if (keyed.record().getSizeBytes() > MAX_UNDIVIDED_RECORD_BYTES
-          && content.content().fields().values().stream().anyMatch(values -> values.size() > 1)) {
-        outcomes.add(writer.replayRecord(content.key(), keyed.record()));
+      String key = keyed.key().getKey();
+      RecordContent content = keyed.record().toContent();
+      if (LargeRecordCopy.isNeeded(keyed.record(), content)) {
+        RecordData stored = Responses.fetchRecords(client, targetTable, List.of(key)).getFirst();
+        outcomes.add(
+            new LargeRecordCopy(client, targetTable).copyRecord(key, keyed.record(), stored));
       } else {
-        contents.add(content);
+        contents.add(new KeyedContent(key, content));
       }
     }
     outcomes.addAll(writer.write(contents, /* uncertainKeys= */ Set.of()));
@@ -178,7 +192,7 @@ public final class TableRestore {
   }
 
   private Set<String> findErasedKeys(List<KeyedRecord> batch) throws IOException {
-    List<String> keys = batch.stream().map(keyed -> keyed.key().getKey()).toList();
+    List<String> keys = listKeys(batch);
     Map<String, ?> arguments = Map.of("table", batch.getFirst().key().getTable(), "keys", keys);
     Set<String> erasedKeys = new HashSet<>();
     site.send(ApiRequest.administer(AdminOperation.ERASURE_FILTER, arguments))

@@ -3,6 +3,7 @@ package io.curie.cli.transfer;
 import static io.curie.cli.transfer.ColumnNames.getMatchKey;
 
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.FieldPaths;
 import io.curie.protocol.Value;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -85,8 +86,8 @@ final class ColumnRules {
       }
     }
     for (String name : options.skippedNames()) {
-      // An export without a baseline is told to skip it, too.
-      skippedNames.add(name.equals(RowBaseline.NAME) ? name : registerName("--skip", name));
+      // An export without a base is told to skip it, too.
+      skippedNames.add(name.equals(ExportBase.NAME) ? name : registerName("--skip", name));
     }
     for (String marker : options.missingMarkers()) {
       String[] parts = marker.split("=", 2);

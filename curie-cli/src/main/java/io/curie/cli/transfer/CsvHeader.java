@@ -6,6 +6,7 @@ import com.google.common.collect.Maps;
 import io.curie.cli.transfer.KeyedContent.Absence;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.FieldPaths;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -33,7 +34,6 @@ final class CsvHeader {
   private final List<Column> unconvertedColumns = new ArrayList<>();
   private final Set<FieldPath> skippedPaths = new HashSet<>();
   private final List<ColumnRules.NameMatch> nameMatches = new ArrayList<>();
-  private final Set<FieldPath> untypedPaths = new HashSet<>();
   private final Set<String> matchKeys = new HashSet<>();
 
   /**
@@ -55,7 +55,7 @@ final class CsvHeader {
         reservedIndexes.put(name, index);
       }
     }
-    if (reservedIndexes.containsKey(RowBaseline.NAME) && !isExport()) {
+    if (reservedIndexes.containsKey(ExportBase.NAME) && !isExport()) {
       throw new IllegalArgumentException(
           "column %s is missing, so an empty cell could clear a value that it held; copy it from the export"
               .formatted(EXTRA_NAME));
@@ -123,11 +123,6 @@ final class CsvHeader {
     return unconvertedColumns;
   }
 
-  /** Returns the fields whose titles declare no type. */
-  Set<FieldPath> getUntypedPaths() {
-    return untypedPaths;
-  }
-
   /** Returns a view of the row {@code cells} by field. */
   Map<FieldPath, String> mapCells(List<String> cells) {
     return Maps.transformValues(columnsByPath, column -> cells.get(column.index()));
@@ -170,7 +165,7 @@ final class CsvHeader {
   }
 
   private boolean isReserved(String name) {
-    return List.of(EXTRA_NAME, RowBaseline.NAME, RowReader.ERROR_NAME).contains(name)
+    return List.of(EXTRA_NAME, ExportBase.NAME, RowReader.ERROR_NAME).contains(name)
         || (name.equals(ColumnRules.GENERATED_KEY_NAME) && rules.getKeyNames().isEmpty());
   }
 
@@ -213,9 +208,6 @@ final class CsvHeader {
       }
       fieldColumns.add(column);
       nameMatches.addAll(rules.listColumnMatches(name));
-      if (titleType == null) {
-        untypedPaths.add(path);
-      }
       if (isExport()
           && titleType != null
           && (rule.type() != null || !rule.missingMarkers().isEmpty())) {

@@ -58,12 +58,12 @@ final class CsvLayout {
     List<String> titles = new ArrayList<>(List.of(RecordJson.KEY));
     types.forEach(
         (path, type) -> titles.add(path + ":" + (type.equals("number") ? "number(.)" : type)));
-    titles.add(RowBaseline.NAME);
+    titles.add(ExportBase.NAME);
     titles.add(CsvHeader.EXTRA_NAME);
     return "\uFEFF" + CsvText.formatRow(titles);
   }
 
-  String formatRecord(String key, RecordContent content, RowBaseline baseline) {
+  String formatRecord(String key, RecordContent content, ExportBase base) {
     SortedMap<FieldPath, List<TypedValue>> extra = new TreeMap<>(content.fields());
     List<FieldPath> objectConflicts =
         extra.entrySet().stream()
@@ -83,7 +83,7 @@ final class CsvLayout {
             extra.remove(path);
           }
         });
-    cells.add(baseline.format());
+    cells.add(base.format());
     cells.add(
         extra.isEmpty() && !content.deletedConcurrently()
             ? ""

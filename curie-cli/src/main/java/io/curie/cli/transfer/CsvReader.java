@@ -185,8 +185,8 @@ final class CsvReader implements RowReader {
   public String formatRejectedRow(Row row, String error) {
     List<String> cells = addError(row.source(), row.generatedKey(), error);
     KeyedContent record = row.record();
-    RowBaseline baseline = record == null || record.isResaved() ? null : record.baseline();
-    return CsvText.formatRow(cells, baseline != null ? cells.lastIndexOf(baseline.format()) : -1);
+    ExportBase base = record == null || record.isResaved() ? null : record.base();
+    return CsvText.formatRow(cells, base != null ? cells.lastIndexOf(base.format()) : -1);
   }
 
   /** The added cells come first, because a rejected row may have too many or too few cells. */

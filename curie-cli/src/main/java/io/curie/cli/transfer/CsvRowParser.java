@@ -3,6 +3,7 @@ package io.curie.cli.transfer;
 import io.curie.cli.transfer.CsvHeader.Column;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.FieldPaths;
 import io.curie.protocol.RecordContent;
 import io.curie.protocol.TypedValue;
 import io.curie.protocol.Value;
@@ -36,7 +37,7 @@ final class CsvRowParser {
   private final MemberMapper extraMapper;
   private final int maxCellCount;
   private final boolean isExport;
-  private final boolean usesBaseline;
+  private final boolean usesBase;
 
   CsvRowParser(CsvHeader header, ColumnRules rules, int maxCellCount) {
     this.maxCellCount = maxCellCount;
@@ -44,7 +45,7 @@ final class CsvRowParser {
     this.rules = rules;
     extraMapper = new MemberMapper(rules);
     isExport = header.isExport();
-    usesBaseline = isExport && !rules.getRule(RowBaseline.NAME).isSkipped();
+    usesBase = isExport && !rules.getRule(ExportBase.NAME).isSkipped();
   }
 
   /**
@@ -102,32 +103,27 @@ final class CsvRowParser {
             : parseExtra(extraCell, fields, unconvertedFields);
     extra.fields().forEach((path, values) -> addExtraField(path, values, fields));
     FieldPaths.checkNesting(fields);
-    RowBaseline baseline = parseBaseline(cells);
-    if (baseline != null
+    ExportBase base = parseBase(cells);
+    if (base != null
         && rules.getKeyNames().equals(List.of(RecordJson.KEY))
-        && SpreadsheetConversions.mayBeConvertedKey(key, baseline::hasKeyTrait)) {
+        && SpreadsheetConversions.mayBeConvertedKey(key, base.digests()::hasKeyTrait)) {
       throw CurieException.invalidRequest(
           "a spreadsheet may have converted the key; load that column as text. To write the row under another key, empty its "
-              + RowBaseline.NAME);
+              + ExportBase.NAME);
     }
     return new KeyedContent(
         key,
         extra.withFields(fields),
-        baseline,
+        base,
         header.mapCells(cells),
-        baseline != null && isResaved(cells, rawText, baseline),
+        base != null && isResaved(cells, rawText, base),
         unconvertedFields,
-        header::explainAbsence,
-        header.getUntypedPaths());
+        header::explainAbsence);
   }
 
-  private boolean isResaved(List<String> cells, String rawText, RowBaseline baseline) {
-    // Earlier releases quoted the baseline too, which in a file of rejected rows marks a saved one.
-    int unquotedIndex =
-        baseline.hasTraits() || header.getReservedIndex(RowReader.ERROR_NAME) >= 0
-            ? header.getReservedIndex(RowBaseline.NAME)
-            : -1;
-    return !baseline.isMissing()
+  private boolean isResaved(List<String> cells, String rawText, ExportBase base) {
+    int unquotedIndex = header.getReservedIndex(ExportBase.NAME);
+    return !base.isMissing()
         && !rawText.startsWith(CsvText.formatRow(cells, unquotedIndex).stripTrailing());
   }
 
@@ -177,8 +173,8 @@ final class CsvRowParser {
   private @Nullable TypedValue parseCell(Column column, List<String> cells) {
     String cell = cells.get(column.index());
     boolean isAddedRow =
-        header.getReservedIndex(RowBaseline.NAME) >= 0
-            && getReservedCell(RowBaseline.NAME, cells).isEmpty();
+        header.getReservedIndex(ExportBase.NAME) >= 0
+            && getReservedCell(ExportBase.NAME, cells).isEmpty();
     String text = isExport && !isAddedRow ? cell : CsvText.stripPadding(cell);
     try {
       return text.isEmpty() || column.missingMarkers().contains(text)
@@ -204,12 +200,12 @@ final class CsvRowParser {
     return fields;
   }
 
-  private @Nullable RowBaseline parseBaseline(List<String> cells) {
-    if (!usesBaseline) {
+  private @Nullable ExportBase parseBase(List<String> cells) {
+    if (!usesBase) {
       return null;
     }
-    String cell = getReservedCell(RowBaseline.NAME, cells);
-    return cell.isEmpty() ? RowBaseline.MISSING : RowBaseline.parse(cell);
+    String cell = getReservedCell(ExportBase.NAME, cells);
+    return cell.isEmpty() ? ExportBase.MISSING : ExportBase.parse(cell);
   }
 
   String getReservedCell(String name, List<String> cells) {

@@ -19,7 +19,7 @@ final class EditedCells {
   private EditedCells() {}
 
   /** Returns whether {@link #interpretRow} depends on the stored record. */
-  static boolean hasEditedCell(KeyedContent row, RowBaseline.Ancestor export) {
+  static boolean hasEditedCell(KeyedContent row, CellDigests.Matcher export) {
     return row.cells() != null
         && !row.content().fields().entrySet().stream()
             .allMatch(field -> export.hasValues(field.getKey(), field.getValue()));
@@ -31,12 +31,12 @@ final class EditedCells {
    * @throws CurieException if a cell may have been converted instead of edited
    */
   static KeyedContent interpretRow(
-      KeyedContent row, RowBaseline.Ancestor export, @Nullable RecordContent stored) {
+      KeyedContent row, CellDigests.Matcher export, RecordContent stored) {
     Map<FieldPath, String> cells = row.cells();
     if (cells == null) {
       return row;
     }
-    Map<FieldPath, List<TypedValue>> storedFields = stored == null ? Map.of() : stored.fields();
+    Map<FieldPath, List<TypedValue>> storedFields = stored.fields();
     SortedMap<FieldPath, List<TypedValue>> fields = new TreeMap<>(row.content().fields());
     cells.forEach(
         (path, cell) -> {
@@ -55,7 +55,7 @@ final class EditedCells {
               // A user resolves a conflict, and has no reason to edit its values.
               if (values.size() > 1
                   && !values.equals(storedValues)
-                  && export.hasField(path)
+                  && export.hasConflict(path)
                   && !export.hasValues(path, values)) {
                 throw createConversionError(path);
               }
@@ -78,20 +78,20 @@ final class EditedCells {
    * @throws CurieException if a program has saved the row since its export
    */
   static void checkForeignRow(KeyedContent row) {
-    RowBaseline baseline = row.baseline();
-    if (baseline != null && row.isResaved()) {
+    ExportBase base = row.base();
+    if (base != null && row.isResaved()) {
       throw CurieException.invalidRequest(
           "a spreadsheet may have converted this row, and its cells can be checked only in the exporting cluster and under the exported key; import the file as it was exported, or use JSON Lines"
-              // Without its baseline, --replace would remove the fields outside the selection.
-              + (baseline.hasSelection()
+              // Without its base, --replace would remove the fields outside the selection.
+              + (!base.selection().isEmpty()
                   ? ""
-                  : ". If the cells are right, empty the row's " + RowBaseline.NAME));
+                  : ". If the cells are right, empty the row's " + ExportBase.NAME));
     }
   }
 
   /** Returns null for no value. */
   private static @Nullable List<TypedValue> interpretCell(
-      FieldPath path, TypedValue cell, List<TypedValue> stored, RowBaseline.Ancestor export) {
+      FieldPath path, TypedValue cell, List<TypedValue> stored, CellDigests.Matcher export) {
     String text = CsvText.stripPadding(formatText(cell));
     List<TypedValue> values =
         cell.value() instanceof Value.StringValue ? toValues(Value.of(text)) : List.of(cell);
@@ -113,7 +113,7 @@ final class EditedCells {
   }
 
   private static boolean mayBeConverted(
-      FieldPath path, String text, List<TypedValue> stored, RowBaseline.Ancestor export) {
+      FieldPath path, String text, List<TypedValue> stored, CellDigests.Matcher export) {
     String exported =
         !stored.isEmpty() && export.hasValues(path, stored) ? formatText(stored.getFirst()) : null;
     Predicate<String> hasTrait =

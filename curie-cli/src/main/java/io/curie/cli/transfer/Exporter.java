@@ -2,6 +2,7 @@ package io.curie.cli.transfer;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
+import com.google.common.primitives.Longs;
 import io.curie.client.CurieClient;
 import io.curie.client.ParallelScan;
 import io.curie.client.ParallelScan.Position;
@@ -21,9 +22,9 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -39,7 +40,7 @@ public final class Exporter {
    *
    * @param job identifies the options
    * @param columnTypes for CSV, the type of each column by its name
-   * @param lastRecords the creation ids of some of the last records, by key
+   * @param lastRecords the state tags of some of the last records, by key
    */
   record Checkpoint(
       String job,
@@ -47,10 +48,10 @@ public final class Exporter {
       List<Position> positions,
       long rowCount,
       long outputSize,
-      Map<String, List<Integer>> lastRecords) {}
+      Map<String, Long> lastRecords) {}
 
   private record Page<T>(
-      T content, int rowCount, List<Position> positions, Map<String, List<Integer>> sample) {}
+      T content, int rowCount, List<Position> positions, Map<String, Long> sample) {}
 
   private final CurieClient client;
   private final String table;
@@ -169,21 +170,22 @@ public final class Exporter {
         && (code == ErrorCode.INVALID_REQUEST || code == ErrorCode.CURSOR_EXPIRED);
   }
 
-  /** Is false if the table was emptied or loaded again since {@code sample} was exported. */
-  private boolean hasMostRecords(Map<String, List<Integer>> sample) throws IOException {
-
+  /**
+   * Is false if the table was emptied, loaded again or mostly edited since {@code sample} was
+   * exported.
+   */
+  private boolean hasMostRecords(Map<String, Long> sample) throws IOException {
     var read =
         new Request.MultiGet(table, List.copyOf(sample.keySet()), List.of(FieldPath.of("_")));
     long count =
         Responses.cast(client.execute(read), Response.Records.class).records().stream()
-            .filter(data -> data != null && listCreationIds(data).equals(sample.get(data.key())))
+            .filter(data -> data != null && getStateTag(data).equals(sample.get(data.key())))
             .count();
     return 2 * count > sample.size();
   }
 
-  private static List<Integer> listCreationIds(RecordData data) {
-    return Objects.requireNonNullElse(
-        ContextAuthenticator.findCreationIds(data.context()), List.of());
+  private static Long getStateTag(RecordData data) {
+    return Longs.fromByteArray(ContextAuthenticator.getStateTag(data.context()));
   }
 
   /** CSV needs its columns before the first row, so it takes a scan of its own. */
@@ -210,27 +212,27 @@ public final class Exporter {
       List<Position> positions,
       Pipeline.Handler<Page<String>> handler)
       throws IOException {
-    RowBaseline.Origin origin = Responses.fetchOrigin(client, table);
+    Origin origin = Responses.fetchOrigin(client, table);
     var layout = new CsvLayout(columnTypes);
+    long exportId = new SecureRandom().nextLong();
+    List<Long> selection = fields == null ? List.of() : ExportBase.hashSelection(fields);
     scanPages(
         positions,
         records -> {
           var text = new StringBuilder();
           for (RecordData data : records) {
             RecordContent content = data.decodeContent();
-            RowBaseline baseline =
-                RowBaseline.create(
-                    origin,
-                    data.key(),
-                    content,
-                    data.version(),
-                    ContextAuthenticator.findCreationIds(data.context()),
-                    fields,
-                    format);
+            var base =
+                new ExportBase(
+                    origin.hashRecord(data.key()),
+                    exportId,
+                    data.context(),
+                    selection,
+                    CellDigests.create(origin, data.key(), content, format));
             text.append(
                 switch (format) {
-                  case CSV -> layout.formatRecord(data.key(), content, baseline);
-                  case JSONL -> RecordJson.format(data.key(), content, baseline) + "\n";
+                  case CSV -> layout.formatRecord(data.key(), content, base);
+                  case JSONL -> RecordJson.format(data.key(), content, base) + "\n";
                 });
           }
           return text.toString();
@@ -254,10 +256,10 @@ public final class Exporter {
       while (scan.hasNext()) {
         List<RecordData> records = scan.next();
         List<Position> nextPositions = scan.getPositions();
-        Map<String, List<Integer>> sample =
+        Map<String, Long> sample =
             records.stream()
                 .limit(SAMPLE_KEY_COUNT)
-                .collect(Collectors.toMap(RecordData::key, Exporter::listCreationIds));
+                .collect(Collectors.toMap(RecordData::key, Exporter::getStateTag));
         pipeline.submit(
             () -> new Page<>(converter.apply(records), records.size(), nextPositions, sample));
       }

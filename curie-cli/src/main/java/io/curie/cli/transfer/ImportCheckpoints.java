@@ -6,6 +6,8 @@ import com.google.common.io.MoreFiles;
 import io.curie.cli.transfer.ContentWriter.Outcome;
 import io.curie.cli.transfer.ContentWriter.Status;
 import io.curie.client.CurieClient;
+import io.curie.protocol.ImportPreview;
+import io.curie.protocol.RecordContent;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
@@ -20,7 +22,6 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Records how far an import has come. A row is announced in the checkpoint before it is sent, so a
@@ -36,7 +37,6 @@ final class ImportCheckpoints {
    * The state after all rows up to {@code lineNumber}.
    *
    * @param options the text of the {@link ImportOptions}
-   * @param conflictLogs by the last line of each unfinished batch
    */
   record Checkpoint(
       String site,
@@ -45,8 +45,7 @@ final class ImportCheckpoints {
       long lineNumber,
       long rejectsSize,
       Map<Status, Long> counts,
-      Target target,
-      Map<Long, Map<String, ConflictLog.Entry>> conflictLogs) {}
+      Target target) {}
 
   /**
    * What the import has done to its table.
@@ -65,18 +64,13 @@ final class ImportCheckpoints {
   private final String table;
   private final Importer.Paths paths;
   private final CheckpointFile<Checkpoint> file;
-  private final RowBaseline.Origin origin;
+  private final Origin origin;
   private final Checkpoint start;
   private final Queue<AcceptedRow> lastWrittenRows = EvictingQueue.create(SAMPLE_KEY_COUNT);
   private final Queue<AcceptedRow> lastUnchangedRows = EvictingQueue.create(SAMPLE_KEY_COUNT);
 
   /** Each cursor precedes the writes of the rows after its line. */
   private final NavigableMap<Long, String> cursorsByLineNumber = new TreeMap<>();
-
-  /** Guarded by this instance, like {@link #lastSaved}, which shares it. */
-  private final NavigableMap<Long, Map<String, ConflictLog.Entry>> conflictLogs = new TreeMap<>();
-
-  private Checkpoint lastSaved;
 
   /** The last line that an earlier run may have sent. */
   private long uncertainLineNumber;
@@ -98,17 +92,6 @@ final class ImportCheckpoints {
     file = new CheckpointFile<>(paths.checkpoint(), Checkpoint.class);
     origin = Responses.fetchOrigin(client, table);
     start = chooseStart(options, progress);
-    conflictLogs.putAll(start.conflictLogs());
-    lastSaved =
-        new Checkpoint(
-            start.site(),
-            start.options(),
-            start.inputSha256(),
-            start.lineNumber(),
-            start.rejectsSize(),
-            start.counts(),
-            start.target(),
-            conflictLogs);
     finishedLineNumber = start.lineNumber();
     Target target = start.target();
     uncertainLineNumber = target.announcedLineNumber();
@@ -146,39 +129,6 @@ final class ImportCheckpoints {
     return keys;
   }
 
-  /** Returns the log of the batch {@code rows}, for any thread; null without a checkpoint. */
-  @Nullable ConflictLog openConflictLog(List<Row> rows) {
-    return paths.checkpoint() == null ? null : new BatchLog(rows.getLast().lineNumber());
-  }
-
-  private final class BatchLog implements ConflictLog {
-    private final long lastLineNumber;
-
-    BatchLog(long lastLineNumber) {
-      this.lastLineNumber = lastLineNumber;
-    }
-
-    @Override
-    public @Nullable Entry findEntry(String key) {
-      synchronized (ImportCheckpoints.this) {
-        return conflictLogs.values().stream()
-            .map(log -> log.get(key))
-            .filter(Objects::nonNull)
-            .findAny()
-            .orElse(null);
-      }
-    }
-
-    @Override
-    public void saveEntries(Map<String, Entry> entriesByKey) throws IOException {
-      synchronized (ImportCheckpoints.this) {
-        conflictLogs.values().forEach(log -> log.keySet().removeAll(entriesByKey.keySet()));
-        conflictLogs.computeIfAbsent(lastLineNumber, _ -> new TreeMap<>()).putAll(entriesByKey);
-        file.write(lastSaved);
-      }
-    }
-  }
-
   /** Call it for each row, in the file's order. */
   void finishRow(Row row, Outcome outcome) {
     finishedLineNumber = row.lineNumber();
@@ -212,20 +162,16 @@ final class ImportCheckpoints {
     Map.Entry<Long, String> cursor =
         Objects.requireNonNull(cursorsByLineNumber.floorEntry(finishedLineNumber));
     var target = new Target(origin.getId(), hashLastRows(), announcedLineNumber, cursor.getValue());
-    synchronized (this) {
-      conflictLogs.headMap(finishedLineNumber, true).clear();
-      lastSaved =
-          new Checkpoint(
-              start.site(),
-              start.options(),
-              start.inputSha256(),
-              finishedLineNumber,
-              rejects.getSize(),
-              new TreeMap<>(counts),
-              target,
-              conflictLogs);
-      file.save(lastSaved, rejects);
-    }
+    file.save(
+        new Checkpoint(
+            start.site(),
+            start.options(),
+            start.inputSha256(),
+            finishedLineNumber,
+            rejects.getSize(),
+            new TreeMap<>(counts),
+            target),
+        rejects);
     cursorsByLineNumber.headMap(cursor.getKey()).clear();
     fetchCursor();
   }
@@ -246,8 +192,7 @@ final class ImportCheckpoints {
             : MoreFiles.asByteSource(input).hash(Hashing.sha256()).toString();
     if (saved == null) {
       var target = new Target(origin.getId(), Map.of(), 0, "");
-      return new Checkpoint(
-          site, options.toString(), inputSha256, 0, 0, Map.of(), target, Map.of());
+      return new Checkpoint(site, options.toString(), inputSha256, 0, 0, Map.of(), target);
     }
     if (!site.equals(saved.site())) {
       throw new IllegalArgumentException(
@@ -299,18 +244,23 @@ final class ImportCheckpoints {
     Map<String, RowEffect> effects = new TreeMap<>();
     // An unchanged row also matches a table that has lost all of the import's writes.
     for (AcceptedRow accepted : lastWrittenRows.isEmpty() ? lastUnchangedRows : lastWrittenRows) {
-      KeyedContent row = accepted.record();
-      boolean isMerged =
-          row.baseline() != null && row.baseline().findAncestor(origin, row.key()) != null;
-      effects.put(
-          row.key(),
-          RowEffect.create(
-              row.content(),
-              accepted.outcome().edits(),
-              isMerged,
-              accepted.outcome().status() == Status.CONFLICTED));
+      effects.put(accepted.record().key(), hashEffect(accepted.record(), accepted.outcome()));
     }
     return effects;
+  }
+
+  private static RowEffect hashEffect(KeyedContent row, Outcome outcome) {
+    ImportPreview preview = outcome.preview();
+    if (preview == null) {
+      return RowEffect.create(RecordContent.EMPTY, row.content());
+    }
+    RecordContent before = preview.decodeBefore();
+    if (outcome.status() == Status.UNCHANGED || preview.after() == null) {
+      var fields = new TreeMap<>(before.fields());
+      fields.keySet().retainAll(row.content().fields().keySet());
+      return RowEffect.create(RecordContent.EMPTY, before.withFields(fields));
+    }
+    return RowEffect.create(before, RecordContent.fromBody(preview.after()));
   }
 
   private IllegalArgumentException createRefusal(String cause) {

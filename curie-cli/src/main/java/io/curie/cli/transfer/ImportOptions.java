@@ -1,5 +1,6 @@
 package io.curie.cli.transfer;
 
+import io.curie.protocol.RecordImport;
 import java.nio.charset.Charset;
 
 /** How to interpret and write an input file. A checkpoint is valid only for equal options. */
@@ -12,7 +13,7 @@ public record ImportOptions(
     boolean isDryRun) {
   public ImportOptions {
     if (columns.keyPrefix() != null) {
-      policy = new WritePolicy(WritePolicy.Mode.CREATE, null);
+      policy = new WritePolicy(RecordImport.Mode.CREATE, null);
     }
   }
 }

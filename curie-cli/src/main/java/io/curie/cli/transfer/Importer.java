@@ -246,11 +246,8 @@ public final class Importer {
       if (keySpace != null) {
         records.stream().map(KeyedContent::key).forEach(keySpace::checkKey);
       }
-      writer.collectSelectionDigests(records);
       Set<String> uncertainKeys = checkpoints.startRows(rows, rejects, counts);
-      ConflictLog log = checkpoints.openConflictLog(rows);
-      writes.submit(
-          () -> new WrittenBatch(rows, writer.write(records, uncertainKeys, log), endOffset));
+      writes.submit(() -> new WrittenBatch(rows, writer.write(records, uncertainKeys), endOffset));
     }
 
     private void finishBatch(WrittenBatch written) throws IOException {

@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import io.curie.cli.transfer.KeyedContent.Absence;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.FieldPaths;
 import io.curie.protocol.RecordContent;
 import io.curie.protocol.TypedValue;
 import io.curie.protocol.Value;
@@ -26,7 +27,7 @@ final class JsonLinesReader implements RowReader {
   private final TextInput input;
   private final ColumnRules rules;
   private final MemberMapper mapper;
-  private final boolean usesBaseline;
+  private final boolean usesBase;
   private long lineNumber;
   private long rowCount;
 
@@ -46,7 +47,7 @@ final class JsonLinesReader implements RowReader {
     this.input = input;
     this.rules = rules;
     mapper = new MemberMapper(rules);
-    usesBaseline = !rules.getRule(RowBaseline.NAME).isSkipped();
+    usesBase = !rules.getRule(ExportBase.NAME).isSkipped();
   }
 
   @Override
@@ -158,19 +159,19 @@ final class JsonLinesReader implements RowReader {
     String key = generatedKey == null ? extractKey(members) : generatedKey;
     boolean isExport =
         members.containsKey(RecordJson.FIELDS)
-            && (rules.hasDefaultKey() || members.containsKey(RowBaseline.NAME));
+            && (rules.hasDefaultKey() || members.containsKey(ExportBase.NAME));
     Set<FieldPath> missingPaths = new HashSet<>();
     RecordContent original =
         isExport
             ? RecordJson.parse(object)
             : new RecordContent(RecordJson.listLeaves(members), false);
     RecordContent content = mapper.mapFields(original, missingPaths::add);
-    RowBaseline baseline = isExport && usesBaseline ? parseBaseline(members) : null;
-    boolean isWholeRecord = baseline != null && !baseline.isMissing();
+    ExportBase base = isExport && usesBase ? parseBase(members) : null;
+    boolean isWholeRecord = base != null && !base.isMissing();
     return new KeyedContent(
         key,
         content,
-        baseline,
+        base,
         /* cells= */ null,
         /* isResaved= */ false,
         isWholeRecord && rules.changesFields()
@@ -186,12 +187,12 @@ final class JsonLinesReader implements RowReader {
         });
   }
 
-  private static RowBaseline parseBaseline(Map<String, Value> members) {
-    Value member = members.get(RowBaseline.NAME);
+  private static ExportBase parseBase(Map<String, Value> members) {
+    Value member = members.get(ExportBase.NAME);
     if (member != null) {
-      return RowBaseline.parse(member.asString());
+      return ExportBase.parse(member.asString());
     }
-    return members.containsKey(RecordJson.CONTEXT) ? RowBaseline.UNTYPED : RowBaseline.MISSING;
+    return members.containsKey(RecordJson.CONTEXT) ? ExportBase.UNTYPED : ExportBase.MISSING;
   }
 
   /** Returns the only member that matches {@code name}, or {@code name} if none does. */

@@ -6,30 +6,27 @@ import io.curie.protocol.RecordContent;
 import io.curie.protocol.TypedValue;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A record to write.
  *
- * @param baseline null unless the row was exported
+ * @param base null unless the row was exported
  * @param cells the text of each field's cell; null unless the row is from a CSV file
  * @param isResaved whether a program has saved this row of a CSV export, as its quotes show
  * @param unconvertedFields what fields of an exported row would be without declared types and
  *     missing markers
  * @param absences tells why {@code content} has no value at a path
- * @param untypedPaths the CSV columns whose titles have no type, unlike those that an export writes
  */
 public record KeyedContent(
     String key,
     RecordContent content,
-    @Nullable RowBaseline baseline,
+    @Nullable ExportBase base,
     @Nullable Map<FieldPath, String> cells,
     boolean isResaved,
     Map<FieldPath, List<TypedValue>> unconvertedFields,
-    Function<FieldPath, Absence> absences,
-    Set<FieldPath> untypedPaths) {
+    Function<FieldPath, Absence> absences) {
 
   /** The reason why a row has no value for a field. */
   enum Absence {
@@ -49,19 +46,7 @@ public record KeyedContent(
     this(key, content, null, null, false, Map.of(), _ -> Absence.UNMENTIONED);
   }
 
-  KeyedContent(
-      String key,
-      RecordContent content,
-      @Nullable RowBaseline baseline,
-      @Nullable Map<FieldPath, String> cells,
-      boolean isResaved,
-      Map<FieldPath, List<TypedValue>> unconvertedFields,
-      Function<FieldPath, Absence> absences) {
-    this(key, content, baseline, cells, isResaved, unconvertedFields, absences, Set.of());
-  }
-
   KeyedContent withContent(RecordContent newContent) {
-    return new KeyedContent(
-        key, newContent, baseline, cells, isResaved, unconvertedFields, absences, untypedPaths);
+    return new KeyedContent(key, newContent, base, cells, isResaved, unconvertedFields, absences);
   }
 }

@@ -5,6 +5,7 @@ import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.FieldPaths;
 import io.curie.protocol.RecordContent;
 import io.curie.protocol.TypedValue;
 import io.curie.protocol.Value;

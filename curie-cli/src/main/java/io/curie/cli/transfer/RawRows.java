@@ -6,7 +6,7 @@ import org.apache.commons.csv.CSVRecord;
 
 /**
  * Retains what a CSV parser reads, because a row's quotes show whether a program has saved it since
- * its export. An export quotes every filled cell but its baseline. A spreadsheet quotes either all
+ * its export. An export quotes every filled cell but its base. A spreadsheet quotes either all
  * texts or only the cells that need it, so it cannot reproduce that.
  */
 final class RawRows extends Reader {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.FieldPaths;
 import io.curie.protocol.RecordContent;
 import io.curie.protocol.TypedValue;
 import io.curie.protocol.Value;
@@ -44,7 +45,7 @@ final class RecordJson {
           CONFLICTS,
           SHARED,
           DELETED_CONCURRENTLY,
-          RowBaseline.NAME,
+          ExportBase.NAME,
           CONTEXT,
           "version");
   private static final Value EMPTY_OBJECT = new Value.ObjectValue(Map.of());
@@ -66,8 +67,7 @@ final class RecordJson {
   }
 
   /** Returns the object for {@code content}, without a member for a null argument. */
-  static String format(
-      @Nullable String key, RecordContent content, @Nullable RowBaseline baseline) {
+  static String format(@Nullable String key, RecordContent content, @Nullable ExportBase base) {
     Map<String, Object> fields = new HashMap<>();
     Map<String, Object> types = new HashMap<>();
     Map<String, Object> conflicts = new HashMap<>();
@@ -107,14 +107,14 @@ final class RecordJson {
           if (content.deletedConcurrently()) {
             json.writeBooleanField(DELETED_CONCURRENTLY, true);
           }
-          if (baseline != null) {
-            json.writeStringField(RowBaseline.NAME, baseline.format());
+          if (base != null) {
+            json.writeStringField(ExportBase.NAME, base.format());
           }
           json.writeEndObject();
         });
   }
 
-  /** Reads what {@link #format} or the HTTP API wrote, except for the key and baseline. */
+  /** Reads what {@link #format} or the HTTP API wrote, except for the key and base. */
   static RecordContent parse(Value record) {
     Map<String, Value> members = toMembers("a record", record);
     if (!MEMBERS.containsAll(members.keySet())) {

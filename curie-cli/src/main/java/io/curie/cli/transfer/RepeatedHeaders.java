@@ -99,7 +99,7 @@ final class RepeatedHeaders {
 
   /** Exported and rejected rows are records, but a file may have been appended to them. */
   private boolean isMarkedRecord(List<String> cells) {
-    if (header.getReservedIndex(RowBaseline.NAME) < 0
+    if (header.getReservedIndex(ExportBase.NAME) < 0
         && getKeyIndexes()
             .anyMatch(
                 index -> normalizeCell(getCell(cells, index)).equals(getCell(titles, index)))) {

@@ -1,17 +1,22 @@
 package io.curie.cli.transfer;
 
+import com.google.common.collect.Lists;
 import io.curie.cli.api.ApiException;
 import io.curie.client.CurieClient;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
+import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Topology;
 import io.curie.protocol.Value;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Reports the Java client's failures like those of the HTTP client, with the same exit codes. */
-final class Responses {
+public final class Responses {
   private Responses() {}
 
   static <R extends Response> R cast(Response response, Class<R> type) throws ApiException {
@@ -26,8 +31,8 @@ final class Responses {
     return cast(client.execute(new Request.GetTable(table)), Response.TableInfo.class);
   }
 
-  static RowBaseline.Origin fetchOrigin(CurieClient client, String table) throws IOException {
-    return new RowBaseline.Origin(getMember(fetchStatus(client), "cluster").asString(), table);
+  static Origin fetchOrigin(CurieClient client, String table) throws IOException {
+    return new Origin(getMember(fetchStatus(client), "cluster").asString(), table);
   }
 
   static Value fetchStatus(CurieClient client) throws ApiException {
@@ -46,6 +51,25 @@ final class Responses {
           "the site runs an older version than this command; upgrade it first");
     }
     return member;
+  }
+
+  /** Reads records of any size; an absent one is null. */
+  public static List<@Nullable RecordData> fetchRecords(
+      CurieClient client, String table, List<String> keys) throws ApiException {
+    Response response = client.execute(new Request.MultiGet(table, keys, null));
+    if (!isTooLarge(response)) {
+      return cast(response, Response.Records.class).records();
+    }
+    if (keys.size() == 1) {
+      return List.of(
+          cast(client.execute(new Request.Get(table, keys.getFirst(), null)), Response.Found.class)
+              .record());
+    }
+    List<@Nullable RecordData> records = new ArrayList<>();
+    for (List<String> half : Lists.partition(keys, Math.ceilDiv(keys.size(), 2))) {
+      records.addAll(fetchRecords(client, table, half));
+    }
+    return records;
   }
 
   static String fetchSiteName(CurieClient client) throws ApiException {

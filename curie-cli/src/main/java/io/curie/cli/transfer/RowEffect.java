@@ -1,13 +1,14 @@
 package io.curie.cli.transfer;
 
-import io.curie.protocol.FieldEdit;
+import io.curie.protocol.ByteWriter;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordContent;
 import io.curie.protocol.TypedValue;
-import java.util.HashSet;
+import io.curie.protocol.TypedValueCodec;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * Hashes of some values that an imported row left in its record, and of the paths that it cleared.
@@ -15,58 +16,34 @@ import java.util.TreeSet;
 record RowEffect(List<Integer> valueHashes, List<Integer> clearedPathHashes) {
   private static final int MAX_HASH_COUNT = 100;
 
-  /**
-   * Hashes the fields of {@code edits}, or without any, all fields of {@code row}.
-   *
-   * @param isMerged whether the row equals its record only where it has edits
-   * @param isConflicted whether its values may be hidden ones of conflicts
-   */
-  static RowEffect create(
-      RecordContent row, List<FieldEdit> edits, boolean isMerged, boolean isConflicted) {
-    Set<FieldPath> editedPaths = new TreeSet<>();
-    edits.forEach(edit -> editedPaths.add(edit.path()));
+  /** Hashes the fields in which {@code after} differs from {@code before}. */
+  static RowEffect create(RecordContent before, RecordContent after) {
     return new RowEffect(
-        row.fields().entrySet().stream()
-            .filter(
-                field ->
-                    (!isMerged && edits.isEmpty())
-                        || FieldPaths.startsWithAny(field.getKey(), editedPaths))
-            .map(
-                field ->
-                    isConflicted
-                        ? hashValue(field.getKey(), field.getValue().getFirst())
-                        : hashField(field.getKey(), field.getValue()))
+        after.fields().entrySet().stream()
+            .filter(field -> !field.getValue().equals(before.fields().get(field.getKey())))
+            .map(RowEffect::hashField)
             .limit(MAX_HASH_COUNT)
             .toList(),
-        editedPaths.stream()
-            .filter(path -> FieldPaths.getSubtree(row.fields(), path).isEmpty())
+        before.fields().keySet().stream()
+            .filter(path -> !after.fields().containsKey(path))
             .map(RowEffect::hashPath)
             .limit(MAX_HASH_COUNT)
             .toList());
   }
 
   boolean isVisibleIn(RecordContent stored) {
-    Set<Integer> storedValueHashes = new HashSet<>();
-    stored
-        .fields()
-        .forEach(
-            (path, values) ->
-                values.forEach(value -> storedValueHashes.add(hashValue(path, value))));
-    stored.fields().forEach((path, values) -> storedValueHashes.add(hashField(path, values)));
-    return storedValueHashes.containsAll(valueHashes)
+    return stored.fields().entrySet().stream()
+            .map(RowEffect::hashField)
+            .collect(Collectors.toSet())
+            .containsAll(valueHashes)
         && stored.fields().keySet().stream()
-            .flatMap(path -> FieldPaths.listPrefixes(path).stream())
             .noneMatch(path -> clearedPathHashes.contains(hashPath(path)));
   }
 
-  private static int hashField(FieldPath path, List<TypedValue> values) {
-    return ((values.size() > 1 ? "conflict " : "single ") + hashValue(path, values.getFirst()))
-        .hashCode();
-  }
-
-  /** An edited cell is stored without its padding. */
-  private static int hashValue(FieldPath path, TypedValue value) {
-    return (path + "=" + CsvText.stripPadding(EditedCells.formatText(value))).hashCode();
+  private static int hashField(Map.Entry<FieldPath, List<TypedValue>> field) {
+    byte[] values =
+        new ByteWriter().writeList(field.getValue(), TypedValueCodec::encode).toByteArray();
+    return 31 * hashPath(field.getKey()) + Arrays.hashCode(values);
   }
 
   private static int hashPath(FieldPath path) {

@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * lists no conversions: if the exported text had a digit, every number, date or time in its place
  * is suspect, unless it provably has another value.
  *
- * <p>The exported text may be unknown, so most rules use only its <em>traits</em>, of which a
- * {@link RowBaseline} has digests.
+ * <p>The exported text may be unknown, so most rules use only its <em>traits</em>, which {@link
+ * CellDigests} records.
  */
 final class SpreadsheetConversions {
   /** The trait of a text that may be read as a number, date or time. */

@@ -16,7 +16,6 @@ import java.util.Map;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.QuoteMode;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -71,7 +70,8 @@ final class EditedCellsTest {
           "Łódź"               | ?ód?
           """)
   void reformattedCellIsRejected(String exported, String cell) {
-    for (RecordContent stored : Arrays.asList(createContent(exported), NEWER_RECORD, null)) {
+    for (RecordContent stored :
+        Arrays.asList(createContent(exported), NEWER_RECORD, RecordContent.EMPTY)) {
       assertThatThrownBy(() -> interpretCell(exported, cell, stored))
           .hasMessageContaining("--skip field");
     }
@@ -132,7 +132,7 @@ final class EditedCellsTest {
   @Test
   void truncatedCellIsRejected() {
     String exported = "\"" + "A".repeat(70_000) + "\"";
-    assertThatThrownBy(() -> interpretCell(exported, "A".repeat(65_535), null))
+    assertThatThrownBy(() -> interpretCell(exported, "A".repeat(65_535), RecordContent.EMPTY))
         .hasMessageContaining("--skip field");
   }
 
@@ -140,21 +140,16 @@ final class EditedCellsTest {
   void convertedConflictIsRejected() {
     String text =
         "{\"fields\":{\"field\":\"a\"},\"conflicts\":{\"field\":[{\"value\":\"a\"},{\"value\":\"Ж\"}]}}";
-    var origin = new RowBaseline.Origin("cluster", "cases");
-    RowBaseline baseline =
-        RowBaseline.create(
-            origin,
-            "k",
-            RecordJson.parse(RecordJson.parseValue(text)),
-            new byte[1],
-            null,
-            null,
-            Format.CSV);
+    var origin = new Origin("cluster", "cases");
+    ExportBase base = createBase("k", RecordJson.parse(RecordJson.parseValue(text)));
     RecordContent saved = RecordJson.parse(RecordJson.parseValue(text.replace('Ж', '?')));
     var row =
         new KeyedContent(
-            "k", saved, baseline, Map.of(), true, Map.of(), _ -> KeyedContent.Absence.EMPTY);
-    assertThatThrownBy(() -> EditedCells.interpretRow(row, baseline.findExport(origin, "k"), null))
+            "k", saved, base, Map.of(), true, Map.of(), _ -> KeyedContent.Absence.EMPTY);
+    assertThatThrownBy(
+            () ->
+                EditedCells.interpretRow(
+                    row, base.digests().findMatcher(origin, "k"), RecordContent.EMPTY))
         .hasMessageContaining("--skip field");
   }
 
@@ -170,10 +165,10 @@ final class EditedCellsTest {
     assertThat(parseRow(exportedKey, "1", key, "1").error()).contains("converted the key");
   }
 
-  private static Value interpretCell(String exported, String cell, @Nullable RecordContent stored) {
+  private static Value interpretCell(String exported, String cell, RecordContent stored) {
     KeyedContent row = parseRow("k", exported, "k", cell).record();
-    RowBaseline.Ancestor export =
-        row.baseline().findExport(new RowBaseline.Origin("cluster", "copy"), "k");
+    CellDigests.Matcher export =
+        row.base().digests().findMatcher(new Origin("cluster", "copy"), "k");
     return EditedCells.interpretRow(row, export, stored)
         .content()
         .fields()
@@ -191,17 +186,18 @@ final class EditedCellsTest {
     RecordContent content = createContent(exported);
     var census = new CsvLayout.Census();
     census.addRecord(content);
-    RowBaseline baseline =
-        RowBaseline.create(
-            new RowBaseline.Origin("cluster", "cases"),
-            exportedKey,
-            content,
-            new byte[1],
-            null,
-            null,
-            Format.CSV);
+    ExportBase base = createBase(exportedKey, content);
     return new CsvLayout(census.chooseTypes()).formatHeader()
-        + CsvText.formatRow(List.of(key, cell, baseline.format(), ""), 2);
+        + CsvText.formatRow(List.of(key, cell, base.format(), ""), 2);
+  }
+
+  private static ExportBase createBase(String key, RecordContent content) {
+    return new ExportBase(
+        0,
+        0,
+        new byte[1],
+        List.of(),
+        CellDigests.create(new Origin("cluster", "cases"), key, content, Format.CSV));
   }
 
   private static Row parseFile(String text) {

@@ -3,7 +3,6 @@ package io.curie.cli.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
-import io.curie.protocol.FieldEdit;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordContent;
 import io.curie.protocol.TypedValue;
@@ -26,13 +25,15 @@ final class RowEffectTest {
       open,        Leeds, false, false
       open closed, Leeds, false, false
       closed open, Leeds, false, false
-      open closed, Leeds, true,  true
+      closed open, Leeds, true,  true
       """)
   void effectDependsOnlyOnTheEditedField(
       String status, String town, boolean isConflicted, boolean expected) {
-    var edit = new FieldEdit.Put(STATUS, parseValues("closed").getFirst(), isConflicted);
     RowEffect effect =
-        RowEffect.create(createContent("closed", "Leeds"), List.of(edit), false, isConflicted);
+        RowEffect.create(
+            createContent("open", "Leeds"),
+            createContent(isConflicted ? "closed open" : "closed", "Leeds"));
+
     assertThat(effect.isVisibleIn(createContent(status, town))).isEqualTo(expected);
   }
 

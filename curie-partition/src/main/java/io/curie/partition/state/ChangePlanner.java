@@ -4,6 +4,7 @@ import io.curie.crdt.ChangeCost;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Delta;
 import io.curie.crdt.Dot;
+import io.curie.crdt.Mutation;
 import io.curie.crdt.RecordKey;
 import io.curie.protocol.CurieException;
 import io.curie.records.PlannedChange;
@@ -26,16 +27,16 @@ final class ChangePlanner {
   /** The heap that decoded values take, as a multiple of their encoding. */
   private static final int EXPANSION_FACTOR = 8;
 
-  /** The delta and the effect of a write, or its rejection, or neither if it was not evaluated. */
+  /** The deltas and the effect of a write, or its rejection, or neither if it was not evaluated. */
   record Evaluation(@Nullable PlannedChange change, @Nullable CurieException rejection) {
     static final Evaluation NONE = new Evaluation(null, null);
 
     /** Returns or throws what {@code evaluation} would, and calls it only if that is unknown. */
-    Delta getDelta(Supplier<Delta> evaluation) {
+    List<Delta> getDeltas(Supplier<List<Delta>> evaluation) {
       if (rejection != null) {
         throw rejection;
       }
-      return change == null ? evaluation.get() : change.getDeltas().getFirst();
+      return change == null ? evaluation.get() : change.getDeltas();
     }
   }
 
@@ -83,10 +84,7 @@ final class ChangePlanner {
     if (!pool.isLarge(entry.length)) {
       var command = (Command.Write) Command.fromBytes(entry);
       CrdtRecord before = records.getForUpdate(partition, command.write().key());
-      if (!pool.isLarge(before.getSizeBytes())
-          || !pool.isLarge(
-              ChangeCost.estimateBytes(
-                  before, command.write().mutation(), evaluator.dot().actor()))) {
+      if (!isLargeWrite(before, command.write().mutation(), entry.length, evaluator, pool)) {
         writeSlot.setPlan(entry, new WritePlan(command, entry.length, before, Evaluation.NONE));
         return true;
       }
@@ -140,6 +138,19 @@ final class ChangePlanner {
     mergeSlot.clear();
   }
 
+  private static boolean isLargeWrite(
+      CrdtRecord before,
+      Mutation mutation,
+      int entryBytes,
+      WriteEvaluator evaluator,
+      PlanPool pool) {
+    long deltaCount = ChangeCost.estimateDeltaCount(mutation);
+    return deltaCount > 1
+        ? pool.isLarge(deltaCount * (before.getSizeBytes() + entryBytes))
+        : pool.isLarge(before.getSizeBytes())
+            && pool.isLarge(ChangeCost.estimateBytes(before, mutation, evaluator.dot().actor()));
+  }
+
   private static boolean isLargeMerge(CrdtRecord before, List<Delta> deltas, PlanPool pool) {
     boolean isRecordLarge = pool.isLarge(before.getSizeBytes());
     long sizeBytes = 0;
@@ -173,10 +184,10 @@ final class ChangePlanner {
       Evaluation evaluation;
       try {
         WriteCommand write = command.write();
-        Delta delta =
+        List<Delta> deltas =
             evaluator.evaluateMutation(
                 before, write.mutation(), write.context(), command.timestampMillis());
-        evaluation = new Evaluation(planner.apply(List.of(delta)), null);
+        evaluation = new Evaluation(planner.apply(deltas), null);
       } catch (CurieException rejection) {
         evaluation = new Evaluation(null, rejection);
       } catch (RuntimeException _) {

@@ -3,6 +3,7 @@ package io.curie.partition.state;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
+import io.curie.crdt.ChangeCost;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordEstimate;
 import io.curie.crdt.RecordKey;
@@ -47,7 +48,7 @@ public final class DetachedWrites {
 
   public void addWrite(PartitionState state, Command.Write command) {
     stoppedState = state;
-    entryCount++;
+    entryCount += ChangeCost.estimateDeltaCount(command.write().mutation());
     var bounds =
         new RecordEstimate.SequenceBounds(
             state.getLocalSequence() + entryCount, state.getLocalSequence() + gapEndCount);

@@ -181,7 +181,7 @@ final class LocalWrites {
     return new WriteEvaluator(dot, restartSequence, deltas.getAppliedSequences());
   }
 
-  /** Turns {@code mutation} into a delta and applies it; returns the error if it is rejected. */
+  /** Turns {@code mutation} into deltas and applies them; returns the error if it is rejected. */
   private @Nullable CurieException evaluate(
       RecordKey key,
       CrdtRecord before,
@@ -190,21 +190,25 @@ final class LocalWrites {
       long timestampMillis,
       Evaluation planned) {
     Epoch current = state.getEpoch();
-    Delta delta;
+    List<Delta> written;
     try {
-      delta =
-          planned.getDelta(
+      written =
+          planned.getDeltas(
               () -> createEvaluator().evaluateMutation(before, mutation, context, timestampMillis));
     } catch (CurieException rejection) {
       purges.purgeIfErased(key, before);
       return rejection;
     }
-    if (!delta.isEmpty()) {
-      rows.recordDelta(key, delta.getDot());
-      if (state.applyDeltas(key, before, List.of(delta), planned.change())) {
+    if (!written.isEmpty()) {
+      written.forEach(delta -> rows.recordDelta(key, delta.getDot()));
+      if (state.applyDeltas(key, before, written, planned.change())) {
         feed.append(key);
       }
-      deltas.appendLocal(new StreamEntry(current.number(), current.vector().getSum(), key, delta));
+      // Other sites admit whole epochs, so they show all of these deltas or none.
+      for (Delta delta : written) {
+        deltas.appendLocal(
+            new StreamEntry(current.number(), current.vector().getSum(), key, delta));
+      }
       lastWriteEpoch = current.number();
     }
     return null;

@@ -6,12 +6,13 @@ import io.curie.crdt.Dot;
 import io.curie.crdt.Mutation;
 import io.curie.crdt.ReadContext;
 import io.curie.crdt.VersionVector;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What {@link CrdtRecord#evaluate} needs from the partition for its next write. Thread-safe. */
 record WriteEvaluator(Dot dot, long restartSequence, VersionVector sequences) {
-  Delta evaluateMutation(
+  List<Delta> evaluateMutation(
       CrdtRecord record, Mutation mutation, @Nullable ReadContext context, long timestampMillis) {
-    return record.evaluate(mutation, context, dot, timestampMillis, restartSequence, sequences);
+    return record.evaluateAll(mutation, context, dot, timestampMillis, restartSequence, sequences);
   }
 }

@@ -155,6 +155,8 @@ final class AuditEvents {
     return switch (request) {
       case Request.RecordRequest recordRequest -> List.of(recordRequest.key());
       case Request.MultiGet multiGet -> multiGet.keys();
+      case Request.PreviewImports preview ->
+          preview.imports().stream().map(Request.ImportRecord::key).toList();
       case Request.Bulk bulk -> bulk.operations().stream().map(Request.RecordWrite::key).toList();
       case Request.Admin admin when admin.findOperation() == AdminOperation.ERASURE_STATUS ->
           getValidStrings(admin, "key", Limits::checkKey);

@@ -19,6 +19,9 @@ enum Operation {
   UPDATE(Role.WRITE),
   DELETE(Role.WRITE),
   BULK(Role.WRITE),
+  IMPORT(Role.WRITE),
+  /** Writes nothing, but can test a guess of a value that a context read, as a write can. */
+  PREVIEW_IMPORTS(Role.WRITE),
   RESTORE(Role.ADMIN),
   ERASE(Role.ADMIN),
   PUT_TABLE(Role.ADMIN),
@@ -44,6 +47,8 @@ enum Operation {
       case Request.Query _ -> QUERY;
       case Request.Count _ -> COUNT;
       case Request.DeleteRecord _ -> DELETE;
+      case Request.ImportRecord _ -> IMPORT;
+      case Request.PreviewImports _ -> PREVIEW_IMPORTS;
       case Request.MultiGet _ -> MULTI_GET;
       case Request.Bulk bulk ->
           bulk.operations().stream().anyMatch(Operation::isRestore) ? RESTORE : BULK;

@@ -74,6 +74,8 @@ public final class JsonResponses {
       }
       case Response.Found found -> writeRecordMembers(found.record());
       case Response.Records records -> writeArray("records", records.records(), this::writeRecord);
+      case Response.ImportPreviews _ ->
+          throw new IllegalArgumentException("only the binary protocol has previews of imports");
       case Response.RecordPage page -> {
         writeArray("records", page.records(), this::writeRecord);
         writeOpaque("cursor", page.cursor());

@@ -13,6 +13,8 @@ import io.curie.partition.catchup.Row;
 import io.curie.protocol.Condition;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.RecordContent;
+import io.curie.protocol.RecordImport;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
@@ -235,6 +237,20 @@ final class GatewayTest implements Backend {
     role = null;
     runOnLoop(() -> responder.accept(new Response.Done()));
     assertThat(responses).containsExactly(new Response.Done());
+  }
+
+  @Test
+  void auditsTheKeysOfImportsAndPreviews() throws IOException {
+    role = Role.READ;
+    var row = new RecordImport(RecordImport.Mode.MERGE, RecordContent.EMPTY);
+    var write = new Request.ImportRecord("cases", "case-17", row, null, null);
+
+    startRequest(write);
+    startRequest(new Request.PreviewImports("cases", List.of(write)));
+
+    assertThat(readAuditLog())
+        .hasSize(2)
+        .allMatch(line -> line.endsWith("\"forbidden\",\"keys\":[\"case-17\"]}"));
   }
 
   @Test

@@ -6,6 +6,8 @@ import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldEdit;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Limits;
+import io.curie.protocol.RecordContent;
+import io.curie.protocol.RecordImport;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response.Failure;
 import io.curie.protocol.TypedValue;
@@ -51,7 +53,7 @@ public final class RequestSize {
 
   /** Returns the most that the request occupies at one time. */
   public long getInFlightBytes() {
-    return request instanceof Request.Bulk
+    return request instanceof Request.Bulk || request instanceof Request.PreviewImports
         ? decodedBytes + Math.min(entryPathBytes, BULK_WINDOW_BYTES)
         : getExpandedBytes();
   }
@@ -65,7 +67,8 @@ public final class RequestSize {
     }
     return switch (request) {
       case Request.RecordWrite _ -> findViolation("update", Limits.MAX_EXPANDED_UPDATE_BYTES);
-      case Request.Bulk _ -> findViolation("bulk", Limits.MAX_EXPANDED_BULK_BYTES);
+      case Request.Bulk _, Request.PreviewImports _ ->
+          findViolation("bulk", Limits.MAX_EXPANDED_BULK_BYTES);
       case Request.MultiGet get ->
           // The keys are divided among the shards, but each shard gets all fields.
           of(new Request.Scan(get.table(), 1, null, get.fields())).findViolation();
@@ -90,6 +93,11 @@ public final class RequestSize {
       }
       case Request.DeleteRecord delete -> addWrite(delete.key(), delete.context());
       case Request.Bulk bulk -> bulk.operations().forEach(this::addOperation);
+      case Request.ImportRecord write -> {
+        addWrite(write.key(), write.context());
+        addImport(write.row());
+      }
+      case Request.PreviewImports preview -> preview.imports().forEach(this::addOperation);
       case Request.Get get -> addFields(get.fields());
       case Request.MultiGet get -> {
         get.keys().forEach(key -> decodedBytes += 3 * OBJECT_BYTES + 2L * key.length());
@@ -116,6 +124,26 @@ public final class RequestSize {
 
   private void addWrite(String key, byte @Nullable [] context) {
     decodedBytes += key.length() + (context == null ? 0 : context.length);
+  }
+
+  private void addImport(RecordImport row) {
+    addContent(row.content());
+    addFields(row.absentPaths());
+    if (row.export() != null) {
+      addFields(row.export().uneditedConflicts());
+      addContent(row.export().unconverted());
+    }
+  }
+
+  private void addContent(RecordContent content) {
+    content.sharedPaths().forEach(this::addPath);
+    content
+        .fields()
+        .forEach(
+            (path, values) -> {
+              long pathBytes = addPath(path);
+              values.forEach(value -> addTypedField(pathBytes, value));
+            });
   }
 
   private void addEdit(FieldEdit edit) {

@@ -1,5 +1,6 @@
 package io.curie.shard.record;
 
+import io.curie.control.api.SiteDirectory;
 import io.curie.crdt.ContextAuthenticator;
 import io.curie.crdt.Mutation;
 import io.curie.crdt.Mutation.Protection;
@@ -8,6 +9,7 @@ import io.curie.crdt.RecordKey;
 import io.curie.partition.state.WriteCommand;
 import io.curie.partition.state.WriteId;
 import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldEdit;
 import io.curie.protocol.Request;
 import io.curie.protocol.Requirement;
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Creates the command of a write, with all that its evaluation needs from the table's definition.
  */
-record WriteCommandFactory(ContextAuthenticator contextAuthenticator) {
+record WriteCommandFactory(ContextAuthenticator contextAuthenticator, SiteDirectory directory) {
   /**
    * Returns the command of {@code operation}.
    *
@@ -29,6 +31,11 @@ record WriteCommandFactory(ContextAuthenticator contextAuthenticator) {
     return switch (operation) {
       case Request.UpdateRecord request -> {
         Update update = request.update();
+        CurieException refusal =
+            update.keep() && update.require() != Requirement.ABSENT ? findKeepRefusal() : null;
+        if (refusal != null) {
+          throw refusal;
+        }
         Protection protection = chooseProtection(table, update);
         boolean comparesValues =
             update.context() != null
@@ -47,8 +54,26 @@ record WriteCommandFactory(ContextAuthenticator contextAuthenticator) {
             parseContext(key, delete.context(), delete.require(), /* comparesValues= */ false);
         yield new WriteCommand(key, mutation, context, id);
       }
+      case Request.ImportRecord request ->
+          new WriteCommand(key, createImport(table, request), parseContext(key, request), id);
       case Request.EraseRecord _ -> new WriteCommand(key, Mutation.ERASE, null, id);
     };
+  }
+
+  Mutation.Import createImport(Catalog.Table table, Request.ImportRecord request) {
+    return new Mutation.Import(
+        request.row(),
+        table.requiresContext() ? Protection.TYPES : Protection.NONE,
+        findKeepRefusal());
+  }
+
+  /** A keep would hide a delete that this site lacks, if the others have pruned its tombstone. */
+  private @Nullable CurieException findKeepRefusal() {
+    return directory.getLayout().mayLackDeletes()
+        ? new CurieException(
+            ErrorCode.PRECONDITION_FAILED,
+            "keep=true, but this site was restored from a backup and may lack a later delete; repeat it once the site has caught up with every site that is not retired")
+        : null;
   }
 
   /** Saving a form and resolving a conflict follow the same rules in every table. */
@@ -67,6 +92,10 @@ record WriteCommandFactory(ContextAuthenticator contextAuthenticator) {
     boolean replacesNothing =
         update.edits().isEmpty() || FieldEdit.Put.areAllConcurrent(update.edits());
     return update.keep() && replacesNothing ? Protection.TYPES : Protection.NONE;
+  }
+
+  @Nullable ReadContext parseContext(RecordKey key, Request.ImportRecord request) {
+    return parseContext(key, request.context(), Requirement.NONE, /* comparesValues= */ true);
   }
 
   private @Nullable ReadContext parseContext(

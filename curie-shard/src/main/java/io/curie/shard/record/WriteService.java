@@ -11,10 +11,8 @@ import io.curie.partition.state.WriteCommand;
 import io.curie.partition.state.WriteId;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.CurieException;
-import io.curie.protocol.ErrorCode;
 import io.curie.protocol.IdempotencyKey;
 import io.curie.protocol.Request;
-import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
 import io.curie.runtime.Worker;
 import io.curie.shard.admission.RequestSize;
@@ -48,7 +46,6 @@ public final class WriteService {
   private static final WriteId NO_ID = new WriteId(new WriteId.Group(0, 0, 0), 0, 0);
 
   private final SiteClient siteClient;
-  private final SiteDirectory directory;
   private final CatalogCache catalogs;
   private final Worker worker;
   private final WriteCommandFactory commandFactory;
@@ -60,11 +57,10 @@ public final class WriteService {
       SiteDirectory directory,
       CatalogCache catalogs,
       ContextAuthenticator contextAuthenticator) {
-    this.directory = directory;
     this.catalogs = catalogs;
     this.siteClient = siteClient;
     worker = siteClient.environment().worker();
-    commandFactory = new WriteCommandFactory(contextAuthenticator);
+    commandFactory = new WriteCommandFactory(contextAuthenticator, directory);
     RandomGenerator random = siteClient.environment().random();
     keySource = new UUID(random.nextLong(), random.nextLong());
   }
@@ -115,6 +111,12 @@ public final class WriteService {
     worker.computeResult(hashedBytes, ids, _ -> write.startOperations());
   }
 
+  /** Evaluates {@code request} with the commands that its writes would have. */
+  public void previewImports(
+      Catalog.Table table, Request.PreviewImports request, Consumer<Response> callback) {
+    new PreviewService(siteClient, commandFactory).previewImports(table, request, callback);
+  }
+
   private void writeOperation(
       WriteGuard guard,
       Request.RecordWrite operation,
@@ -154,22 +156,9 @@ public final class WriteService {
   private WriteCommand createDraft(
       Catalog.Table table, RecordKey key, Request.RecordWrite operation) {
     try {
-      checkMayKeep(operation);
       return commandFactory.createCommand(table, key, operation, NO_ID);
     } catch (CurieException e) {
       return new WriteCommand(key, new Mutation.Refuse(e), null, NO_ID);
-    }
-  }
-
-  /** A keep would hide a delete that this site lacks, if the others have pruned its tombstone. */
-  private void checkMayKeep(Request.RecordWrite operation) {
-    if (operation instanceof Request.UpdateRecord request
-        && request.update().keep()
-        && request.update().require() != Requirement.ABSENT
-        && directory.getLayout().mayLackDeletes()) {
-      throw new CurieException(
-          ErrorCode.PRECONDITION_FAILED,
-          "keep=true, but this site was restored from a backup and may lack a later delete; repeat it once the site has caught up with every site that is not retired");
     }
   }
 

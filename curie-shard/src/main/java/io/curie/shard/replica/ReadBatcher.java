@@ -131,16 +131,13 @@ public final class ReadBatcher {
     final BitSet unreadable = new BitSet();
     final List<PartitionKey> keys;
     final Consumer<ReplicaReply> callback;
-    final Function<Replicas, ReplicaReply> reader;
+    final Consumer<Replicas> action;
     int pendingKeyCount;
 
-    KeyRead(
-        List<PartitionKey> keys,
-        Consumer<ReplicaReply> callback,
-        Function<Replicas, ReplicaReply> reader) {
+    KeyRead(List<PartitionKey> keys, Consumer<ReplicaReply> callback, Consumer<Replicas> action) {
       this.keys = keys;
       this.callback = callback;
-      this.reader = reader;
+      this.action = action;
       pendingKeyCount = keys.size();
     }
 
@@ -174,8 +171,11 @@ public final class ReadBatcher {
           unreadable.set(key.partition());
         }
       }
-      callback.accept(
-          unreadable.isEmpty() ? reader.apply(replicas) : new ReplicaReply.Unreadable(unreadable));
+      if (unreadable.isEmpty()) {
+        action.accept(replicas);
+      } else {
+        callback.accept(new ReplicaReply.Unreadable(unreadable));
+      }
     }
   }
 
@@ -205,7 +205,13 @@ public final class ReadBatcher {
       List<PartitionKey> keys,
       Consumer<ReplicaReply> callback,
       Function<Replicas, ReplicaReply> reader) {
-    new KeyRead(keys, callback, reader).start();
+    awaitKeys(keys, callback, replicas -> callback.accept(reader.apply(replicas)));
+  }
+
+  /** Like {@link #await}, for an {@code action} that reads only the records of {@code keys}. */
+  void awaitKeys(
+      List<PartitionKey> keys, Consumer<ReplicaReply> callback, Consumer<Replicas> action) {
+    new KeyRead(keys, callback, action).start();
   }
 
   /** Runs {@code action} in a later task, or else tells {@code callback} why it cannot run. */

@@ -191,6 +191,11 @@ public final class RecordExecutor {
     return new ReplicaReply.Records(records, version);
   }
 
+  public void previewImports(
+      ReplicaRequest.PreviewImports request, Consumer<ReplicaReply> callback) {
+    new PreviewExecutor(worker, readBatcher, limits).previewImports(request, callback);
+  }
+
   public void checkRecords(ReplicaRequest.CheckRecords request, Consumer<ReplicaReply> callback) {
     readBatcher.readKeys(
         request.keys(),

@@ -11,6 +11,7 @@ import io.curie.protocol.Encoded.Fixed;
 import io.curie.protocol.Encoded.Signed;
 import io.curie.protocol.Encoded.Tag;
 import io.curie.protocol.ErrorCode;
+import io.curie.protocol.ImportPreview;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Response.Change;
 import io.curie.protocol.Response.Failure;
@@ -113,6 +114,21 @@ public interface ReplicaReply {
     @Override
     public long getSizeBytes() {
       return records.stream().mapToLong(each -> estimateRowBytes(each.record())).sum();
+    }
+  }
+
+  /** One element for each requested row, in order. */
+  @Tag(80)
+  record Previews(List<ImportPreview> previews) implements ReplicaReply {
+    public static long estimateBytes(ImportPreview preview) {
+      return (long) ROW_OVERHEAD_BYTES
+          + (preview.before() == null ? 0 : preview.before().length)
+          + (preview.after() == null ? 0 : preview.after().length);
+    }
+
+    @Override
+    public long getSizeBytes() {
+      return previews.stream().mapToLong(Previews::estimateBytes).sum();
     }
   }
 

@@ -1,5 +1,7 @@
 package io.curie.shard.rpc;
 
+import io.curie.crdt.Mutation;
+import io.curie.crdt.ReadContext;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
@@ -60,6 +62,15 @@ public sealed interface ReplicaRequest {
   /** Asks whether records changed since they had {@code stamps}; {@link ReplicaReply.Checked}. */
   @Tag(3)
   record CheckRecords(List<PartitionKey> keys, List<RecordStamp> stamps)
+      implements ReplicaRequest {}
+
+  /** An import of about {@code sizeBytes}. Its {@code context} is null unless it is authentic. */
+  record PreviewedRow(
+      PartitionKey key, Mutation.Import mutation, @Nullable ReadContext context, long sizeBytes) {}
+
+  /** Evaluates {@code rows} in order as writes of {@code actor}; {@link ReplicaReply.Previews}. */
+  @Tag(80)
+  record PreviewImports(List<PreviewedRow> rows, @Fixed int actor, @Fixed long timestampMillis)
       implements ReplicaRequest {}
 
   /** Asks whether the partition has applied {@code tip}; {@link ReplicaReply.Checked}. */

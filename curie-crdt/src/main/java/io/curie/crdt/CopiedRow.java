@@ -1,0 +1,87 @@
+package io.curie.crdt;
+
+import static io.curie.protocol.FieldPaths.findOverlap;
+import static io.curie.protocol.FieldPaths.listRoots;
+import static io.curie.protocol.FieldPaths.startsWithAny;
+import static java.util.Objects.requireNonNull;
+
+import io.curie.protocol.FieldEdit;
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.ImportPreview.Outcome;
+import io.curie.protocol.RecordImport.Mode;
+import io.curie.protocol.TypedValue;
+import io.curie.protocol.Value;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeSet;
+
+/** Plans an imported row that has no context, and so observes the whole record. */
+final class CopiedRow {
+  private CopiedRow() {}
+
+  static void planEdits(ImportPlan plan, Mode mode) {
+    Set<FieldPath> refilledPaths = mode == Mode.REPLACE ? replaceOtherTypes(plan) : Set.of();
+    for (FieldPath root : listRoots(plan.rowFields)) {
+      List<TypedValue> values = requireNonNull(plan.rowFields.get(root));
+      if (!plan.isStored(root)) {
+        if (mode == Mode.MERGE && !findOverlap(plan.storedFields, root).isEmpty()) {
+          throw new ImportRefusal(Outcome.OTHER_VALUE, root);
+        }
+        plan.writeField(root);
+      } else if (values.size() == 1
+          && values.getFirst().type() == TypedValue.Type.COUNTER
+          && !startsWithAny(root, refilledPaths)) {
+        // Keeps this site's increments from adding to another site's import of the row.
+        plan.addEdit(new FieldEdit.Put(root, values.getFirst(), /* isConcurrent= */ false));
+      }
+    }
+    List<FieldPath> absentFields = plan.listAbsentFields();
+    for (FieldPath path : absentFields) {
+      FieldPath root = findOverlap(plan.storedFields, path).firstKey();
+      if (mode == Mode.MERGE) {
+        throw new ImportRefusal(Outcome.OTHER_VALUE, path);
+      } else if (!root.equals(path)) {
+        throw new ImportRefusal(Outcome.MEMBER_OF_CONFLICT, root);
+      }
+    }
+    plan.removeFields(absentFields);
+  }
+
+  /**
+   * No assignment changes a field's type, the spelling of a set's number, or the conflict of an
+   * object around it. Returns the paths that are refilled instead.
+   */
+  private static Set<FieldPath> replaceOtherTypes(ImportPlan plan) {
+    plan.deferEmptiedObjects();
+    Set<FieldPath> refilledPaths = new TreeSet<>();
+    Set<FieldPath> testedPaths = new TreeSet<>();
+    for (FieldPath root : listRoots(plan.rowFields)) {
+      SortedMap<FieldPath, List<TypedValue>> overlap = findOverlap(plan.storedFields, root);
+      if (overlap.isEmpty()) {
+        continue;
+      }
+      FieldPath outermost = root.startsWith(overlap.firstKey()) ? overlap.firstKey() : root;
+      boolean needsRefill =
+          outermost.equals(root)
+              ? !plan.isStored(root)
+                  && !isAssignable(
+                      overlap.getOrDefault(root, List.of()),
+                      requireNonNull(plan.rowFields.get(root)).getFirst())
+              : !plan.isStored(root) || (testedPaths.add(outermost) && plan.mayRemove(outermost));
+      if (needsRefill) {
+        plan.refillField(outermost);
+        refilledPaths.add(outermost);
+      }
+    }
+    return refilledPaths;
+  }
+
+  private static boolean isAssignable(List<TypedValue> stored, TypedValue expected) {
+    return stored.size() == 1
+        && expected.type() != TypedValue.Type.SET
+        && stored.getFirst().type() == expected.type()
+        && (stored.getFirst().value() instanceof Value.ObjectValue)
+            == (expected.value() instanceof Value.ObjectValue);
+  }
+}
