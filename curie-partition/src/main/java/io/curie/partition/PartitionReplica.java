@@ -64,7 +64,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
   private PartitionState state;
   private final SalvagedRemovals salvagedRemovals = new SalvagedRemovals();
   private final DetachedWrites detachedWrites = new DetachedWrites();
-  private final DeferredMerges deferredMerges = new DeferredMerges();
+  private final DeferredMerges deferredMerges;
   private ReadGate readGate;
   private @Nullable PartitionLeader leader;
 
@@ -79,10 +79,12 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
   PartitionReplica(
       ShardServices services,
       PlanPool plans,
+      DeferredMerges deferredMerges,
       Group<Optional<ApplyResult>> group,
       Consumer<PartitionReplica> onClosed) {
     this.services = services;
     this.plans = plans;
+    this.deferredMerges = deferredMerges;
     this.group = group;
     this.onClosed = onClosed;
     partition = group.getId();
@@ -214,7 +216,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
       return Optional.empty();
     }
     if (!group.hasState()) {
-      DeferredMerges.prepareCommand(state, command);
+      deferredMerges.prepareCommand(state, command);
     }
     ApplyResult result = null;
     switch (command) {
@@ -253,6 +255,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
 
   @Override
   public void onCommandDetached(byte[] bytes) {
+    deferredMerges.prepareRead(state);
     switch (Command.fromBytes(bytes)) {
       case Command.Write write -> detachedWrites.addWrite(state, write);
       case Command.StartBranch _ -> detachedWrites.addBranch();
@@ -281,7 +284,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
     if (group.hasState()) {
       runPart(() -> state.continueCommand(hasTime));
     } else {
-      DeferredMerges.finishCommand(state);
+      deferredMerges.finishCommand(state);
     }
   }
 

@@ -11,6 +11,7 @@ import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.purge.Purger;
 import io.curie.partition.scrub.ReplicaScrub;
 import io.curie.partition.scrub.ScrubDigest;
+import io.curie.partition.state.DeferredMerges;
 import io.curie.partition.state.PartitionView;
 import io.curie.partition.state.PlanPool;
 import io.curie.partition.stream.StreamMessage.Status;
@@ -39,6 +40,7 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
 
   private final ShardServices services;
   private final PlanPool plans;
+  private final DeferredMerges deferredMerges = new DeferredMerges();
   private final @Nullable PartitionReplica[] replicasByPartition;
   private final Map<Integer, PartitionReplica> replicas = new TreeMap<>();
 
@@ -80,6 +82,7 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
         new PartitionReplica(
             services,
             plans,
+            deferredMerges,
             group.withResultType(),
             closed -> {
               if (replicas.remove(partition, closed)) {

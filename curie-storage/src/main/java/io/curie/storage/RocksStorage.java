@@ -124,11 +124,11 @@ public final class RocksStorage implements AutoCloseable {
             .setCacheIndexAndFilterBlocks(true)
             .setCacheIndexAndFilterBlocksWithHighPriority(true)
             .setPinL0FilterAndIndexBlocksInCache(true);
-    boolean isOnlyScanned = table == StoreTable.POSTINGS || table == StoreTable.STREAMS;
-    if (!isOnlyScanned) {
+    boolean isMostlyScanned = table == StoreTable.POSTINGS || table == StoreTable.STREAMS;
+    if (table != StoreTable.POSTINGS) {
       format.setFilterPolicy(register(new BloomFilter(BLOOM_BITS_PER_KEY)));
     }
-    int level0FileCount = isOnlyScanned ? SEEK_LEVEL0_FILE_COUNT : LEVEL0_FILE_COUNT;
+    int level0FileCount = isMostlyScanned ? SEEK_LEVEL0_FILE_COUNT : LEVEL0_FILE_COUNT;
     // The Java binding has the deletion collector only on Options, which is then copied.
     try (var options = new Options()) {
       options.setTablePropertiesCollectorFactory(

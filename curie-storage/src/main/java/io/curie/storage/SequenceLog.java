@@ -43,6 +43,9 @@ public final class SequenceLog {
 
   private static final int HEAD_BYTES = 16;
 
+  /** This many logs of a store may have a {@link #lastLoadedChunk}. */
+  private static final int MAX_LOADED_CHUNK_COUNT = 128;
+
   private final Store store;
   private final byte[] keyPrefix;
   private final int chunkBytes;
@@ -58,6 +61,7 @@ public final class SequenceLog {
 
   private long byteCount;
   private boolean isDirty;
+  private boolean isWriteThrough;
 
   /** Opens the log at {@code keyPrefix}, which must not be a prefix of another log's. */
   public SequenceLog(Store store, byte[] keyPrefix, int chunkBytes) {
@@ -73,6 +77,16 @@ public final class SequenceLog {
         lastChunk = chunk;
       }
     }
+  }
+
+  /**
+   * Opens a log that moves each full chunk to the store's write buffer, whose size starts
+   * checkpoints. It is for a log that can grow by far more than the write-ahead log does.
+   */
+  public static SequenceLog openWriteThrough(Store store, byte[] keyPrefix, int chunkBytes) {
+    var log = new SequenceLog(store, keyPrefix, chunkBytes);
+    log.isWriteThrough = true;
+    return log;
   }
 
   public boolean isEmpty() {
@@ -154,6 +168,10 @@ public final class SequenceLog {
         || entry.length > chunkBytes
         || chunk.entries.getRetainedBytes() >= chunkBytes
         || sequence != chunk.getLastSequence() + 1) {
+      if (chunk != null && isWriteThrough) {
+        saveChunk(chunk);
+        chunk.entries = null;
+      }
       chunk = new Chunk(sequence);
       chunk.firstSequence = sequence;
       chunk.entries = new PackedEntries();
@@ -229,11 +247,7 @@ public final class SequenceLog {
   /** Writes the changes to the store and releases the memory of all chunks but the last. */
   public void save() {
     for (Chunk chunk : chunks.values()) {
-      if (chunk.isDirty) {
-        store.put(StoreTable.STREAMS, getKey(chunk), loadEntries(chunk).toBytes());
-        chunk.isDirty = false;
-        chunk.isStored = true;
-      }
+      saveChunk(chunk);
       if (chunk.id != chunks.lastKey() || isOversized(chunk)) {
         chunk.entries = null;
       }
@@ -242,6 +256,14 @@ public final class SequenceLog {
       var directory = new ByteWriter().writeList(chunks.values(), SequenceLog::encodeChunkHeader);
       store.put(StoreTable.STREAMS, keyPrefix, directory.toByteArray());
       isDirty = false;
+    }
+  }
+
+  private void saveChunk(Chunk chunk) {
+    if (chunk.isDirty) {
+      store.put(StoreTable.STREAMS, getKey(chunk), loadEntries(chunk).toBytes());
+      chunk.isDirty = false;
+      chunk.isStored = true;
     }
   }
 
@@ -289,22 +311,27 @@ public final class SequenceLog {
   private PackedEntries loadEntries(Chunk chunk) {
     if (chunk.entries == null) {
       byte[] row = Objects.requireNonNull(store.get(StoreTable.STREAMS, getKey(chunk)), "chunk");
+      replaceLoadedChunk(chunk);
       chunk.entries = PackedEntries.fromBytes(row);
-      releaseLoadedChunk(chunk);
     }
     return chunk.entries;
   }
 
-  /** A reader may pass the whole log while no checkpoint runs. */
-  private void releaseLoadedChunk(Chunk replacement) {
-    Chunk previous = lastLoadedChunk;
-    if (previous != null
-        && !previous.isDirty
-        && previous.id != replacement.id
-        && previous.id != chunks.lastKey()) {
-      previous.entries = null;
-    }
+  /** Readers may pass all logs of a store while no checkpoint runs. */
+  private void replaceLoadedChunk(Chunk replacement) {
+    releaseLoadedChunk();
     lastLoadedChunk = replacement;
+    store.logsWithLoadedChunk.addLast(this);
+    if (store.logsWithLoadedChunk.size() > MAX_LOADED_CHUNK_COUNT) {
+      store.logsWithLoadedChunk.removeFirst().releaseLoadedChunk();
+    }
+  }
+
+  private void releaseLoadedChunk() {
+    if (lastLoadedChunk != null && !lastLoadedChunk.isDirty && !lastLoadedChunk.equals(lastChunk)) {
+      lastLoadedChunk.entries = null;
+    }
+    lastLoadedChunk = null;
   }
 
   private byte[] getKey(Chunk chunk) {

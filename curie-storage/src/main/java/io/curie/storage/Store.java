@@ -3,9 +3,11 @@ package io.curie.storage;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -33,6 +35,9 @@ public final class Store implements StoreReader, AutoCloseable {
 
   /** Bounds the time of one merge of frozen buffers, which runs on the store's thread. */
   private static final int MAX_MERGED_BYTES = 1 << 20;
+
+  /** In the order of their last loads. Only {@link SequenceLog} uses it. */
+  final SequencedSet<SequenceLog> logsWithLoadedChunk = new LinkedHashSet<>();
 
   private final Engine engine;
   private final LoadedValues loadedValues;

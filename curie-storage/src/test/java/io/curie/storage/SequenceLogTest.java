@@ -2,6 +2,8 @@ package io.curie.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
@@ -14,10 +16,13 @@ final class SequenceLogTest {
 
   @Test
   void matchesSortedMapAcrossSavesAndReopens() {
-    for (int seed = 0; seed < 100; seed++) {
+    for (int seed = 0; seed < 200; seed++) {
       var random = new Random(seed);
       Store store = new MemoryStorage().openStore(Runnable::run);
-      var log = new SequenceLog(store, KEY_PREFIX, CHUNK_BYTES);
+      SequenceLog log =
+          seed % 2 == 0
+              ? new SequenceLog(store, KEY_PREFIX, CHUNK_BYTES)
+              : SequenceLog.openWriteThrough(store, KEY_PREFIX, CHUNK_BYTES);
       var expected = new TreeMap<Long, byte[]>();
       for (int step = 0; step < 300; step++) {
         long last = expected.isEmpty() ? random.nextInt(50) : expected.lastKey();
@@ -73,6 +78,34 @@ final class SequenceLogTest {
     log.get(2);
 
     assertThat(log.read(1).array()).isNotSameAs(first).isEqualTo(first);
+  }
+
+  @Test
+  void releasesALoadedChunkOnceManyOtherLogsHaveLoadedOne() {
+    Store store = new MemoryStorage().openStore(Runnable::run);
+    List<SequenceLog> logs = new ArrayList<>();
+    for (int index = 0; index < 200; index++) {
+      logs.add(new SequenceLog(store, new byte[] {(byte) index}, 40));
+      logs.getLast().append(1, new byte[40]);
+      logs.getLast().append(2, new byte[40]);
+      logs.getLast().save();
+    }
+
+    List<byte[]> chunks = logs.stream().map(log -> log.read(1).array()).toList();
+
+    assertThat(logs.getLast().read(1).array()).isSameAs(chunks.getLast());
+    assertThat(logs.getFirst().read(1).array()).isNotSameAs(chunks.getFirst());
+  }
+
+  @Test
+  void writeThroughLogMovesFullChunksToTheWriteBuffer() {
+    Store store = new MemoryStorage().openStore(Runnable::run);
+    SequenceLog log = SequenceLog.openWriteThrough(store, KEY_PREFIX, 1000);
+    for (long sequence = 1; sequence <= 101; sequence++) {
+      log.append(sequence, new byte[1000]);
+    }
+
+    assertThat(store.getBufferedBytes()).isGreaterThan(100 * 1000);
   }
 
   @Test

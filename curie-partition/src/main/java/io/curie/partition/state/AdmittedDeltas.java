@@ -10,16 +10,17 @@ import io.curie.crdt.VersionVector;
 import io.curie.partition.stream.DeltaLog;
 import io.curie.partition.stream.StreamEntry.Header;
 import io.curie.protocol.Encoded;
-import io.curie.protocol.Limits;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
@@ -34,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  * together, so that between two slices its postings are those from before or after the admission.
  *
  * <p>An epoch can have any size, so a large admission is loaded one key at a time. Only a key with
- * megabytes of deltas takes several slices; see {@link #hasPartlyMergedKey}.
+ * megabytes of deltas takes several slices; see {@link #hasPartlyMergedKey}. No field may hold the
+ * keys of such an admission; they are in a {@link DeltaIndex}.
  */
 final class AdmittedDeltas {
 
@@ -48,25 +50,37 @@ final class AdmittedDeltas {
 
   record LoadedKey(RecordKey key, List<byte[]> deltas) {}
 
-  private record Batch(RecordKey key, List<Delta> deltas, List<Dot> unloadedDots, boolean isLast) {}
+  private record Batch(
+      RecordKey key, List<Delta> deltas, List<Dot> unloadedDots, @Nullable Dot nextDot) {}
 
   private final BiConsumer<RecordKey, List<Delta>> merger;
   private final SequencedMap<RecordKey, List<Delta>> deltasByKey = new LinkedHashMap<>();
 
   private final Map<Integer, UnloadedDeltas> unloadedByActor = new TreeMap<>();
   private final DeltaLog log;
+  private final DeltaIndex index;
 
   private final long partBytes;
   private final Supplier<KeyListing.Listener> listener;
   private @Nullable KeyListing listing;
   private @Nullable Runnable deferredPruning;
 
+  /** The listed deltas that {@link #index} may lack, because format version 3 had no index. */
+  private @Nullable Iterator<Header> unindexedHeaders;
+
+  /** See {@link #stopIndexing}. */
+  private boolean isStopped;
+
+  private @Nullable DeltaScanner scanner;
+
   AdmittedDeltas(
       DeltaLog log,
+      DeltaIndex index,
       long partBytes,
       Supplier<KeyListing.Listener> listener,
       BiConsumer<RecordKey, List<Delta>> merger) {
     this.log = log;
+    this.index = index;
     this.partBytes = partBytes;
     this.listener = listener;
     this.merger = merger;
@@ -97,10 +111,16 @@ final class AdmittedDeltas {
             .computeIfAbsent(entry.key(), _ -> new ArrayList<>(1))
             .add(log.readDelta(entry.dot()));
       }
-      listPart(Long.MAX_VALUE);
+      Set<RecordKey> keys = new HashSet<>();
+      listPart(Long.MAX_VALUE, header -> keys.add(header.key()));
+      return;
+    }
+    log.getActors().forEach(actor -> addUnloaded(actor, after.get(actor), through.get(actor)));
+    if (isStopped) {
+      listing = null;
+      releaseScanner();
     } else {
-      log.getActors().forEach(actor -> addUnloaded(actor, after.get(actor), through.get(actor)));
-      listPart(partBytes);
+      indexPart(partBytes);
     }
   }
 
@@ -118,36 +138,66 @@ final class AdmittedDeltas {
 
   /** Returns whether some keys are unknown yet, so that any merge would first read them all. */
   boolean isListingKeys() {
-    return listing != null
-        || (hasUnloadedDeltas()
-            && !unloadedByActor.values().stream().allMatch(UnloadedDeltas::isIndexed));
+    return listing != null || unindexedHeaders != null;
   }
 
-  private void listPart(long maxBytes) {
-    if (listing != null && listing.listPart(maxBytes, listener.get())) {
+  private void listPart(long maxBytes, Predicate<Header> indexer) {
+    if (listing != null && listing.listPart(maxBytes, indexer, listener.get())) {
       listing = null;
       listener.get().onListingEnded();
     }
-    unloadedByActor.values().forEach(unloaded -> unloaded.indexPart(maxBytes));
   }
 
-  void finishListing() {
-    if (isListingKeys()) {
-      listPart(Long.MAX_VALUE);
+  private void indexPart(long maxBytes) {
+    listPart(maxBytes, index::add);
+    for (long readBytes = 0; readBytes < maxBytes && unindexedHeaders != null; ) {
+      Header header = unindexedHeaders.next();
+      readBytes += KeyListing.getReadBytes(header);
+      index.add(header);
+      unindexedHeaders = unindexedHeaders.hasNext() ? unindexedHeaders : null;
     }
   }
 
-  Stream<RecordKey> listKeys() {
+  private void finishListing() {
+    if (isListingKeys()) {
+      indexPart(Long.MAX_VALUE);
+    }
+  }
+
+  /**
+   * Lists and indexes no more large admissions, and finds their deltas with a {@link DeltaScanner}.
+   * A replica that has stopped for a salvage needs no change feed, and has no checkpoint that would
+   * empty the write buffer. This state must not be saved afterward.
+   */
+  void stopIndexing() {
+    isStopped = true;
+    listing = null;
+    unindexedHeaders = null;
+  }
+
+  boolean isStopped() {
+    return isStopped;
+  }
+
+  void releaseScanner() {
+    scanner = null;
+  }
+
+  /**
+   * Returns unmerged keys that follow {@code after}, in no order. They include the first {@code
+   * limit}. It must follow {@link #stopIndexing}.
+   */
+  Stream<RecordKey> scanKeys(RecordKey after, int limit) {
     return Stream.concat(
-        deltasByKey.keySet().stream(),
-        unloadedByActor.values().stream().flatMap(UnloadedDeltas::readAll).map(Header::key));
+        deltasByKey.keySet().stream().filter(key -> key.compareTo(after) > 0),
+        getScanner().listKeys(after, limit).stream());
   }
 
   /** Returns what merging {@code key} would make of its {@code stored} record. */
   CrdtRecord readMerged(RecordKey key, CrdtRecord stored) {
     CrdtRecord record = stored.applyAll(deltasByKey.getOrDefault(key, List.of()));
-    for (Iterator<Header> headers = findUnloaded(key); headers.hasNext(); ) {
-      record = record.apply(log.readDelta(headers.next().dot()));
+    for (Iterator<Dot> dots = findUnloaded(key); dots.hasNext(); ) {
+      record = record.apply(log.readDelta(dots.next()));
     }
     return record;
   }
@@ -193,6 +243,13 @@ final class AdmittedDeltas {
       unloadedByActor.put(unloaded.first().actor(), new UnloadedDeltas(log, unloaded));
     }
     listing = saved.listing() == null ? null : new KeyListing(log, saved.listing());
+    // Deltas are indexed in order, so the last ones stand for all.
+    if (listing == null
+        && !unloadedByActor.values().stream()
+            .map(UnloadedDeltas::readLast)
+            .allMatch(index::contains)) {
+      unindexedHeaders = UnloadedDeltas.readAll(unloadedByActor.values());
+    }
   }
 
   boolean isEmpty() {
@@ -213,15 +270,13 @@ final class AdmittedDeltas {
   /** Like {@link #merge(BooleanSupplier)}, but stops before deltas that fail {@code isReady}. */
   int merge(BooleanSupplier hasTime, BiPredicate<RecordKey, List<Delta>> isReady) {
     if (isListingKeys()) {
-      listPart(partBytes);
+      indexPart(partBytes);
     }
     int deltaCount = 0;
     for (boolean isFirst = true;
         !isEmpty() && !isListingKeys() && (isFirst || hasTime.getAsBoolean());
         isFirst = false) {
-      Batch batch =
-          readBatch(
-              deltasByKey.isEmpty() ? readFirstUnloadedKey() : deltasByKey.firstEntry().getKey());
+      Batch batch = readNextBatch();
       if (!isReady.test(batch.key(), batch.deltas())) {
         break;
       }
@@ -239,20 +294,17 @@ final class AdmittedDeltas {
   }
 
   /**
-   * Merges the first {@code limit} keys of {@code table} that match {@code filter}, and returns
-   * whether there were any.
+   * Merges the first {@code limit} keys that follow {@code after} in its table and do not follow
+   * {@code last}, and returns whether there were any.
    */
-  boolean mergeKeys(String table, Predicate<RecordKey> filter, int limit) {
-    Stream<RecordKey> candidates =
-        table.equals(Limits.SYSTEM_TABLE)
-            ? Stream.concat(
-                deltasByKey.keySet().stream(),
-                unloadedByActor.values().stream().flatMap(UnloadedDeltas::listSystemKeys))
-            : listKeys();
+  boolean mergeKeys(RecordKey after, @Nullable RecordKey last, int limit) {
+    finishListing();
+    String table = after.getTable();
+    List<RecordKey> unloadedKeys = hasUnloadedDeltas() ? index.listKeys(after, limit) : List.of();
     List<RecordKey> keys =
-        candidates
+        Stream.concat(deltasByKey.keySet().stream(), unloadedKeys.stream())
             .filter(key -> key.getTable().equals(table))
-            .filter(filter)
+            .filter(key -> key.compareTo(after) > 0 && (last == null || key.compareTo(last) <= 0))
             .sorted()
             .distinct()
             .limit(limit)
@@ -270,18 +322,36 @@ final class AdmittedDeltas {
     return readBatch(key).deltas();
   }
 
+  private Batch readNextBatch() {
+    if (!deltasByKey.isEmpty()) {
+      return readBatch(deltasByKey.firstEntry().getKey());
+    }
+    Header first =
+        unloadedByActor.values().stream()
+            .map(UnloadedDeltas::readFirst)
+            .min(Comparator.comparingLong(Header::rank))
+            .orElseThrow();
+    // No query sees the postings of a stopped replica, and a search for each key would be slow.
+    return isStopped
+        ? readBatch(first.key(), List.of(first.dot()).iterator())
+        : readBatch(first.key());
+  }
+
   /** Reads the next deltas of {@code key}, which must have some. */
   private Batch readBatch(RecordKey key) {
+    return readBatch(key, findUnloaded(key));
+  }
+
+  private Batch readBatch(RecordKey key, Iterator<Dot> dots) {
     List<Delta> deltas = new ArrayList<>(deltasByKey.getOrDefault(key, List.of()));
     List<Dot> unloadedDots = new ArrayList<>();
-    Iterator<Header> headers = findUnloaded(key);
-    for (long loadedBytes = 0; loadedBytes < KEY_BATCH_BYTES && headers.hasNext(); ) {
-      Header header = headers.next();
-      deltas.add(log.readDelta(header.dot()));
-      unloadedDots.add(header.dot());
-      loadedBytes += header.sizeBytes();
+    for (long loadedBytes = 0; loadedBytes < KEY_BATCH_BYTES && dots.hasNext(); ) {
+      Dot dot = dots.next();
+      deltas.add(log.readDelta(dot));
+      unloadedDots.add(dot);
+      loadedBytes += log.readHeader(dot).sizeBytes();
     }
-    return new Batch(key, deltas, unloadedDots, !headers.hasNext());
+    return new Batch(key, deltas, unloadedDots, dots.hasNext() ? dots.next() : null);
   }
 
   private void mergeBatch(Batch batch) {
@@ -289,7 +359,10 @@ final class AdmittedDeltas {
     for (Dot dot : batch.unloadedDots()) {
       Objects.requireNonNull(unloadedByActor.get(dot.actor())).remove(dot);
     }
-    if (!batch.isLast()) {
+    if (!isStopped && !batch.unloadedDots().isEmpty()) {
+      index.remove(batch.key(), batch.unloadedDots(), batch.nextDot());
+    }
+    if (batch.nextDot() != null) {
       deltasByKey.put(batch.key(), new ArrayList<>());
     }
     unloadedByActor.values().removeIf(UnloadedDeltas::isEmpty);
@@ -299,22 +372,19 @@ final class AdmittedDeltas {
     }
   }
 
-  /** Returns the headers in causal order. */
-  private Iterator<Header> findUnloaded(RecordKey key) {
-    return hasUnloadedDeltas()
-        ? Iterators.mergeSorted(
-            unloadedByActor.values().stream()
-                .map(unloaded -> unloaded.findDeltas(key).iterator())
-                .toList(),
-            Comparator.comparingLong(Header::rank))
-        : Collections.emptyIterator();
+  /** Returns the dots in causal order. */
+  private Iterator<Dot> findUnloaded(RecordKey key) {
+    if (!hasUnloadedDeltas()) {
+      return Collections.emptyIterator();
+    }
+    return isStopped || isListingKeys() ? getScanner().findDots(key) : index.findDots(key);
   }
 
-  private RecordKey readFirstUnloadedKey() {
-    return unloadedByActor.values().stream()
-        .map(UnloadedDeltas::readFirst)
-        .min(Comparator.comparingLong(Header::rank))
-        .orElseThrow()
-        .key();
+  /** Keeps it only in a stopped replica, whose {@link DeferredMerges} releases it. */
+  private DeltaScanner getScanner() {
+    DeltaScanner current =
+        scanner == null ? new DeltaScanner(unloadedByActor, partBytes / 2) : scanner;
+    scanner = isStopped ? current : null;
+    return current;
   }
 }

@@ -116,6 +116,6 @@ final class ChangeFeed {
 
   private static SequenceLog openLog(Store store, int partition, char name, Tuning tuning) {
     byte[] keyPrefix = new ByteWriter().writeShort(partition).writeByte(name).toByteArray();
-    return new SequenceLog(store, keyPrefix, tuning.chunkBytes());
+    return SequenceLog.openWriteThrough(store, keyPrefix, tuning.chunkBytes());
   }
 }

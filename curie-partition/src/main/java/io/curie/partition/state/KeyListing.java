@@ -1,13 +1,12 @@
 package io.curie.partition.state;
 
-import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.stream.DeltaLog;
 import io.curie.partition.stream.StreamEntry.Header;
 import io.curie.protocol.Encoded;
 import java.util.HashSet;
 import java.util.Iterator;
-import java.util.Set;
+import java.util.function.Predicate;
 
 /** Reports the deltas of an admission in parts, in the same order on all replicas. */
 final class KeyListing {
@@ -24,10 +23,9 @@ final class KeyListing {
   private final VersionVector after;
   private final VersionVector through;
   private final Iterator<Header> headers;
-  private final Set<RecordKey> keys = new HashSet<>();
   private long readCount;
 
-  /** After a restart, this many headers are read again, only for their {@link #keys}. */
+  /** After a restart, this many headers are read again, but not reported. */
   private long reportedCount;
 
   KeyListing(VersionVector after, VersionVector through, Iterator<Header> headers) {
@@ -45,12 +43,16 @@ final class KeyListing {
     return new Saved(after, through, reportedCount);
   }
 
-  /** Lists deltas of about {@code partBytes}, and returns whether none is left. */
-  boolean listPart(long partBytes, Listener listener) {
+  /**
+   * Lists deltas of about {@code partBytes}, and returns whether none is left.
+   *
+   * @param indexer gets each header, and returns whether it is the first of its key
+   */
+  boolean listPart(long partBytes, Predicate<Header> indexer, Listener listener) {
     for (long readBytes = 0; readBytes < partBytes && headers.hasNext(); ) {
       Header header = headers.next();
       readBytes += getReadBytes(header);
-      boolean isFirstOfKey = keys.add(header.key());
+      boolean isFirstOfKey = indexer.test(header);
       if (++readCount > reportedCount) {
         reportedCount++;
         listener.onListed(header, isFirstOfKey);
@@ -59,8 +61,11 @@ final class KeyListing {
     return !headers.hasNext();
   }
 
-  /** Returns the cost of {@code header}. The rest of its entry is only copied, which is cheap. */
+  /**
+   * Returns the cost of {@code header}. Its key is written to the {@link DeltaIndex} and the {@link
+   * ChangeFeed}. The rest of its entry is only copied, which is cheap.
+   */
   static long getReadBytes(Header header) {
-    return 256L + header.sizeBytes() / 16;
+    return 512L + 2L * header.key().getSizeBytes() + header.sizeBytes() / 16;
   }
 }

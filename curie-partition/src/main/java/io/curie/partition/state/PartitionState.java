@@ -33,7 +33,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -114,6 +113,7 @@ public final class PartitionState implements PartitionView {
     admittedDeltas =
         new AdmittedDeltas(
             deltas,
+            new DeltaIndex(store, partition),
             (long) MAX_LOADED_CHUNK_COUNT * tuning.chunkBytes(),
             this::createListingEffects,
             this::mergeDeltas);
@@ -287,6 +287,10 @@ public final class PartitionState implements PartitionView {
     if (admittedDeltas.contains(key) && !mayMergeInAnyOrder()) {
       admittedDeltas.mergeAll();
     }
+    if (isListingKeys()) {
+      // A merge would first put all remaining keys into the write buffer.
+      return admittedDeltas.readMerged(key, rows.read(key));
+    }
     admittedDeltas.mergeKey(key);
     return rows.read(key);
   }
@@ -297,13 +301,11 @@ public final class PartitionState implements PartitionView {
     if (!mayMergeInAnyOrder()) {
       admittedDeltas.mergeAll();
     }
+    RecordKey start = after == null ? RecordKey.of(table, "") : after;
     while (true) {
       RecordBatch batch = RecordStore.scan(reader, partition, table, after, limit);
-      Predicate<RecordKey> isInRange =
-          key ->
-              (after == null || key.compareTo(after) > 0)
-                  && (batch.isLast() || key.compareTo(batch.records().getLast().key()) <= 0);
-      if (!admittedDeltas.mergeKeys(table, isInRange, limit)) {
+      RecordKey last = batch.isLast() ? null : batch.records().getLast().key();
+      if (!admittedDeltas.mergeKeys(start, last, limit)) {
         return batch;
       }
     }
@@ -537,8 +539,10 @@ public final class PartitionState implements PartitionView {
     VersionVector vector = getVersion();
     for (int index = firstIndex; index < stages.size(); index++) {
       Stage stage = stages.get(index);
-      // An advance that admits nothing may overtake the running admission, and must not wait for
-      // it.
+      if (stage instanceof Stage.TakePin && admittedDeltas.isStopped()) {
+        continue; // A salvage reads no pin.
+      }
+      // An advance that admits nothing may overtake the running admission, and must not wait.
       if (stage.vector().size() > 0) {
         vector = vector.max(stage.vector());
         startAdmission(stage.vector());

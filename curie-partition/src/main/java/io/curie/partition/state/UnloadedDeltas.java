@@ -1,21 +1,16 @@
 package io.curie.partition.state;
 
-import com.google.common.hash.Hashing;
 import io.curie.crdt.Dot;
-import io.curie.crdt.RecordKey;
 import io.curie.partition.stream.DeltaLog;
 import io.curie.partition.stream.StreamEntry.Header;
 import io.curie.protocol.Encoded;
-import io.curie.protocol.Limits;
 import java.util.BitSet;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.Collection;
+import java.util.Iterator;
 
 /**
  * One actor's deltas of a large admission that are only in the {@link DeltaLog}, which must retain
- * them. Each occupies 12 bytes of memory.
+ * them. Each occupies one bit of memory.
  */
 final class UnloadedDeltas {
   @Encoded
@@ -23,19 +18,9 @@ final class UnloadedDeltas {
 
   private final DeltaLog log;
   private final Dot first;
-  private final Set<RecordKey> systemKeys = new TreeSet<>();
 
   /** The offsets from {@link #first}. */
   private final BitSet remaining;
-
-  // A chained hash table of the keys, in ascending order of offset. A link is 0 or an offset plus
-  // 1.
-  private final int[] firstLinks;
-  private final int[] nextLinks;
-  private final int[] keyHashes;
-
-  /** The highest remaining offset that the hash table lacks, or -1. */
-  private int unindexedOffset;
 
   /** No lower offset remains. */
   private int minOffset;
@@ -52,10 +37,6 @@ final class UnloadedDeltas {
     this.log = log;
     this.first = first;
     this.remaining = remaining;
-    firstLinks = new int[remaining.length()];
-    nextLinks = new int[remaining.length()];
-    keyHashes = new int[remaining.length()];
-    unindexedOffset = remaining.length() - 1;
   }
 
   private static BitSet createOffsets(int deltaCount) {
@@ -81,34 +62,29 @@ final class UnloadedDeltas {
     return readHeader(minOffset);
   }
 
-  Stream<Header> readAll() {
-    return remaining.stream().mapToObj(this::readHeader);
+  Header readLast() {
+    return readHeader(getEndOffset() - 1);
   }
 
-  /** Returns the remaining keys of the system table, without reading the others. */
-  Stream<RecordKey> listSystemKeys() {
-    indexPart(Long.MAX_VALUE);
-    return systemKeys.stream().filter(key -> findDeltas(key).findAny().isPresent());
+  /** Returns the headers of all {@code actors} in causal order. */
+  static Iterator<Header> readAll(Collection<UnloadedDeltas> actors) {
+    return DeltaLog.mergeHeaders(
+        actors.stream()
+            .map(each -> each.remaining.stream().mapToObj(each::readHeader).iterator())
+            .toList());
   }
 
-  boolean isIndexed() {
-    return unindexedOffset < 0;
+  /** Returns the offset that follows the last remaining delta. */
+  int getEndOffset() {
+    return remaining.length();
   }
 
-  /** Indexes the keys of deltas of about {@code partBytes}. */
-  void indexPart(long partBytes) {
-    for (long readBytes = 0; readBytes < partBytes && !isIndexed(); ) {
-      Header header = readHeader(unindexedOffset);
-      readBytes += KeyListing.getReadBytes(header);
-      if (header.key().getTable().equals(Limits.SYSTEM_TABLE)) {
-        systemKeys.add(header.key());
-      }
-      keyHashes[unindexedOffset] = hashKey(header.key());
-      int bucket = Math.floorMod(keyHashes[unindexedOffset], firstLinks.length);
-      nextLinks[unindexedOffset] = firstLinks[bucket];
-      firstLinks[bucket] = unindexedOffset + 1;
-      unindexedOffset = remaining.previousSetBit(unindexedOffset - 1);
-    }
+  boolean containsOffset(int offset) {
+    return remaining.get(offset);
+  }
+
+  boolean contains(Dot dot) {
+    return containsOffset(getOffset(dot));
   }
 
   /**
@@ -121,25 +97,15 @@ final class UnloadedDeltas {
     return new UnloadedDeltas(log, first, offsets);
   }
 
-  Stream<Header> findDeltas(RecordKey key) {
-    indexPart(Long.MAX_VALUE);
-    int hash = hashKey(key);
-    int firstLink = firstLinks[Math.floorMod(hash, firstLinks.length)];
-    return IntStream.iterate(firstLink - 1, offset -> offset >= 0, offset -> nextLinks[offset] - 1)
-        .filter(offset -> keyHashes[offset] == hash && remaining.get(offset))
-        .mapToObj(this::readHeader)
-        .filter(header -> header.key().equals(key));
-  }
-
   void remove(Dot dot) {
-    remaining.clear(Math.toIntExact(dot.sequence() - first.sequence()));
+    remaining.clear(getOffset(dot));
   }
 
-  private Header readHeader(int offset) {
+  Header readHeader(int offset) {
     return log.readHeader(new Dot(first.actor(), first.sequence() + offset));
   }
 
-  private static int hashKey(RecordKey key) {
-    return Hashing.murmur3_32_fixed().hashBytes(key.toBytes()).asInt();
+  private int getOffset(Dot dot) {
+    return Math.toIntExact(dot.sequence() - first.sequence());
   }
 }

@@ -236,14 +236,21 @@ public final class DeltaLog implements DeltaLogView {
 
   /** Returns the headers in a causal order that is the same on all replicas. */
   public Iterator<StreamEntry.Header> readHeaders(VersionVector after, VersionVector through) {
-    return Iterators.mergeSorted(
+    return mergeHeaders(
         logs.keySet().stream()
             .map(
                 actor ->
                     LongStream.rangeClosed(after.get(actor) + 1, through.get(actor))
                         .mapToObj(sequence -> readHeader(new Dot(actor, sequence)))
                         .iterator())
-            .toList(),
+            .toList());
+  }
+
+  /** Merges the ascending headers of several actors in the order of {@link #readHeaders}. */
+  public static Iterator<StreamEntry.Header> mergeHeaders(
+      List<Iterator<StreamEntry.Header>> headersByActor) {
+    return Iterators.mergeSorted(
+        headersByActor,
         Comparator.comparingLong(StreamEntry.Header::rank)
             .thenComparingInt(header -> header.dot().actor()));
   }

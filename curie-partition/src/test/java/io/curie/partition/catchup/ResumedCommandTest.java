@@ -192,7 +192,7 @@ final class ResumedCommandTest implements PartitionState.Listener {
     restart();
     for (int epoch = 1; epoch <= 3; epoch++) {
       advance(epoch, epoch, List.of(), null);
-      DeferredMerges.finishCommand(state);
+      new DeferredMerges().finishCommand(state);
       state.getRecord(getKey(epoch));
     }
 

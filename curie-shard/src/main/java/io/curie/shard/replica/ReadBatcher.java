@@ -167,7 +167,9 @@ public final class ReadBatcher {
 
     void finish() {
       for (PartitionKey key : keys) {
-        if (!unreadable.get(key.partition()) && !replicas.get(key.partition()).isIntact()) {
+        // If a large admission has started since the barrier, each key would need a search of it.
+        if (!unreadable.get(key.partition())
+            && !replicas.get(key.partition()).isCatalogReadable()) {
           unreadable.set(key.partition());
         }
       }
