@@ -498,11 +498,18 @@ test("a result list follows the user's own choice", async () => {
   await waitForText("Matches: 0");
 });
 
-test("a search says if it may have missed keys", async () => {
-  const json = { keys: ["case-1"], cursor: null, indexing: true };
-  await page.route("**/query", (route) => route.fulfill({ json }), { times: 1 });
+test("a search starts over if its cursor expires", async () => {
+  const responses = [
+    { json: { keys: ["case-1"], cursor: "old" } },
+    { status: 410, json: { error: { code: "cursor_expired", message: "cursor has expired" } } },
+    { json: { keys: ["case-2"], cursor: "new" } },
+    { json: { keys: ["case-1", "case-3"], cursor: null } },
+  ];
+  await page.route("**/query", (route) => route.fulfill(responses.shift()), { times: 4 });
   await clickButton("Search");
-  await waitForText(/^1 key; changed records may be missing/);
+  await waitForText("1 key so far");
+  await clickButton("Load more");
+  await waitForText("3 keys");
 });
 
 test("the header shows a cut between two other sites", async () => {

@@ -19,7 +19,7 @@ import { parseExactJson } from "./exact-json.js";
  *   conflicts: Record<string, ConflictValue[]>, deleted_concurrently: boolean,
  *   surviving_edit?: {site: string, time: string}, context: string}} CurieRecord
  * @typedef {{name: string, fields: string[], state: string}} Index
- * @typedef {{keys: string[], cursor: string | null, indexing?: boolean}} KeyPage
+ * @typedef {{keys: string[], cursor: string | null}} KeyPage
  */
 
 const TOKEN_KEY = "curie-token";

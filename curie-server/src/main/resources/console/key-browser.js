@@ -1,5 +1,6 @@
 /** A paged list of keys beside the selected record. */
 
+import { ApiError } from "./api.js";
 import { createButton, createElement, setContent } from "./dom.js";
 import { createKey } from "./key-text.js";
 import { RecordView } from "./record-view.js";
@@ -18,7 +19,6 @@ export class KeyBrowser {
   /** @type {string | null} */
   #cursor = null;
   #pageCount = 0;
-  #isExact = true;
   #selectedKey = getViewState().key;
   #lastLoad = Promise.resolve();
   #heading = createElement("h2");
@@ -98,19 +98,24 @@ export class KeyBrowser {
     if (this.#pageCount > 0 && this.#cursor === null) {
       return;
     }
-    this.#appendPage(await this.#pageLoader(this.#cursor));
+    try {
+      this.#appendPage(await this.#pageLoader(this.#cursor));
+    } catch (error) {
+      if (!(error instanceof ApiError && error.code === "cursor_expired")) {
+        throw error;
+      }
+      await this.#reloadPages(this.#pageCount + 1);
+    }
     this.#pageCount++;
   }
 
   /** Keys that remain keep their positions, and new ones follow them. */
-  async #reloadPages() {
+  async #reloadPages(pageCount = this.#pageCount) {
     let page = await this.#pageLoader(null);
     const keys = [...page.keys];
-    this.#isExact = !page.indexing;
-    for (let count = 1; count < this.#pageCount && page.cursor !== null; count++) {
+    for (let count = 1; count < pageCount && page.cursor !== null; count++) {
       page = await this.#pageLoader(page.cursor);
       keys.push(...page.keys);
-      this.#isExact &&= !page.indexing;
     }
     const currentKeys = new Set(keys);
     for (const [key, button] of this.#buttonsByKey) {
@@ -124,8 +129,7 @@ export class KeyBrowser {
   }
 
   /** @param {import("./api.js").KeyPage} page */
-  #appendPage({ keys, cursor, indexing }) {
-    this.#isExact &&= !indexing;
+  #appendPage({ keys, cursor }) {
     for (const key of new Set(keys.filter((key) => !this.#buttonsByKey.has(key)))) {
       const button = createButton(createKey(key), () => this.#selectKey(key));
       button.ariaCurrent = key === this.#selectedKey ? "true" : null;
@@ -135,9 +139,7 @@ export class KeyBrowser {
     this.#cursor = cursor;
     this.#moreButton.hidden = cursor === null;
     const keyCount = this.#buttonsByKey.size;
-    const suffix =
-      (cursor === null ? "" : " so far") +
-      (this.#isExact ? "" : "; changed records may be missing, so search again");
+    const suffix = cursor === null ? "" : " so far";
     setContent(this.#summary, new Text(`${keyCount} ${keyCount === 1 ? "key" : "keys"}${suffix}`));
   }
 

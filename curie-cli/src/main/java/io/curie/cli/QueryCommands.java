@@ -92,8 +92,6 @@ final class QueryCommands {
     @Option(names = "--limit", paramLabel = "N", description = "Stop after N results.")
     private long limit = Long.MAX_VALUE;
 
-    private boolean isExact = true;
-
     @Override
     void run() throws IOException {
       ApiRequest request =
@@ -101,14 +99,9 @@ final class QueryCommands {
               .withParameter("fields", fields)
               .withParameter("order", order);
       connect().forEachPage(request, limit, this::printPage);
-      if (!isExact) {
-        throw new IOException(
-            "a key whose indexed values changed during the query may be missing or repeated; repeat the query, or use `curie scan`");
-      }
     }
 
     private void printPage(JsonNode page) {
-      isExact &= !page.path("indexing").asBoolean();
       if (fields == null) {
         page.path("keys").forEach(this::printKey);
       } else {

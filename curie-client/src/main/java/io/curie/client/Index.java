@@ -83,7 +83,7 @@ public final class Index {
         client,
         cursor ->
             queryAsync(where, order, pageSize, cursor, null)
-                .thenApply(page -> new Pages.Page<>(page.keys(), page.cursor(), page.indexing())),
+                .thenApply(page -> new Pages.Page<>(page.keys(), page.cursor())),
         key -> key);
   }
 
@@ -98,8 +98,7 @@ public final class Index {
                     page ->
                         new Pages.Page<>(
                             table.wrapRecords(Objects.requireNonNull(page.records())),
-                            page.cursor(),
-                            page.indexing())),
+                            page.cursor())),
         CurieRecord::getKey);
   }
 

@@ -21,16 +21,8 @@ public final class Pages<T> implements Iterable<T> {
   private static final int KEY_OVERHEAD_BYTES = 80;
   private static final int MAX_RESTART_COUNT = 2;
 
-  /**
-   * Some items, and the cursor of the following page, which is null after the last one.
-   *
-   * @param indexing see {@link io.curie.protocol.Response.QueryPage}
-   */
-  public record Page<T>(List<T> items, byte @Nullable [] cursor, boolean indexing) {
-    public Page(List<T> items, byte @Nullable [] cursor) {
-      this(items, cursor, false);
-    }
-  }
+  /** Some items, and the cursor of the following page, which is null after the last one. */
+  public record Page<T>(List<T> items, byte @Nullable [] cursor) {}
 
   interface Fetcher<T> {
     CompletableFuture<Page<T>> fetchPage(byte @Nullable [] cursor);
@@ -44,7 +36,7 @@ public final class Pages<T> implements Iterable<T> {
     this(client, fetcher, null);
   }
 
-  /** {@code keyGetter} is null if no page reports {@link Page#indexing}. */
+  /** {@code keyGetter} is null if no cursor can expire. */
   Pages(CurieClient client, Fetcher<T> fetcher, @Nullable Function<T, String> keyGetter) {
     this.client = client;
     this.fetcher = fetcher;
@@ -61,10 +53,9 @@ public final class Pages<T> implements Iterable<T> {
   }
 
   /**
-   * Returns an iterator that can continue after it has thrown a {@link CurieException}. If a page
-   * reports {@link Page#indexing}, it repeats the query and skips the keys that it has returned. If
-   * those are too many, it goes on, and throws {@code cursor_expired} once after the last item. A
-   * query is also repeated if a new site refuses its cursor.
+   * Returns an iterator that can continue after it has thrown a {@link CurieException}. If the
+   * cursor of a query expires, it starts over and skips the keys that it has returned. It throws
+   * {@code cursor_expired} instead if those are too many, or if it has started over twice.
    */
   @Override
   public Iterator<T> iterator() {
@@ -78,7 +69,6 @@ public final class Pages<T> implements Iterable<T> {
     private final Set<String> returnedKeys = new HashSet<>();
     private long returnedKeyBytes;
     private int restartCount;
-    private boolean isExact = true;
 
     @Override
     public boolean hasNext() {
@@ -89,16 +79,9 @@ public final class Pages<T> implements Iterable<T> {
           cursor = null;
           continue;
         }
-        isExact &= !page.indexing();
         items = selectNewItems(page.items()).iterator();
         cursor = page.cursor();
         hasNextPage = cursor != null;
-      }
-      if (!items.hasNext() && !isExact) {
-        isExact = true;
-        throw new CurieException(
-            ErrorCode.CURSOR_EXPIRED,
-            "a key whose indexed values changed during the query may be missing or repeated");
       }
       return items.hasNext();
     }
@@ -115,8 +98,7 @@ public final class Pages<T> implements Iterable<T> {
     private @Nullable Page<T> fetchUnlessRestarting() {
       boolean canRestart = keyGetter != null && hasAllKeys() && restartCount < MAX_RESTART_COUNT;
       try {
-        Page<T> page = fetchPage(cursor);
-        return page.indexing() && canRestart ? null : page;
+        return fetchPage(cursor);
       } catch (CurieException e) {
         if (e.getCode() == ErrorCode.CURSOR_EXPIRED && canRestart) {
           return null;

@@ -286,23 +286,6 @@ final class CurieClientTest {
   }
 
   @Test
-  void iteratorRepeatsQueryThatMayHaveMissedAKey() {
-    Queue<Response> pages =
-        new ArrayDeque<>(
-            List.of(
-                new Response.QueryPage(List.of("a"), null, new byte[] {1}, false, Map.of()),
-                new Response.QueryPage(List.of("c"), null, null, true, Map.of()),
-                new Response.QueryPage(List.of("b", "a", "c"), null, null, false, Map.of())));
-    site.handler = exchange -> exchange.respond(pages.remove());
-
-    List<String> keys = new ArrayList<>();
-    table.getIndex("i").queryKeys(Where.ALL, Order.ANY, 3).forEach(keys::add);
-
-    assertThat(keys).containsExactly("a", "b", "c");
-    assertThat(((Request.Query) site.getRequests().get(2)).cursor()).isNull();
-  }
-
-  @Test
   void iteratorRepeatsQueryWhoseCursorIsRefused() {
     Queue<Response> responses =
         new ArrayDeque<>(
@@ -319,15 +302,19 @@ final class CurieClientTest {
   }
 
   @Test
-  void iteratorReportsInexactQueryAfterItsLastKey() {
+  void iteratorThrowsOnceItsCursorHasExpiredThreeTimes() {
     site.handler =
         exchange ->
-            exchange.respond(new Response.QueryPage(List.of("a"), null, null, true, Map.of()));
-    Iterator<String> keys = table.getIndex("i").queryKeys(Where.ALL, Order.ANY, 3).iterator();
+            exchange.respond(
+                ((Request.Query) exchange.request()).cursor() == null
+                    ? new Response.QueryPage(List.of("a"), null, new byte[] {1}, false, Map.of())
+                    : new Response.Failure(ErrorCode.CURSOR_EXPIRED, "cursor has expired"));
+    Iterator<String> keys = table.getIndex("i").queryKeys(Where.ALL, Order.ANY, 1).iterator();
 
     assertThat(keys.next()).isEqualTo("a");
     ClientAssertions.assertFails(ErrorCode.CURSOR_EXPIRED, keys::hasNext);
-    assertThat(keys.hasNext()).isFalse();
+    assertThat(site.getRequests()).hasSize(6);
+    ClientAssertions.assertFails(ErrorCode.CURSOR_EXPIRED, keys::hasNext);
   }
 
   @Test

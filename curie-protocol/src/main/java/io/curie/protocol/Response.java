@@ -107,7 +107,7 @@ public sealed interface Response
    * A page of an index query.
    *
    * @param records one for each key if the query selected fields, otherwise null
-   * @param indexing whether the query may miss or repeat a key whose indexed values have changed
+   * @param indexing always false
    * @param asOfMillis for each other site's name, the wall time up to which its writes are included
    */
   @Tag(10)

@@ -20,7 +20,15 @@ import org.jspecify.annotations.Nullable;
 public final class IndexQuery {
   /** This replica cannot tell under which terms earlier pages have listed the keys. */
   public static final Response.Failure HISTORY_MISSING =
-      new Response.Failure(ErrorCode.CURSOR_EXPIRED, "the term history does not cover the cursor");
+      new Response.Failure(
+          ErrorCode.CURSOR_EXPIRED,
+          "cursor has expired, because the former indexed values of its keys are not retained; start again without a cursor");
+
+  /** The page has reached the step limit of its {@link MovedKeys}, as it would on any replica. */
+  public static final Response.Failure STEP_LIMIT_EXCEEDED =
+      new Response.Failure(
+          ErrorCode.CURSOR_EXPIRED,
+          "cursor has expired, because too many indexed values have changed since the first page; start again without a cursor");
 
   private static final long MAX_FILTERED_COUNT = 1_000_000;
 
@@ -97,7 +105,8 @@ public final class IndexQuery {
    *
    * @param cursorBaselines one for each partition in ascending order, none for the current ones, or
    *     null to list each key under its current term
-   * @throws CurieException also for {@link #HISTORY_MISSING}, as may each step
+   * @throws CurieException also for {@link #HISTORY_MISSING} or {@link #STEP_LIMIT_EXCEEDED}, as
+   *     may each step
    */
   public IndexPage startPage(
       HitOrder order,

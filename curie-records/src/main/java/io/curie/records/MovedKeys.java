@@ -33,6 +33,11 @@ import org.jspecify.annotations.Nullable;
 final class MovedKeys {
   private static final int MAX_PLACEMENT_BYTES = 2 << 20;
 
+  /**
+   * A page may spend this many steps on the history, so that it ends before its client's timeout.
+   */
+  static final int MAX_STEP_COUNT = 1024;
+
   /** Most pages need no more, and so no {@link PlacementFilter}. */
   private static final int MAX_UNFILTERED_MISS_COUNT = 16;
 
@@ -77,6 +82,9 @@ final class MovedKeys {
 
   /** The number of searches for postings that did not list their moved keys. */
   private long missCount;
+
+  /** What the history has cost so far, in the unit of a {@link StepBudget}. */
+  private long spentBytes;
 
   MovedKeys(IndexReader reader, HitOrder order, long maxFilterBytes) {
     this.maxFilterBytes = maxFilterBytes;
@@ -141,6 +149,8 @@ final class MovedKeys {
    * @param isNeeded returns false if the page ends before a posting
    */
   void visitRemovals(Predicate<Posting> isNeeded, Consumer<Posting> visitor, StepBudget budget) {
+    // It also covers the searches of the visitor.
+    long totalBytes = spentBytes + budget.getRemainingBytes();
     while (!cachedRemovals.isEmpty() && !budget.isExhausted()) {
       Posting posting = cachedRemovals.remove();
       budget.chargePosting();
@@ -172,19 +182,28 @@ final class MovedKeys {
           };
       range.segment().visitRemovals(getStore(), indexFingerprint, range.keys(), reverse, onRemoval);
     }
+    setSpentBytes(totalBytes - budget.getRemainingBytes());
   }
 
   /**
    * Returns where the key of {@code posting} is listed. It may omit a term of another posting.
    *
    * @throws io.curie.protocol.CurieException if an ordered query needs unknown {@link
-   *     OverflowValues}
+   *     OverflowValues}, or after {@link #MAX_STEP_COUNT} steps
    */
   Placement findPlacement(Posting posting, StepBudget budget) {
     ChangedPartition changed = partitions.get(posting.getPartition());
     if (changed == null) {
       return Placement.UNMOVED;
     }
+    long totalBytes = spentBytes + budget.getRemainingBytes();
+    Placement placement = findPlacement(posting, changed, budget);
+    budget.chargePostings(placement.isMoved() ? 1 : 0);
+    setSpentBytes(totalBytes - budget.getRemainingBytes());
+    return placement;
+  }
+
+  private Placement findPlacement(Posting posting, ChangedPartition changed, StepBudget budget) {
     if (placementBytes > MAX_PLACEMENT_BYTES) {
       placements.clear();
       placementBytes = 0;
@@ -212,6 +231,13 @@ final class MovedKeys {
 
   long getHeldBytes() {
     return placementBytes + filterBytes;
+  }
+
+  private void setSpentBytes(long byteCount) {
+    spentBytes = byteCount;
+    if (spentBytes > (long) MAX_STEP_COUNT * StepBudget.DEFAULT_BYTES) {
+      throw IndexQuery.STEP_LIMIT_EXCEEDED.toException();
+    }
   }
 
   /** Each miss pays for one step, so that scans take about as long as the misses at most. */

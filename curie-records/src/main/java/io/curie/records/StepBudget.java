@@ -8,7 +8,7 @@ final class StepBudget {
   private static final int ROW_COST_BYTES = 8 << 10;
   private static final int POSTING_COST_BYTES = 128;
 
-  private static final int DEFAULT_BYTES = 1 << 20;
+  static final int DEFAULT_BYTES = 1 << 20;
 
   private long remainingBytes = DEFAULT_BYTES;
   private BooleanSupplier hasWriteBudget = () -> true;
@@ -25,6 +25,10 @@ final class StepBudget {
     StepBudget budget = createSmall();
     budget.hasWriteBudget = store.createWriteBudget(DEFAULT_BYTES);
     return budget;
+  }
+
+  long getRemainingBytes() {
+    return remainingBytes;
   }
 
   boolean isExhausted() {

@@ -1,9 +1,12 @@
 package io.curie.records;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
+import io.curie.protocol.CurieException;
+import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.protocol.Where;
 import io.curie.storage.MemoryStorage;
@@ -19,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Pages of a query whose keys have moved so often that their history is in several segments. */
 final class OldCursorTest {
@@ -30,6 +32,7 @@ final class OldCursorTest {
   private final RecordWriter writer = new RecordWriter(1);
   private final Random random = new Random(1);
   private long position;
+  private int stepCount;
 
   @BeforeEach
   void openHistory() {
@@ -41,22 +44,22 @@ final class OldCursorTest {
   @ParameterizedTest(name = "moveCount={0}")
   @ValueSource(ints = {1, 4})
   void lastPageDoesNotSearchForEachKeyThatPassedTheCursor(int moveCount) {
-    verifyLastPage(moveCount, /* maxHeldBytes= */ 1 << 20, this::writeValue);
+    verifyLastPage(moveCount, this::writeValue);
   }
 
   @Test
-  @ExpectedToFail("each moved key that does not fit in the filter needs a search")
-  void lastPageNeedsFewStepsBeyondTheCapacityOfItsFilter() {
-    verifyLastPage(/* moveCount= */ 1, /* maxHeldBytes= */ 64 << 10, this::writeValue);
+  void lastPageBeyondTheCapacityOfItsFilterIsExact() {
+    readLastPage(10_000, /* moveCount= */ 1, /* maxHeldBytes= */ 64 << 10, this::writeValue);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each key whose first change removed no term needs a search",
-      withExceptions = AssertionError.class)
-  void lastPageNeedsFewStepsAfterAdditionsToSets() {
-    verifyLastPage(
-        /* moveCount= */ 1,
+  void cursorExpiresFarBeyondTheCapacityOfItsFilter() {
+    verifyExpiry(/* maxHeldBytes= */ 64 << 10, this::writeValue);
+  }
+
+  @Test
+  void cursorExpiresAfterManyAdditionsToSets() {
+    verifyExpiry(
         /* maxHeldBytes= */ 1 << 20,
         (number, element) -> replaceElements(number, element, /* addsFirst= */ true));
   }
@@ -65,13 +68,26 @@ final class OldCursorTest {
   void lastPageNeedsFewStepsAfterRemovalsFromSets() {
     verifyLastPage(
         /* moveCount= */ 1,
-        /* maxHeldBytes= */ 1 << 20,
         (number, element) -> replaceElements(number, element, /* addsFirst= */ false));
   }
 
-  private void verifyLastPage(
-      int moveCount, long maxHeldBytes, BiConsumer<Integer, Integer> termWriter) {
-    int keyCount = 10_000;
+  private void verifyLastPage(int moveCount, BiConsumer<Integer, Integer> termWriter) {
+    readLastPage(10_000, moveCount, /* maxHeldBytes= */ 1 << 20, termWriter);
+    // A step has the budget for 128 seeks or reads, and a search needs several.
+    assertThat(stepCount).isLessThan(10_000 / 128);
+  }
+
+  private void verifyExpiry(long maxHeldBytes, BiConsumer<Integer, Integer> termWriter) {
+    assertThatThrownBy(() -> readLastPage(30_000, /* moveCount= */ 1, maxHeldBytes, termWriter))
+        .isInstanceOfSatisfying(
+            CurieException.class,
+            e -> assertThat(Response.Failure.of(e)).isEqualTo(IndexQuery.STEP_LIMIT_EXCEEDED));
+    assertThat(stepCount).isLessThan(MovedKeys.MAX_STEP_COUNT * 11 / 10);
+  }
+
+  /** Verifies the page's keys, and counts its steps in {@link #stepCount}. */
+  private void readLastPage(
+      int keyCount, int moveCount, long maxHeldBytes, BiConsumer<Integer, Integer> termWriter) {
     for (int number = 0; number < keyCount; number++) {
       termWriter.accept(number, number);
     }
@@ -89,14 +105,12 @@ final class OldCursorTest {
     IndexQuery query = createQuery(Where.ALL);
     query.setMemoryLimit(maxHeldBytes);
     try (IndexPage page = query.startPage(HitOrder.ASCENDING, hits.getFirst(), 100, baselines)) {
-      int stepCount = 1;
+      stepCount = 1;
       while (!page.step()) {
         stepCount++;
       }
 
       assertThat(listKeys(page.getHits())).isEqualTo(listKeys(hits.subList(1, 50)));
-      // A step has the budget for 128 seeks or reads, and a search needs several.
-      assertThat(stepCount).isLessThan(keyCount / 128);
     }
   }
 

@@ -1,9 +1,11 @@
 package io.curie.records;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.curie.crdt.RecordKey;
 import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Update;
 import io.curie.protocol.Where;
 import io.curie.storage.MemoryStorage;
@@ -12,7 +14,6 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Pages in a partition whose {@link OverflowValues} exceed the size of its term history. */
 final class OverflowHistoryTest {
@@ -33,11 +34,10 @@ final class OverflowHistoryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "overflowing values share the retained bytes with the postings of all indexes",
-      withExceptions = CurieException.class)
-  void cursorOutlivesRewritesOfALongTextInAnotherIndex() {
-    verifyOrderAcrossRewrites("text");
+  void rewritesOfALongTextInAnotherIndexExpireTheCursor() {
+    assertThatThrownBy(() -> verifyOrderAcrossRewrites("text"))
+        .isInstanceOfSatisfying(
+            CurieException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.CURSOR_EXPIRED));
   }
 
   @Test

@@ -11,6 +11,7 @@ import io.curie.shard.routing.TermDirectory;
 import io.curie.shard.routing.TermExecutor;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Hands each {@link ReplicaRequest} to the part of this shard that executes it. */
@@ -24,7 +25,8 @@ record ReplicaExecutor(
     CatalogExecutor catalog,
     ShardVerifier verifier,
     MaintenanceExecutor maintenance) {
-  void execute(ReplicaRequest request, Consumer<ReplicaReply> callback) {
+  void execute(
+      ReplicaRequest request, BooleanSupplier isCancelled, Consumer<ReplicaReply> callback) {
     switch (request) {
       case ReplicaRequest.WriteRecord write -> records.writeRecord(write, callback);
       case ReplicaRequest.GetRecord get -> records.getRecord(get, callback);
@@ -33,8 +35,8 @@ record ReplicaExecutor(
       case ReplicaRequest.CheckRecords check -> records.checkRecords(check, callback);
       case ReplicaRequest.PreviewImports preview -> records.previewImports(preview, callback);
       case ReplicaRequest.CheckTip check -> records.checkTip(check, callback);
-      case ReplicaRequest.ReadPage read -> queries.readPage(read, callback);
-      case ReplicaRequest.CountMatches count -> queries.countMatches(count, callback);
+      case ReplicaRequest.ReadPage read -> queries.readPage(read, isCancelled, callback);
+      case ReplicaRequest.CountMatches count -> queries.countMatches(count, isCancelled, callback);
       case ReplicaRequest.CountSite count -> counter.countSite(count, callback);
       case ReplicaRequest.FindRoute find -> callback.accept(termDirectory.findRoute(find));
       case ReplicaRequest.ReadTerms read -> terms.readTerms(read, callback);

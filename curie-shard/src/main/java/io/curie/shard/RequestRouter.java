@@ -63,6 +63,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -246,8 +247,9 @@ public final class RequestRouter {
     switch (message) {
       case RequestMessage.Call call -> callServer.onCall(source, call);
       case RequestMessage.Reply reply -> siteClient.calls().onReply(reply);
-      case RequestMessage.Running running -> siteClient.calls().onRunning(running.callId());
       case RequestMessage.Open open -> callServer.onOpen(source, open);
+      case RequestMessage.Running running -> siteClient.calls().onRunning(source, running.callId());
+      case RequestMessage.Cancel cancel -> callServer.onCancel(source, cancel.callId());
       case RequestMessage.Opened opened -> siteClient.calls().onOpened(source, opened);
     }
   }
@@ -399,7 +401,9 @@ public final class RequestRouter {
     }
   }
 
-  private void execute(ReplicaRequest request, Consumer<ReplicaReply> callback) {
-    executor.execute(request, reply -> callback.accept(refusalClassifier.classify(reply)));
+  private void execute(
+      ReplicaRequest request, BooleanSupplier isCancelled, Consumer<ReplicaReply> callback) {
+    executor.execute(
+        request, isCancelled, reply -> callback.accept(refusalClassifier.classify(reply)));
   }
 }

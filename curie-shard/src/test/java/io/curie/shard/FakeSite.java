@@ -88,6 +88,9 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
   /** The tasks that stores have run in place of a background thread. */
   int storeTaskCount;
 
+  /** How long each of those takes, or null for no time. */
+  Duration storeTaskDuration;
+
   int holdAccessCount;
   int proposalCount;
   int maxProposalCount = Integer.MAX_VALUE;
@@ -286,7 +289,11 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
 
   private void runStoreTask(Runnable task) {
     storeTaskCount++;
-    task.run();
+    if (storeTaskDuration == null) {
+      task.run();
+    } else {
+      scheduler.schedule(storeTaskDuration, task);
+    }
   }
 
   /** Starts an unannounced epoch that admits {@code epochs} with a change of the system table. */

@@ -1,6 +1,5 @@
 package io.curie.shard;
 
-import static com.google.common.base.Preconditions.checkState;
 import static io.curie.shard.FakeSite.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +10,7 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.protocol.Where;
+import io.curie.shard.rpc.CallClient;
 import io.curie.shard.rpc.ClientCallback;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,7 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Queries and counts whose terms, lists or groups are large. */
 final class LargeQueryTest {
@@ -107,27 +107,45 @@ final class LargeQueryTest {
     assertThat(site.execute(count, Response.Counts.class).count()).isEqualTo(8);
   }
 
+  @ParameterizedTest(name = "isCount={0}")
+  @ValueSource(booleans = {false, true})
+  void readIsCancelledWhenItsClientCloses(boolean isCount) {
+    Request read = prepareLongRead(isCount);
+    site.storeTaskCount = 0;
+    assertThat(site.execute(0, read)).isNotInstanceOf(Response.Failure.class);
+    int readStepCount = site.storeTaskCount;
+
+    site.storeTaskCount = 0;
+    site.storeTaskDuration = Duration.ofSeconds(1);
+    List<Response> responses = new ArrayList<>();
+    site.getRouter(0).submit(read, new ClientCallback(responses::add, () -> true));
+    site.runFor(Duration.ofMinutes(1));
+
+    // Each of up to three shards finishes the step that it started after 2 s.
+    assertThat(site.storeTaskCount).isBetween(4, 9).isLessThan(readStepCount / 2);
+    assertThat(responses).containsExactly(CallClient.CANCELLED);
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "a replica is not told that the client of its read has closed the connection",
-      withExceptions = AssertionError.class)
-  void pageIsCancelledWhenItsClientCloses() {
+  void clientThatClosesItsSendingHalfGetsAPageOfUnderTwoSeconds() {
+    Request query = prepareLongRead(/* isCount= */ false);
+    site.storeTaskDuration = Duration.ofMillis(20);
+    List<Response> responses = new ArrayList<>();
+
+    site.getRouter(0).submit(query, new ClientCallback(responses::add, () -> true));
+    site.runUntil(() -> !responses.isEmpty());
+
+    assertThat(((Response.QueryPage) responses.getFirst()).keys()).hasSize(400);
+  }
+
+  private Request prepareLongRead(boolean isCount) {
     List<Integer> codes = IntStream.range(0, 1000).boxed().toList();
     for (int index = 0; index < 400; index++) {
       site.update("k" + index, Update.builder().set("a", codes));
     }
-    var query = new Request.Query(TABLE, "ab", Where.ALL, Order.ASCENDING, 1000, null, null);
-    site.storeTaskCount = 0;
-    checkState(site.execute(0, query) instanceof Response.QueryPage);
-    int pageStepCount = site.storeTaskCount;
-    checkState(pageStepCount >= 20, "pageStepCount=%s is too low for this test", pageStepCount);
-
-    // The client closes during the first background step.
-    site.storeTaskCount = 0;
-    site.getRouter(0).submit(query, new ClientCallback(_ -> {}, () -> site.storeTaskCount > 0));
-    site.runFor(Duration.ofSeconds(5));
-
-    assertThat(site.storeTaskCount).isLessThan(pageStepCount / 2);
+    return isCount
+        ? new Request.Count(TABLE, "ab", Where.ALL.andRange("a", 1, null), FieldPath.of("a"))
+        : new Request.Query(TABLE, "ab", Where.ALL, Order.ASCENDING, 1000, null, null);
   }
 
   private List<String> writeTerms(int termLength, int recordCount) {

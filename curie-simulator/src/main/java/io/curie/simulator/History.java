@@ -3,6 +3,7 @@ package io.curie.simulator;
 import static java.util.Objects.requireNonNull;
 
 import io.curie.protocol.ErrorCode;
+import io.curie.protocol.FieldEdit;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.RecordData;
@@ -213,6 +214,26 @@ final class History {
 
   @Nullable SettledRead findSettledRead(int site, String key) {
     return getKey(key).settledReads.get(site);
+  }
+
+  /** Returns whether {@code key} has had a status in the site of {@code read} since its start. */
+  boolean keepsStatus(Read read, String key) {
+    KeyHistory history = getKey(key);
+    List<Write> removals =
+        Stream.concat(
+                history.deletes.stream(),
+                history.updates.stream().filter(write -> editsStatus(write, FieldEdit.Unset.class)))
+            .filter(write -> !write.isRejected)
+            .toList();
+    return history.updates.stream()
+        .filter(write -> editsStatus(write, FieldEdit.SetValue.class))
+        .filter(read.visible()::isDurable)
+        .anyMatch(write -> removals.stream().allMatch(write.causes::isDurable));
+  }
+
+  private static boolean editsStatus(Write write, Class<? extends FieldEdit> type) {
+    return write.edits.stream()
+        .anyMatch(edit -> type.isInstance(edit) && edit.path().equals(Schema.STATUS));
   }
 
   Write.Context createContext(RecordData record) {

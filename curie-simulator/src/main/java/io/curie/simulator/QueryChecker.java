@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs paged queries, paged scans and counts, and checks them against the {@link History}. */
 final class QueryChecker {
+  static final Where ANY_STATUS = Where.ALL.andRange(Schema.STATUS.toString(), "", null);
+
   /** A query misses no change older than this. */
   private static final long INDEX_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -39,6 +41,10 @@ final class QueryChecker {
   }
 
   void startQuery(SiteClient client) {
+    if (random.nextBoolean(0.3)) {
+      var slowPages = new SlowPages(client);
+      client.schedule(Duration.ofNanos(INDEX_DELAY_NANOS), () -> slowPages.requestPage(null));
+    }
     var pages = new QueryPages(client, drawTerm(client));
     pages.requestPage(null);
   }
@@ -123,6 +129,46 @@ final class QueryChecker {
       }
     }
     return settledKeys;
+  }
+
+  /** A query of all statuses, whose keys move between its pages. It is exact, or it fails. */
+  private final class SlowPages {
+    final SiteClient client;
+    final History.Read read;
+    final Order order = random.chooseElement(List.of(Order.values()));
+    final List<String> hits = new ArrayList<>();
+
+    SlowPages(SiteClient client) {
+      this.client = client;
+      read = history.startRead(client.getSite(), null);
+    }
+
+    void requestPage(byte @Nullable [] cursor) {
+      int limit = 1 + hits.size();
+      client.submit(
+          new Request.Query(Schema.TABLE, Schema.INDEX, ANY_STATUS, order, limit, cursor, null),
+          response -> {
+            if (response instanceof Response.QueryPage page) {
+              receivePage(page);
+            }
+          });
+    }
+
+    void receivePage(Response.QueryPage page) {
+      hits.addAll(page.keys());
+      if (page.cursor() != null) {
+        client.schedule(random.nextMillis(1, 1000), () -> requestPage(page.cursor()));
+        return;
+      }
+      for (String key : keys) {
+        if (Collections.frequency(hits, key) != 1 && history.keepsStatus(read, key)) {
+          throw new Violation(
+              "index",
+              "key=%s had a status throughout, but is not returned exactly once; site=%d hits=%s"
+                  .formatted(key, read.site(), hits));
+        }
+      }
+    }
   }
 
   private final class QueryPages {

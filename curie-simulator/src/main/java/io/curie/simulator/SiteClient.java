@@ -29,6 +29,10 @@ final class SiteClient {
     return site;
   }
 
+  void schedule(Duration delay, Runnable task) {
+    cluster.getEvents().schedule(delay, task);
+  }
+
   /** Calls {@code callback} with the response, unless the site is wiped first. */
   void submit(Request request, Consumer<Response> callback) {
     if (!cluster.getIncarnation(site).equals(incarnation)) {
@@ -62,7 +66,11 @@ final class SiteClient {
         faults.isHealthySince(site, Math.max(0, startNanos - RECOVERY_TIME.toNanos()));
     boolean isAllowed =
         switch (failure.code()) {
-          case NOT_FOUND, ERASED, PRECONDITION_FAILED, CONTEXT_REQUIRED, CURSOR_EXPIRED -> true;
+          case NOT_FOUND, ERASED, PRECONDITION_FAILED, CONTEXT_REQUIRED -> true;
+          // The workload's other queries fix the only field of their index.
+          case CURSOR_EXPIRED ->
+              !(request instanceof Request.Query query)
+                  || (query.cursor() != null && query.where().equals(QueryChecker.ANY_STATUS));
           case SITE_BEHIND ->
               hasForeignVersion
                   || hasForeignContext

@@ -26,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each key matches throughout these paged queries, while its term moves across their cursors. */
 final class MovedKeyTest {
@@ -122,7 +121,6 @@ final class MovedKeyTest {
       if (query.cursor == null) {
         queries.remove(query);
         assertThat(query.keys).containsExactlyInAnyOrderElementsOf(KEYS);
-        assertThat(query.reportsIndexing).isFalse();
       }
       sites.runSeconds(random.nextDouble(0.04));
     }
@@ -137,17 +135,14 @@ final class MovedKeyTest {
   }
 
   @Test
-  void pageReportsAnExceededHistoryAndStillListsUnmovedKeysOnce() {
+  void cursorExpiresWithTheBoundedHistory() {
     startCluster(1, 1, 1 << 10);
     List<PagedQuery> queries = startQueries();
     for (int count = 0; count < 100; count++) {
       setStatus(0, "other", drawTerm());
     }
 
-    for (PagedQuery query : queries) {
-      assertThat(query.readRest(0)).containsOnlyOnceElementsOf(KEYS);
-      assertThat(query.reportsIndexing).isTrue();
-    }
+    queries.forEach(query -> query.verifyExpired(0));
     sites.runSeconds(35); // A checkpoint writes the buffered changes.
     assertThat(listRows().stream().filter(row -> row.contains("other")))
         .hasSizeLessThan(3 * 2 * 25);
@@ -177,25 +172,20 @@ final class MovedKeyTest {
     reverseTerms(1);
     sites.awaitQuiescence();
 
-    for (PagedQuery query : queries) {
-      assertThat(query.requestPage(1, 7))
-          .isInstanceOfSatisfying(
-              Response.Failure.class,
-              failure -> assertThat(failure.code()).isEqualTo(ErrorCode.CURSOR_EXPIRED));
-    }
+    queries.forEach(query -> query.verifyExpired(1));
     verifyOriginalOrder(queries);
   }
 
   @Test
-  @ExpectedToFail("a cursor does not expire, but the term history is bounded")
-  void movesBeyondTheHistoryAreListedOnce() {
+  void movesBeyondTheHistoryExpireTheCursorButNoNewOne() {
     startCluster(1, 1, 1 << 10);
     var query = new PagedQuery(Order.ASCENDING, false);
     query.readPage(0, KEYS.size() / 3);
     KEYS.forEach(key -> setStatus(0, key, drawTerm()));
     reverseTerms(0);
 
-    assertThat(query.readRest(0)).containsExactlyInAnyOrderElementsOf(KEYS);
+    query.verifyExpired(0);
+    assertThat(new PagedQuery(Order.ASCENDING, false).readRest(0)).isEqualTo(KEYS.reversed());
   }
 
   @Test
@@ -236,19 +226,15 @@ final class MovedKeyTest {
 
     assertThat(hasCatchUp).isTrue();
     assertThat(queries).map(query -> query.readRest(0)).isEqualTo(expectedKeys);
-    assertThat(queries).noneMatch(query -> query.reportsIndexing);
   }
 
   @ParameterizedTest(name = "hasManyValues={0}")
   @ValueSource(booleans = {false, true})
-  void pageReportsAMoveBeyondTheLimitsOfAChange(boolean hasManyValues) {
-    assertThat(readAcrossHugeMove(hasManyValues).reportsIndexing).isTrue();
-  }
+  void moveBeyondTheLimitsOfAChangeExpiresTheCursor(boolean hasManyValues) {
+    startQueryBeforeHugeMove(hasManyValues).verifyExpired(0);
 
-  @Test
-  @ExpectedToFail("the term history omits a change of over 256 KiB")
-  void moveBeyondTheLimitsOfAChangeIsListedOnce() {
-    assertThat(readAcrossHugeMove(false).keys).containsExactlyInAnyOrderElementsOf(KEYS);
+    assertThat(new PagedQuery(Order.ASCENDING, false).readRest(0))
+        .containsExactlyInAnyOrderElementsOf(KEYS);
   }
 
   @Test
@@ -364,7 +350,7 @@ final class MovedKeyTest {
     }
   }
 
-  private PagedQuery readAcrossHugeMove(boolean hasManyValues) {
+  private PagedQuery startQueryBeforeHugeMove(boolean hasManyValues) {
     startCluster(1, 1, 16 << 20);
     Object status =
         hasManyValues
@@ -374,7 +360,6 @@ final class MovedKeyTest {
     var query = new PagedQuery(Order.ASCENDING, false);
     query.readPage(0, KEYS.size() / 3);
     setStatus(0, KEYS.getLast(), "a");
-    query.readRest(0);
     return query;
   }
 
@@ -400,7 +385,6 @@ final class MovedKeyTest {
   private static void verifyOriginalOrder(List<PagedQuery> queries) {
     for (PagedQuery query : queries) {
       assertThat(query.readRest(0)).containsExactlyInAnyOrderElementsOf(KEYS);
-      assertThat(query.reportsIndexing).isFalse();
       if (query.order != Order.ANY) {
         assertThat(query.keys).isEqualTo(query.order == Order.ASCENDING ? KEYS : KEYS.reversed());
       }
@@ -429,7 +413,6 @@ final class MovedKeyTest {
     final Where where;
     final List<String> keys = new ArrayList<>();
     byte[] cursor;
-    boolean reportsIndexing;
 
     PagedQuery(Order order, boolean includesConflicts) {
       this.order = order;
@@ -450,13 +433,20 @@ final class MovedKeyTest {
           drawNode(site), new Request.Query(TABLE, INDEX, where, order, limit, cursor, fields));
     }
 
+    void verifyExpired(int site) {
+      assertThat(requestPage(site, 7))
+          .isInstanceOfSatisfying(
+              Response.Failure.class,
+              failure -> assertThat(failure.code()).isEqualTo(ErrorCode.CURSOR_EXPIRED));
+    }
+
     void readPage(int site, int limit) {
       Response response = requestPage(site, limit);
       assertThat(response).isInstanceOf(Response.QueryPage.class);
       var page = (Response.QueryPage) response;
       keys.addAll(page.keys());
       cursor = page.cursor();
-      reportsIndexing |= page.indexing();
+      assertThat(page.indexing()).isFalse();
       if (cursor != null) {
         assertThat(page.keys()).hasSize(limit);
       }

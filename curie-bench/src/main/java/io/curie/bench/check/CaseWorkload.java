@@ -93,7 +93,13 @@ final class CaseWorkload {
   }
 
   private static void query(CheckSession session) throws InterruptedException {
-    Call query = createQuery(INDEX, session.drawElement(STATUSES));
+    // Keys move across the cursor of a query without a condition.
+    Call query =
+        session.draw(8) == 0
+            ? Call.of(Call.Kind.QUERY, Table.CASES, INDEX)
+                .with("/where", Map.of())
+                .with("/limit", PAGE_SIZE / 2)
+            : createQuery(INDEX, session.drawElement(STATUSES));
     if (session.draw(2) == 0) {
       query = query.with("/order", session.drawElement(List.of("asc", "desc")));
     }

@@ -45,7 +45,7 @@ final class ChangeFeedChecker {
         if (page.parseResponse().path("changes").isEmpty()) {
           caughtUpMicros = issuedMicros;
         }
-      } else if (page.error().equals("cursor_expired")) {
+      } else if (page.kind() == Call.Kind.CHANGES && page.error().equals("cursor_expired")) {
         findings.check(
             Guarantee.CHANGE_FEED,
             mayExpire(history, page, issuedMicros, caughtUpMicros),

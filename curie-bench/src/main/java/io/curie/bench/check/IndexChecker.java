@@ -8,6 +8,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,7 +99,6 @@ final class IndexChecker {
   private void checkQuery(Operation query) {
     JsonNode request = query.parseRequest();
     JsonNode status = request.at("/where/status");
-    CaseWorkload.Phase phase = CaseWorkload.Phase.ofStatus(status);
     JsonNode pages = query.parseResponse();
     Map<String, Integer> hitCounts = new HashMap<>();
     for (int index = 0; index < pages.size(); index++) {
@@ -112,11 +112,16 @@ final class IndexChecker {
       for (JsonNode record : page.path("records")) {
         findings.check(
             Guarantee.INDEX_MATCH,
-            record.at("/fields/status").equals(status),
+            status.isMissingNode() || record.at("/fields/status").equals(status),
             () -> "record " + record.path("key") + " does not match",
             query);
       }
     }
+    if (status.isMissingNode()) {
+      checkExistingKeys(query, Guarantee.PAGING, key -> hitCounts.getOrDefault(key, 0));
+      return;
+    }
+    CaseWorkload.Phase phase = CaseWorkload.Phase.ofStatus(status);
     checkCompleteness(query, phase, hitCounts);
     checkOrder(query, request.path("order").asText(), pages);
     hitCounts.keySet().forEach(key -> checkHit(query, new KeyPhase(key, phase)));
@@ -137,22 +142,34 @@ final class IndexChecker {
 
   private void checkScan(Operation scan) {
     List<String> keys = scan.parseResponse().findValuesAsText("key");
-    SiteState site = getSite(scan);
+    checkExistingKeys(scan, Guarantee.SCAN, key -> Collections.frequency(keys, key));
+  }
+
+  /** Checks a scan, or a query that all records match whatever their status. */
+  private void checkExistingKeys(
+      Operation listing, Guarantee guarantee, ToIntFunction<String> hitCounter) {
+    SiteState site = getSite(listing);
     for (KeyPhase candidate : site.candidates) {
-      Operation sighting = site.findSightingBefore(candidate, scan);
+      Operation sighting = site.findSightingBefore(candidate, listing);
       Operation delete = writes.get(new KeyPhase(candidate.key(), CaseWorkload.Phase.DELETED));
-      if (sighting != null && (delete == null || !delete.mayAffect(scan))) {
-        int hitCount = Collections.frequency(keys, candidate.key());
+      if (sighting != null && (delete == null || !delete.mayAffect(listing))) {
+        int hitCount = hitCounter.applyAsInt(candidate.key());
         findings.check(
-            Guarantee.SCAN,
-            hitCount == 1,
+            guarantee,
+            hitCount == 1 || (hitCount == 0 && mayMiss(listing, candidate, sighting)),
             () ->
                 "key %s existed throughout, and was listed %d times"
                     .formatted(candidate.key(), hitCount),
             sighting,
-            scan);
+            listing);
       }
     }
+  }
+
+  private boolean mayMiss(Operation listing, KeyPhase candidate, Operation sighting) {
+    return listing.kind() == Call.Kind.QUERY
+        && sighting.endMicros()
+            >= staleness.getHorizonMicros(listing, writes.getOrDefault(candidate, sighting));
   }
 
   private void checkHit(Operation query, KeyPhase hit) {
@@ -194,12 +211,9 @@ final class IndexChecker {
           && sighting != null
           && (nextWrite == null || !nextWrite.mayAffect(query))) {
         int hitCount = hitCounts.getOrDefault(candidate.key(), 0);
-        boolean mayBeMissed =
-            sighting.endMicros()
-                >= staleness.getHorizonMicros(query, writes.getOrDefault(candidate, sighting));
         findings.check(
             Guarantee.PAGING,
-            hitCount == 1 || (hitCount == 0 && mayBeMissed),
+            hitCount == 1 || (hitCount == 0 && mayMiss(query, candidate, sighting)),
             () ->
                 "key "
                     + candidate.key()

@@ -109,6 +109,9 @@ final class JavaTransport implements Transport, AutoCloseable {
   }
 
   private static Where toWhere(JsonNode body) {
+    if (body.path("where").isEmpty()) {
+      return Where.ALL;
+    }
     String field = body.path("where").fieldNames().next();
     return Where.equal(field, body.path("where").path(field).asText());
   }

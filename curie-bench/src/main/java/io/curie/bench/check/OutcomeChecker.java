@@ -62,7 +62,9 @@ final class OutcomeChecker {
       case "context_required" ->
           operation.table() == Table.FORMS && !request.has("context") && !request.has("add");
       case "erased" -> operation.table() == Table.ERASURES;
-      case "cursor_expired" -> operation.kind() == Call.Kind.CHANGES;
+      case "cursor_expired" ->
+          operation.kind() == Call.Kind.CHANGES
+              || (operation.kind() == Call.Kind.QUERY && request.path("where").isEmpty());
       default -> false;
     };
   }

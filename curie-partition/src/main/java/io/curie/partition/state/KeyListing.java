@@ -4,7 +4,6 @@ import io.curie.crdt.VersionVector;
 import io.curie.partition.stream.DeltaLog;
 import io.curie.partition.stream.StreamEntry.Header;
 import io.curie.protocol.Encoded;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.function.Predicate;
 

@@ -59,17 +59,23 @@ final class PageRead {
    * @param cursor null if no row follows
    * @param fanOut for an unordered first page, how many shards would very likely fill it
    * @param baselines those of {@code cursor}'s group; see {@link #trackTerms}
-   * @param isExact false if a key whose terms have changed may be missed or repeated
    */
   record Result(
       List<Row> rows,
       @Nullable PageCursor cursor,
       int fanOut,
-      @Nullable GroupBaselines baselines,
-      boolean isExact) {}
+      @Nullable GroupBaselines baselines) {}
 
-  /** After this many, a page lists the keys under their current terms. */
-  private static final int MAX_BASELINE_LOSS_COUNT = 3;
+  private static final int MAX_GROUP_RESTART_COUNT = 2;
+
+  private static final Failure OTHER_SITE =
+      new Failure(
+          ErrorCode.CURSOR_EXPIRED,
+          "cursor is from another site or release, which may have sorted the keys by other values; start again without a cursor");
+
+  /** The request's cursor, if any, is still valid. */
+  private static final Failure TOO_MANY_CHANGES =
+      new Failure(ErrorCode.OVERLOADED, "too many indexed values changed while the page was read");
 
   /** Bounds the records that each shard tests for one page of a source with a filter. */
   private static final int MAX_FILTER_ROUND_COUNT = 16;
@@ -89,8 +95,12 @@ final class PageRead {
   private @Nullable IndexHit position;
   private @Nullable GroupBaselines baselines;
   private boolean tracksTerms;
-  private boolean isExact = true;
-  private int baselineLossCount;
+
+  /** Whether an earlier page has listed keys of the {@link #current} group. */
+  private boolean isGroupResumed;
+
+  private int groupStartRowCount;
+  private int groupRestartCount;
   private long sizeBytes;
   private int visitedShardCount;
   private long receivedRowCount;
@@ -119,23 +129,21 @@ final class PageRead {
     unvisited = (BitSet) cursor.unvisited().clone();
     current = cursor.current();
     position = cursor.position();
+    isGroupResumed = position != null;
   }
 
   /**
    * Keeps each key under one term, for a query in which a key can change its term and still match.
    *
    * @param cursorBaselines null if the cursor's group, if any, was started without baselines
-   * @throws CurieException if another site has listed keys of that group
+   * @throws CurieException if keys of that group were listed without this site's baselines
    */
   void trackTerms(@Nullable GroupBaselines cursorBaselines) {
-    if (cursorBaselines != null && cursorBaselines.site() != getSite() && position != null) {
-      throw new CurieException(
-          ErrorCode.CURSOR_EXPIRED,
-          "cursor is from another site, which may have sorted the keys by other values; start again without a cursor");
+    if (isGroupResumed && (cursorBaselines == null || cursorBaselines.site() != getSite())) {
+      throw OTHER_SITE.toException();
     }
     tracksTerms = true;
-    baselines = cursorBaselines;
-    isExact = baselines != null || current.isEmpty();
+    baselines = isGroupResumed ? cursorBaselines : GroupBaselines.PENDING;
   }
 
   void startRound() {
@@ -143,6 +151,8 @@ final class PageRead {
       current = selectGroup();
       unvisited.andNot(current);
       baselines = tracksTerms ? GroupBaselines.PENDING : null;
+      isGroupResumed = false;
+      groupStartRowCount = rows.size();
     } else if (position != null && !(parameters.source() instanceof PageSource.Matches)) {
       narrowGroup(position.partition());
     }
@@ -167,7 +177,9 @@ final class PageRead {
         this::verifyParts,
         failure -> {
           if (failure.equals(IndexQuery.HISTORY_MISSING)) {
-            replaceBaselines();
+            restartGroup();
+          } else if (failure.equals(IndexQuery.STEP_LIMIT_EXCEEDED) && !isGroupResumed) {
+            onFailure.accept(TOO_MANY_CHANGES);
           } else {
             onFailure.accept(failure);
           }
@@ -183,16 +195,23 @@ final class PageRead {
       baselines = GroupBaselines.fromParts(parts, getSite());
     }
     if (baselines != null && baselines.digest() != GroupBaselines.computeDigest(parts)) {
-      replaceBaselines();
+      restartGroup();
     } else {
       mergeParts(parts);
     }
   }
 
-  /** Repeats the round. The keys whose terms have not changed are still listed exactly once. */
-  private void replaceBaselines() {
-    baselines = ++baselineLossCount < MAX_BASELINE_LOSS_COUNT ? GroupBaselines.PENDING : null;
-    isExact &= position == null && baselines != null;
+  /** Reads the group again with new baselines, unless an earlier page depends on the lost ones. */
+  private void restartGroup() {
+    if (isGroupResumed || ++groupRestartCount > MAX_GROUP_RESTART_COUNT) {
+      onFailure.accept(isGroupResumed ? IndexQuery.HISTORY_MISSING : TOO_MANY_CHANGES);
+      return;
+    }
+    while (rows.size() > groupStartRowCount) {
+      sizeBytes -= rows.removeLast().getSizeBytes();
+    }
+    position = null;
+    baselines = GroupBaselines.PENDING;
     reservation.shrinkTo(sizeBytes);
     startRound();
   }
@@ -254,8 +273,7 @@ final class PageRead {
   }
 
   private void finishPage(@Nullable PageCursor cursor) {
-    onSuccess.accept(
-        new Result(rows, cursor, estimateFanOut(parameters.limit() + 1), baselines, isExact));
+    onSuccess.accept(new Result(rows, cursor, estimateFanOut(parameters.limit() + 1), baselines));
   }
 
   private void mergeParts(List<Part<ReplicaReply.Page>> parts) {

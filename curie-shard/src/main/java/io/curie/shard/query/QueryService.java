@@ -133,7 +133,7 @@ public final class QueryService {
               getKeys(page),
               includesRecords ? getRecords(page) : null,
               cursor,
-              /* indexing= */ !page.isExact(),
+              /* indexing= */ false,
               nameSites(bound.asOfMillis()));
         });
   }
@@ -172,15 +172,16 @@ public final class QueryService {
     var query = new CountQuery(index, request.where(), request.groupings());
     Consumer<ReplicaReply> onReply = reply -> callback.accept(createResponse(query, reply));
     Bound bound = epochs.selectBound(allowsStaleness);
+    SiteClient client = siteClient.forClient(callback);
     if (!allowsStaleness || !isLargeSite()) {
-      counter.count(query, siteClient.getAllPartitions(), bound, onReply);
+      SiteCounter.count(client, query, siteClient.getAllPartitions(), bound, onReply);
     } else if (router.isSelective(index, request.where())) {
       router.findRoute(
           index,
           request.where(),
           route ->
-              counter.count(
-                  query, route.partitions(), bound.limitAsOf(route.asOfMillis()), onReply),
+              SiteCounter.count(
+                  client, query, route.partitions(), bound.limitAsOf(route.asOfMillis()), onReply),
           callback);
     } else {
       counter.countShared(query, onReply);
@@ -236,7 +237,13 @@ public final class QueryService {
         page -> respond.accept(responseFactory.create(page, signCursor(source, page)));
     var read =
         new PageRead(
-            siteClient, reservation, /* heldBytes= */ 0, parameters, cursor, onPage, respond);
+            siteClient.forClient(callback),
+            reservation,
+            /* heldBytes= */ 0,
+            parameters,
+            cursor,
+            onPage,
+            respond);
     if (source instanceof PageSource.Matches(IndexDefinition index, Where where, _)
         && where.countFixedFields(index.fields()) < index.fields().size()) {
       read.trackTerms(baselines);

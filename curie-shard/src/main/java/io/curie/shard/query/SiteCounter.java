@@ -94,12 +94,19 @@ public final class SiteCounter {
     this.epochs = epochs;
   }
 
-  /** Counts in {@code partitions}; calls back with {@link SiteCounts} or a failure. */
-  void count(CountQuery query, BitSet partitions, Bound bound, Consumer<ReplicaReply> callback) {
-    var sum =
-        new Sum(bound.asOfMillis(), siteClient.replies().createBoundedReservation(), callback);
+  /**
+   * Counts in {@code partitions} through {@code client}; calls back with {@link SiteCounts} or a
+   * failure.
+   */
+  static void count(
+      SiteClient client,
+      CountQuery query,
+      BitSet partitions,
+      Bound bound,
+      Consumer<ReplicaReply> callback) {
+    var sum = new Sum(bound.asOfMillis(), client.replies().createBoundedReservation(), callback);
     Scatter.consume(
-        siteClient,
+        client,
         partitions,
         Counts.class,
         subset -> new ReplicaRequest.CountMatches(subset, query, bound.minEpoch()),
@@ -151,6 +158,7 @@ public final class SiteCounter {
     entry.waiters.add(callback);
     putEntry(key, entry);
     count(
+        siteClient,
         query,
         siteClient.getAllPartitions(),
         Bound.createCurrent(epochs),

@@ -15,6 +15,7 @@ import io.curie.runtime.work.WorkClass;
 import io.curie.runtime.work.WorkScheduler;
 import io.curie.shard.catalog.cache.CatalogCache;
 import io.curie.shard.replica.ReadBatcher.Replicas;
+import io.curie.shard.rpc.CallClient;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplyBudget;
 import io.curie.shard.rpc.ReplyBudget.Reservation;
@@ -25,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -83,9 +85,10 @@ final class IndexTaskRunner {
   <T extends IndexTask> void runTask(
       Selection selection,
       Function<IndexQuery, T> starter,
+      BooleanSupplier isCancelled,
       Consumer<ReplicaReply> onFailure,
       Consumer<Result<T>> onComplete) {
-    var run = new Run<>(selection, starter, onFailure, onComplete);
+    var run = new Run<>(selection, starter, isCancelled, onFailure, onComplete);
     if (isDefined(selection.index())) {
       run.awaitReplicas();
       return;
@@ -115,6 +118,7 @@ final class IndexTaskRunner {
   private final class Run<T extends IndexTask> {
     final Selection selection;
     final Function<IndexQuery, T> starter;
+    final BooleanSupplier isCancelled;
     final Consumer<ReplicaReply> onFailure;
     final Consumer<Result<T>> onComplete;
     final NonBlockingReader reader = NonBlockingReader.forRequest(store);
@@ -128,10 +132,12 @@ final class IndexTaskRunner {
     Run(
         Selection selection,
         Function<IndexQuery, T> starter,
+        BooleanSupplier isCancelled,
         Consumer<ReplicaReply> onFailure,
         Consumer<Result<T>> onComplete) {
       this.selection = selection;
       this.starter = starter;
+      this.isCancelled = isCancelled;
       this.onFailure =
           reply -> {
             releaseSnapshotMemory();
@@ -216,7 +222,10 @@ final class IndexTaskRunner {
     void continueTask(Result<T> result, boolean isComplete) {
       T task = result.task();
       if (failure == null) {
-        failure = reservation.tryResize(task.getHeldBytes());
+        failure =
+            isCancelled.getAsBoolean()
+                ? CallClient.CANCELLED
+                : reservation.tryResize(task.getHeldBytes());
       }
       if (failure == null && !isComplete) {
         work.<Boolean>submitOffThread(

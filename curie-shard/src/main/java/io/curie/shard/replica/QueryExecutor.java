@@ -31,6 +31,7 @@ import io.curie.storage.NonBlockingReader;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -72,11 +73,12 @@ public final class QueryExecutor {
     this.records = records;
   }
 
-  public void readPage(ReadPage request, Consumer<ReplicaReply> callback) {
+  public void readPage(
+      ReadPage request, BooleanSupplier isCancelled, Consumer<ReplicaReply> callback) {
     BitSet partitions = request.partitions();
     switch (request.source()) {
       case PageSource.Matches source ->
-          new MatchSlice(request, source, callback).start(request.minEpoch());
+          new MatchSlice(request, source, isCancelled, callback).start(request.minEpoch());
       case PageSource.AllRecords(String table) ->
           readBatcher.await(
               partitions,
@@ -89,11 +91,13 @@ public final class QueryExecutor {
     }
   }
 
-  public void countMatches(CountMatches request, Consumer<ReplicaReply> callback) {
+  public void countMatches(
+      CountMatches request, BooleanSupplier isCancelled, Consumer<ReplicaReply> callback) {
     CountQuery query = request.query();
     indexTasks.runTask(
         new Selection(query.index(), query.where(), request.partitions(), request.minEpoch()),
         indexQuery -> indexQuery.startCount(query.groupings()),
+        isCancelled,
         callback,
         result ->
             callback.accept(
@@ -243,11 +247,17 @@ public final class QueryExecutor {
   private final class MatchSlice extends Slice {
     final PageSource.Matches source;
     final boolean readsRecords;
+    final BooleanSupplier isCancelled;
     final Consumer<ReplicaReply> callback;
 
-    MatchSlice(ReadPage request, PageSource.Matches source, Consumer<ReplicaReply> callback) {
+    MatchSlice(
+        ReadPage request,
+        PageSource.Matches source,
+        BooleanSupplier isCancelled,
+        Consumer<ReplicaReply> callback) {
       super(request);
       this.source = source;
+      this.isCancelled = isCancelled;
       readsRecords = request.includesRecords() || source.hasFilter();
       this.callback = callback;
     }
@@ -258,6 +268,7 @@ public final class QueryExecutor {
       indexTasks.runTask(
           new Selection(source.index(), source.where(), request.partitions(), minEpoch),
           query -> query.startPage(source.order(), request.after(), limit, request.baselines()),
+          isCancelled,
           reply -> {
             // This replica may not have merged all changes of the baselines yet.
             if (minEpoch != Partition.CURRENT_EPOCH

@@ -1,5 +1,7 @@
 package io.curie.shard.rpc;
 
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Response.Failure;
 import io.curie.runtime.Address;
 import io.curie.runtime.Environment;
 import java.time.Duration;
@@ -8,7 +10,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -18,10 +20,27 @@ import java.util.function.Consumer;
  * <p>A call leaves only on a channel that the server has confirmed, and a timeout closes the
  * channel. So once a server is unreachable, calls to it end with {@link ReplicaReply.NotSent},
  * which lets a gateway say for certain that a write was not applied.
+ *
+ * <p>A call that ends without its server's reply is cancelled there within two ticks.
  */
 public final class CallClient {
-  /** Executes a request on this shard. It may reply during the call. */
-  public interface Handler extends BiConsumer<ReplicaRequest, Consumer<ReplicaReply>> {}
+  /** Executes a request on this shard. */
+  public interface Handler {
+    /**
+     * Runs {@code callback} once, possibly during this call. A long request should stop once it
+     * {@code isCancelled}, because its reply is then ignored.
+     */
+    void execute(
+        ReplicaRequest request, BooleanSupplier isCancelled, Consumer<ReplicaReply> callback);
+  }
+
+  /** Ends a cancelled call. A client that has closed only its sending half receives it. */
+  public static final Failure CANCELLED =
+      new Failure(
+          ErrorCode.OVERLOADED,
+          "the request was cancelled, because its client has closed the connection or its sending half");
+
+  public static final BooleanSupplier NEVER_CANCELLED = () -> false;
 
   static final Duration TICK = Duration.ofMillis(100);
 
@@ -79,6 +98,7 @@ public final class CallClient {
     final ReplicaRequest request;
     final long deadlineNanos;
     final Consumer<ReplicaReply> callback;
+    BooleanSupplier isCancelled = NEVER_CANCELLED;
     boolean isSent;
     long sentNanos;
     boolean isReroutable;
@@ -127,7 +147,17 @@ public final class CallClient {
       ReplicaRequest request,
       long deadlineNanos,
       Consumer<ReplicaReply> callback) {
-    startCall(destination, request, deadlineNanos, /* isReroutable= */ true, callback);
+    call(destination, request, deadlineNanos, NEVER_CANCELLED, callback);
+  }
+
+  /** Like the other overload, but fails with {@link #CANCELLED} once it {@code isCancelled}. */
+  public void call(
+      Address destination,
+      ReplicaRequest request,
+      long deadlineNanos,
+      BooleanSupplier isCancelled,
+      Consumer<ReplicaReply> callback) {
+    startCall(destination, request, deadlineNanos, /* isReroutable= */ true, isCancelled, callback);
   }
 
   /** Starts a call that only {@code destination} can serve, and that outlasts a short stall. */
@@ -136,7 +166,8 @@ public final class CallClient {
       ReplicaRequest request,
       long deadlineNanos,
       Consumer<ReplicaReply> callback) {
-    startCall(destination, request, deadlineNanos, /* isReroutable= */ false, callback);
+    startCall(
+        destination, request, deadlineNanos, /* isReroutable= */ false, NEVER_CANCELLED, callback);
   }
 
   private void startCall(
@@ -144,16 +175,19 @@ public final class CallClient {
       ReplicaRequest request,
       long deadlineNanos,
       boolean isReroutable,
+      BooleanSupplier isCancelled,
       Consumer<ReplicaReply> callback) {
     boolean isLocal = destination.equals(localPeer.address);
     Peer peer = isLocal ? localPeer : peers.computeIfAbsent(destination, Peer::new);
     var call = new PendingCall(++lastCallId, peer, request, deadlineNanos, callback);
     call.isReroutable = isReroutable;
+    call.isCancelled = isCancelled;
     pendingCalls.put(call.id, call);
     scheduleTick();
     if (isLocal) {
       call.isSent = true;
-      localHandler.accept(request, reply -> complete(call.id, reply));
+      localHandler.execute(
+          request, () -> !pendingCalls.containsKey(call.id), reply -> complete(call.id, reply));
     } else if (peer.channelId == NO_CHANNEL
         || (request instanceof ReplicaRequest.WriteRecord && needsConfirmation(peer))) {
       openChannel(peer);
@@ -221,11 +255,13 @@ public final class CallClient {
     }
   }
 
-  public void onRunning(long callId) {
+  public void onRunning(Address source, long callId) {
     PendingCall call = pendingCalls.get(callId);
     if (call != null) {
       call.silentTickCount = 0;
       recordActivity(call.peer);
+    } else {
+      environment.network().send(source, new RequestMessage.Cancel(callId));
     }
   }
 
@@ -311,17 +347,21 @@ public final class CallClient {
     long nowNanos = getNowNanos();
     tickCount++;
     List<PendingCall> expiredCalls = new ArrayList<>();
+    List<PendingCall> cancelledCalls = new ArrayList<>();
     for (PendingCall call : pendingCalls.values()) {
       if (call.peer != localPeer && countSilence(call)) {
         call.peer.suspect();
         expiredCalls.add(call);
       } else if (nowNanos >= call.deadlineNanos) {
         expiredCalls.add(call);
+      } else if (call.isCancelled.getAsBoolean()) {
+        cancelledCalls.add(call);
       } else if (!call.isSent) {
         openChannel(call.peer);
       }
     }
     expiredCalls.forEach(this::abandon);
+    cancelledCalls.forEach(call -> complete(call.id, new ReplicaReply.Failed(CANCELLED)));
     scheduleTick();
   }
 }

@@ -6,9 +6,11 @@ import io.curie.runtime.Address;
 import io.curie.runtime.Environment;
 import io.curie.runtime.memory.MemoryLimit;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +51,7 @@ public final class CallServer {
   /** The start time of each running call, oldest first. */
   private final Map<RunningCall, Long> startNanosByCall = new LinkedHashMap<>();
 
+  private final Set<RunningCall> cancelledCalls = new HashSet<>();
   private boolean isHeartbeatScheduled;
   private long iterationReplyBytes;
 
@@ -98,18 +101,29 @@ public final class CallServer {
     }
   }
 
+  /** Makes the call's handler see it as cancelled. */
+  public void onCancel(Address client, long callId) {
+    var call = new RunningCall(client, callId);
+    if (startNanosByCall.containsKey(call)) {
+      cancelledCalls.add(call);
+    }
+  }
+
   private void execute(RunningCall call, ReplicaRequest request) {
     if (startNanosByCall.size() >= MAX_RUNNING_CALL_COUNT) {
       sendReply(call, new ReplicaReply.Failed(ErrorCode.OVERLOADED, "a replica is overloaded"));
       return;
     }
     startNanosByCall.put(call, environment.clock().getMonotonicNanos());
-    handler.accept(request, reply -> sendReply(call, reply));
+    handler.execute(request, () -> cancelledCalls.contains(call), reply -> sendReply(call, reply));
     scheduleHeartbeats();
   }
 
   private void sendReply(RunningCall call, ReplicaReply reply) {
     startNanosByCall.remove(call);
+    if (!cancelledCalls.isEmpty() && cancelledCalls.remove(call)) {
+      return;
+    }
     ReplicaReply sent =
         tryCharge(reply.getSizeBytes()) ? reply : new ReplicaReply.Failed(ReplyBudget.OVERLOADED);
     environment

@@ -66,4 +66,8 @@ public sealed interface RequestMessage extends Message {
       return reply.getSizeBytes();
     }
   }
+
+  /** Answers each {@link Running} of a call that has ended for its client. */
+  @Tag(5)
+  record Cancel(@Fixed long callId) implements RequestMessage {}
 }

@@ -148,6 +148,10 @@ public final class Scatter<R extends ReplicaReply> {
     if (hasFailed) {
       return;
     }
+    if (siteClient.isCancelled().getAsBoolean()) {
+      fail(CallClient.CANCELLED);
+      return;
+    }
     List<Assignment> assignments =
         siteClient.selector().selectReplicas(partitions, excluded, Integer.MAX_VALUE);
     BitSet unassigned = (BitSet) partitions.clone();
@@ -164,6 +168,7 @@ public final class Scatter<R extends ReplicaReply> {
               assignment.shard(),
               requestFactory.apply(assignment.partitions()),
               siteClient.getDeadlineNanos(CALL_TIMEOUT),
+              () -> hasFailed || siteClient.isCancelled().getAsBoolean(),
               reply -> onReply(assignment, reply));
     }
   }

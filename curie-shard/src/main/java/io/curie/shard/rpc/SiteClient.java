@@ -2,6 +2,7 @@ package io.curie.shard.rpc;
 
 import io.curie.crdt.RecordKey;
 import io.curie.protocol.Partitioner;
+import io.curie.protocol.Response;
 import io.curie.runtime.Address;
 import io.curie.runtime.Environment;
 import io.curie.shard.admission.AdmissionControl;
@@ -12,16 +13,22 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
-/** The means of calling the shards of the local site, which the operations of a gateway share. */
+/**
+ * The means of calling the shards of the local site, which the operations of a gateway share.
+ *
+ * @param isCancelled cancels the calls of each {@link Scatter}; see {@link #forClient}
+ */
 public record SiteClient(
     Environment environment,
     CallClient calls,
     ReplicaSelector selector,
     ReplyBudget replies,
-    AdmissionControl admission) {
+    AdmissionControl admission,
+    BooleanSupplier isCancelled) {
   /** How long an operation retries. It spans several elections. */
   static final Duration RETRY_TIMEOUT = Duration.ofSeconds(4);
 
@@ -31,6 +38,26 @@ public record SiteClient(
 
   /** The age of a route or a shared count. A query may miss the changes of the last second. */
   public static final Duration MAX_STALENESS = Duration.ofMillis(900);
+
+  /** A client that has closed only its sending half still waits, but looks like one that left. */
+  private static final Duration MIN_CANCELLATION_AGE = Duration.ofSeconds(2);
+
+  public SiteClient(
+      Environment environment,
+      CallClient calls,
+      ReplicaSelector selector,
+      ReplyBudget replies,
+      AdmissionControl admission) {
+    this(environment, calls, selector, replies, admission, CallClient.NEVER_CANCELLED);
+  }
+
+  /** Returns a copy for one read, which is cancelled if the client of {@code callback} closes. */
+  public SiteClient forClient(Consumer<Response> callback) {
+    long earliestNanos = getDeadlineNanos(MIN_CANCELLATION_AGE);
+    BooleanSupplier hasClientLeft =
+        () -> hasPassed(earliestNanos) && ClientCallback.hasClientClosed(callback);
+    return new SiteClient(environment, calls, selector, replies, admission, hasClientLeft);
+  }
 
   public long getDeadlineNanos(Duration timeout) {
     return environment.clock().getMonotonicNanos() + timeout.toNanos();
