@@ -22,15 +22,14 @@
   | A snapshot for each query | It is lost with its node, and holds up purges for a client that may never return. |
   | The change feed alone | It names the changed keys, but not whether they were before the cursor. |
 
-- **What remains:** Both releases promise that a cursor does not expire, and that each key is listed once. No bounded history keeps both promises. Take two runs that reach the
+- **What remains:** Earlier releases promised that a cursor does not expire, and that each key is listed once. No bounded history keeps both promises. Take two runs that reach the
   same cursor and later the same terms. In one, key A was before the cursor and B after it; in the other, the reverse. Once the moves are forgotten, the
   runs have the same state and cursor, and need different answers. Telling all such runs apart takes a bit per key for every cursor that was ever issued, in the cursor or in the store.
-  For the same reason a replica cannot tell whether any key crossed the cursor, so a refusal would expire every old cursor of a busy index, also where no matching key moved.
-  Such a page reports `indexing`, and still lists unchanged keys once. The Java iterator then repeats the query and skips the keys that it has returned, the console shows a notice,
-  and `curie query` exits with 1.
+  For the same reason a replica cannot tell whether any key crossed the cursor, so a refusal expires every old cursor of a busy index, also where no matching key moved.
+  Such a [cursor expires](expiring-cursors.md). Release 0.2.0 instead returned a page that reported `indexing`.
   - A rebuild, a rollback or an index build loses the history in the same way.
   - [Overflowing records](bug-moved-overflowing-record.md) have limits of their own.
 - **Cost:** About 0.2 store writes for each change of a record's postings, none for a creation or a delete; up to about 24 MiB of disk per partition, plus 64 MiB after a catch-up; up to 16 MiB of heap per shard; about 4 bytes
   of cursor per partition. Merges read their blocks on the shard's thread. A page of an old query takes a snapshot, and seeks each key in up to about 20 segments.
   A [filter](bug-old-cursor-times-out.md) spares most of those seeks for keys that are not on the page.
-- **Test:** `MovedKeyTest` (`movesBeyondTheHistoryAreListedOnce` is expected to fail), `TermHistoryTest`, `QueryModelTest.keyThatMatchesThroughoutIsListedOnce`, `CurieClientTest.iteratorRepeatsQueryThatMayHaveMissedAKey`.
+- **Test:** `MovedKeyTest`, `TermHistoryTest`, `QueryModelTest.keyThatMatchesThroughoutIsListedOnce`, `CurieClientTest.iteratorRepeatsQueryWhoseCursorIsRefused`.

@@ -6,6 +6,6 @@
 - **Cause:** The removed and added `OverflowValues` count toward the 16 MiB that all indexes of a partition share, and a segment is deleted as a whole.
 - **Failed attempt:** The history stopped keeping such values once they exceeded the later postings by 8 MiB. That fixed this case, but only changes of postings reduce the excess.
   After 1,000 earlier rewrites of a text of 9,000 bytes, a single write thus cost a new ordered query its history.
-- **Fix:** None. The values need segments and a retention of their own, which changes the stored format and was not built for lack of time.
+- **Fix:** The [cursor expires](expiring-cursors.md). To keep it valid, the values need segments and a retention of their own, which changes the stored format and was not built for lack of time.
   The earlier fix stays, because its bug took only one write.
-- **Tests:** `OverflowHistoryTest.cursorOutlivesRewritesOfALongTextInAnotherIndex`, expected to fail. The attempt fails `newCursorKeepsAMovedOverflowingRecordAfterManyRewrites`.
+- **Tests:** `OverflowHistoryTest.rewritesOfALongTextInAnotherIndexExpireTheCursor`. The attempt fails `newCursorKeepsAMovedOverflowingRecordAfterManyRewrites`.

@@ -20,7 +20,7 @@ can therefore still add up to 4% of the heap.
 ## Chunks of a sequence log
 
 A chunk that a reader loaded stayed until the next checkpoint, and an idle shard takes none. A change
-feed consumer with an old cursor loaded 16 MiB per partition. Now one loaded chunk stays per log.
+feed consumer with an old cursor loaded 16 MiB per partition. Now one loaded chunk stays per log, and 128 per shard.
 
 ## Unread responses
 
