@@ -11,16 +11,18 @@
 - **Cost:** One small row per such delete until it is pruned, and new kinds of entries in format version 3. The time was not measured.
 - **Tests:** `KeepTest`, `KeepScenarioTest`, and the mark in the models of `LiveValuesPropertyTest` and `RecordPropertyTest`.
 
-## What no fix can tell apart
+## What that fix could not tell apart
+
+[Every delete now leaves a tombstone](tombstones.md), and both tests below pass. This was the argument against a fix.
 
 Site A has `{name}`, which survived a delete, and keeps it with a new `phone`. Meanwhile site B, which lacks that delete, either deletes the record or unsets `name`.
 B then receives A's delete, so in both histories it stores nothing and has the same vector. The first needs the mark after the merge, and the second does not.
 Only a tombstone for every ordinary delete would separate them, and those must leave none, or a split's deletes would stay on disk.
 
-So a `keep` overrules all concurrent *first* deletes (`KeepTest.keepOverrulesOnlyOneOfTwoFirstDeletes`, expected to fail). If no field remains, a table with safe writes
-marks the record in both histories (`unsetInASiteThatLacksTheDeleteDoesNotVoidAKeep`, expected to fail).
+So a `keep` overrules all concurrent *first* deletes (`KeepTest.keepOverrulesOnlyOneOfTwoFirstDeletes`). If no field remains, a table with safe writes
+marks the record in both histories (`unsetInASiteThatLacksTheDeleteDoesNotVoidAKeep`).
 
-`KeepTest.firstDeleteAndUnsetLeaveEqualStatesAfterAnotherDelete` checks the premise. Sites must converge in any order of delivery, so no other order can give the two histories different marks either.
+A test checked the premise. Sites must converge in any order of delivery, so no other order can give the two histories different marks either.
 The proof rests on the promise that an ordinary delete leaves no tombstone. Under it, a rule can only choose which history of each pair gets the wrong mark.
 
 A trace of the `unset` instead does not suffice. Let A's `keep` replace `name`, and let B either delete the record or write another key. Both leave B the same vector. Once B has

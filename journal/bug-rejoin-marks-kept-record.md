@@ -5,4 +5,4 @@
 - **Cause:** The unset's tombstone was pruned, and a rejoin [assumes a delete](bug-rejoined-keep-hides-delete.md) for a kept record that the cluster lacks.
 - **No fix:** After pruning, the unset and a delete leave the same empty record and vector, and the salvage is the same. A disk image may be of any age, so only permanent tombstones
   could tell them apart. The mark loses nothing, whereas its absence would hide a delete. Keep the record again.
-- **Test:** `KeepTest.prunedUnsetDoesNotVoidASalvagedKeep`, expected to fail.
+- **Test:** `KeepTest.rejoinMarksAKeptRecordThatMayHaveBeenDeleted` checks this documented limit. [A tombstone for every delete](tombstones.md) does not lift it, because those are pruned too.

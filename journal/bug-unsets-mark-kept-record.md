@@ -10,4 +10,5 @@
 - **Rejected:** A new confirmation with each such edit would survive a concurrent delete as an empty record.
 - **Cost:** 8 bytes per entry for the `keep` and for the last such edit, in format version 3. Each stores at most 64 hashes, so concurrent removals from a larger record can
   still hide a second first delete.
+- **Superseded:** [A tombstone for every delete](tombstones.md) needs no hashes. They remain for the records and logs of format version 3.
 - **Tests:** `KeepTest.concurrentUnsetsOfAKeptRecordDoNotMarkIt`, `secondFirstDeleteMarksAKeptRecordThatItEmptiesAfterAnUnset`, `unsetOfAMarkedRecordDoesNotVoidAConcurrentKeep`, and `LiveValuesModel.checkMark`.

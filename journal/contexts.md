@@ -22,6 +22,8 @@ Only the last was built.
 | A tombstone with the frontier, until all sites have the delete | No | No | A second write for each delete, and a collector |
 | The frontier, the partition's vector and each actor's oldest dot in the record | No | No | Two more vectors in a context; nothing stored |
 
+Deletes have since got [a tombstone for another reason](tombstones.md). Contexts do not use it.
+
 ## Decision
 
 A partition applies each actor's deltas in order, so a delete that empties a record removes a *prefix* of each actor's dots. A dot that the

@@ -26,7 +26,7 @@ on one request.
 ## Multi-get
 
 Reading all keys twice and finding them unchanged proves that they held together at one instant. Comparing digests is
-not enough: a deleted record leaves no tombstone, so a key that is created and deleted between the rounds looks
+not enough: a deleted record leaves no lasting tombstone, so a key that is created and deleted between the rounds looks
 unchanged. An absent key is therefore checked against its partition's change feed. Comparing only the feed's position
 would be simpler, but fails whenever any key of the partition is written.
 

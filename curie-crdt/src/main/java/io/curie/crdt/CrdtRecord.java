@@ -20,8 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The immutable state of one record: a dot store (Almeida, Shoker and Baquero, "Delta State
- * Replicated Data Types") whose causal context is its partition's vector, so a removal leaves no
- * tombstone. docs/data-model.md has the merge rules. Thread-safe.
+ * Replicated Data Types") whose causal context is its partition's vector, so a removed value leaves
+ * no tombstone; {@link Existence} describes that of a delete. docs/data-model.md has the merge
+ * rules. Thread-safe.
  *
  * <p>An ordinary record is a single array, which is also its stored form. A larger one keeps its
  * entries in a {@link SegmentList}. The empty record has no bytes.
@@ -133,11 +134,23 @@ public final class CrdtRecord {
     if (!hasOrphanFloors()) {
       return false;
     }
+    if (!isPresent()) {
+      return true;
+    }
+    // A tombstone of format version 3 always counts, because the stored lists have its record.
     List<Entry> entries = listStoredOutline();
     return Entries.pruneOrphanFloors(
-                entries, floor -> !ConditionalFloors.isEffective(floor, entries))
+                entries,
+                floor ->
+                    floor.getKind() == EntryKey.TOMBSTONE
+                        ? !Existence.needsTombstones(openReader())
+                        : !ConditionalFloors.isEffective(floor, entries))
             .size()
         < entries.size();
+  }
+
+  public boolean hasTombstone() {
+    return hasOrphanFloors() && !Existence.listTombstones(openReader()).isEmpty();
   }
 
   /** Returns the approximate length of {@link #toBytes}, in constant time. */
@@ -340,7 +353,8 @@ public final class CrdtRecord {
   }
 
   /**
-   * Removes each floor without a total whose run has provably ended.
+   * Removes each floor without a total whose run has provably ended, and each tombstone that no
+   * {@code keep} can be concurrent with, unless the record is marked or kept.
    *
    * @param isSeenByOwner given a run's actor and a floor's dot, whether this partition has applied
    *     all that the actor wrote before it applied the floor

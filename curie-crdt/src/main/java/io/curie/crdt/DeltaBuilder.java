@@ -11,14 +11,12 @@ import io.curie.protocol.Value;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the entries that one mutation adds to a record and removes from it. */
@@ -43,7 +41,7 @@ final class DeltaBuilder {
   private @Nullable List<Entry> storedEntries;
   private boolean hasSkippedEntries;
   private boolean clearsTombstones;
-  private boolean addsTombstone;
+  private boolean isDelete;
   private final SuppressedEntries suppressed;
   private final @Nullable SuppressedRemovals suppressedRemovals;
 
@@ -115,7 +113,7 @@ final class DeltaBuilder {
         && record.getSizeBytes() + growth > Limits.MAX_RECORD_BYTES) {
       checkSize(suppressedSize);
     }
-    if (addsTombstone) {
+    if (isDelete && needsDeleteTombstone()) {
       replaceDeleteTombstones();
     } else if (needsEditTombstone()) {
       replaceEditTombstones();
@@ -332,12 +330,16 @@ final class DeltaBuilder {
   void clearTombstones(VersionVector sequences) {
     clearsTombstones = true;
     clearedDots = clearedDots.max(sequences);
-    clearedPrefixes.add(Existence.TOMBSTONE_PREFIX);
+    clearedPrefixes.add(Version3Existence.TOMBSTONE_PREFIX);
+    if (!rules.isBeforeVersion4()) {
+      clearedPrefixes.add(EntryKey.TOMBSTONE_KEY);
+    }
   }
 
-  /** Adds the tombstone of a delete. */
-  void addTombstone() {
-    addsTombstone = true;
+  /** Removes all observed entries, and leaves a tombstone. */
+  void deleteRecord() {
+    replace(EntryKey.ROOT_PATH);
+    isDelete = true;
   }
 
   /** Returns whether the mutation advances the {@link CrdtRecord#getChangeFrontier}. */
@@ -348,18 +350,35 @@ final class DeltaBuilder {
             .anyMatch(floor -> !floor.isTombstone() && !Counters.isConditionalFloor(floor));
   }
 
-  private void replaceDeleteTombstones() {
-    // Without a change, the change frontier still depends on the tombstones of other actors.
-    clearTombstones(
-        changesValues()
-            ? record.getFrontier()
-            : record.getFrontier().min(VersionVector.EMPTY.including(stamp.dot())));
-    addFloor(Existence.createTombstone(stamp, /* remaining= */ null));
+  /** A delete that removes nothing from a record that was created after its read has no effect. */
+  private boolean needsDeleteTombstone() {
+    return !rules.isLegacy()
+        && record.isPresent()
+        && ((!rules.isBeforeVersion4() && changesValues()) || Existence.needsTombstones(reader));
   }
 
-  /** Returns whether this edit and concurrent ones may together leave a kept record no field. */
+  private void replaceDeleteTombstones() {
+    if (rules.isBeforeVersion4() || record.hasTombstone()) {
+      // Without a change, the change frontier still depends on the tombstones of other actors.
+      clearTombstones(
+          changesValues()
+              ? record.getFrontier()
+              : record.getFrontier().min(VersionVector.EMPTY.including(stamp.dot())));
+    }
+    Entry tombstone =
+        rules.isBeforeVersion4()
+            ? Version3Existence.createTombstone(stamp, /* remaining= */ null)
+            : Existence.createTombstone(stamp);
+    floors.put(tombstone, tombstone);
+  }
+
+  /** Returns whether this edit and concurrent ones may together void a field confirmation. */
   private boolean needsEditTombstone() {
-    if (addedSize > 0 || rules.isLegacy() || !Existence.needsTombstones(reader)) {
+    if (addedSize > 0
+        || rules.isLegacy()
+        || !(rules.isBeforeVersion4()
+            ? Existence.needsTombstones(reader)
+            : Existence.listKinds(reader).contains(Existence.FIELD_CONFIRMATION))) {
       return false;
     }
     boolean removesValues =
@@ -381,31 +400,11 @@ final class DeltaBuilder {
         clearedPrefixes.add(tombstone.copyPrefix(tombstone.keyLength()));
       }
     }
-    addFloor(Existence.createTombstone(stamp, listRemainingEntries()));
+    addFloor(Version3Existence.createTombstone(stamp, listRemainingEntries()));
   }
 
-  /**
-   * Returns the first {@link Existence#MAX_HASH_COUNT} values that no edit so far removes or
-   * discards.
-   */
   List<Entry> listRemainingEntries() {
-    Set<EntryId> removedIds =
-        removed.stream().map(EntryId::of).collect(Collectors.toCollection(HashSet::new));
-    for (Entry resolution : Entries.filter(added, Entry::isResolution)) {
-      Resolution.of(resolution)
-          .selectDiscarded(reader.list(resolution.copyPrefix(resolution.pathLength())))
-          .forEach(entry -> removedIds.add(EntryId.of(entry)));
-    }
-    List<Entry> remaining = new ArrayList<>();
-    reader.scan(
-        EntryKey.ROOT_PATH,
-        entry -> {
-          if (entry.getDataSize() > 0 && !removedIds.contains(EntryId.of(entry))) {
-            remaining.add(entry);
-          }
-          return remaining.size() < Existence.MAX_HASH_COUNT;
-        });
-    return remaining;
+    return Version3Existence.listRemainingEntries(reader, added, removed);
   }
 
   /** Removes the observed resolutions of a field that is replaced, with what they suppress. */

@@ -154,7 +154,8 @@ final class Entries {
     while (index < existing.size()) {
       append(merged, existing.get(index++));
     }
-    return isErased(merged) ? List.of(merged.getLast()) : merged;
+    Entry erasure = findErasure(merged);
+    return erasure == null ? merged : List.of(erasure);
   }
 
   /** Returns a hash of the keys, values and stamps. */
@@ -182,9 +183,19 @@ final class Entries {
     return false;
   }
 
-  /** The erasure key is the highest of all keys. */
   static boolean isErased(List<Entry> entries) {
-    return !entries.isEmpty() && entries.getLast().getKind() == EntryKey.ERASURE;
+    return findErasure(entries) != null;
+  }
+
+  /** Returns the latest erasure. Only tombstones have a higher key. */
+  private static @Nullable Entry findErasure(List<Entry> entries) {
+    for (int index = entries.size() - 1; index >= 0; index--) {
+      Entry entry = entries.get(index);
+      if (entry.getKind() != EntryKey.TOMBSTONE) {
+        return entry.getKind() == EntryKey.ERASURE ? entry : null;
+      }
+    }
+    return null;
   }
 
   private static void append(List<Entry> merged, Entry entry) {

@@ -77,13 +77,17 @@ record Entry(
     return getKind() == EntryKey.COUNTER && !isFloor();
   }
 
+  /** Returns whether this entry records a removal: a counter's floor, or a record's tombstone. */
   boolean isFloor() {
-    return getKind() == EntryKey.COUNTER && bytes[offset + keyLength - 1] == EntryKey.FLOOR;
+    return getKind() == EntryKey.COUNTER
+        ? bytes[offset + keyLength - 1] == EntryKey.FLOOR
+        : getKind() == EntryKey.TOMBSTONE;
   }
 
-  /** Returns whether this is a floor whose run has no total, given the entry that precedes it. */
+  /** Returns whether this is a tombstone, or a floor whose total is not {@code previous}. */
   boolean isOrphanAfter(@Nullable Entry previous) {
-    return isFloor() && (previous == null || !hasCommonPrefix(previous, keyLength - 1));
+    return isFloor()
+        && (previous == null || pathLength == 0 || !hasCommonPrefix(previous, keyLength - 1));
   }
 
   /** Returns a copy of the first {@code length} bytes of the key. */

@@ -14,7 +14,8 @@ import java.util.List;
  * The binary keys by which a record's entries are sorted.
  *
  * <pre>
- * key  = path (MARKER | ELEMENT term | COUNTER run (TOTAL | FLOOR) | REGISTER | RESOLUTION) | ERASURE
+ * key  = path (MARKER | ELEMENT term | COUNTER run (TOTAL | FLOOR) | REGISTER | RESOLUTION)
+ *      | ERASURE | TOMBSTONE
  * path = (CHILD varint(length) name)*
  * </pre>
  *
@@ -30,6 +31,7 @@ final class EntryKey {
   static final int REGISTER = 4;
   static final int ERASURE = 5;
   static final int RESOLUTION = 6;
+  static final int TOMBSTONE = 7;
 
   static final int TOTAL = 0;
   static final int FLOOR = 1;
@@ -40,6 +42,7 @@ final class EntryKey {
   static final byte[] ROOT_PATH = {};
   static final byte[] EXISTENCE_KEY = {MARKER};
   static final byte[] ERASURE_KEY = {ERASURE};
+  static final byte[] TOMBSTONE_KEY = {TOMBSTONE};
 
   private EntryKey() {}
 
@@ -167,7 +170,7 @@ final class EntryKey {
       case ELEMENT -> !isRoot && suffixLength > 0;
       case COUNTER -> suffixLength > 0;
       case REGISTER, RESOLUTION -> !isRoot && suffixLength == 0;
-      case ERASURE -> isRoot && suffixLength == 0;
+      case ERASURE, TOMBSTONE -> isRoot && suffixLength == 0;
       default -> false;
     };
   }

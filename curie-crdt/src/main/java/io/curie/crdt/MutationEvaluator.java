@@ -116,10 +116,7 @@ final class MutationEvaluator {
   private Delta evaluateDelete() {
     delta.checkMayRemove(EntryKey.ROOT_PATH, List.of());
     baseline.checkIsFullyRead(EntryKey.ROOT_PATH);
-    delta.replace(EntryKey.ROOT_PATH);
-    if (!isLegacy && record.isPresent() && Existence.needsTombstones(reader)) {
-      delta.addTombstone();
-    }
+    delta.deleteRecord();
     return delta.build();
   }
 
@@ -218,12 +215,15 @@ final class MutationEvaluator {
             && !kinds.contains(Existence.CREATION);
     if (isMarked && keep) {
       delta.clearTombstones(sequences);
-      boolean confirmsFields = protection != Protection.NONE && delta.getResultDataSize() > 0;
+      boolean confirmsFields =
+          delta.getRules().isBeforeVersion4()
+              && protection != Protection.NONE
+              && delta.getResultDataSize() > 0;
       delta.clearExistence(kinds);
       delta.add(
           EntryKey.EXISTENCE_KEY,
           confirmsFields
-              ? Existence.confirmEntries(delta.listRemainingEntries())
+              ? Version3Existence.confirmEntries(delta.listRemainingEntries())
               : Existence.CONFIRMATION.toValue());
     } else if (isMarked) {
       if (needsFields && delta.getAddedCount() > 0 && delta.getResultDataSize() > 0) {

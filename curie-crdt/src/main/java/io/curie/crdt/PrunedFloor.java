@@ -20,6 +20,7 @@ public record PrunedFloor(long runId, long lastSequence, BigInteger amount) {
     Entry previous = null;
     for (Entry entry : record.openReader().listAll()) {
       if (entry.isFloor()
+          && !entry.isTombstone()
           && Counters.getRunOwner(entry) == owner
           && (previous == null || !Counters.isSameRun(previous, entry))) {
         floors.add(fromEntry(entry));

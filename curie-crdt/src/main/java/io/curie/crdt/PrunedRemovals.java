@@ -37,7 +37,7 @@ public record PrunedRemovals(RecordDiff diff, CrdtRecord existing, Dot dot) {
             && mayHaveUnseenKeep(salvagedSequences, isClosedInSalvage, hasClosedActors)
         : mayLackTombstone(existing.listStoredEntries())
             && containsConfirmation(diff.getNewEntries(), isFromRetiredSite)) {
-      added.add(Existence.createTombstone(new Stamp(dot, 0), /* remaining= */ null));
+      added.add(Existence.createTombstone(new Stamp(dot, 0)));
     }
     if (added.isEmpty()) {
       return diff;
@@ -99,9 +99,6 @@ public record PrunedRemovals(RecordDiff diff, CrdtRecord existing, Dot dot) {
    */
   private boolean mayHaveUnseenKeep(
       VersionVector salvagedSequences, IntPredicate isClosedInSalvage, boolean hasClosedActors) {
-    if (!Existence.needsTombstones(existing.openReader())) {
-      return false;
-    }
     List<Entry> entries = existing.listStoredEntries();
     if (entries.stream()
         .anyMatch(entry -> !entry.isFloor() && entry.getDot().isCoveredBy(salvagedSequences))) {

@@ -16,9 +16,9 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A keep lifts the mark only of the deletes that its read saw. */
 final class KeepTest {
@@ -115,7 +115,6 @@ final class KeepTest {
   }
 
   @Test
-  @ExpectedToFail("the first delete of a record leaves no tombstone")
   void keepOverrulesOnlyOneOfTwoFirstDeletes() {
     site.update(builder());
     ReadContext context = site.getContext();
@@ -164,8 +163,10 @@ final class KeepTest {
     }
   }
 
-  @Test
-  void emptyKeptRecordIsMarkedExactlyIfEditsLeftAFieldToADelete() {
+  /** Under version 3, the second delete shows only if the edits left it a field. */
+  @ParameterizedTest
+  @EnumSource(names = {"VERSION_3", "VERSION_4"})
+  void unreadDeleteMarksAKeptRecordThatItLeavesEmpty(Mutation.Rules rules) {
     Seeds.runEach(
         300,
         seed -> {
@@ -175,11 +176,14 @@ final class KeepTest {
           ReadContext creation = sites[0].getContext();
           sites[0].update(builder().set("f0", 0).add("f1", 1).increment("f2", 2));
           var deleter = new Replica(3);
+          deleter.rules = rules;
+          List.of(sites).forEach(each -> each.rules = rules);
           deleter.join(sites[0]);
           deleter.write(Mutation.DELETE, null);
           sites[0].write(Mutation.DELETE, creation);
           Replica.converge(sites);
           Set<String> unsetNames = new HashSet<>();
+          boolean isRecreated = false;
           int keepStep = random.nextInt(3);
           for (int step = 0; step < 4; step++) {
             if (step == keepStep) {
@@ -189,12 +193,14 @@ final class KeepTest {
             editor.join(sites[random.nextInt(sites.length)]);
             String name = "f" + random.nextInt(3);
             unsetNames.add(name);
+            isRecreated |= !editor.record.isPresent();
             editor.update(builder().unset(name));
           }
 
           Replica.converge(sites[0], sites[1], sites[2], deleter);
 
-          assertThat(deleter.read().deletedConcurrently()).isEqualTo(unsetNames.size() < 3);
+          assertThat(deleter.read().deletedConcurrently())
+              .isEqualTo(rules == Mutation.Rules.VERSION_4 ? !isRecreated : unsetNames.size() < 3);
         });
   }
 
@@ -226,19 +232,35 @@ final class KeepTest {
   }
 
   @Test
-  void unsetsOfAKeptRecordLeaveOneTombstoneThatSurvivesNoDelete() {
+  void unsetsOfARecordKeptUnderVersion3LeaveOneTombstoneThatSurvivesNoDelete() {
+    site.rules = Mutation.Rules.VERSION_3;
     createRecord(/* isMarked= */ true);
     site.save(builder().keep(true).set("phone", "0100"), site.getContext());
+    site.rules = null;
     ReadContext context = site.getContext();
     var other = new Replica(1);
     other.join(site);
     site.save(builder().unset("name"), context);
     site.save(builder().unset("phone"), context);
     assertThat(site.record.getSummary().orphanCount()).isOne();
+    assertThat(site.read().deletedConcurrently()).isFalse();
 
     site.receive(other.write(Mutation.DELETE, context));
 
     assertThat(site.record.pruneFloors((_, _) -> true).isEmpty()).isTrue();
+  }
+
+  @Test
+  void keepRemovesATombstoneOfVersion3() {
+    site.rules = Mutation.Rules.VERSION_3;
+    site.write(Mutation.DELETE, createRecord(/* isMarked= */ true));
+    assertThat(site.record.hasTombstone()).isTrue();
+    site.rules = null;
+
+    site.save(builder().keep(true), site.getContext());
+
+    assertThat(site.record.hasTombstone()).isFalse();
+    assertThat(site.record.hasConflicts()).isFalse();
   }
 
   @Test
@@ -259,7 +281,6 @@ final class KeepTest {
   }
 
   @Test
-  @ExpectedToFail("an unset of all kept fields looks like a second first delete")
   void unsetInASiteThatLacksTheDeleteDoesNotVoidAKeep() {
     site.update(builder());
     ReadContext context = site.getContext();
@@ -317,35 +338,58 @@ final class KeepTest {
     assertThat(acceptsConditionalWrite(read)).isFalse();
   }
 
-  /** No merge can then give the two histories different marks; see the two expected failures. */
   @Test
-  void firstDeleteAndUnsetLeaveEqualStatesAfterAnotherDelete() {
-    site.update(builder());
-    ReadContext creation = site.getContext();
-    site.update(builder().set("name", "Ann"));
-    var deleter = new Replica(1);
-    deleter.join(site);
-    Replica editor = deleter.copy();
-    deleter.write(Mutation.DELETE, null);
-    editor.update(builder().unset("name"));
-    Delta delete = site.write(Mutation.DELETE, creation);
+  void tombstoneOfARecreatedKeyIsInvisibleAndPruned() {
+    createRecord(/* isMarked= */ false);
+    ReadContext context = site.getContext();
+    site.write(Mutation.DELETE, context);
+    assertThat(site.record.hasTombstone()).isTrue();
+    site.save(builder().set("name", "Bob").require(Requirement.ABSENT), null);
+    ReadContext entityTag = site.getEntityTag(List.of());
+    assertThat(site.write(Mutation.DELETE, context).isEmpty()).isTrue();
+    assertThat(site.record.hasConflicts()).isFalse();
+    assertThat(site.record.hasPruningCandidates()).isTrue();
 
-    for (Replica other : List.of(deleter, editor)) {
-      other.receive(delete);
-      assertThat(other.record.toBytes()).isEmpty();
+    site.record = site.record.pruneFloors((_, _) -> true);
+
+    assertThat(site.record.hasTombstone()).isFalse();
+    assertThat(acceptsConditionalWrite(entityTag)).isTrue();
+  }
+
+  @Test
+  void markedRecordIsNoPruningCandidate() {
+    createRecord(/* isMarked= */ true);
+    assertThat(site.record.hasPruningCandidates()).isFalse();
+  }
+
+  @Test
+  void erasureSupersedesAConcurrentTombstone() {
+    createRecord(/* isMarked= */ false);
+    var other = new Replica(1);
+    other.join(site);
+    site.write(Mutation.DELETE, null);
+    Replica receiver = site.copy();
+    receiver.receive(other.write(Mutation.ERASE, null));
+    Replica.converge(other, site);
+
+    for (Replica replica : List.of(site, other, receiver)) {
+      assertThat(replica.record.isErased()).isTrue();
+      assertThat(replica.record.listStoredEntries()).hasSize(1);
     }
-
-    assertThat(editor.sequences).isEqualTo(deleter.sequences);
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void prunedDeleteOfASalvageVoidsAKeepThatReplacedEveryField(boolean arrivesAfterRejoin) {
-    createRecord(/* isMarked= */ true);
+  @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+  void prunedDeleteOfASalvageVoidsAKeepThatReplacedEveryField(
+      boolean isMarked, boolean arrivesAfterRejoin) {
+    ReadContext creation = createRecord(isMarked);
     var salvaged = new Replica(1);
     var target = new Replica(2);
     Replica.converge(site, salvaged, target);
     Dot delete = salvaged.write(Mutation.DELETE, null).getDot();
+    if (!isMarked) {
+      site.write(Mutation.DELETE, creation);
+    }
     site.save(builder().keep(true).set("name", "Anna"), site.getContext());
     if (!arrivesAfterRejoin) {
       target.join(site);
@@ -361,11 +405,9 @@ final class KeepTest {
     assertThat(target.read().deletedConcurrently()).isTrue();
   }
 
+  /** After pruning, the unset of a marked record's last field cannot be told from a delete. */
   @Test
-  @ExpectedToFail(
-      value = "after pruning, an unset of a marked record's last field looks like a delete",
-      withExceptions = AssertionError.class)
-  void prunedUnsetDoesNotVoidASalvagedKeep() {
+  void rejoinMarksAKeptRecordThatMayHaveBeenDeleted() {
     createRecord(/* isMarked= */ true);
     var salvaged = new Replica(1);
     salvaged.join(site);
@@ -377,7 +419,10 @@ final class KeepTest {
         new PrunedRemovals(salvaged.record.diff(VersionVector.EMPTY), site.record, keep)
             .restoreEntries(Map.of(), salvaged.sequences, keep::equals, _ -> false, false);
     site.record = site.record.join(site.sequences, diff, salvaged.sequences);
+    site.sequences = site.sequences.max(salvaged.sequences);
 
+    assertThat(site.read().deletedConcurrently()).isTrue();
+    site.save(builder().keep(true), site.getContext());
     assertThat(site.read().deletedConcurrently()).isFalse();
   }
 
@@ -391,13 +436,15 @@ final class KeepTest {
     }
   }
 
-  private void createRecord(boolean isMarked) {
+  /** Returns the context of the record without fields. */
+  private ReadContext createRecord(boolean isMarked) {
     site.update(builder());
     ReadContext context = site.getContext();
     site.update(builder().set("name", "Ann"));
     if (isMarked) {
       site.write(Mutation.DELETE, context);
     }
+    return context;
   }
 
   private void assertDeleteMarksRecord(String editedField, Protection protection) {

@@ -29,13 +29,8 @@ final class LiveValuesModel {
   enum Effect {
     NONE,
     CREATE,
-    /** A delete in a site that knows of a creation which no delete has read. */
-    FIRST_DELETE,
-    LATER_DELETE,
-    /** An edit of an empty marked record, whose fields may have been deleted or unset. */
-    REFILL,
-    /** An edit that removes values in a site that knows of a creation which no delete has read. */
-    UNMARKED_REMOVAL,
+    /** A delete, unless it removes nothing from an unmarked record. */
+    DELETE,
     /** A keep of a marked record. */
     KEEP
   }
@@ -139,31 +134,13 @@ final class LiveValuesModel {
     List<Operation> keeps = listOperations(sequences, Effect.KEEP);
     Predicate<Operation> isOverruled =
         delete -> keeps.stream().anyMatch(keep -> delete.isKnownTo(keep.readSequences));
-    // A first delete leaves no trace, so a keep may overrule those that it has not read too.
-    if (keeps.isEmpty()
-        || !listOperations(sequences, Effect.LATER_DELETE).stream().allMatch(isOverruled)) {
-      assertThat(body.deletedConcurrently()).as("mark after a delete").isTrue();
-    } else if (listOperations(sequences, Effect.FIRST_DELETE).stream().allMatch(isOverruled)
-        && !mayLookDeleted(body, sequences, isOverruled)) {
-      assertThat(body.deletedConcurrently()).as("mark after a keep").isFalse();
-    }
-  }
-
-  /**
-   * Returns whether a site that knew of no delete may have removed the last fields that a keep
-   * confirmed. No state tells that from a first delete.
-   */
-  private boolean mayLookDeleted(
-      RecordBody body, VersionVector sequences, Predicate<Operation> isOverruled) {
-    List<Operation> keeps = listOperations(sequences, Effect.KEEP);
-    return (body.fields().members().isEmpty()
-            || !listOperations(sequences, Effect.REFILL).stream().allMatch(isOverruled))
-        && listOperations(sequences, Effect.UNMARKED_REMOVAL).stream()
-            .anyMatch(removal -> keeps.stream().anyMatch(removal::isConcurrentWith));
+    assertThat(body.deletedConcurrently())
+        .as("mark after a delete")
+        .isEqualTo(!listOperations(sequences, Effect.DELETE).stream().allMatch(isOverruled));
   }
 
   boolean hasUndeletedCreation(VersionVector sequences) {
-    List<Operation> deletes = listOperations(sequences, Effect.FIRST_DELETE);
+    List<Operation> deletes = listOperations(sequences, Effect.DELETE);
     return listOperations(sequences, Effect.CREATE).stream()
         .anyMatch(
             creation ->

@@ -183,10 +183,9 @@ final class LiveValuesPropertyTest {
                   ? new Mutation.Delete(requirement, intent.protection)
                   : new Mutation.Edit(intent.edits, intent.isKeep, requirement, intent.protection),
               context);
-      if (effect == Effect.NONE
-          && model.hasUndeletedCreation(dependencies)
-          && (intent.discardPath != null || !delta.getClearedPrefixes().isEmpty())) {
-        effect = Effect.UNMARKED_REMOVAL;
+      if (effect == Effect.DELETE && delta.isEmpty()) {
+        assertThat(model.hasUndeletedCreation(dependencies)).as("an unread creation").isTrue();
+        effect = Effect.NONE;
       }
       Replica result = replica.copy();
       log.add(
@@ -244,18 +243,9 @@ final class LiveValuesPropertyTest {
         return context == null ? Effect.CREATE : Effect.NONE;
       }
       if (intent.isDelete) {
-        return model.hasUndeletedCreation(replica.sequences)
-            ? Effect.FIRST_DELETE
-            : Effect.LATER_DELETE;
+        return Effect.DELETE;
       }
-      RecordBody body = replica.read();
-      if (!body.deletedConcurrently()) {
-        return Effect.NONE;
-      }
-      if (intent.isKeep) {
-        return Effect.KEEP;
-      }
-      return body.fields().members().isEmpty() ? Effect.REFILL : Effect.NONE;
+      return intent.isKeep && replica.read().deletedConcurrently() ? Effect.KEEP : Effect.NONE;
     }
 
     private Intent drawIntent(RecordBody read) {

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
-import io.curie.protocol.Requirement;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import java.math.BigDecimal;
@@ -101,18 +100,8 @@ final class ProtectedWriteScenarioTest {
             3));
     Update.Builder assignments = builder();
     inputs.forEach(assignments::set);
-    if (usesForm) {
-      siteA.save(builder().form(inputs), context);
-    } else {
-      siteA.write(
-          new Mutation.Edit(
-              assignments.build().edits(),
-              /* keep= */ false,
-              Requirement.NONE,
-              Mutation.Protection.VALUES,
-              Mutation.Rules.VERSION_3),
-          context);
-    }
+    siteA.rules = usesForm ? null : Mutation.Rules.VERSION_3;
+    siteA.save(usesForm ? builder().form(inputs) : assignments, context);
     siteA.save(builder().add("symptoms", "zoster").increment("contacts", 1), null);
 
     assertFields(

@@ -83,7 +83,7 @@ final class ReadScopeTest {
     assertFailure(ErrorCode.PRECONDITION_FAILED, () -> site.write(Mutation.DELETE, context));
 
     site.write(Mutation.DELETE, readContext("address.postcode", "address.street"));
-    assertThat(site.record.isEmpty()).isTrue();
+    assertThat(site.record.listStoredEntries()).singleElement().matches(Entry::isTombstone);
   }
 
   @Test

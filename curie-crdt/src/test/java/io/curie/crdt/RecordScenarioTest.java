@@ -170,7 +170,7 @@ final class RecordScenarioTest {
     siteA.update(builder().set("a", 1).set("b", 1));
     converge();
     siteA.write(Mutation.DELETE, null);
-    assertThat(siteA.record).isSameAs(CrdtRecord.EMPTY);
+    assertThat(siteA.record.pruneFloors((_, _) -> true)).isSameAs(CrdtRecord.EMPTY);
     siteB.update(builder().set("b", 2));
     converge();
     assertFields(siteA, Map.of("b", 2));

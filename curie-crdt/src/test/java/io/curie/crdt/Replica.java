@@ -20,6 +20,9 @@ final class Replica {
   VersionVector sequences = VersionVector.EMPTY;
   long clockMillis = 1_800_000_000_000L;
 
+  /** Unless null, it replaces the rules of each mutation. */
+  Mutation.@Nullable Rules rules;
+
   Replica(int site) {
     actor = Actor.create(site, new Random(site));
   }
@@ -40,7 +43,7 @@ final class Replica {
 
   Delta write(Mutation mutation, @Nullable ReadContext context) {
     var writer = new ByteWriter();
-    MutationCodec.encode(mutation, writer);
+    MutationCodec.encode(rules == null ? mutation : replaceRules(mutation, rules), writer);
     writer.writeNullable(context, ReadContext::encode);
     var reader = new ByteReader(writer.toByteArray());
     Delta delta =
@@ -54,6 +57,16 @@ final class Replica {
     record = record.apply(delta);
     sequences = sequences.including(delta.getDot());
     return delta;
+  }
+
+  private static Mutation replaceRules(Mutation mutation, Mutation.Rules newRules) {
+    return switch (mutation) {
+      case Mutation.Edit edit ->
+          new Mutation.Edit(edit.edits(), edit.keep(), edit.require(), edit.protection(), newRules);
+      case Mutation.Delete delete ->
+          new Mutation.Delete(delete.require(), delete.protection(), newRules);
+      default -> mutation;
+    };
   }
 
   void receive(Delta delta) {

@@ -58,8 +58,8 @@ final class Specification {
 
   private final List<Operation> operations = new ArrayList<>();
 
-  /** The deletes of a record without a creation, or with the keep of a marked record. */
-  private final BitSet laterDeletes = new BitSet();
+  /** The deletes, except those that found nothing to remove from a newly created record. */
+  private final BitSet deletes = new BitSet();
 
   /** For each keep of a marked record, the operations that its site had applied. */
   private final Map<Integer, BitSet> knownByKeep = new HashMap<>();
@@ -100,10 +100,12 @@ final class Specification {
       update.edits().forEach(edit -> addEdit(operation, origin, edit, visible));
     } else {
       operation.removals().add(_ -> true);
-      laterDeletes.set(
+      deletes.set(
           origin.id(),
           !visible.isEmpty()
-              && (!hasRootWrite(known, CREATION) || hasRootWrite(known, KEEP_OF_MARKED)));
+              && (visible.stream().anyMatch(write -> read == null || read.get(write.origin().id()))
+                  || !hasRootWrite(known, CREATION)
+                  || hasRootWrite(known, KEEP_OF_MARKED)));
     }
     operations.add(operation);
   }
@@ -176,9 +178,9 @@ final class Specification {
         && (!hasRootWrite(known, KEEP_OF_MARKED) || !listOpenDeletes(known).isEmpty());
   }
 
-  /** Returns the {@link #laterDeletes} among {@code known} that no keep has overruled. */
+  /** Returns the {@link #deletes} among {@code known} that no keep has overruled. */
   private BitSet listOpenDeletes(BitSet known) {
-    var ids = (BitSet) laterDeletes.clone();
+    var ids = (BitSet) deletes.clone();
     ids.and(known);
     known.stream().forEach(id -> ids.andNot(knownByKeep.getOrDefault(id, new BitSet())));
     return ids;

@@ -20,9 +20,12 @@ final class Version2Test {
   private static final String RECORD_WITH_HIDDEN_EDIT =
       "ASEBBdkFogUGBAEDAAAACQAEAQFiAAkACAEBYgAOAAEBYgEBYQAVCAwBAWIBAWEBAWIEBQZ0b2tlbjgPCAUBAWIBAWEEBQZ0b2tlbjECAAAAAAACBAAAAAAABAYAAAAAAAUKAAAAAAAE";
 
-  /** The current rules give each of these randomly generated writes another result. */
+  /**
+   * The current rules give each of these randomly generated writes another result. Those of version
+   * 3 are from commit 32b119a3.
+   */
   @ParameterizedTest(name = "line={index}")
-  @CsvFileSource(resources = "version2-writes.csv")
+  @CsvFileSource(resources = {"version2-writes.csv", "version3-writes.csv"})
   void loggedWriteReplaysToTheSameResult(
       String recordBytes,
       String writeBytes,

@@ -78,6 +78,8 @@ final class RocksStorageTest {
     }
     writer.write(records, key, Mutation.DELETE);
     tasks.awaitCallback(store::checkpoint);
+    records.transform(writer.getPartition(key), key, record -> record.pruneFloors((_, _) -> true));
+    tasks.awaitCallback(store::checkpoint);
     for (StoreTable table : StoreTable.values()) {
       tasks.awaitCallback(onCompacted -> store.compactRange(table, new byte[0], null, onCompacted));
     }

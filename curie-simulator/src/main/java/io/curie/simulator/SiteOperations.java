@@ -111,21 +111,25 @@ final class SiteOperations {
   void retireFormerIncarnations() {
     for (int site = 0; site < cluster.getSiteCount(); site++) {
       if (cluster.getWipeCount(site) > 0) {
-        Value name = Value.of("site" + site);
-        Set<Value> running =
-            Set.copyOf(
-                getMember(admin.call(site, "site.describe", Map.of("name", name)), "running_actors")
-                    .asList());
-        for (int other = 0; other < cluster.getSiteCount(); other++) {
-          List<Value> actors =
-              getMember(admin.call(other, "site.describe", Map.of("name", name)), "actors")
-                  .asList();
-          admin.call(
-              other,
-              "site.retire",
-              Map.of("actors", actors.stream().filter(actor -> !running.contains(actor)).toList()));
-        }
+        retireFormerIncarnations(cluster, site);
       }
+    }
+  }
+
+  static void retireFormerIncarnations(SimulatedCluster cluster, int site) {
+    var admin = new AdminCalls(cluster);
+    Value name = Value.of("site" + site);
+    Set<Value> running =
+        Set.copyOf(
+            getMember(admin.call(site, "site.describe", Map.of("name", name)), "running_actors")
+                .asList());
+    for (int other = 0; other < cluster.getSiteCount(); other++) {
+      List<Value> actors =
+          getMember(admin.call(other, "site.describe", Map.of("name", name)), "actors").asList();
+      admin.call(
+          other,
+          "site.retire",
+          Map.of("actors", actors.stream().filter(actor -> !running.contains(actor)).toList()));
     }
   }
 

@@ -187,6 +187,9 @@ final class CatchUpRoundsTest {
     }
     rows.awaitAdmission();
 
+    assertThat(sites.awaitConvergence()).hasSize(596);
+    // The tombstones wait for the incarnation that was wiped.
+    SiteOperations.retireFormerIncarnations(sites.cluster, 0);
     assertThat(sites.awaitQuiescence()).hasSize(596);
     assertThat(rows.catchUpIds).hasSize(1);
     assertThat(rows.fullSyncPartitions).hasSize(isFullSync ? 4 : 0);

@@ -46,7 +46,7 @@ final class MergeScenarioTest {
   }
 
   @Test
-  void tombstoneRemainsOnlyUntilEachIncrementingSiteHasTheDelete() {
+  void tombstoneRemainsOnlyUntilEachSiteHasTheDelete() {
     var sites = new ScriptedCluster(3, 2, Tuning.DEFAULT);
     var operator = new SiteOperator(sites, 0);
     sites.update(1, "with-counter", Update.builder().increment("f", 5));
@@ -56,7 +56,7 @@ final class MergeScenarioTest {
     sites.delete(0, "with-counter");
     sites.delete(0, "without-counter");
     sites.runSeconds(30);
-    assertThat(operator.execute("verify", Map.of())).containsEntry("tombstone_count", Value.of(1));
+    assertThat(operator.execute("verify", Map.of())).containsEntry("tombstone_count", Value.of(2));
 
     sites.heal();
     sites.runSeconds(30);

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A keep must not hide a delete that a restore, a retirement or a rejoin kept from it. */
@@ -170,6 +171,31 @@ final class RecoveredKeepTest extends RejoinTestBase {
     sites.runSeconds(20);
 
     salvageAndRejoin(0);
+
+    assertThat(sites.awaitQuiescence().get("case").deletedConcurrently()).as("the mark").isTrue();
+  }
+
+  @ParameterizedTest(name = "salvagedSite={0}, isRetired={1}")
+  @CsvSource({"0, false", "0, true", "2, false", "2, true"})
+  void rejoinShowsAFirstDeleteThatAKeepHasNotRead(int salvagedSite, boolean isRetired) {
+    sites.update(0, "case", Update.builder().set("status", "open"));
+    var read = (Response.Found) sites.call(0, new Request.Get(ScriptedCluster.TABLE, "case", null));
+    sites.update(0, "case", Update.builder().set("note", "called"));
+    sites.awaitQuiescence();
+    sites.isolate(salvagedSite);
+    sites.call(
+        2, new Request.DeleteRecord(ScriptedCluster.TABLE, "case", read.record().context(), null));
+    keepRecord();
+    sites.delete(0, "case");
+    sites.runSeconds(5);
+    if (isRetired && salvagedSite == 0) {
+      List.of(1, 2).forEach(site -> retireSite(site, List.of(0)));
+    } else if (isRetired) {
+      retireSite(2, List.of(0, 1));
+    }
+    sites.runSeconds(20);
+
+    salvageAndRejoin(salvagedSite);
 
     assertThat(sites.awaitQuiescence().get("case").deletedConcurrently()).as("the mark").isTrue();
   }

@@ -111,6 +111,9 @@ final class RejoinTest extends RejoinTestBase {
     assertThat(new SiteOperator(sites, 0).getStatus("peers", 1, "link"))
         .isEqualTo(Value.of(isRolledBack ? "diverged" : "rolled_back"));
     salvageAndRejoin(2);
+    assertThat(getCounts(sites.awaitConvergence())).isEqualTo(Map.of("counted", 2105L));
+    // The tombstone waits for the incarnation that was wiped.
+    SiteOperations.retireFormerIncarnations(cluster, 2);
     assertThat(awaitCounts()).isEqualTo(Map.of("counted", 2105L));
   }
 

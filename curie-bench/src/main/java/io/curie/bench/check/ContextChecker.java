@@ -7,7 +7,8 @@ import java.util.stream.Stream;
 /**
  * Checks that a site which has accepted the last write of {@link ContextWorkload} shows only that
  * write's value: its context had observed the delete of one field and the value of the other. Also
- * checks that a {@code set} of the value that was read conflicts with a concurrent edit.
+ * checks that a {@code set} of the value that was read conflicts with a concurrent edit, and that a
+ * {@code keep} hides no later delete.
  */
 final class ContextChecker {
   private static final JsonNode EXPECTED_FIELDS =
@@ -17,6 +18,7 @@ final class ContextChecker {
 
   static void check(History history, Findings findings) {
     for (List<Operation> operations : history.groupByKey(Table.CONTEXTS)) {
+      boolean isKept = false;
       for (Operation write : operations) {
         JsonNode request = write.parseRequest();
         Stream<Operation> laterReads =
@@ -28,9 +30,22 @@ final class ContextChecker {
         } else if (request.has("context")
             && request.at("/set/result").asText().equals(ContextWorkload.READ_RESULT)) {
           laterReads.forEach(read -> checkBothResults(write, read, findings));
+        } else if (write.kind() == Call.Kind.DELETE && isKept) {
+          laterReads.forEach(read -> checkMark(write, read, findings));
         }
+        isKept |= request.has("keep");
       }
     }
+  }
+
+  private static void checkMark(Operation delete, Operation read, Findings findings) {
+    JsonNode record = read.parseResponse();
+    findings.check(
+        Guarantee.NO_LOST_EDIT,
+        !record.has("fields") || record.path("deleted_concurrently").asBoolean(),
+        () -> "a keep has hidden a delete that it did not observe",
+        delete,
+        read);
   }
 
   private static void checkBothResults(Operation write, Operation read, Findings findings) {

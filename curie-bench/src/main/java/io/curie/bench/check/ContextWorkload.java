@@ -3,7 +3,7 @@ package io.curie.bench.check;
 /**
  * Uses a context that has observed a delete in another site, which holds the deleted field and may
  * not have received the delete yet. That site has written the field {@code kept}, which arrives
- * just before or after the delete. In the second case the delete has left no trace in the record.
+ * just before or after the delete. Also races a {@code set} and a {@code keep} with other writes.
  */
 record ContextWorkload(int siteCount) {
   static final String REPLACEMENT = "replacement";
@@ -17,6 +17,36 @@ record ContextWorkload(int siteCount) {
   void runStep(CheckSession session) throws InterruptedException {
     writeAfterDelete(session);
     setValueThatWasRead(session);
+    deleteKeptRecord(session);
+  }
+
+  /**
+   * Deletes a record in a site that may lack both its first delete and the keep of its survivor.
+   */
+  private void deleteKeptRecord(CheckSession session) throws InterruptedException {
+    String key = session.createUniqueValue();
+    int otherSite = session.draw(siteCount);
+    Call update = Call.of(Call.Kind.UPDATE, Table.CONTEXTS, key);
+    Call get = Call.of(Call.Kind.GET, Table.CONTEXTS, key);
+    Reply creation = session.send(update.with("/set/deleted", "original"));
+    if (!creation.isOk()) {
+      return;
+    }
+    Reply read = session.sendToSite(otherSite, get.withAfter(creation.getText("/version")));
+    if (!read.hasRecord()) {
+      return;
+    }
+    String context = read.getText("/context");
+    Call delete = Call.of(Call.Kind.DELETE, Table.CONTEXTS, key).with("/context", context);
+    if (!session.send(update.with("/set/survivor", "edit").with("/context", context)).isOk()
+        || !session.send(delete).isOk()
+        || !session.send(update.with("/keep", true).with("/require", "exists")).isOk()) {
+      return;
+    }
+    Reply lastDelete = session.sendToSite(otherSite, delete);
+    if (lastDelete.isOk()) {
+      session.send(get.withAfter(lastDelete.getText("/version")));
+    }
   }
 
   /** Two writes share a context. The second sets the value that was read, in any site. */

@@ -136,6 +136,7 @@ final class JavaTransport implements Transport, AutoCloseable {
     body.path("increment")
         .forEachEntry((field, amount) -> update.increment(field, amount.asLong()));
     return update
+        .keep(body.path("keep").asBoolean())
         .require(Requirement.valueOf(body.path("require").asText("none").toUpperCase(Locale.ROOT)))
         .build();
   }

@@ -19,6 +19,7 @@ import io.curie.runtime.work.WorkClass;
 import io.curie.runtime.work.WorkScheduler;
 import io.curie.storage.NonBlockingReader;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,13 +30,14 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds counter floors that no total can need any more.
+ * Finds counter floors that no total can need any more, and tombstones that no keep can.
  *
  * <p>A floor without a total waits for an increment that the run's owner made before it saw the
  * floor. When the owner reports its applied sequences, and its own deltas up to that report are
  * applied here, no such increment is left for the floors that the report covers. A closed owner has
  * increments left only in a salvage, for which the {@link FloorArchive} keeps the amounts. The
- * tombstone of a delete is a floor that waits for all sites in the same way.
+ * tombstone of a delete is a floor that waits for all sites in the same way. The other floors of a
+ * deleted record wait with it, so that one write removes the whole row.
  */
 final class FloorPruner implements ProposalListener<Optional<ApplyResult>> {
   /** Examining or pruning this many records takes about one slice. */
@@ -128,14 +130,15 @@ final class FloorPruner implements ProposalListener<Optional<ApplyResult>> {
       return;
     }
     List<Command.PruneFloors> commands = new ArrayList<>();
-    usableReports.forEach(
-        (owner, seenByOwner) -> {
-          List<RecordKey> prunable =
-              keys.stream().filter(key -> isPrunable(key, owner, seenByOwner)).toList();
-          if (!prunable.isEmpty()) {
-            commands.add(new Command.PruneFloors(owner, seenByOwner, prunable));
-          }
-        });
+    Map<Integer, List<RecordKey>> keysByOwner = new TreeMap<>();
+    for (RecordKey key : keys) {
+      for (int owner : listPrunableOwners(records.get(partition, key))) {
+        keysByOwner.computeIfAbsent(owner, _ -> new ArrayList<>()).add(key);
+      }
+    }
+    keysByOwner.forEach(
+        (owner, prunable) ->
+            commands.add(new Command.PruneFloors(owner, getReport(owner), prunable)));
 
     for (Command.PruneFloors command : commands) {
       if (state.getClosedActors().contains(command.owner())) {
@@ -154,9 +157,31 @@ final class FloorPruner implements ProposalListener<Optional<ApplyResult>> {
     return floors;
   }
 
-  private boolean isPrunable(RecordKey key, int owner, VersionVector seenByOwner) {
-    CrdtRecord record = records.get(partition, key);
-    return !Command.PruneFloors.prune(record, owner, seenByOwner).equals(record);
+  private Set<Integer> listPrunableOwners(CrdtRecord record) {
+    Set<Integer> owners = new HashSet<>();
+    CrdtRecord pruned =
+        record.pruneFloors(
+            (owner, floor) -> {
+              boolean isSeen = floor.isCoveredBy(getReport(owner));
+              if (isSeen) {
+                owners.add(owner);
+              }
+              return isSeen;
+            });
+    if (!pruned.isPresent() && pruned.hasTombstone()) {
+      owners.retainAll(state.getClosedActors());
+    } else if (pruned.isEmpty()
+        && owners.contains(CrdtRecord.ALL_OWNERS)
+        && Collections.disjoint(owners, state.getClosedActors())) {
+      return Set.of(Command.PruneFloors.ANY_OWNER);
+    }
+    return owners;
+  }
+
+  private VersionVector getReport(int owner) {
+    return usableReports.getOrDefault(
+        owner == Command.PruneFloors.ANY_OWNER ? CrdtRecord.ALL_OWNERS : owner,
+        VersionVector.EMPTY);
   }
 
   private void updateReports(int localActor, StreamExchange streams) {
@@ -184,7 +209,7 @@ final class FloorPruner implements ProposalListener<Optional<ApplyResult>> {
 
   /** Returns the sequences to which no site can still have a concurrent delta. */
   private VersionVector intersectReports(int localActor, StreamExchange streams) {
-    VersionVector common = usableReports.getOrDefault(localActor, VersionVector.EMPTY);
+    VersionVector common = getReport(localActor);
     Set<Integer> coveredActors = new HashSet<>(state.getClosedActors());
     coveredActors.add(localActor);
     for (PeerLink link : streams.getLinks()) {
@@ -194,7 +219,7 @@ final class FloorPruner implements ProposalListener<Optional<ApplyResult>> {
           return VersionVector.EMPTY;
         }
         coveredActors.add(status.actor());
-        common = common.min(usableReports.getOrDefault(status.actor(), VersionVector.EMPTY));
+        common = common.min(getReport(status.actor()));
       }
     }
     // A former incarnation's deltas may still arrive from its salvage or backup.

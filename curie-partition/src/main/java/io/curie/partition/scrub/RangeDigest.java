@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The hashes of consecutive stored records by table, which equal replicas agree on.
  *
- * @param tombstoneCount the deleted records that are still stored, for their counter floors
+ * @param tombstoneCount the deleted records that are not yet pruned
  * @param lastKey the key after which the next range starts, or null at the partition's end
  */
 public record RangeDigest(

@@ -120,9 +120,13 @@ public sealed interface Command {
   @Tag(6)
   record PruneFloors(@Fixed int owner, VersionVector seenByOwner, List<RecordKey> keys)
       implements Command {
+    /** As the {@code owner}, it selects all floors and tombstones. No actor has it. */
+    public static final int ANY_OWNER = -2;
+
     public static CrdtRecord prune(CrdtRecord record, int owner, VersionVector seenByOwner) {
       return record.pruneFloors(
-          (runOwner, floor) -> runOwner == owner && floor.isCoveredBy(seenByOwner));
+          (runOwner, floor) ->
+              (owner == ANY_OWNER || runOwner == owner) && floor.isCoveredBy(seenByOwner));
     }
   }
 
