@@ -163,6 +163,22 @@ final class RecoveryTest {
   }
 
   @Test
+  void salvagedSiteCanBeRetiredAfterItsFormerIncarnation() throws IOException {
+    assertConvergence();
+    wipeSite(2);
+    assertConvergence();
+    execute("site retire site2 --yes").assertSuccess();
+    execute("site salvage --yes -s 2 " + backups).assertSuccess();
+    execute("status -s 2").assertFailure(4, "no known majority");
+
+    Polling.waitUntil(
+        "the link is down", TIMEOUT, () -> execute("site retire site2").exitCode() == 2);
+
+    assertThat(execute("site retire site2 --yes").assertSuccess().output())
+        .contains("Retired site2 in 2 sites");
+  }
+
+  @Test
   void onlySiteRetiresItsFormerIncarnation() throws IOException {
     cluster.close();
     cluster = DevCluster.create(directory.resolve("single"), ClusterShape.of(1, 3));

@@ -28,6 +28,10 @@ public record StoppedReplica(
   public static final Comparator<StoppedReplica> BY_LOG_POSITION =
       Comparator.comparingLong(StoppedReplica::term).thenComparingLong(StoppedReplica::index);
 
+  /** Like {@link #BY_LOG_POSITION}, but includes the entries after a gap. */
+  public static final Comparator<StoppedReplica> BY_LOG_END =
+      Comparator.comparingLong(StoppedReplica::endTerm).thenComparingLong(StoppedReplica::endIndex);
+
   /**
    * Returns whether this log had entries that are more up to date than the state of {@code other}.
    */

@@ -75,7 +75,7 @@ public record SiteRetirement(
     }
     if (runningActors.isEmpty() && sites.containsKey(name)) {
       // A site that was rebuilt behind a cut may have restored more of its former incarnations.
-      Integer current = findIncarnation(sites.get(name));
+      Integer current = findRunningIncarnation(sites.get(name));
       if (current != null
           && !retiredActors.contains(current)
           && (retiredActors.stream()
@@ -126,10 +126,13 @@ public record SiteRetirement(
     return !site.send(ApiRequest.getStatus()).path("peers").isEmpty();
   }
 
-  private static @Nullable Integer findIncarnation(ApiClient site) throws IOException {
+  private static @Nullable Integer findRunningIncarnation(ApiClient site) throws IOException {
     try {
-      JsonNode incarnation = site.send(ApiRequest.getStatus()).path("incarnation");
-      return incarnation.isTextual() ? Integer.valueOf(incarnation.asText(), 16) : null;
+      JsonNode status = site.send(ApiRequest.getStatus());
+      JsonNode incarnation = status.path("incarnation");
+      return incarnation.isTextual() && !status.path("state").asText().equals("salvaged")
+          ? Integer.valueOf(incarnation.asText(), 16)
+          : null;
     } catch (ApiException | SSLHandshakeException _) {
       return null;
     }

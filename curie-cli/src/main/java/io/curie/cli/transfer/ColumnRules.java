@@ -131,7 +131,9 @@ final class ColumnRules {
   Title parseTitle(String title) {
     int colonIndex =
         title.lastIndexOf(':', title.endsWith(")") ? title.lastIndexOf('(') : title.length());
-    ColumnType type = colonIndex < 0 ? null : findType(title.substring(colonIndex + 1));
+    // A title such as "Phone: Number" is prose.
+    boolean mayHaveType = colonIndex >= 0 && !title.startsWith(" ", colonIndex + 1);
+    ColumnType type = mayHaveType ? findType(title.substring(colonIndex + 1)) : null;
     return new Title(type == null ? title : title.substring(0, colonIndex), type);
   }
 

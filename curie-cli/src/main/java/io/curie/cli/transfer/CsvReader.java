@@ -52,6 +52,10 @@ final class CsvReader implements RowReader {
   private final Queue<SplitRow> lookahead = new ArrayDeque<>();
 
   private boolean hasRejectedRows;
+
+  /** Titles may always have escapes, but cells only in the files that this program writes. */
+  private boolean hasEscapes = true;
+
   private long rowCount;
   private boolean requiresSavedKeys;
 
@@ -83,6 +87,7 @@ final class CsvReader implements RowReader {
     }
     try {
       header = new CsvHeader(titles, rules);
+      hasEscapes = header.isExport() || header.getReservedIndex(ERROR_NAME) >= 0;
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException("line " + headerLine.number() + ": " + e.getMessage(), e);
     }
@@ -223,7 +228,7 @@ final class CsvReader implements RowReader {
     input.finishRow(lineNumber, cells);
     return new SplitRow(
         lineNumber,
-        cells.stream().map(CsvText::unescape).toList(),
+        hasEscapes ? cells.stream().map(CsvText::unescape).toList() : cells,
         rawRows.takeText(record),
         input.isPipe() && rawRows.isUnterminated(),
         null);

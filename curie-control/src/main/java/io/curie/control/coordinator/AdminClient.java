@@ -131,6 +131,7 @@ public final class AdminClient {
               host.get().listFullNodes(),
               host.get().listRecoveringNodes(),
               host.get().listDivergedNodes(),
+              host.get().isStopped(),
               null);
       finishRequest(request.id(), new Response.Admin(report.toValue()));
     } else {

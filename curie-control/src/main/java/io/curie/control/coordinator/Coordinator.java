@@ -492,6 +492,7 @@ public final class Coordinator {
         nodes.listFullNodes(state.getLayout()),
         nodes.listRecoveringNodes(state.getLayout()),
         nodes.listDivergedNodes(state.getLayout()),
+        /* isSalvaged= */ false,
         view);
   }
 

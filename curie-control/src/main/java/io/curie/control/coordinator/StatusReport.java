@@ -50,6 +50,7 @@ final class StatusReport {
   private final Set<Integer> recoveringNodeIds;
   private final List<Integer> divergedNodeIds;
   private final @Nullable CoordinatorView view;
+  private final boolean isSalvaged;
 
   StatusReport(
       Environment environment,
@@ -58,6 +59,7 @@ final class StatusReport {
       Set<Integer> fullNodeIds,
       Set<Integer> recoveringNodeIds,
       List<Integer> divergedNodeIds,
+      boolean isSalvaged,
       @Nullable CoordinatorView view) {
     this.environment = environment;
     this.layout = layout;
@@ -65,6 +67,7 @@ final class StatusReport {
     this.fullNodeIds = fullNodeIds;
     this.recoveringNodeIds = recoveringNodeIds;
     this.divergedNodeIds = divergedNodeIds;
+    this.isSalvaged = isSalvaged;
     this.view = view;
   }
 
@@ -93,6 +96,9 @@ final class StatusReport {
   }
 
   private String getSiteState() {
+    if (isSalvaged) {
+      return "salvaged";
+    }
     if (view == null) {
       return layout == null ? "waiting_for_nodes" : "no_coordinator";
     }

@@ -30,7 +30,7 @@ final class SalvageSources {
   /**
    * Returns, for each estimate to create, each partition's node with entries after a gap that no
    * source has passed, or -1. There are several because two such logs may have different further
-   * gaps.
+   * gaps. A partition's log that ends last comes last.
    */
   List<List<Integer>> listDetachedNodes() {
     List<List<Integer>> nodesByPartition =
@@ -53,8 +53,10 @@ final class SalvageSources {
                         other ->
                             source.replica().endsAfterStateOf(other.replica())
                                 || source.replica().hasDivergedFrom(other.node(), other.replica())))
+        .sorted(
+            Comparator.comparing(Source::replica, StoppedReplica.BY_LOG_END)
+                .thenComparing(Source::node))
         .map(Source::node)
-        .sorted()
         .toList();
   }
 
