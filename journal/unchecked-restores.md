@@ -38,4 +38,4 @@ A rejoin lists the records that depend on an unknown fork before it sends a row.
 
 The check is not atomic with the restore, and a site trusts a peer's last update for 2 s. A retirement in a cut-off site at that time can still be missed. The sites then detect it at the heal, as after a forced restore.
 
-Tests: `BackupCheckTest`, `LostVersionTest`, `InterruptedFirstSyncTest`, `SiteRestoreTest`, `SalvageMergeTest`, `RecoveryTest.restoreAfterTheLossOfAllSitesNeedsTheirAnswersOrForce`.
+Tests: `BackupCheckTest`, `LostVersionTest`, `InterruptedFirstSyncTest`, `SiteRestoreTest`, `SalvageMergeTest`, `BackupWriterTest.rejoinOfATrimmedHistoryNeedsForce`, `RecoveryTest.restoreAfterTheLossOfAllSitesNeedsTheirAnswersOrForce`.

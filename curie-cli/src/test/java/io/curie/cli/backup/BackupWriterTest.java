@@ -16,6 +16,8 @@ import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.BackupPage;
 import io.curie.partition.catchup.BackupPageCodec;
+import io.curie.partition.stream.BranchTipCodec;
+import io.curie.protocol.ByteWriter;
 import io.curie.protocol.Limits;
 import io.curie.protocol.Update;
 import java.io.IOException;
@@ -24,10 +26,11 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
@@ -39,6 +42,7 @@ final class BackupWriterTest {
   private final List<String> requests = new CopyOnWriteArrayList<>();
   private final AtomicBoolean checksTokens = new AtomicBoolean(true);
   private final AtomicBoolean hasTable = new AtomicBoolean(true);
+  private volatile Runnable onChunk = () -> {};
 
   @AfterEach
   void stopServers() {
@@ -131,6 +135,28 @@ final class BackupWriterTest {
   }
 
   @Test
+  void rejoinOfATrimmedHistoryNeedsForce(@TempDir Path root) throws IOException {
+    Map<String, Object> response = createSiteResponse(createCounterPage(/* sequence= */ 200));
+    response.put("source_nodes", List.of(0));
+    response.put("committed_sequences", List.of(Long.MAX_VALUE));
+    response.put("fenced_actors", List.of(2));
+    onChunk = () -> response.putAll(Map.of("state", "done", "id", 1));
+    ApiClient node = startNode(response);
+    var directory = new BackupDirectory(root);
+    BackupWriter.createSalvages(List.of(node), directory, _ -> {});
+    response.putAll(createSiteResponse(createCounterPage(/* sequence= */ 1)));
+    var rejoin = new SiteRejoin(node, directory, /* isForced= */ false);
+
+    assertThatIOException().isThrownBy(() -> rejoin.run(_ -> {})).withMessageContaining("--force");
+
+    assertThat(rejoin.getIncompleteKeys()).containsExactly(RecordKey.of("cases", "counted"));
+    assertThat(listRequestPaths())
+        .doesNotContain("/v1/admin/backup.restore", "/v1/admin/site.retire");
+    new SiteRejoin(node, directory, /* isForced= */ true).run(_ -> {});
+    assertThat(listRequestPaths()).contains("/v1/admin/backup.restore", "/v1/admin/site.retire");
+  }
+
+  @Test
   void rejoinWaitsBeyondItsTimeoutUntilTheSiteChecksTokens(@TempDir Path root) throws IOException {
     SiteRejoin rejoin = createRejoin(root);
     checksTokens.set(false);
@@ -142,6 +168,44 @@ final class BackupWriterTest {
 
   private List<String> listRequestPaths() {
     return requests.stream().map(request -> request.substring(0, request.indexOf(' '))).toList();
+  }
+
+  /**
+   * Returns a partition whose only known branch starts at {@code sequence} and has one increment.
+   */
+  private static BackupPage createCounterPage(long sequence) {
+    byte[] branches =
+        new ByteWriter()
+            .writeList(
+                List.of(sequence), (first, writer) -> writer.writeVarLong(first).writeLong(first))
+            .toByteArray();
+    Update.Builder history =
+        Update.builder().set("branches", Base64.getEncoder().encodeToString(branches));
+    return BackupPage.readAll(
+        new TreeMap<>(
+            Map.of(
+                RecordKey.of("_branches", "2/0"), createRecord(history, sequence),
+                RecordKey.of("cases", "counted"),
+                    createRecord(Update.builder().increment("count", 5), sequence + 1))),
+        VersionVector.EMPTY.with(2, sequence + 1));
+  }
+
+  private static CrdtRecord createRecord(Update.Builder update, long sequence) {
+    return CrdtRecord.EMPTY.apply(
+        CrdtRecord.EMPTY.evaluate(Mutation.of(update.build()), null, new Dot(2, sequence), 0));
+  }
+
+  private static Map<String, Object> createSiteResponse(BackupPage page) {
+    Map<String, Object> response =
+        new ConcurrentHashMap<>(
+            Map.of("actor", 2, "incarnation", "4", "site", "east", "awaiting_first_sync", false));
+    response.put("partition_count", 1);
+    response.put("vector", AdminArguments.encode(VersionVector.EMPTY::encode));
+    response.put("page", AdminArguments.encode(writer -> BackupPageCodec.encode(page, writer)));
+    response.put(
+        "tips",
+        AdminArguments.encode(writer -> writer.writeList(List.of(), BranchTipCodec::encode)));
+    return response;
   }
 
   /** One mock answers for the salvaged site and for the rebuilt one. */
@@ -160,14 +224,9 @@ final class BackupWriterTest {
                     CrdtRecord.EMPTY.apply(
                         CrdtRecord.EMPTY.evaluate(write, null, new Dot(2, 1), 0))),
             VersionVector.EMPTY);
-    Map<String, Object> response =
-        new HashMap<>(
-            Map.of("actor", 2, "incarnation", "4", "site", "east", "awaiting_first_sync", false));
+    Map<String, Object> response = createSiteResponse(page);
     response.put("source_nodes", List.of(-1));
     response.put("detached_nodes", List.of(List.of(0)));
-    response.put("partition_count", 1);
-    response.put("vector", AdminArguments.encode(VersionVector.EMPTY::encode));
-    response.put("page", AdminArguments.encode(writer -> BackupPageCodec.encode(page, writer)));
     ApiClient node = startNode(response, Duration.ofSeconds(5));
     var directory = new BackupDirectory(root);
     BackupWriter.createSalvages(List.of(node), directory, _ -> {});
@@ -203,6 +262,9 @@ final class BackupWriterTest {
               exchange.getRequestURI().getPath()
                   + " "
                   + new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+          if (exchange.getRequestURI().getPath().endsWith("backup.write")) {
+            onChunk.run();
+          }
           hasTable.compareAndSet(false, exchange.getRequestMethod().equals("PUT"));
           boolean lacksTable =
               !hasTable.get() && exchange.getRequestURI().getPath().startsWith("/v1/tables/");
