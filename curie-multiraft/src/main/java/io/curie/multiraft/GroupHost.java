@@ -153,6 +153,10 @@ public final class GroupHost {
     return stoppedReplicas;
   }
 
+  public boolean isStopped() {
+    return stoppedReplicas != null;
+  }
+
   /** Keeps the replicas from exchanging any message. It must precede {@link #start}. */
   public void isolateReplicas() {
     isIsolated = true;
