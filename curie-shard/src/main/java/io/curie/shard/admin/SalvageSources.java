@@ -55,7 +55,7 @@ final class SalvageSources {
                                 || source.replica().hasDivergedFrom(other.node(), other.replica())))
         .sorted(
             Comparator.comparing(Source::replica, StoppedReplica.BY_LOG_END)
-                .thenComparing(Source::node))
+                .thenComparingInt(Source::node))
         .map(Source::node)
         .toList();
   }
