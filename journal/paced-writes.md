@@ -54,6 +54,15 @@ a bulk load filled the other buffers meanwhile. One store with buffers of 192 Mi
 thresholds. It was congested, which stops all applying, for 7.2, 7.1 and 7.2 s. A full second buffer now ends the interval at
 once, and three alternating runs had no congestion.
 
+## Threads for each store
+
+RocksDB's two thread pools belong to the process, and a job that sleeps in its store's limiter keeps its thread. A process had at most two flush threads, however many shards
+it ran, so one store's pacing delayed the flushes of the others. In an experiment on 32b119a3 with six stores in one process, the stores flushed strictly in turn, and their full
+buffers stopped a catch-up for 8 to 10 s of its 25 s, in two runs. With a flush thread per store, the stall was gone and the catch-up took 17 s.
+
+The pools now grow by one flush thread and two compaction threads for each open store, and a store schedules no more jobs than that. RocksDB starts the second compaction only
+under pressure. Without it, a long compaction of the records would hold back level 0 of every other table; that is reasoning, and was not measured.
+
 ## Not solved
 
 On a file system that is mounted with `discard`, deleting a file of 32 MiB took 10 ms, and syncs waited for up to 17 ms. RocksDB can delete

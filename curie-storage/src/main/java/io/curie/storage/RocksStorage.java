@@ -8,6 +8,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -16,10 +17,12 @@ import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.Env;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
+import org.rocksdb.Priority;
 import org.rocksdb.RocksDB;
 import org.rocksdb.StringAppendOperator;
 import org.rocksdb.TablePropertiesCollectorFactory;
@@ -49,6 +52,13 @@ public final class RocksStorage implements AutoCloseable {
   private static final int DELETION_TRIGGER_COUNT = 1536;
   private static final int DELETION_WINDOW_SIZE = 2048;
 
+  // RocksDB starts a store's second compaction only while the first does not keep up.
+  private static final int FLUSH_THREADS_PER_STORE = 1;
+  private static final int COMPACTION_THREADS_PER_STORE = 2;
+
+  /** The stores of all open instances, which share the thread pools of the process. */
+  private static final AtomicInteger PROCESS_STORE_COUNT = new AtomicInteger();
+
   static {
     loadNativeLibrary();
   }
@@ -56,6 +66,7 @@ public final class RocksStorage implements AutoCloseable {
   private final Deque<AbstractNativeReference> nativeResources = new ConcurrentLinkedDeque<>();
   private final DBOptions databaseOptions;
   private final List<ColumnFamilyDescriptor> families = new ArrayList<>();
+  private final AtomicInteger storeCount = new AtomicInteger();
 
   /**
    * {@code memoryBytes} bounds the blocks, filters and file indexes. A memtable holds one
@@ -70,7 +81,7 @@ public final class RocksStorage implements AutoCloseable {
             .setAtomicFlush(true)
             .setAvoidFlushDuringShutdown(true)
             .setAvoidUnnecessaryBlockingIO(true)
-            .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8))
+            .setMaxBackgroundJobs(FLUSH_THREADS_PER_STORE + COMPACTION_THREADS_PER_STORE)
             .setBytesPerSync(WRITE_BURST_BYTES)
             .setWritableFileMaxBufferSize(WRITE_BURST_BYTES)
             .setAllowFAllocate(false)
@@ -99,6 +110,7 @@ public final class RocksStorage implements AutoCloseable {
    * @throws StoreException on any other failure, such as a directory in use or of another version
    */
   public Store openStore(Path directory, Executor executor) {
+    addStoreThreads();
     WritePacer pacer = new WritePacer(System.nanoTime());
     register(pacer.getLimiter());
     DBOptions options = register(new DBOptions(databaseOptions)).setRateLimiter(pacer.getLimiter());
@@ -107,9 +119,20 @@ public final class RocksStorage implements AutoCloseable {
 
   @Override
   public void close() {
+    PROCESS_STORE_COUNT.addAndGet(-storeCount.getAndSet(0));
     while (!nativeResources.isEmpty()) {
       nativeResources.pop().close();
     }
+  }
+
+  /** A job keeps its thread while it sleeps in its {@link WritePacer}, so stores share none. */
+  private void addStoreThreads() {
+    storeCount.incrementAndGet();
+    int processStoreCount = PROCESS_STORE_COUNT.incrementAndGet();
+    Env.getDefault()
+        .incBackgroundThreadsIfNeeded(processStoreCount * FLUSH_THREADS_PER_STORE, Priority.HIGH)
+        .incBackgroundThreadsIfNeeded(
+            processStoreCount * COMPACTION_THREADS_PER_STORE, Priority.LOW);
   }
 
   /** Compactions lock a shard of the cache for each block. A shard must hold many file indexes. */
