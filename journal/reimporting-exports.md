@@ -82,3 +82,19 @@ the two costs were not measured apart.
 | Import of that export | 2.9, 2.8, 1.8 | 3.4, 2.5, 1.3 | 10.7, 9.3, 7.6 | 13.6, 8.0, 3.7 |
 
 `_base` grew the CSV file from 65 to 92 MB. An exported row was read first, instead of after a failed create.
+
+## Cost of the context
+
+Seconds for 100,000 CSV rows of 8 columns, with a set and a counter, in three alternating runs. The command and three nodes shared 4 cores of a machine with a load average near 80,
+so small differences are noise.
+
+| Command | 0.2.0 | With contexts |
+| --- | --- | --- |
+| Import into an empty table | 17.5, 10.0, 9.6 | 18.9, 8.7, 8.6 |
+| The same file again | 22.0, 16.7, 12.8 | 15.7, 10.8, 8.9 |
+| `--overwrite` that changes each row | 16.5, 18.3, 14.4 | 17.9, 24.0, 17.0 |
+| Export | 9.3, 7.1, 7.2 | 8.8, 7.5, 5.7 |
+| Import of that export with an edit in each row | 17.6, 12.8, 12.8 | 25.1, 19.8, 15.9 |
+
+The export grows from 40 to 54 MB. A changed row is slower, probably because its preview and all three replicas now compare the whole row, which the command did once.
+After these runs, the replicas stopped rendering the result of an overwrite; that was not timed. Logging only the fields that the preview found changed was not tried.

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * IV. Thread-safe.
  *
  * <pre>
- * token      = 3 long(state tag) byte(count) int(creation id)* encrypted(context) long(MAC)
+ * token      = 3 long(state tag) byte(count) int(unused)* encrypted(context) long(MAC)
  * entity tag = 0 long(state tag) long(hash of a selected path)* | long(state tag)
  * </pre>
  *
@@ -65,16 +65,10 @@ public final class ContextAuthenticator {
     }
   }
 
-  /** Returns the opaque token of {@code context}, without creation ids. */
+  /** Returns the opaque token of {@code context}. */
   public byte[] sign(RecordKey key, ReadContext context) {
-    return sign(key, context, List.of());
-  }
-
-  /** Returns the token of {@code context}, from which an export can read {@link CreationIds}. */
-  public byte[] sign(RecordKey key, ReadContext context, List<Integer> creationIds) {
     var writer = new ByteWriter(512).writeByte(TOKEN_VERSION);
-    writer.writeLong(context.getStateTag() ^ hashKey(key)).writeByte(creationIds.size());
-    creationIds.forEach(writer::writeInt);
+    writer.writeLong(context.getStateTag() ^ hashKey(key)).writeByte(0);
     ByteWriter message = startMessage(key, writer.array());
     int contextOffset = message.size();
     context.encode(message);
@@ -85,17 +79,6 @@ public final class ContextAuthenticator {
             .toByteArray();
     applyKeystream(token);
     return token;
-  }
-
-  /**
-   * Returns the creation ids in a read's {@code token}, or null if an earlier release signed it.
-   */
-  public static @Nullable List<Integer> findCreationIds(byte[] token) {
-    if (token.length <= CONTEXT_OFFSET || token[0] != TOKEN_VERSION) {
-      return null;
-    }
-    return new ByteReader(token, CONTEXT_OFFSET, token.length - CONTEXT_OFFSET)
-        .readList(ByteReader::readInt);
   }
 
   /** Returns the length of what precedes the context in {@code token}. */

@@ -17,6 +17,7 @@ import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
@@ -75,7 +76,10 @@ public final class ImportEvaluator {
     byte[] body = before.isPresent() ? renderBefore() : null;
     try {
       Outcome outcome = applyRow();
-      return new ImportPreview(outcome, null, null, body, deltas.isEmpty() ? null : render(record));
+      byte[] after = deltas.isEmpty() ? null : render(record);
+      // The conditional floor of an equal counter is a write that no read shows.
+      boolean isUnchanged = outcome == Outcome.UPDATED && Arrays.equals(body, after);
+      return new ImportPreview(isUnchanged ? Outcome.UNCHANGED : outcome, null, null, body, after);
     } catch (ImportRefusal refusal) {
       discardDeltas();
       return refusal.toPreview(body);
@@ -109,8 +113,7 @@ public final class ImportEvaluator {
     if (row.mode() == Mode.CREATE) {
       throw new CurieException(ErrorCode.PRECONDITION_FAILED, "mode=create, but the record exists");
     }
-    RecordContent stored = RecordContent.fromBody(renderBefore());
-    var plan = new ImportPlan(row, stored);
+    var plan = new ImportPlan(row, RecordContent.fromBody(renderBefore()));
     CopiedRow.planEdits(plan, row.mode());
     List<List<FieldEdit>> steps = plan.listSteps();
     if (!steps.getFirst().isEmpty()) {
@@ -119,9 +122,7 @@ public final class ImportEvaluator {
     if (row.mode() == Mode.REPLACE) {
       replaceMark();
     }
-    return deltas.isEmpty() || RecordContent.fromBody(render(record)).equals(stored)
-        ? Outcome.UNCHANGED
-        : Outcome.UPDATED;
+    return deltas.isEmpty() ? Outcome.UNCHANGED : Outcome.UPDATED;
   }
 
   private Outcome editRecord() {

@@ -3,7 +3,6 @@ package io.curie.shard.replica;
 import io.curie.control.api.EpochService;
 import io.curie.crdt.ContextAuthenticator;
 import io.curie.crdt.CrdtRecord;
-import io.curie.crdt.CreationIds;
 import io.curie.crdt.Projection;
 import io.curie.crdt.ReadCache;
 import io.curie.crdt.RecordKey;
@@ -33,10 +32,7 @@ public record RecordRenderer(
     return new RecordData(
         key.getKey(),
         result.body(),
-        contextAuthenticator.sign(
-            key,
-            result.context().withBranches(partition::findBranchId),
-            CreationIds.listIds(record)),
+        contextAuthenticator.sign(key, result.context().withBranches(partition::findBranchId)),
         signVersion(partition));
   }
 
