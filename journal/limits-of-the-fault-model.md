@@ -32,9 +32,14 @@ An image from the last second before B crashed is never noticed. B's disk then e
 
 **Argument.** The site and the version equal those after a power failure, when the version must pass.
 
-**Check.** It holds for a plain read. The new test shows that its version has the same bytes before and after another partition's write (`inTheEpochOfTheImageOnlyTheLostWritesOwnVersionIsRefused`). It does not hold for the old
-test, whose read carried the write's version in `Curie-After`: the server could copy that position into its answer. That was not built. A chain of such reads would collect a position per partition, so a version would either grow or keep
-the limit. It would also help only a client that already holds the write's version, and that client gets the exact answer by sending it again.
+**Check.** It holds for a plain read, whose version has the same bytes before and after another partition's write (`readWithoutAVersionInTheEpochOfTheImageDoesNotRecordALostWrite`). It does not hold for a read that
+carries the write's version in `Curie-After`, because the gateway then knows that write's tip. That case was first left alone, since such a client can send both versions. But a client that hands only the read's version to another got a wrong answer.
+
+`VersionRaiser` now copies the request's tips into the versions that it returns.
+
+- A tip is dropped two epochs after it was first seen. The term mark of a later epoch then tells the branches apart.
+- A chain of reads collects one tip per partition, and each costs about 20 bytes and one call. So a version keeps four, and the limit stays beyond them. Holding each such read until the next epoch would be exact, but cost it up to 100 ms.
+- Release 0.2.0 would take the added bytes for term marks, so these versions are signed with another scope, and it refuses them as malformed.
 
 ## A full disk and a second failure
 

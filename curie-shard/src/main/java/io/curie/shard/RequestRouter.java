@@ -375,7 +375,7 @@ public final class RequestRouter {
     versionWaiter.awaitVersions(
         required,
         () -> {
-          var raiser = new VersionRaiser(tokens, epochs);
+          var raiser = new VersionRaiser(tokens, epochs, required);
           startOperation(
               operation,
               /* allowsStaleness= */ false,

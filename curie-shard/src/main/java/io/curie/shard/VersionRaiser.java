@@ -7,7 +7,12 @@ import io.curie.protocol.RecordData;
 import io.curie.protocol.Response;
 import io.curie.shard.replica.Tokens;
 import io.curie.shard.replica.Version;
+import io.curie.control.api.TermMark;
+import io.curie.partition.stream.BranchTip;
+import io.curie.shard.replica.Version.ObservedTip;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.stream.Stream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,16 +24,27 @@ import org.jspecify.annotations.Nullable;
  * it waited for. An idle partition's own version is older.
  */
 final class VersionRaiser {
+  /** Each costs about 20 bytes in a version, and a call in a request that sends that version. */
+  private static final int MAX_INHERITED_TIP_COUNT = 4;
+
   private final Tokens tokens;
   private final EpochService epochs;
   private final VersionVector minEpochs;
+  private final List<ObservedTip> recentTips;
   private final Map<ByteBuffer, byte[]> raisedVersions = new HashMap<>();
 
-  /** Call it once the shard's latest epoch covers the request's versions. */
-  VersionRaiser(Tokens tokens, EpochService epochs) {
+  /** Call it once the shard's latest epoch covers the request's {@code versions}. */
+  VersionRaiser(Tokens tokens, EpochService epochs, List<Version> versions) {
     this.tokens = tokens;
     this.epochs = epochs;
     minEpochs = Objects.requireNonNull(epochs.getLatestEpoch()).vector();
+    // A write may commit after the next epoch has started.
+    recentTips =
+        versions.stream()
+            .flatMap(Version::listTips)
+            .filter(observed -> observed.tip().branchId() != BranchTip.UNKNOWN_BRANCH)
+            .filter(observed -> observed.epoch() + 1 >= minEpochs.get(observed.tip().actor()))
+            .toList();
   }
 
   Response raiseVersions(Response response) {
@@ -78,13 +94,26 @@ final class VersionRaiser {
     } catch (CurieException _) {
       return token; // The replica is ahead of this node in a rotation of the secret.
     }
-    return version.epochs().covers(minEpochs)
-        ? token
-        : tokens.signVersion(
-            new Version(
-                minEpochs,
-                version.partition(),
-                version.tip(),
-                version.tip() == null ? List.of() : epochs.listTermMarks(minEpochs)));
+    VersionVector raisedEpochs = version.epochs();
+    List<TermMark> marks = version.termMarks();
+    if (!raisedEpochs.covers(minEpochs)) {
+      raisedEpochs = minEpochs;
+      marks = version.tip() == null ? List.of() : epochs.listTermMarks(minEpochs);
+    }
+    var raised =
+        new Version(raisedEpochs, version.partition(), version.tip(), marks, selectInheritedTips(version));
+    return raised.equals(version) ? token : tokens.signVersion(raised);
+  }
+
+  /** Omits each tip that an earlier one, or that of {@code version}, implies. */
+  private List<ObservedTip> selectInheritedTips(Version version) {
+    List<ObservedTip> selected = new ArrayList<>();
+    for (ObservedTip candidate : recentTips) {
+      if (selected.size() < MAX_INHERITED_TIP_COUNT
+          && Stream.concat(version.listTips(), selected.stream()).noneMatch(candidate::isImpliedBy)) {
+        selected.add(candidate);
+      }
+    }
+    return selected;
   }
 }

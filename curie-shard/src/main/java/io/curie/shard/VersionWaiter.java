@@ -103,7 +103,7 @@ final class VersionWaiter {
             .max(Comparator.naturalOrder())
             .orElse(TermMark.Match.SAME_BRANCH);
     if (match == TermMark.Match.SAME_BRANCH) {
-      checkTips(versions.iterator(), onCovered, onFailure);
+      checkTips(versions.stream().flatMap(Version::listTips).distinct().iterator(), onCovered, onFailure);
     } else if (match == TermMark.Match.OTHER_BRANCH) {
       onFailure.accept(OTHER_BRANCH);
     } else if (siteClient.getDeadlineNanos(TERM_POLL_INTERVAL) > deadlineNanos) {
@@ -116,27 +116,25 @@ final class VersionWaiter {
 
   /** With the epochs of a version admitted, only a rollback can make its tip absent. */
   private void checkTips(
-      Iterator<Version> versions, Runnable onCovered, Consumer<Response> onFailure) {
-    while (versions.hasNext()) {
-      Version version = versions.next();
-      if (version.tip() != null) {
-        Scatter.start(
-            siteClient,
-            version.partition(),
-            ReplicaReply.Checked.class,
-            new ReplicaRequest.CheckTip(version.partition(), version.tip()),
-            reply -> {
-              if (reply.isUnchanged()) {
-                scheduler.defer(() -> checkTips(versions, onCovered, onFailure));
-              } else {
-                onFailure.accept(OTHER_BRANCH);
-              }
-            },
-            onFailure);
-        return;
-      }
+      Iterator<Version.ObservedTip> tips, Runnable onCovered, Consumer<Response> onFailure) {
+    if (!tips.hasNext()) {
+      onCovered.run();
+      return;
     }
-    onCovered.run();
+    Version.ObservedTip observed = tips.next();
+    Scatter.start(
+        siteClient,
+        observed.partition(),
+        ReplicaReply.Checked.class,
+        new ReplicaRequest.CheckTip(observed.partition(), observed.tip()),
+        reply -> {
+          if (reply.isUnchanged()) {
+            scheduler.defer(() -> checkTips(tips, onCovered, onFailure));
+          } else {
+            onFailure.accept(OTHER_BRANCH);
+          }
+        },
+        onFailure);
   }
 
   /** Runs {@code onCovered} once a published epoch covers {@code version}, or fails on timeout. */

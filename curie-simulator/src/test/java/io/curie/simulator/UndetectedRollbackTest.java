@@ -61,13 +61,38 @@ final class UndetectedRollbackTest {
     assertThat(sites.get(0, key).fields().get("status")).isEqualTo(Value.of("kept"));
   }
 
-  @Test
-  void versionThatSawALostWriteOfAnotherPartitionIsRefused() {
-    verifyVersionIsRefused(/* delaySeconds= */ 3);
+  @ParameterizedTest(name = "delaySeconds={0}")
+  @ValueSource(ints = {0, 3})
+  void versionThatSawALostWriteOfAnotherPartitionIsRefused(int delaySeconds) {
+    verifyVersionIsRefused(delaySeconds);
   }
 
   @Test
-  void inTheEpochOfTheImageOnlyTheLostWritesOwnVersionIsRefused() {
+  void chainOfReadsPassesOnARecentWrite() {
+    List<String> otherKeys = List.of(sites.findKey(2), sites.findKey(3));
+    otherKeys.forEach(otherKey -> setStatus(otherKey, "old"));
+    var image = cluster.copySite(0);
+    byte[] version = ((Response.Written) setStatus(key, "lost")).version();
+    for (int index = 0; index < 6; index++) {
+      version = readVersionAfter(otherKeys.get(index % 2), version);
+    }
+
+    cluster.getNodes(0).forEach(SimulatedNode::crash);
+    assertThat(cluster.startNodes()).isTrue();
+    sites.runSeconds(3);
+    assertThat(readVersionAfter(otherKeys.getLast(), version)).hasSizeLessThan(version.length);
+
+    cluster.restoreSite(0, image);
+    verifyRestartedSiteRefuses(version);
+  }
+
+  private byte[] readVersionAfter(String recordKey, byte[] version) {
+    var request = new Request.After(List.of(version), new Request.Get(TABLE, recordKey, null));
+    return ((Response.Found) sites.call(0, request)).record().version();
+  }
+
+  @Test
+  void readWithoutAVersionInTheEpochOfTheImageDoesNotRecordALostWrite() {
     String otherKey = sites.findKey(2);
     setStatus(otherKey, "old");
     var get = new Request.Get(TABLE, otherKey, null);

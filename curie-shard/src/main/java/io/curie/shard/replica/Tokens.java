@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * token   = FORMAT payload mac     mac: 12 bytes of HMAC-SHA-256(scope, FORMAT, payload)
- * version = token with the payload int64(sum of the epochs) VersionVector [varint(partition) BranchTip mark*]
+ * version = token with the payload int64(sum of the epochs) [list(ObservedTip)] VersionVector [varint(partition) BranchTip mark*]
  * mark    = varint(index in the vector) varint(distance from its epoch) int32(term id)
  * </pre>
  *
@@ -32,6 +32,10 @@ public final class Tokens {
   private static final int MAC_BYTES = 12;
   private static final String ALGORITHM = "HmacSHA256";
   private static final byte[] VERSION_SCOPE = {};
+
+  /** Marks the versions that have inherited tips, so that release 0.2.0 does not misread them. */
+  private static final byte[] INHERITING_VERSION_SCOPE = {(byte) 0xFE};
+
   private static final int VERSION_CACHE_SIZE = 1024;
 
   private record CachedVersion(Version version, byte[] token) {}
@@ -70,16 +74,21 @@ public final class Tokens {
    * @throws CurieException with {@code errorMessage} unless it was signed for {@code scope}
    */
   public ByteReader verify(byte[] scope, byte[] token, String errorMessage) {
+    ByteReader payload = findPayload(scope, token);
+    if (payload == null) {
+      throw CurieException.invalidRequest(errorMessage);
+    }
+    return payload;
+  }
+
+  private @Nullable ByteReader findPayload(byte[] scope, byte[] token) {
     int signedLength = token.length - MAC_BYTES;
     if (signedLength < 1
         || token[0] != FORMAT
         || !MessageDigest.isEqual(
             computeMac(scope, token, signedLength),
             Arrays.copyOfRange(token, signedLength, token.length))) {
-      if (alternate != null) {
-        return alternate.verify(scope, token, errorMessage);
-      }
-      throw CurieException.invalidRequest(errorMessage);
+      return alternate == null ? null : alternate.findPayload(scope, token);
     }
     return new ByteReader(token, 1, signedLength - 1);
   }
@@ -90,6 +99,10 @@ public final class Tokens {
     CachedVersion cached = versionCache[slot];
     if (cached == null || !cached.version().equals(version)) {
       var payload = new ByteWriter().writeLong(version.epochs().getSum());
+      boolean isInheriting = !version.inheritedTips().isEmpty();
+      if (isInheriting) {
+        payload.writeList(version.inheritedTips(), VersionObservedTipCodec::encode);
+      }
       version.epochs().encode(payload);
       if (version.tip() != null) {
         BranchTipCodec.encode(version.tip(), payload.writeVarInt(version.partition()));
@@ -104,19 +117,26 @@ public final class Tokens {
             .writeVarLong(version.epochs().getCounter(index) - mark.epoch())
             .writeInt(mark.termId());
       }
-      cached = new CachedVersion(version, sign(VERSION_SCOPE, payload));
+      byte[] scope = isInheriting ? INHERITING_VERSION_SCOPE : VERSION_SCOPE;
+      cached = new CachedVersion(version, sign(scope, payload));
       versionCache[slot] = cached;
     }
     return cached.token();
   }
 
   public Version verifyVersion(byte[] version) {
-    ByteReader payload =
-        verify(VERSION_SCOPE, version, "version is malformed or belongs to another cluster");
+    ByteReader payload = findPayload(VERSION_SCOPE, version);
+    boolean isInheriting = payload == null;
+    if (payload == null) {
+      payload =
+          verify(INHERITING_VERSION_SCOPE, version, "version is malformed or belongs to another cluster");
+    }
     payload.skip(Long.BYTES);
+    List<Version.ObservedTip> inheritedTips =
+        isInheriting ? payload.readList(VersionObservedTipCodec::decode) : List.of();
     VersionVector epochs = VersionVector.decode(payload);
     if (!payload.hasRemaining()) {
-      return new Version(epochs, 0, null);
+      return new Version(epochs, 0, null, List.of(), inheritedTips);
     }
     int partition = payload.readVarInt();
     BranchTip tip = BranchTipCodec.decode(payload);
@@ -129,7 +149,7 @@ public final class Tokens {
               epochs.getCounter(index) - payload.readVarLong(),
               payload.readInt()));
     }
-    return new Version(epochs, partition, tip, marks);
+    return new Version(epochs, partition, tip, marks, inheritedTips);
   }
 
   /** Returns the MAC of the first {@code length} of {@code bytes}. */
