@@ -19,6 +19,11 @@ The 10 s decide only whether an outage costs a refill, never whether data surviv
 refilled. Of two members of a three-voter group, at most one can therefore get a yes, however their starts interleave. The files are read once more after the peers' answer, so the last node to
 notice the end of a shared outage keeps its files too.
 
+Independent tests on real processes found two waits without an end in the first version:
+
+- The shard asked only the founders in its configuration, and learned other nodes from their answers. After two of three founders had been replaced, nobody answered. It now also asks each node of its site that sends it any message.
+- A crash between the two `owner` files at a node's first start counted as damage. The peers had no layout to answer from, because the site's creation waited for this node. A shard without any segment or table file holds no write or vote, so it needs no answer.
+
 ## Options
 
 None of the rejected options was built.

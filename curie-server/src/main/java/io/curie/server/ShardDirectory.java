@@ -110,6 +110,11 @@ final class ShardDirectory {
     return Files.notExists(getStorePath()) && Files.notExists(getLogPath());
   }
 
+  /** Returns false if the files can hold no write or vote, as after a crash during their creation. */
+  boolean hasDataFiles() throws IOException {
+    return !listFiles(getLogPath(), "*.wal").isEmpty() || !listFiles(getStorePath(), "*.sst").isEmpty();
+  }
+
   /** Throws {@link StoreCorruptedException} if an earlier run has found corrupt data. */
   void checkCorruptionMarker() {
     if (Files.exists(path.resolve(CORRUPTION_MARKER))) {

@@ -58,7 +58,9 @@ final class ShardOpener {
       }
       return ShardStorage.open(directory, rocks, executor);
     } catch (StoreCorruptedException | UnreadableFileException e) {
-      if (!canRefill || (e instanceof UnreadableFileException && !hasTimedOut)) {
+      // The peers of a new site cannot answer before this shard has started.
+      boolean mayBeNeeded = !canRefill && directory.hasDataFiles();
+      if (mayBeNeeded || (e instanceof UnreadableFileException && !hasTimedOut)) {
         if (failedAttemptCount++ % ATTEMPTS_PER_WARNING == 0) {
           LOG.warn(
               "shard {} waits until its files are usable or its peers can refill it: {}",

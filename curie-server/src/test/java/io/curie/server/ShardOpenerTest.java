@@ -145,6 +145,23 @@ final class ShardOpenerTest {
     assertThat(readRow(Duration.ZERO, /* canRefill= */ true)).isNull();
   }
 
+  @Test
+  void interruptedCreationNeedsNoPeers() throws IOException {
+    var created = new ShardDirectory(root, List.of(), 1, "");
+    created.writeOwner();
+    Files.delete(created.getLogPath().resolve("owner"));
+    var createdOpener = new ShardOpener(created, 1, rocks, _ -> {});
+    for (Path file : List.of(created.getLogPath().resolve("a.wal"), created.getStorePath().resolve("1.sst"))) {
+      Files.write(file, KEY);
+      assertThat(createdOpener.tryOpen(LONG_OUTAGE, /* canRefill= */ false)).isNull();
+      Files.delete(file);
+    }
+
+    try (var storage = createdOpener.tryOpen(Duration.ZERO, /* canRefill= */ false)) {
+      assertThat(storage).isNotNull();
+    }
+  }
+
   private byte[] readRow(Duration elapsed, boolean canRefill) throws IOException {
     try (var storage = opener.tryOpen(elapsed, canRefill)) {
       return storage.store().get(StoreTable.METADATA, KEY);

@@ -58,7 +58,7 @@ public final class RefillCheck {
         query.sendNanos(), layout.version(), peerEndpoints, requiredGroups, completeReplicas);
   }
 
-  /** Asks the site's founders, and every node that a report has named. */
+  /** Asks the site's founders, and every node that has sent a message or that a report has named. */
   public void sendQueries(long nowNanos) {
     for (int nodeId : nodeIds) {
       if (nodeId != address.node()) {
@@ -67,9 +67,13 @@ public final class RefillCheck {
     }
   }
 
-  /** Records a report, and drops any other message. */
+  /** Records a report. Any message reveals its sender, since the founders may all be removed. */
   public void receive(Address sender, Message message) {
-    if (message instanceof Report report && sender.site() == address.site()) {
+    if (sender.site() != address.site()) {
+      return;
+    }
+    nodeIds.add(sender.node());
+    if (message instanceof Report report) {
       reportsByNode.put(sender.node(), report);
       Map<Integer, String> endpoints = findNewestReport().orElseThrow().peerEndpoints();
       endpoints.forEach((id, endpoint) -> network.setEndpoint(address.site(), id, endpoint));

@@ -6,6 +6,7 @@ import io.curie.raft.Membership;
 import io.curie.runtime.Address;
 import io.curie.runtime.Message;
 import io.curie.runtime.Network;
+import io.curie.shard.rpc.RequestMessage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -48,6 +49,16 @@ final class RefillCheckTest implements Network {
     receiveReport(3, 2, List.of(7), Map.of(7, WITH_ADDED_NODE));
 
     assertThat(check.canRefill(0)).isTrue();
+  }
+
+  @Test
+  void nodeThatSendsAnyMessageIsAskedAlthoughNoFounderAnswers() {
+    check.receive(new Address(0, 4, 0), new RequestMessage.Open(1, 0));
+    check.receive(new Address(1, 5, 0), new RequestMessage.Open(1, 0));
+
+    check.sendQueries(0);
+
+    assertThat(askedNodes).containsExactly(1, 2, 4);
   }
 
   private void receiveReport(
