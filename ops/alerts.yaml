@@ -76,6 +76,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.site }} receives a full sync of {{ $value }} partitions from {{ $labels.peer_site }}."
+      - alert: CurieIncarnationNotRetired
+        expr: max by (site) (curie_replication_former_incarnation_sites) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }} prunes no tombstones until a rebuilt site's former incarnation is retired; see curie status."
       - alert: CurieDiskFilling
         expr: curie_disk_free_bytes / curie_disk_size_bytes < 0.15
         for: 5m

@@ -65,6 +65,11 @@ final class StatusCommand extends SiteCommand {
       sections.add(
           "This site has not had its first sync, so it refuses clients; see `curie site open --help`.");
     }
+    for (JsonNode site : status.path("former_incarnation_sites")) {
+      sections.add(
+          "The tombstones of deleted records are kept for a former incarnation of %1$s. Once its writes are restored or given up, run `curie site retire %1$s`."
+              .formatted(site.asText()));
+    }
     for (JsonNode peer : status.path("peers")) {
       JsonNode stall = peer.path("stall");
       if (stall.isObject()) {

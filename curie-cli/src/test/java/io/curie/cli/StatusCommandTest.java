@@ -7,6 +7,12 @@ import org.junit.jupiter.api.Test;
 
 final class StatusCommandTest {
   @Test
+  void asksToRetireAFormerIncarnation() {
+    assertThat(StatusCommand.formatStatus(Json.parse("{\"former_incarnation_sites\": [\"west\"]}")))
+        .contains("tombstones", "`curie site retire west`");
+  }
+
+  @Test
   void namesFullSyncs() {
     String status =
         """

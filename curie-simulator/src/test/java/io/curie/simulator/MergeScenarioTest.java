@@ -46,6 +46,30 @@ final class MergeScenarioTest {
   }
 
   @Test
+  void statusNamesARebuiltSiteForAsLongAsTombstonesWaitForIt() {
+    var sites = new ScriptedCluster(3, 2, Tuning.DEFAULT);
+    var operator = new SiteOperator(sites, 0);
+    sites.update(0, "deleted", Update.builder().set("status", "open"));
+    assertThat(operator.getStatus("former_incarnation_sites").asList()).isEmpty();
+    sites.cluster.wipeSite(1);
+    assertThat(sites.cluster.startNodes()).isTrue();
+    sites.runSeconds(10);
+    sites.delete(0, "deleted");
+    sites.runSeconds(30);
+    assertThat(operator.execute("verify", Map.of())).containsEntry("tombstone_count", Value.of(1));
+    for (int site = 0; site < 2; site++) {
+      assertThat(new SiteOperator(sites, site).getStatus("former_incarnation_sites").asList())
+          .containsExactly(Value.of("site1"));
+    }
+
+    SiteOperations.retireFormerIncarnations(sites.cluster, 1);
+    sites.runSeconds(30);
+
+    assertThat(operator.execute("verify", Map.of())).containsEntry("tombstone_count", Value.of(0));
+    assertThat(operator.getStatus("former_incarnation_sites").asList()).isEmpty();
+  }
+
+  @Test
   void tombstoneRemainsOnlyUntilEachSiteHasTheDelete() {
     var sites = new ScriptedCluster(3, 2, Tuning.DEFAULT);
     var operator = new SiteOperator(sites, 0);

@@ -16,6 +16,7 @@ import io.curie.runtime.Address;
 import io.curie.runtime.ClusterConfig.Node;
 import io.curie.runtime.Environment;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -79,6 +80,7 @@ final class StatusReport {
     status.put("state", getSiteState());
     status.put("awaiting_first_sync", layout == null ? null : !layout.isOpen());
     status.put("incarnation", layout == null ? null : Integer.toHexString(layout.actor()));
+    status.put("former_incarnation_sites", epoch == null ? null : listFormerIncarnationSites(epoch));
     status.put("epoch", epoch == null ? null : epoch.number());
     status.put("coordinator", view == null ? null : environment.address().node());
     status.put("nodes", describeNodes());
@@ -93,6 +95,20 @@ final class StatusReport {
             .mapToObj(this::describePeer)
             .toList());
     return Value.from(status);
+  }
+
+  /** Returns the sites with several incarnations that are not closed. Tombstones wait for each. */
+  private List<String> listFormerIncarnationSites(Epoch latest) {
+    List<Integer> sites =
+        IntStream.range(0, latest.vector().size())
+            .map(latest.vector()::getActor)
+            .filter(actor -> !Actor.isSalvageActor(actor) && !latest.closedActors().contains(actor))
+            .mapToObj(Actor::getSite)
+            .toList();
+    return IntStream.range(0, environment.cluster().sites().size())
+        .filter(site -> Collections.frequency(sites, site) > 1)
+        .mapToObj(this::getSiteName)
+        .toList();
   }
 
   private String getSiteState() {

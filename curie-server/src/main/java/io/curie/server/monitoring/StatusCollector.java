@@ -69,6 +69,12 @@ final class StatusCollector implements MultiCollector {
             "replication_dropped_change_indexes",
             "Partitions from which a lagging site needs a full sync",
             findNumber(status, "partitions.change_index_dropped_count", 1)),
+        createSiteGauge(
+            "replication_former_incarnation_sites",
+            "Rebuilt sites whose former incarnation is not retired, so that no tombstone is pruned",
+            findMember(status, "former_incarnation_sites") instanceof Value.ArrayValue sites
+                ? Double.valueOf(sites.elements().size())
+                : null),
         createGauge(
             "replication_full_sync_partitions",
             "Partitions that receive a full sync from the peer site",
