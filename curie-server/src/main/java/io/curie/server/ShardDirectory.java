@@ -110,9 +110,12 @@ final class ShardDirectory {
     return Files.notExists(getStorePath()) && Files.notExists(getLogPath());
   }
 
-  /** Returns false if the files can hold no write or vote, as after a crash during their creation. */
+  /**
+   * Returns false if the files can hold no write or vote, as after a crash during their creation.
+   */
   boolean hasDataFiles() throws IOException {
-    return !listFiles(getLogPath(), "*.wal").isEmpty() || !listFiles(getStorePath(), "*.sst").isEmpty();
+    return !listFiles(getLogPath(), "*.wal").isEmpty()
+        || !listFiles(getStorePath(), "*.sst").isEmpty();
   }
 
   /** Throws {@link StoreCorruptedException} if an earlier run has found corrupt data. */

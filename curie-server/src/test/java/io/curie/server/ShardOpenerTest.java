@@ -151,7 +151,8 @@ final class ShardOpenerTest {
     created.writeOwner();
     Files.delete(created.getLogPath().resolve("owner"));
     var createdOpener = new ShardOpener(created, 1, rocks, _ -> {});
-    for (Path file : List.of(created.getLogPath().resolve("a.wal"), created.getStorePath().resolve("1.sst"))) {
+    for (Path file :
+        List.of(created.getLogPath().resolve("a.wal"), created.getStorePath().resolve("1.sst"))) {
       Files.write(file, KEY);
       assertThat(createdOpener.tryOpen(LONG_OUTAGE, /* canRefill= */ false)).isNull();
       Files.delete(file);

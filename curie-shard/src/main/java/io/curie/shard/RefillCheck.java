@@ -58,7 +58,9 @@ public final class RefillCheck {
         query.sendNanos(), layout.version(), peerEndpoints, requiredGroups, completeReplicas);
   }
 
-  /** Asks the site's founders, and every node that has sent a message or that a report has named. */
+  /**
+   * Asks the site's founders, and every node that has sent a message or that a report has named.
+   */
   public void sendQueries(long nowNanos) {
     for (int nodeId : nodeIds) {
       if (nodeId != address.node()) {

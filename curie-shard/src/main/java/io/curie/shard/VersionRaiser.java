@@ -1,22 +1,22 @@
 package io.curie.shard;
 
 import io.curie.control.api.EpochService;
+import io.curie.control.api.TermMark;
 import io.curie.crdt.VersionVector;
+import io.curie.partition.stream.BranchTip;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Response;
 import io.curie.shard.replica.Tokens;
 import io.curie.shard.replica.Version;
-import io.curie.control.api.TermMark;
-import io.curie.partition.stream.BranchTip;
 import io.curie.shard.replica.Version.ObservedTip;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.stream.Stream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,7 +101,8 @@ final class VersionRaiser {
       marks = version.tip() == null ? List.of() : epochs.listTermMarks(minEpochs);
     }
     var raised =
-        new Version(raisedEpochs, version.partition(), version.tip(), marks, selectInheritedTips(version));
+        new Version(
+            raisedEpochs, version.partition(), version.tip(), marks, selectInheritedTips(version));
     return raised.equals(version) ? token : tokens.signVersion(raised);
   }
 
@@ -110,7 +111,8 @@ final class VersionRaiser {
     List<ObservedTip> selected = new ArrayList<>();
     for (ObservedTip candidate : recentTips) {
       if (selected.size() < MAX_INHERITED_TIP_COUNT
-          && Stream.concat(version.listTips(), selected.stream()).noneMatch(candidate::isImpliedBy)) {
+          && Stream.concat(version.listTips(), selected.stream())
+              .noneMatch(candidate::isImpliedBy)) {
         selected.add(candidate);
       }
     }

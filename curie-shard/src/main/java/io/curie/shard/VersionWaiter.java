@@ -103,7 +103,8 @@ final class VersionWaiter {
             .max(Comparator.naturalOrder())
             .orElse(TermMark.Match.SAME_BRANCH);
     if (match == TermMark.Match.SAME_BRANCH) {
-      checkTips(versions.stream().flatMap(Version::listTips).distinct().iterator(), onCovered, onFailure);
+      checkTips(
+          versions.stream().flatMap(Version::listTips).distinct().iterator(), onCovered, onFailure);
     } else if (match == TermMark.Match.OTHER_BRANCH) {
       onFailure.accept(OTHER_BRANCH);
     } else if (siteClient.getDeadlineNanos(TERM_POLL_INTERVAL) > deadlineNanos) {

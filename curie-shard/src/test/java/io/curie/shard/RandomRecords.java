@@ -6,6 +6,9 @@ import com.google.common.reflect.ClassPath;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.CurieException;
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.RecordContent;
+import io.curie.protocol.TypedValue;
 import io.curie.protocol.Value;
 import io.curie.raft.ReplicaState;
 import java.io.IOException;
@@ -94,6 +97,7 @@ final class RandomRecords {
       case "CurieException" -> CurieException.invalidRequest("message");
       case "VersionVector" -> VersionVector.EMPTY.with(random.nextInt(9), random.nextLong(1, 999));
       case "RecordKey" -> RecordKey.of("cases", "key" + random.nextInt(9));
+      case "RecordContent" -> createRecordContent();
       case "ReplicaState" -> createReplicaState();
       case "Suffix" -> new ReplicaState.Suffix(createReplicaState(), 0);
       case "Lineage" -> createDefaultInstance(rawType);
@@ -104,6 +108,13 @@ final class RandomRecords {
               : createRecord(
                   rawType.isRecord() ? rawType : chooseElement(listRecordTypes(rawType)));
     };
+  }
+
+  /** Its decoder refuses a field without a value. */
+  private RecordContent createRecordContent() throws ReflectiveOperationException {
+    var value = (TypedValue) createRecord(TypedValue.class);
+    return new RecordContent(
+        new TreeMap<>(Map.of(FieldPath.of("status"), List.of(value))), random.nextBoolean());
   }
 
   private ReplicaState createReplicaState() {

@@ -80,7 +80,8 @@ final class StatusReport {
     status.put("state", getSiteState());
     status.put("awaiting_first_sync", layout == null ? null : !layout.isOpen());
     status.put("incarnation", layout == null ? null : Integer.toHexString(layout.actor()));
-    status.put("former_incarnation_sites", epoch == null ? null : listFormerIncarnationSites(epoch));
+    status.put(
+        "former_incarnation_sites", epoch == null ? null : listFormerIncarnationSites(epoch));
     status.put("epoch", epoch == null ? null : epoch.number());
     status.put("coordinator", view == null ? null : environment.address().node());
     status.put("nodes", describeNodes());

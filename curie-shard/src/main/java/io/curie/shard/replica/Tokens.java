@@ -129,7 +129,10 @@ public final class Tokens {
     boolean isInheriting = payload == null;
     if (payload == null) {
       payload =
-          verify(INHERITING_VERSION_SCOPE, version, "version is malformed or belongs to another cluster");
+          verify(
+              INHERITING_VERSION_SCOPE,
+              version,
+              "version is malformed or belongs to another cluster");
     }
     payload.skip(Long.BYTES);
     List<Version.ObservedTip> inheritedTips =

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  *     but not the tip's branch.
  * @param termMarks the branches of {@code epochs}, which stand for the other partitions and sites;
  *     empty without a tip
- * @param inheritedTips recent tips of the versions that the request waited for. A term mark misses a
- *     rollback to an image from its own epoch.
+ * @param inheritedTips recent tips of the versions that the request waited for. A term mark misses
+ *     a rollback to an image from its own epoch.
  */
 public record Version(
     VersionVector epochs,
