@@ -99,6 +99,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
     readGate = new ReadGate(services, group, state);
     releaseReads = services.environment().scheduler().createTrigger(() -> readGate.releaseReads());
     lastRotationNanos = getNowNanos();
+    submitDeferredJoins();
   }
 
   /** Completes the state of a replica whose group has stopped for a salvage. */
@@ -194,8 +195,13 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
 
   @Override
   public boolean prepareCommand(byte[] command, Runnable onPrepared) {
-    if (Command.getWorkClass(command) == WorkClass.CATCH_UP_RECEIVE
-        && !services.records().getPrepared().resolveEarlierTags(partition)) {
+    boolean isReady =
+        switch (Command.getWorkClass(command)) {
+          case CATCH_UP_RECEIVE -> services.records().getPrepared().resolveEarlierTags(partition);
+          case SCRUB -> drainJoins();
+          default -> true;
+        };
+    if (!isReady) {
       services.environment().scheduler().schedule(Duration.ZERO, onPrepared);
       return false;
     }
@@ -235,10 +241,19 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
         state.apply(command);
       }
       case Command.Write write when !group.hasState() ->
-          result = salvagedRemovals.applyWrite(state, services.records(), partition, write);
+          result = salvagedRemovals.applyWrite(state, write);
       case Command.StageRows stage when !group.hasState() ->
           salvagedRemovals.applyRows(state, stage);
-      case Command.Scrub step -> scrub.applyStep(step);
+      case Command.StageRows _ -> {
+        state.apply(command);
+        submitDeferredJoins();
+      }
+      case Command.Scrub step -> {
+        while (!drainJoins()) {
+          // The end of the compared range also depends on rows that have only a hidden version.
+        }
+        scrub.applyStep(step);
+      }
       case Command.Discard discard -> scrub.applyDiscard(discard);
       default -> result = state.apply(command);
     }
@@ -375,6 +390,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
     readGate = new ReadGate(services, group, state);
     lastRotationNanos = getNowNanos();
     isCleared = false;
+    submitDeferredJoins();
   }
 
   @Override
@@ -539,6 +555,25 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
       services.work().recordRequestDelay(startNanos);
       callback.accept(result);
     };
+  }
+
+  /** The step that grants the entry's credit follows this one, which bounds the deferred joins. */
+  private void submitDeferredJoins() {
+    if (state.getRows().hasDeferredJoins()) {
+      PartitionState owner = state;
+      BooleanSupplier task = state.createJoinTask(services.work()::hasTime);
+      services
+          .work()
+          .submitInOrder(
+              WorkClass.CATCH_UP_RECEIVE,
+              () -> !isIntact() || !owner.equals(state) || task.getAsBoolean(),
+              this::updateLeader);
+    }
+  }
+
+  /** Runs a bounded part of the deferred joins, and returns true if none is left. */
+  private boolean drainJoins() {
+    return state.createJoinTask(() -> true).getAsBoolean();
   }
 
   private void requestPurge() {

@@ -1,5 +1,6 @@
 package io.curie.records;
 
+import io.curie.crdt.CrdtRecord;
 import io.curie.storage.KeySnapshot;
 import io.curie.storage.Store;
 import io.curie.storage.StoreTable;
@@ -68,7 +69,8 @@ public final class JoinBatch implements AutoCloseable {
 
   private byte[] computePlan(int index, byte @Nullable [] row, List<IndexLayout> layouts) {
     if (row == null) {
-      return JoinPlans.encodeAbsentRow();
+      return JoinPlans.encodeAbsentRow(
+          !joins.get(index).join().applyTo(CrdtRecord.EMPTY).equals(CrdtRecord.EMPTY));
     }
     byte[] storeKey = storeKeys.get(index);
     List<IndexLayout> tableLayouts = new ArrayList<>(layouts);

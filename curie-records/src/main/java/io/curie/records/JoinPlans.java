@@ -15,7 +15,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * plan = flags [move(conflict) move(orphan floor) list(varint(index in indexes) bytes(postings))]
+ *      | HAS_NO_ROW [0x00]
  * </pre>
+ *
+ * <p>Only a join that changes its record has the optional part.
  *
  * @param termsVersion the {@link IndexStore#TERMS_VERSION} of the postings
  * @param encodedPlans one for each of the first joins; empty if a join has no plan
@@ -40,6 +43,16 @@ public record JoinPlans(
         && encodedPlans.get(index).length > 0;
   }
 
+  /** Returns true only if the join at {@code index} changes the record that was planned for. */
+  public boolean provesChange(int index) {
+    return getPlanBytes(index) > 1;
+  }
+
+  /** Returns the size of the plan at {@code index}, or 0 if there is none. */
+  public int getPlanBytes(int index) {
+    return hasPlan(index) ? encodedPlans.get(index).length : 0;
+  }
+
   /** Returns these plans without those at the indexes that satisfy {@code isRemoved}. */
   public JoinPlans without(IntPredicate isRemoved) {
     List<byte[]> remaining =
@@ -49,8 +62,8 @@ public record JoinPlans(
     return new JoinPlans(termsVersion, indexes, remaining);
   }
 
-  static byte[] encodeAbsentRow() {
-    return new byte[] {HAS_NO_ROW};
+  static byte[] encodeAbsentRow(boolean createsRow) {
+    return createsRow ? new byte[] {HAS_NO_ROW, 0} : new byte[] {HAS_NO_ROW};
   }
 
   /**

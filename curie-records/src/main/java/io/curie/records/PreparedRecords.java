@@ -7,10 +7,8 @@ import io.curie.records.Generation.Phase;
 import io.curie.storage.Store;
 import io.curie.storage.StoreKeys;
 import io.curie.storage.StoreTable;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 
 /**
@@ -57,47 +55,36 @@ public final class PreparedRecords {
   }
 
   /**
-   * Applies each of {@code joins} to the prepared version of its record. It does not fill the
-   * cache. After the first join it continues only while {@code hasBudget}.
+   * Applies {@code join} to the prepared version of its record. It does not fill the cache.
    *
-   * @param sequence positive, and higher than in the partition's earlier calls of this generation
-   * @param plans only for records that have not changed since their {@link #openBatch}
-   * @return the results of the joins that were applied
+   * @param sequence positive, and higher than in the record's earlier joins of this generation
+   * @param plans may have a plan at {@code planIndex} only if the record has not changed since its
+   *     {@link #openBatch}
    */
-  public List<JoinResult> join(
-      int partition,
-      long sequence,
-      List<KeyedJoin> joins,
-      JoinPlans plans,
-      BooleanSupplier hasBudget) {
+  public JoinResult join(
+      int partition, long sequence, KeyedJoin join, JoinPlans plans, int planIndex) {
     long generation = generations.get(partition).getVisibleNumber() + 1;
-    List<JoinResult> results = new ArrayList<>(joins.size());
-    for (int index = 0; index < joins.size() && (index == 0 || hasBudget.getAsBoolean()); index++) {
-      KeyedJoin join = joins.get(index);
-      byte[] storeKey = RecordKeys.encode(partition, join.key());
-      var target =
-          new JoinPlan.Target(storeKey, generation, derived.indexes().listLayouts(storeKey));
-      JoinPlan plan = plans.findPlan(index, target);
-      if (plan == null) {
-        byte[] row = plans.isRowAbsent(index) ? null : store.get(StoreTable.RECORDS, storeKey);
-        plan = JoinPlan.compute(target, row, join.join(), derived);
-      }
-      DerivedChange change = plan.change();
-      if (change != null) {
-        startGeneration(partition);
-        if (plan.newRecord() == null) {
-          appendToRow(storeKey, DeltaChain.encodeSuffix(join.join(), generation, sequence));
-        } else {
-          var versions = new RecordVersions(CrdtRecord.EMPTY, plan.newRecord());
-          store.insert(StoreTable.RECORDS, storeKey, DeltaChain.encodeRow(versions, generation));
-        }
-        cache.markPrepared(join.key());
-        derived.applyJoin(storeKey, plan, change);
-        putWriteBackEntry(storeKey, change, plan.needsRewrite());
-      }
-      results.add(new JoinResult(change != null, plan.isErased()));
+    byte[] storeKey = RecordKeys.encode(partition, join.key());
+    var target = new JoinPlan.Target(storeKey, generation, derived.indexes().listLayouts(storeKey));
+    JoinPlan plan = plans.findPlan(planIndex, target);
+    if (plan == null) {
+      byte[] row = plans.isRowAbsent(planIndex) ? null : store.get(StoreTable.RECORDS, storeKey);
+      plan = JoinPlan.compute(target, row, join.join(), derived);
     }
-    return results;
+    DerivedChange change = plan.change();
+    if (change != null) {
+      startGeneration(partition);
+      if (plan.newRecord() == null) {
+        appendToRow(storeKey, DeltaChain.encodeSuffix(join.join(), generation, sequence));
+      } else {
+        var versions = new RecordVersions(CrdtRecord.EMPTY, plan.newRecord());
+        store.insert(StoreTable.RECORDS, storeKey, DeltaChain.encodeRow(versions, generation));
+      }
+      cache.markPrepared(join.key());
+      derived.applyJoin(storeKey, plan, change);
+      putWriteBackEntry(storeKey, change, plan.needsRewrite());
+    }
+    return new JoinResult(change != null, plan.isErased());
   }
 
   /**

@@ -161,7 +161,7 @@ final class IndexModelTest {
         records.getIndexes().buildStep();
       }
       JoinPlans plans = choice < 300 ? batch.computePlans() : JoinPlans.NONE;
-      records.getPrepared().join(partition, ++joinCount, joins, plans, () -> true);
+      records.getPrepared().join(partition, ++joinCount, joins.getFirst(), plans, 0);
     }
     CrdtRecord current = model.getOrDefault(key, CrdtRecord.EMPTY);
     preparedModel.put(key, join.applyTo(preparedModel.getOrDefault(key, current)));

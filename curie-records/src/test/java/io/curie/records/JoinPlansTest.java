@@ -36,7 +36,7 @@ final class JoinPlansTest {
     long startReadCount = followerStorage.getReadRowCount();
 
     try (JoinBatch batch = leader.getPrepared().openBatch(0, joins)) {
-      follower.getPrepared().join(0, 1, joins, batch.computePlans(), () -> true);
+      follower.getPrepared().join(0, 1, joins.getFirst(), batch.computePlans(), 0);
     }
 
     assertThat(followerStorage.getReadRowCount() - startReadCount).isEqualTo(expectedReadCount);

@@ -26,7 +26,7 @@ final class TagSweepTest {
     PreparedRecords prepared = records.getPrepared();
     List<KeyedJoin> joins =
         IntStream.rangeClosed(1, KEY_COUNT).mapToObj(TagSweepTest::createJoin).toList();
-    prepared.join(0, 1, joins, JoinPlans.NONE, () -> true);
+    joins.forEach(join -> prepared.join(0, 1, join, JoinPlans.NONE, 0));
     prepared.publish(0);
     records.getWriteBack().writeNext(0, 2 * KEY_COUNT, () -> true);
 

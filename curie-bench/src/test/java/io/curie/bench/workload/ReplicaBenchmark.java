@@ -169,7 +169,8 @@ final class ReplicaBenchmark {
       List<KeyedJoin> joins = List.of(new KeyedJoin(key, row.getValue()));
       try (JoinBatch batch = records.getPrepared().openBatch(getPartition(key), joins)) {
         JoinPlans plans = batch.computePlans();
-        runTimed(() -> records.getPrepared().join(getPartition(key), 1, joins, plans, () -> true));
+        runTimed(
+            () -> records.getPrepared().join(getPartition(key), 1, joins.getFirst(), plans, 0));
       }
     }
     System.out.printf("join shard %5.2f us/write%n", shardNanos / 1e3 / rows.size());

@@ -7,6 +7,7 @@ import io.curie.crdt.RecordDiff;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
+import io.curie.partition.catchup.DeferredJoins.StagedJoin;
 import io.curie.partition.migration.Version1Rows;
 import io.curie.partition.stream.DeltaLog;
 import io.curie.protocol.Encoded;
@@ -32,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * record. These versions behave as a second replica whose causal context also covers the pins: a
  * delta that the partition applies meanwhile reaches them unless a pin has it already. So the
  * admission only makes them visible.
+ *
+ * <p>A replica may {@linkplain DeferredJoins defer} a join whose plan proves that it changes the
+ * record. No command's result depends on which joins it defers, or on when it runs them.
  */
 public final class StagedRows implements StagedRowsView {
   /** The phases, in order. */
@@ -71,7 +75,8 @@ public final class StagedRows implements StagedRowsView {
       Version1Rows.@Nullable Saved version1Rows,
       FullSyncSweep.Saved sweep,
       List<KeyedJoin> remainingJoins,
-      int remainingKeyCount) {}
+      int remainingKeyCount,
+      List<DeferredJoins.Saved> deferredJoins) {}
 
   private static final byte[] EMPTY_DIFF = RecordDiff.EMPTY.toBytes();
 
@@ -89,6 +94,7 @@ public final class StagedRows implements StagedRowsView {
   private final Listener listener;
   private final FullSyncSweep sweep;
   private final long partBytes;
+  private final DeferredJoins deferredJoins;
   private long catchUpId;
   private long appliedCatchUpId;
   private Transfer transfer = new Transfer();
@@ -110,6 +116,7 @@ public final class StagedRows implements StagedRowsView {
       RecordStore records,
       int partition,
       int chunkBytes,
+      long maxDeferredBytes,
       DeltaLog deltas,
       ChangeIndex changes,
       Listener listener,
@@ -125,6 +132,8 @@ public final class StagedRows implements StagedRowsView {
       loadFields(saved);
     }
     sweep = new FullSyncSweep(store, partition, chunkBytes, saved == null ? null : saved.sweep());
+    deferredJoins =
+        new DeferredJoins(maxDeferredBytes, saved == null ? List.of() : saved.deferredJoins());
     recentChanges = new RecentChanges(getLogicalTime() + 1);
   }
 
@@ -139,7 +148,36 @@ public final class StagedRows implements StagedRowsView {
         version1Rows == null ? null : version1Rows.save(),
         sweep.save(),
         remainingJoins,
-        remainingKeyCount);
+        remainingKeyCount,
+        deferredJoins.save());
+  }
+
+  @Override
+  public boolean hasDeferredJoins() {
+    return !deferredJoins.isEmpty();
+  }
+
+  /**
+   * Returns a task for the joins that are deferred now. A call runs one, and more while {@code
+   * hasTime}. It returns true once none of them is left.
+   */
+  public BooleanSupplier createJoinTask(BooleanSupplier hasTime) {
+    long lastBatchNumber = joinBatchCount;
+    return () -> {
+      BooleanSupplier hasBudget = createPartBudget();
+      for (StagedJoin staged; (staged = deferredJoins.pollOldest(lastBatchNumber)) != null; ) {
+        runDeferredJoin(staged);
+        if (!hasTime.getAsBoolean() || !hasBudget.getAsBoolean()) {
+          return deferredJoins.isEmpty();
+        }
+      }
+      return true;
+    };
+  }
+
+  /** Runs a bounded part of the deferred joins, and returns true if none is left. */
+  public boolean drainJoins() {
+    return createJoinTask(() -> true).getAsBoolean();
   }
 
   /** Returns a bound on the writes of one part of a command. */
@@ -155,7 +193,7 @@ public final class StagedRows implements StagedRowsView {
   /** Does the next part of the last {@link #stage} or {@link #runStep}. */
   public void continueStep() {
     if (remainingJoins.isEmpty()) {
-      writeBackKeys(remainingKeyCount);
+      runStep(remainingKeyCount);
     } else {
       joinRecords(remainingJoins, JoinPlans.NONE);
     }
@@ -210,7 +248,7 @@ public final class StagedRows implements StagedRowsView {
 
   /**
    * Starts to receive {@code pinId} of the catch-up {@code id}, or nothing if they are 0, and
-   * aborts any other catch-up.
+   * aborts any other catch-up. No join of another pin may still be deferred.
    */
   public void startTransfer(long id, long pinId) {
     if (id != catchUpId) {
@@ -259,7 +297,9 @@ public final class StagedRows implements StagedRowsView {
     Predicate<RecordKey> isChanged = recentChanges.pollChangesSince(planned.planTime());
     prepare(joins, planned.plans().without(index -> isChanged.test(joins.get(index).key())));
     for (KeyedJoin join : joins) {
-      recordJoin(join.key());
+      if (!deferredJoins.contains(join.key())) {
+        recordJoin(join.key());
+      }
       if (transfer.isFullSyncRound()) {
         sweep.addReceivedKey(join.key());
       }
@@ -286,7 +326,7 @@ public final class StagedRows implements StagedRowsView {
                     && transfer.getPosition().rowCount() >= chunk.end().rowCount())));
   }
 
-  /** Makes the staged rows visible. Every earlier admission must be applied. */
+  /** Makes the staged rows visible. Every earlier admission and deferred join must be done. */
   public void admit(long id) {
     if (getPhase() != Phase.STAGED || id != catchUpId) {
       throw new IllegalStateException(
@@ -315,10 +355,7 @@ public final class StagedRows implements StagedRowsView {
 
   /** As above, if the caller has the result of {@link RecordStore#getForUpdate}. */
   public CrdtRecord readForUpdate(RecordKey key, CrdtRecord stored) {
-    if (catchUpId != 0 && !transfer.isComplete()) {
-      recentChanges.recordChange(key, getLogicalTime());
-    }
-
+    prepareChange(key);
     Version1Rows rows = isAdmitted ? version1Rows : null;
     CrdtRecord joined = rows == null ? null : rows.join(key, stored);
     if (rows == null || joined == null) {
@@ -334,6 +371,17 @@ public final class StagedRows implements StagedRowsView {
       listener.onChanged(key);
     }
     return joined;
+  }
+
+  /** Must precede each change to the record of {@code key}. It changes no visible version. */
+  public void prepareChange(RecordKey key) {
+    StagedJoin staged = deferredJoins.pollJoin(key);
+    if (staged != null) {
+      runDeferredJoin(staged);
+    }
+    if (catchUpId != 0 && !transfer.isComplete()) {
+      recentChanges.recordChange(key, getLogicalTime());
+    }
   }
 
   /** Must precede {@link #applyDeltas}. Unlike that, it needs the same order on all replicas. */
@@ -376,7 +424,11 @@ public final class StagedRows implements StagedRowsView {
 
   /** Sweeps, writes back or discards the next {@code keyCount} keys. */
   public void runStep(int keyCount) {
-    if (sweep.isRunning()) {
+    if (!drainJoins()) {
+      // A sweep counts the stored keys, which must be the same on all replicas.
+      remainingKeyCount = keyCount;
+    } else if (sweep.isRunning()) {
+      remainingKeyCount = 0;
       prepare(
           sweep.listNextAbsentKeys(keyCount).stream()
               .map(key -> createJoin(key, EMPTY_DIFF, sweep.getSequences()))
@@ -458,17 +510,37 @@ public final class StagedRows implements StagedRowsView {
   }
 
   private void joinRecords(List<KeyedJoin> joins, JoinPlans plans) {
-    List<PreparedRecords.JoinResult> results =
-        records.getPrepared().join(partition, joinBatchCount, joins, plans, createPartBudget());
-    remainingJoins = List.copyOf(joins.subList(results.size(), joins.size()));
-    for (int index = 0; index < results.size(); index++) {
-      if (results.get(index).isErased()) {
-        listener.onErasedRecord();
+    BooleanSupplier hasBudget = createPartBudget();
+    int index = 0;
+    for (; index < joins.size() && hasBudget.getAsBoolean(); index++) {
+      var staged = new StagedJoin(joins.get(index), joinBatchCount, plans, index);
+      boolean isDeferred = plans.provesChange(index) && !deferredJoins.isFull();
+      if (isDeferred) {
+        deferredJoins.addJoin(staged);
       }
-      if (results.get(index).isChanged()) {
-        listener.onPrepared(joins.get(index).key());
+      if (isDeferred || runJoin(staged)) {
+        listener.onPrepared(staged.join().key());
       }
     }
+    remainingJoins = List.copyOf(joins.subList(index, joins.size()));
+  }
+
+  /** Returns whether {@code staged} has changed the prepared version. */
+  private boolean runJoin(StagedJoin staged) {
+    PreparedRecords.JoinResult result =
+        records
+            .getPrepared()
+            .join(
+                partition, staged.batchNumber(), staged.join(), staged.plans(), staged.planIndex());
+    if (result.isErased()) {
+      listener.onErasedRecord();
+    }
+    return result.isChanged();
+  }
+
+  private void runDeferredJoin(StagedJoin staged) {
+    runJoin(staged);
+    recordJoin(staged.join().key());
   }
 
   private void recordJoin(RecordKey key) {

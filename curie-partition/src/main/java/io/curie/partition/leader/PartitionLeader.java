@@ -431,6 +431,8 @@ public final class PartitionLeader implements ChunkProposer.Host {
         state.getLastWriteEpoch() >= latestEpoch.number()
             || streams.isAwaitingAdmission()
             || !hasSupersededPredecessors();
+    // The admission or the next round would run the deferred joins ahead of all requests.
+    boolean isJoined = rows.getPhase() == StagedRows.Phase.STAGED && !rows.hasDeferredJoins();
     return new PartitionProgress(
         group.getId(),
         group.getTerm(),
@@ -440,7 +442,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
         hasWork,
         rows.getPhase() == StagedRows.Phase.STAGED ? -1 : streams.findCatchUpSource(),
         rows.getPhase() != StagedRows.Phase.IDLE,
-        rows.getPhase() == StagedRows.Phase.STAGED ? rows.getTransfer().getPinId() : 0,
+        isJoined ? rows.getTransfer().getPinId() : 0,
         rows.getAppliedCatchUpId(),
         catchUp != null && catchUp.isPinLost() ? catchUp.getPinId() : 0,
         state.getDeltas().getByteCount(),

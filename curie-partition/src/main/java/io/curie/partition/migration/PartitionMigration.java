@@ -34,4 +34,9 @@ public final class PartitionMigration {
     target.writeNullable(source.readNullable(Version3Epoch::decode), EpochCodec::encode);
     target.writeRaw(source.readRaw(source.remaining()));
   }
+
+  /** Converts the part {@code catch_up}, which gains an empty list of deferred joins. */
+  public static void convertCatchUp(ByteReader source, ByteWriter target) {
+    target.writeRaw(source.readRaw(source.remaining())).writeVarInt(0);
+  }
 }

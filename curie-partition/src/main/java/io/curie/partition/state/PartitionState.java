@@ -122,14 +122,16 @@ public final class PartitionState implements PartitionView {
             tuning.getMemory().getAdmittedDeltaBytes() / partitionCount,
             (long) MAX_LOADED_CHUNK_COUNT * tuning.chunkBytes());
     changes = new ChangeIndex(store, partition, tuning, deltas, parts.find(SavedParts.CHANGES));
+    feed = new ChangeFeed(store, partition, tuning, parts.find(SavedParts.FEED));
     rows =
         new StagedRows(
             records,
             partition,
             tuning.chunkBytes(),
+            maxLoadedBytes,
             deltas,
             changes,
-            new RowEffects(),
+            new RowEffects(feed, listener),
             parts.find(SavedParts.CATCH_UP));
     idempotency = new IdempotencyTable(store, partition, parts.find(SavedParts.IDEMPOTENCY));
     loader = new CommandLoader(records, partition, deltas, idempotency);
@@ -144,7 +146,6 @@ public final class PartitionState implements PartitionView {
         setEpoch(saved.epoch());
       }
     }
-    feed = new ChangeFeed(store, partition, tuning, parts.find(SavedParts.FEED));
     writes =
         new LocalWrites(this, deltas, admittedDeltas, rows, idempotency, branches, feed, purges);
     writes.load(parts.find(SavedParts.WRITES));
@@ -175,14 +176,19 @@ public final class PartitionState implements PartitionView {
   }
 
   /**
-   * Drops the backlog that {@code sequences} covers. It is the only change outside the log, and
-   * like a compaction of that log it affects no record and no command's result. It does nothing
-   * while {@link #hasUnloadedDeltas}.
+   * Drops the backlog that {@code sequences} covers. This happens outside the log, and like a
+   * compaction of that log it affects no record and no command's result. It does nothing while
+   * {@link #hasUnloadedDeltas}.
    */
   public void trimBacklog(VersionVector sequences) {
     if (!hasUnloadedDeltas()) {
       changes.dropBacklog(sequences);
     }
+  }
+
+  /** See {@link StagedRows#createJoinTask}. */
+  public BooleanSupplier createJoinTask(BooleanSupplier hasTime) {
+    return rows.createJoinTask(hasTime);
   }
 
   @Override
@@ -293,6 +299,12 @@ public final class PartitionState implements PartitionView {
     }
     admittedDeltas.mergeKey(key);
     return rows.read(key);
+  }
+
+  /** Returns the record that the catch-up's admission would put in the place of {@code current}. */
+  CrdtRecord readPrepared(RecordKey key, CrdtRecord current) {
+    rows.prepareChange(key);
+    return records.getPrepared().readPrepared(partition, key, current);
   }
 
   /** Like {@link RecordStore#scan}, but merges the admitted changes in the scanned range. */
@@ -547,10 +559,11 @@ public final class PartitionState implements PartitionView {
         vector = vector.max(stage.vector());
         startAdmission(stage.vector());
         admittedDeltas.merge(hasBudget);
-        if (!admittedDeltas.isEmpty()) {
-          pendingAdvance = new PendingAdvance(next, index, vector);
-          return;
-        }
+      }
+      if ((stage.vector().size() > 0 && !admittedDeltas.isEmpty())
+          || (stage.endsRound(next, rows) && !rows.drainJoins())) {
+        pendingAdvance = new PendingAdvance(next, index, vector);
+        return;
       }
       switch (stage) {
         case Stage.TakePin(Pin pin) -> takePin(pin);
@@ -674,22 +687,5 @@ public final class PartitionState implements PartitionView {
     CrdtRecord after = rows.applyDeltas(key, before, keyDeltas, plan);
     purges.purgeIfErased(key, after);
     return !after.equals(before);
-  }
-
-  private final class RowEffects implements StagedRows.Listener {
-    @Override
-    public void onChanged(RecordKey key) {
-      feed.append(key);
-    }
-
-    @Override
-    public void onPrepared(RecordKey key) {
-      feed.prepare(key);
-    }
-
-    @Override
-    public void onErasedRecord() {
-      listener.onErasedData();
-    }
   }
 }

@@ -4,6 +4,7 @@ import io.curie.control.api.CatchUp;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.Pin;
 import io.curie.crdt.VersionVector;
+import io.curie.partition.catchup.StagedRowsView;
 import io.curie.protocol.Encoded;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -11,7 +12,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An advance to {@code next} that waits for the merge of the deltas within {@code vector}.
+ * An advance to {@code next} that waits for the merge of the deltas within {@code vector}, or for
+ * deferred joins.
  *
  * @param stageIndex the first stage of {@link #listStages} that has not run
  */
@@ -24,6 +26,19 @@ record PendingAdvance(Epoch next, int stageIndex, VersionVector vector) {
     record AdmitCatchUp(CatchUp catchUp) implements Stage {}
 
     record StartTransfer() implements Stage {}
+
+    /** Returns whether this stage admits, aborts or follows the current round of {@code rows}. */
+    default boolean endsRound(Epoch next, StagedRowsView rows) {
+      CatchUp listed = next.catchUp();
+      return switch (this) {
+        case TakePin _ -> false;
+        case AdmitCatchUp _ -> true;
+        case StartTransfer _ ->
+            listed == null
+                || listed.id() != rows.getCatchUpId()
+                || listed.pinId() != rows.getTransfer().getPinId();
+      };
+    }
 
     default VersionVector vector() {
       return switch (this) {

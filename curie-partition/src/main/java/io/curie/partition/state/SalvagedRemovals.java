@@ -42,15 +42,13 @@ public final class SalvagedRemovals {
   private final CatchUpRemovals catchUpRemovals = new CatchUpRemovals();
   private VersionVector startSequences = VersionVector.EMPTY;
 
-  public @Nullable ApplyResult applyWrite(
-      PartitionState state, RecordStore records, int partition, Command.Write command) {
+  public @Nullable ApplyResult applyWrite(PartitionState state, Command.Write command) {
     if (entriesByKey.isEmpty()) {
       startSequences = state.getDeltas().getAppliedSequences();
     }
     RecordKey key = command.write().key();
     CrdtRecord before = state.getRecord(key);
-    catchUpRemovals.trackRecord(
-        state.getRows(), key, before, records.getPrepared().readPrepared(partition, key, before));
+    catchUpRemovals.trackRecord(state.getRows(), key, before, state.readPrepared(key, before));
     long previousSequence = state.getLocalSequence();
     ApplyResult result = state.apply(command);
     if (state.getLocalSequence() > previousSequence) {

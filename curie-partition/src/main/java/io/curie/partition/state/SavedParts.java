@@ -36,7 +36,12 @@ record SavedParts(Map<String, byte[]> partsByName) {
       new StoredFormat<>(
           "changes", 3, ChangeIndexSavedCodec::encode, ChangeIndexSavedCodec::decode);
   static final StoredFormat<StagedRows.Saved> CATCH_UP =
-      new StoredFormat<>("catch_up", 3, StagedRowsSavedCodec::encode, StagedRowsSavedCodec::decode);
+      new StoredFormat<>(
+          "catch_up",
+          4,
+          StagedRowsSavedCodec::encode,
+          StagedRowsSavedCodec::decode,
+          Map.of(3, PartitionMigration::convertCatchUp));
   static final StoredFormat<AdmittedDeltas.Saved> ADMISSION =
       new StoredFormat<>(
           "admission", 3, AdmittedDeltasSavedCodec::encode, AdmittedDeltasSavedCodec::decode);

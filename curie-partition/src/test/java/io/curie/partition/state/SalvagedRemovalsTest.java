@@ -12,6 +12,7 @@ import io.curie.crdt.Mutation;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.RemovedEntries.Removal;
 import io.curie.crdt.VersionVector;
+import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.catchup.PinnedState;
 import io.curie.partition.catchup.PlannedChunk;
 import io.curie.partition.catchup.RestoreChunks;
@@ -19,6 +20,7 @@ import io.curie.partition.catchup.Row;
 import io.curie.partition.stream.DeltaRun;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.Update;
+import io.curie.records.JoinBatch;
 import io.curie.records.RecordStore;
 import io.curie.runtime.Tuning;
 import io.curie.storage.MemoryStorage;
@@ -50,7 +52,7 @@ final class SalvagedRemovalsTest implements PartitionState.Listener {
         .encode(entry);
 
     var removals = new SalvagedRemovals();
-    removals.applyWrite(state, records, 0, createWrite(builder().unset("phone").set("ward", "B")));
+    removals.applyWrite(state, createWrite(builder().unset("phone").set("ward", "B")));
     state.apply(
         new Command.StageDeltas(
             new DeltaRun(REMOTE_ACTOR, 1, List.of(entry.toByteArray())), /* branchId= */ 0));
@@ -62,9 +64,17 @@ final class SalvagedRemovalsTest implements PartitionState.Listener {
     assertThat(saved.getFirst().id().dot()).isEqualTo(new Dot(ACTOR, 2));
   }
 
-  @ParameterizedTest(name = "isStagedFirst={0} isAdmitted={1}")
-  @CsvSource({"true,true", "false,true", "true,false", "false,false"})
-  void omitsTheEntriesThatAnAdmittedCatchUpRemoves(boolean isStagedFirst, boolean isAdmitted) {
+  @ParameterizedTest(name = "isStagedFirst={0} isAdmitted={1} isDeferred={2}")
+  @CsvSource({
+    "true,true,false",
+    "false,true,false",
+    "true,false,false",
+    "false,false,false",
+    "true,true,true",
+    "true,false,true"
+  })
+  void omitsTheEntriesThatAnAdmittedCatchUpRemoves(
+      boolean isStagedFirst, boolean isAdmitted, boolean isDeferred) {
     advanceTo(VersionVector.EMPTY.with(ACTOR, 1));
     state.apply(createWrite(builder().set("diagnosis", "measles").set("ward", "A")));
     CrdtRecord committed = state.getRecord(KEY);
@@ -76,13 +86,16 @@ final class SalvagedRemovalsTest implements PartitionState.Listener {
     Epoch transferring = advanceTo(VersionVector.EMPTY.with(ACTOR, 2), catchUp);
     var chunks = new RestoreChunks(0, catchUp.id(), source, /* isFullSync= */ false);
     chunks.add(new Row(KEY, remote.diff(VersionVector.EMPTY)));
-    var stage = new Command.StageRows(PlannedChunk.withoutPlans(chunks.finish()));
+    RowChunk chunk = chunks.finish();
+    var stage =
+        new Command.StageRows(isDeferred ? planChunk(chunk) : PlannedChunk.withoutPlans(chunk));
     var removals = new SalvagedRemovals();
 
     if (isStagedFirst) {
       state.apply(stage);
     }
-    removals.applyWrite(state, records, 0, createWrite(builder().unset("diagnosis").unset("ward")));
+    assertThat(state.getRows().hasDeferredJoins()).isEqualTo(isDeferred);
+    removals.applyWrite(state, createWrite(builder().unset("diagnosis").unset("ward")));
     if (!isStagedFirst) {
       removals.applyRows(state, stage);
     }
@@ -93,6 +106,12 @@ final class SalvagedRemovalsTest implements PartitionState.Listener {
     removals.saveRecords(state, records, 0, 1);
 
     assertThat(listSavedRemovals()).hasSize(isAdmitted ? 1 : 2);
+  }
+
+  private PlannedChunk planChunk(RowChunk chunk) {
+    try (JoinBatch batch = state.getRows().openBatch(chunk, chunk.pinSequences())) {
+      return new PlannedChunk(chunk, state.getRows().getLogicalTime(), batch.computePlans());
+    }
   }
 
   private List<Removal> listSavedRemovals() {

@@ -5,8 +5,8 @@ import io.curie.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
-import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -37,7 +37,7 @@ public final class WorkScheduler {
 
   private static final class ClassQueue {
     final WorkClass workClass;
-    final Queue<Runnable> steps = new ArrayDeque<>();
+    final Deque<Runnable> steps = new ArrayDeque<>();
 
     /** The charged time divided by the weight. The queue with the lowest value runs next. */
     long virtualNanos;
@@ -106,6 +106,19 @@ public final class WorkScheduler {
             submitUntilDone(workClass, step, onDone);
           }
         });
+  }
+
+  /** Like {@link #submitUntilDone}, but the later steps of {@code workClass} wait for its end. */
+  public void submitInOrder(WorkClass workClass, BooleanSupplier step, Runnable onDone) {
+    submit(workClass, () -> continueInOrder(workClass, step, onDone));
+  }
+
+  private void continueInOrder(WorkClass workClass, BooleanSupplier step, Runnable onDone) {
+    if (step.getAsBoolean()) {
+      onDone.run();
+    } else {
+      getQueue(workClass).steps.addFirst(() -> continueInOrder(workClass, step, onDone));
+    }
   }
 
   /** Returns whether the running step may continue. A step does one unit of work before it asks. */

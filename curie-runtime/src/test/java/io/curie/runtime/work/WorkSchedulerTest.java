@@ -32,6 +32,20 @@ final class WorkSchedulerTest implements Clock {
   }
 
   @Test
+  void laterStepWaitsForAllPartsOfAnOrderedStep() {
+    List<String> events = new ArrayList<>();
+    work.submitInOrder(
+        WorkClass.CATCH_UP_RECEIVE,
+        () -> events.add("part") && events.size() == 3,
+        () -> events.add("done"));
+    work.submit(WorkClass.CATCH_UP_RECEIVE, () -> events.add("grant"));
+
+    runLoop(1, () -> nowNanos += MILLISECOND_NANOS);
+
+    assertThat(events).containsExactly("part", "part", "part", "done", "grant");
+  }
+
+  @Test
   void aFewSlowRequestsDoNotReduceTheShare() {
     submitEndlessWork(WorkClass.CATCH_UP_RECEIVE);
     scheduler.repeat(

@@ -1,0 +1,23 @@
+package io.curie.partition.state;
+
+import io.curie.crdt.RecordKey;
+import io.curie.partition.catchup.StagedRows;
+
+/** Passes the effects of a catch-up to the change feed and to the replica. */
+record RowEffects(ChangeFeed feed, PartitionState.Listener listener)
+    implements StagedRows.Listener {
+  @Override
+  public void onChanged(RecordKey key) {
+    feed.append(key);
+  }
+
+  @Override
+  public void onPrepared(RecordKey key) {
+    feed.prepare(key);
+  }
+
+  @Override
+  public void onErasedRecord() {
+    listener.onErasedData();
+  }
+}

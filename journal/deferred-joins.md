@@ -1,0 +1,46 @@
+# Joining staged rows outside the log's order
+
+## Problem
+
+Under load a heal took five times as long as without, and the p99 rose up to 33 times. A profile of 32b119a3 showed one cause of both. A `StageRows` entry joined its 64 rows
+when it was applied, in 2.3 to 2.7 ms that no request could interrupt, and each of a shard's groups could have one such entry in flight. A lower
+[background share](work-scheduler.md) made those delays rarer, but no shorter. So requests stayed late, and the share stayed at its minimum.
+
+## Decision
+
+Applying the entry only queues its joins. Each replica runs them in background slices, and the step that grants the entry's credit waits behind them. A join changes only the
+[hidden version](prepared-records.md) of a record, so no read needs it.
+
+**Deferring is a local choice that no command's result depends on.** The entry therefore keeps its meaning, also in the logs of earlier releases, and a replica whose queue is full joins at once.
+
+| Condition | Reason | Test |
+| --- | --- | --- |
+| Only a join whose plan is still valid and has an effect is deferred | The change feed lists exactly the keys that change, at equal positions on all replicas | `DeferredJoinsTest` |
+| A key's join runs before any change to that key | Its plan and its causal context are those of its log position | The same |
+| The queue drains before an admission, an abort, a new round and a step of a sweep | They publish, count or plan from the hidden versions. The drain runs in parts of bounded size. | The same |
+| Checkpoints and snapshots hold the queue, without the plans | A drain would stall each checkpoint | The same |
+| The queue drains before a step of the scrub | A row with only a hidden version counts toward the end of the compared range | `ScrubDuringHealTest` |
+| A salvage runs a key's join before it reads the hidden version | It must know what the catch-up removes | `SalvagedRemovalsTest` |
+| Credit follows the joins | It paces the leader by the slowest replica | `WorkSchedulerTest` |
+
+A leader reports a round as staged only once its own queue is empty, so the drain before an admission usually finds nothing.
+
+## Measurements
+
+`HealLatencyBenchmark 1 12 20000 14000`, and the same with seed 2, in simulated time: 12 partitions, 20,000 rows and 14,000 requests a second. The normal p99 is 2.7 ms.
+
+| | Heal | Windows of 250 ms during the transfer, p99 | p99 until 2 s after the admission |
+| --- | --- | --- | --- |
+| Joined when applied | 14.4, 14.3 s | Every other one 31 to 54 ms | 42, 31 ms |
+| Deferred | 4.9, 5.0 s | 3.1 to 4.8 ms | 11, 11 ms |
+
+## Rejected
+
+- **Deferring every join, and listing a key unless its plan has no effect.** A prototype on 32b119a3 did that. A plan without effect can be outdated by a third site's delta that the
+  source has since overwritten, and a restore, which has no plans, would list every key. It also changes the meaning of logged entries.
+- **A fixed share of 0.3.** With that prototype's benchmark it halved the heal, and doubled the p99 to 37 ms.
+- **One credit window per shard instead of per group.** The write-back took 21 s instead of 4.
+
+## Limits
+
+A restore's rows, a full sync's sweep, rows whose plans exceed 64 KiB per chunk, and keys that were written between the plan and the entry are still joined when the entry is applied.
