@@ -1,6 +1,7 @@
 package io.curie.bench.workload;
 
 import com.sun.management.OperatingSystemMXBean;
+import com.sun.management.ThreadMXBean;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Delta;
 import io.curie.crdt.Dot;
@@ -41,6 +42,7 @@ import java.util.concurrent.LinkedBlockingQueue;
  * and the write buffer get. With {@code heal} for the trace, it times three catch-ups instead.
  */
 final class ReplicaBenchmark {
+  private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
   private static final int PARTITION_COUNT = 12;
 
   /** About the writes of one admission in a saturated cluster. */
@@ -62,6 +64,7 @@ final class ReplicaBenchmark {
 
   private long writeCount;
   private long shardNanos;
+  private long shardAllocatedBytes;
   private long backgroundStartNanos = getBackgroundCpuNanos();
   private long contentDigest;
 
@@ -200,8 +203,10 @@ final class ReplicaBenchmark {
 
   private void runTimed(Runnable work) throws InterruptedException {
     long startNanos = getThreadCpuNanos();
+    long startBytes = THREADS.getCurrentThreadAllocatedBytes();
     work.run();
     checkpointIfDue();
+    shardAllocatedBytes += THREADS.getCurrentThreadAllocatedBytes() - startBytes;
     shardNanos += getThreadCpuNanos() - startNanos;
   }
 
@@ -241,20 +246,22 @@ final class ReplicaBenchmark {
   private void printPhase(String name) {
     long backgroundNanos = getBackgroundCpuNanos() - backgroundStartNanos;
     System.out.printf(
-        "%-4s shard %5.2f + other threads %5.2f = %5.2f us/write  disk %d MB  digest %x%n",
+        "%-4s shard %5.2f + other threads %5.2f = %5.2f us/write  %d B/write  disk %d MB  digest %x%n",
         name,
         shardNanos / 1e3 / writeCount,
         backgroundNanos / 1e3 / writeCount,
         (shardNanos + backgroundNanos) / 1e3 / writeCount,
+        shardAllocatedBytes / writeCount,
         store.getDiskBytes() >> 20,
         contentDigest >>> 40);
     backgroundStartNanos += backgroundNanos;
     shardNanos = 0;
+    shardAllocatedBytes = 0;
     writeCount = 0;
   }
 
   private static long getThreadCpuNanos() {
-    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    return THREADS.getCurrentThreadCpuTime();
   }
 
   private static long getBackgroundCpuNanos() {
