@@ -13,6 +13,8 @@ import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.RecordContent;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -32,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class CrdtRecord {
-  public static final CrdtRecord EMPTY = new CrdtRecord(new byte[0], null, null, 0);
+  public static final CrdtRecord EMPTY = new CrdtRecord(new byte[0], 0, null, null, null, 0);
 
   /**
    * In {@link #pruneFloors}, the owner of a tombstone, which any site may need. No actor has it.
@@ -45,6 +47,10 @@ public final class CrdtRecord {
   /** The whole encoding, or with a {@code segmentList} its part before the segments. */
   private final byte[] bytes;
 
+  /** The used part of {@link #bytes}, which is all of it unless the record borrows a buffer. */
+  private final int length;
+
+  private final @Nullable RecordBuffer buffer;
   private final @Nullable SegmentList segmentList;
 
   /** Lets a successor refer to this record without retaining its bytes. */
@@ -61,10 +67,14 @@ public final class CrdtRecord {
 
   private CrdtRecord(
       byte[] bytes,
+      int length,
+      @Nullable RecordBuffer buffer,
       @Nullable SegmentList segmentList,
       @Nullable Object predecessorIdentity,
       long changedFieldMask) {
     this.bytes = bytes;
+    this.length = length;
+    this.buffer = buffer;
     this.segmentList = segmentList;
     this.predecessorIdentity = predecessorIdentity;
     this.changedFieldMask = changedFieldMask;
@@ -72,27 +82,36 @@ public final class CrdtRecord {
 
   /** Decodes a record. An ordinary one wraps {@code bytes} without copying or parsing them. */
   public static CrdtRecord fromBytes(byte[] bytes) {
-    if (bytes.length == 0) {
+    return decode(bytes, bytes.length, null);
+  }
+
+  static CrdtRecord decode(byte[] bytes, int length, @Nullable RecordBuffer buffer) {
+    if (length == 0) {
       return EMPTY;
     }
-    var reader = new ByteReader(bytes);
+    var reader = new ByteReader(bytes, 0, length);
     Formats.checkVersion("record", reader);
     if ((reader.readByte() & IS_SEGMENTED) == 0) {
-      return new CrdtRecord(bytes, null, null, 0);
+      return new CrdtRecord(bytes, length, buffer, null, null, 0);
     }
     readHeader(reader, bytes[FLAGS_OFFSET]);
     byte[] header = Arrays.copyOf(bytes, reader.position());
-    return new CrdtRecord(header, SegmentList.decode(reader), null, 0);
+    return new CrdtRecord(header, header.length, null, SegmentList.decode(reader), null, 0);
   }
 
   /** Returns the encoding, which must not be modified. Only a segmented record assembles it. */
   public byte[] toBytes() {
     if (segmentList == null) {
-      return bytes;
+      return buffer == null ? bytes : Arrays.copyOf(bytes, length);
     }
     var writer = new ByteWriter(getSizeBytes() + 4 * segmentList.segments().size() + 256);
     segmentList.encode(writer.writeRaw(bytes));
     return writer.toByteArray();
+  }
+
+  /** Returns a view of {@link #toBytes}, which spares a record that borrows a buffer the copy. */
+  public ByteBuffer toByteBuffer() {
+    return segmentList == null ? ByteBuffer.wrap(bytes, 0, length) : ByteBuffer.wrap(toBytes());
   }
 
   /** Returns whether an update shares the unchanged parts of this record instead of copying it. */
@@ -102,7 +121,7 @@ public final class CrdtRecord {
 
   /** Returns whether there is nothing to store. */
   public boolean isEmpty() {
-    return bytes.length == 0;
+    return length == 0;
   }
 
   /** Returns whether a read finds the record. */
@@ -155,7 +174,7 @@ public final class CrdtRecord {
 
   /** Returns the approximate length of {@link #toBytes}, in constant time. */
   public int getSizeBytes() {
-    return bytes.length + (segmentList == null ? 0 : segmentList.byteCount());
+    return length + (segmentList == null ? 0 : segmentList.byteCount());
   }
 
   /**
@@ -300,32 +319,32 @@ public final class CrdtRecord {
    * must be applied once, after all that its origin had applied.
    */
   public CrdtRecord apply(Delta delta) {
-    if (delta.isEmpty() || (isErased() && !delta.isErasure())) {
-      return this;
-    }
-    if (!isPresent()
-        || openReader().getSegmentCount() == 0
-        || delta.isErasure()
-        || Entries.containsResolution(delta.getEntries())
-        || getSuppressedEntries().mayChangeWith(delta)) {
-      return rewrite(delta);
-    }
-    return segmentList == null ? applyToSegment(delta) : applyToList(segmentList, delta);
+    return applyAll(List.of(delta), null);
   }
 
   /** Like an {@link #apply} of each of {@code deltas}, but the result is a direct successor. */
   public CrdtRecord applyAll(List<Delta> deltas) {
-    CrdtRecord result = this;
-    long fieldMask = 0;
-    for (Delta delta : deltas) {
-      CrdtRecord next = result.apply(delta);
-      fieldMask |= next.getChangedFieldMask(result);
-      result = next;
+    return applyAll(deltas, null);
+  }
+
+  /** As above, but the result may borrow {@code output}, which this record must not borrow. */
+  public CrdtRecord applyAll(List<Delta> deltas, @Nullable RecordBuffer output) {
+    var edit = new RecordEdit(this);
+    for (int index = 0; index < deltas.size(); index++) {
+      edit.applyDelta(deltas.get(index));
     }
-    if (deltas.size() == 1 || result.equals(this) || result.isEmpty()) {
+    CrdtRecord result = edit.finish(output);
+    if (result.equals(this) || result.isEmpty() || identity.equals(result.predecessorIdentity)) {
       return result;
     }
-    var successor = new CrdtRecord(result.bytes, result.segmentList, identity, fieldMask);
+    var successor =
+        new CrdtRecord(
+            result.bytes,
+            result.length,
+            result.buffer,
+            result.segmentList,
+            identity,
+            edit.getFieldMask());
     successor.reader = result.reader;
     return successor;
   }
@@ -384,7 +403,7 @@ public final class CrdtRecord {
 
   @SuppressWarnings("ReferenceEquality") // Spares a shared list its encoding.
   boolean hasSameEncoding(CrdtRecord other) {
-    return Arrays.equals(bytes, other.bytes)
+    return Arrays.equals(bytes, 0, length, other.bytes, 0, other.length)
         && (segmentList == other.segmentList || Arrays.equals(toBytes(), other.toBytes()));
   }
 
@@ -508,12 +527,12 @@ public final class CrdtRecord {
       return new EntryReader(segmentList.segments(), frontier);
     }
     return header.hasRemaining()
-        ? new EntryReader(new Segment(bytes, header.position(), frontier))
+        ? new EntryReader(new Segment(header, frontier, buffer))
         : new EntryReader(SegmentArray.EMPTY, frontier);
   }
 
   private ByteReader openHeader() {
-    return new ByteReader(bytes, FRONTIER_OFFSET, bytes.length - FRONTIER_OFFSET);
+    return new ByteReader(bytes, FRONTIER_OFFSET, length - FRONTIER_OFFSET);
   }
 
   /** Reads the header after its {@code flags}, and returns the frontier. */
@@ -525,51 +544,21 @@ public final class CrdtRecord {
     return frontier;
   }
 
-  /** Applies {@code delta} to an ordinary record, and decodes only the entries that it touches. */
-  private CrdtRecord applyToSegment(Delta delta) {
-    Segment source = openReader().getSegment(0);
-    var splice = new Splice(source, delta.findTouchedEntries(source), delta, delta.getEntries());
-    if (splice.isEmpty()) {
-      return this;
-    }
-    VersionVector frontier = source.getActors().including(delta.getDot());
-    if (!splice.fitsInSegment()) {
-      return create(frontier, splice.listResult(), getSuppressedEntries(), delta.getFieldMask());
-    }
-
-    ByteWriter header = encodeHeader(bytes[FLAGS_OFFSET], frontier, getSuppressedEntries());
-    var result =
-        new CrdtRecord(splice.encode(header, frontier), null, identity, delta.getFieldMask());
-    // The flags stay if the keys do, and no touched value may compete with another.
-    if (splice.changesKeys()
-        || delta.writesExistenceEntry()
-        || !hasFlag(HAS_EXACT_FLAGS)
-        || (hasFlag(HAS_OVERLAPS | HAS_CONFLICTS) && !splice.touchesOnlyPlainEntries())) {
-      result.initializeFlags();
-    }
-    return result;
+  @Nullable SegmentList getSegmentList() {
+    return segmentList;
   }
 
-  private CrdtRecord applyToList(SegmentList list, Delta delta) {
-    VersionVector frontier = getFrontier().including(delta.getDot());
-    // Segments refer to actors by their index in the frontier, so a new actor rewrites them all.
-    if (frontier.size() != getFrontier().size()
-        || delta.getKeyCount() > Math.max(Segment.MAX_ENTRY_COUNT, list.getEntryCount() / 4)) {
-      return rewrite(delta);
-    }
-
-    SegmentList newList = list.apply(delta, openReader());
-    if (newList == null) {
-      return this;
-    }
-    EntryReader newReader = openReader().replaceSegments(newList.segments(), frontier);
-    return newList.isSmall()
-        ? create(frontier, newReader.listAll(), getSuppressedEntries(), delta.getFieldMask())
-        : create(newList, newReader, getSuppressedEntries(), delta.getFieldMask());
+  /** Returns the next version of this segmented record. {@code frontier} has the same actors. */
+  CrdtRecord replaceSegments(
+      VersionVector frontier, SegmentList list, SuppressedEntries suppressed, long fieldMask) {
+    EntryReader newReader = openReader().replaceSegments(list.segments(), frontier);
+    return list.isSmall()
+        ? create(frontier, newReader.listAll(), suppressed, fieldMask)
+        : create(list, newReader, suppressed, fieldMask);
   }
 
   /** Applies {@code delta} by decoding and encoding all entries. */
-  private CrdtRecord rewrite(Delta delta) {
+  CrdtRecord rewrite(Delta delta) {
     List<Entry> before = listStoredEntries();
     List<Entry> after = delta.applyTo(before, delta.getEntries());
     return isUnchanged(before, after)
@@ -587,26 +576,48 @@ public final class CrdtRecord {
 
   private CrdtRecord create(
       VersionVector frontier, List<Entry> visible, SuppressedEntries suppressed, long fieldMask) {
+    if (Segments.fitsInSegment(visible)) {
+      return createSuccessor(frontier, SlotTable.of(visible), suppressed, fieldMask, null);
+    }
+    SegmentList list = SegmentList.of(visible, frontier);
+    return create(list, new EntryReader(list.segments(), frontier), suppressed, fieldMask);
+  }
+
+  /** Encodes the next version of this record, in {@code output} if that is given and suffices. */
+  CrdtRecord createSuccessor(
+      VersionVector frontier,
+      SlotTable visible,
+      SuppressedEntries suppressed,
+      long fieldMask,
+      @Nullable RecordBuffer output) {
     if (visible.isEmpty() && suppressed.isEmpty()) {
       return EMPTY;
     }
-    if (!Segments.fitsInSegment(visible)) {
-      SegmentList list = SegmentList.of(visible, frontier);
-      return create(list, new EntryReader(list.segments(), frontier), suppressed, fieldMask);
+    if (!visible.fitsInSegment()) {
+      return create(frontier, new ArrayList<>(visible), suppressed, fieldMask);
     }
-
-    ByteWriter header = encodeHeader(0, frontier, suppressed);
-    byte[] encoded =
-        visible.isEmpty() ? header.toByteArray() : SegmentWriter.encode(header, visible, frontier);
-    var result = new CrdtRecord(encoded, null, identity, fieldMask);
-    result.initializeFlags();
+    boolean keepsFlags =
+        !visible.mayChangeFlags() && hasFlag(HAS_EXACT_FLAGS) && !hasOrphanFloors();
+    int flags = keepsFlags ? bytes[FLAGS_OFFSET] & 0xFF : RecordFlags.tryCompute(visible);
+    ByteWriter header =
+        encodeHeader(
+            flags == RecordFlags.UNKNOWN ? 0 : flags | HAS_EXACT_FLAGS, frontier, suppressed);
+    var segment = new SegmentWriter(visible, frontier);
+    int newLength = header.size() + segment.getLength();
+    RecordBuffer target = newLength <= RecordBuffer.CAPACITY_BYTES ? output : null;
+    ByteWriter writer = target == null ? new ByteWriter(newLength) : target.openWriter();
+    segment.writeTo(writer.writeRaw(header.array(), 0, header.size()));
+    var result = new CrdtRecord(writer.array(), newLength, target, null, identity, fieldMask);
+    if (flags == RecordFlags.UNKNOWN) {
+      result.initializeFlags();
+    }
     return result;
   }
 
   private CrdtRecord create(
       SegmentList list, EntryReader listReader, SuppressedEntries suppressed, long fieldMask) {
     byte[] header = encodeHeader(0, listReader.getActors(), suppressed).toByteArray();
-    var result = new CrdtRecord(header, list, identity, fieldMask);
+    var result = new CrdtRecord(header, header.length, null, list, identity, fieldMask);
     result.reader = listReader;
     result.initializeFlags();
     return result;

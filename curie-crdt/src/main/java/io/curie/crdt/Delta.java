@@ -7,6 +7,7 @@ import io.curie.protocol.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The immutable effect of one mutation: new entries, and the removal of each entry other than a
@@ -34,12 +35,28 @@ public final class Delta {
 
   private final Set<EntryId> sparedIds;
 
+  /** The bytes that the delta was decoded from, which are its encoding. */
+  private final @Nullable Slice source;
+
+  private record Slice(byte[] bytes, int offset, int length) {}
+
   Delta(
       Stamp stamp,
       VersionVector clearedDots,
       List<byte[]> clearedPrefixes,
       List<Entry> entries,
       List<EntryId> sparedIds) {
+    this(stamp, clearedDots, clearedPrefixes, entries, sparedIds, null);
+  }
+
+  private Delta(
+      Stamp stamp,
+      VersionVector clearedDots,
+      List<byte[]> clearedPrefixes,
+      List<Entry> entries,
+      List<EntryId> sparedIds,
+      @Nullable Slice source) {
+    this.source = source;
     this.sparedIds = ImmutableSet.copyOf(sparedIds);
     this.stamp = stamp;
     this.clearedDots = clearedDots;
@@ -76,6 +93,10 @@ public final class Delta {
   }
 
   public void encode(ByteWriter writer) {
+    if (source != null) {
+      writer.writeRaw(source.bytes, source.offset, source.length);
+      return;
+    }
     DotCodec.encode(
         getDot(), writer.writeByte(sparedIds.isEmpty() ? Formats.VERSION : SPARING_VERSION));
     clearedDots.encode(writer.writeVarLong(getTimestampMillis()));
@@ -90,6 +111,15 @@ public final class Delta {
     }
   }
 
+  /** Like {@link ByteWriter#writeBytes} of {@link #toBytes}. */
+  public void encodeWithLength(ByteWriter writer) {
+    if (source == null) {
+      writer.writeBytes(toBytes());
+    } else {
+      encode(writer.writeVarInt(source.length));
+    }
+  }
+
   /** Decodes {@code bytes}, which the delta retains. */
   public static Delta fromBytes(byte[] bytes) {
     return decode(new ByteReader(bytes));
@@ -97,6 +127,7 @@ public final class Delta {
 
   /** Decodes the rest of {@code reader}, whose array the delta retains. */
   public static Delta decode(ByteReader reader) {
+    int start = reader.position();
     int version = Formats.readVersion("delta", SPARING_VERSION, reader);
     var stamp = new Stamp(DotCodec.decode(reader), reader.readVarLong());
     VersionVector clearedDots = VersionVector.decode(reader);
@@ -113,11 +144,8 @@ public final class Delta {
         version == SPARING_VERSION ? reader.readList(EntryId::decode) : List.of();
     Formats.checkSorted("delta", entries);
     Formats.checkEnd("delta", reader);
-    return new Delta(stamp, clearedDots, clearedPrefixes, entries, sparedIds);
-  }
-
-  boolean writesExistenceEntry() {
-    return !entries.isEmpty() && entries.getFirst().startsWith(EntryKey.EXISTENCE_KEY);
+    var source = new Slice(reader.array(), start, reader.position() - start);
+    return new Delta(stamp, clearedDots, clearedPrefixes, entries, sparedIds, source);
   }
 
   /** Returns how many keys and prefixes the delta names. */
@@ -145,16 +173,11 @@ public final class Delta {
     return mask;
   }
 
-  /** Returns a bit set of the indexes in {@code segment} whose keys the delta clears or writes. */
-  long findTouchedEntries(Segment segment) {
-    long touched = 0;
-    for (byte[] prefix : clearedPrefixes) {
-      touched |= segment.findMatches(prefix, 0, prefix.length);
-    }
-    for (Entry entry : entries) {
-      touched |= segment.findMatches(entry.bytes(), entry.offset(), entry.keyLength());
-    }
-    return touched;
+  /** Returns whether the delta removes {@code entry}, which has one of its cleared prefixes. */
+  boolean clearsEntry(Entry entry) {
+    return entry.getDot().isCoveredBy(clearedDots)
+        && (!entry.isFloor() || entry.isTombstone())
+        && (sparedIds.isEmpty() || !sparedIds.contains(EntryId.of(entry)));
   }
 
   /** Applies the delta to a key range that holds {@code existing} and receives {@code added}. */
@@ -172,10 +195,7 @@ public final class Delta {
           && entry.compareKey(clearedPrefixes.get(prefixIndex + 1)) >= 0) {
         prefixIndex++;
       }
-      if (!entry.startsWith(clearedPrefixes.get(prefixIndex))
-          || !entry.getDot().isCoveredBy(clearedDots)
-          || (entry.isFloor() && !entry.isTombstone())
-          || (!sparedIds.isEmpty() && sparedIds.contains(EntryId.of(entry)))) {
+      if (!entry.startsWith(clearedPrefixes.get(prefixIndex)) || !clearsEntry(entry)) {
         kept.add(entry);
       }
     }

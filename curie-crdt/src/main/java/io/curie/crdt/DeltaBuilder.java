@@ -58,6 +58,9 @@ final class DeltaBuilder {
    */
   private long reassignedSize;
 
+  /** Caches {@link #getStoredSize}. */
+  private int storedSize = -1;
+
   private boolean mayExceedSizeLimit;
 
   /** A null {@code context} observes the whole record. */
@@ -574,7 +577,7 @@ final class DeltaBuilder {
     added.add(entry);
     addedSize += entry.getDataSize();
     // Each entry repeats its path, so a small update could otherwise expand without bound.
-    if (addedSize > Math.max(getMaxAddedBytes(), record.getSizeBytes())) {
+    if (addedSize > getMaxAddedBytes() && addedSize > getStoredSize()) {
       throw createSizeError();
     }
   }
@@ -601,6 +604,17 @@ final class DeltaBuilder {
     }
     entries.sort(Entry::compareKey);
     return entries;
+  }
+
+  /** Replicas may split a record into different segments, so its encoded size can differ. */
+  private int getStoredSize() {
+    if (storedSize < 0) {
+      storedSize =
+          rules.isBeforeVersion4()
+              ? record.getSizeBytes()
+              : Segments.estimateSize(record.listStoredEntries());
+    }
+    return storedSize;
   }
 
   private int getMaxAddedBytes() {

@@ -198,13 +198,17 @@ final class Entries {
     return null;
   }
 
+  /** Of two counter entries with one key, returns whether the one with the higher dot stays. */
+  static boolean supersedes(Entry higher, Entry lower) {
+    return Counters.getLastSequence(higher) >= Counters.getLastSequence(lower);
+  }
+
   private static void append(List<Entry> merged, Entry entry) {
     if (entry.getKind() != EntryKey.COUNTER
         || merged.isEmpty()
         || merged.getLast().compareKey(entry) != 0) {
       merged.add(entry);
-    } else if (Counters.getLastSequence(entry) >= Counters.getLastSequence(merged.getLast())) {
-      // Equal keys arrive in dot order, so a tie goes to the higher dot.
+    } else if (supersedes(entry, merged.getLast())) {
       merged.set(merged.size() - 1, entry);
     }
   }

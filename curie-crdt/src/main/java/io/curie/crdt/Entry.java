@@ -106,14 +106,13 @@ record Entry(
 
   boolean startsWith(byte[] prefix) {
     return prefix.length <= keyLength
-        && Arrays.equals(bytes, offset, offset + prefix.length, prefix, 0, prefix.length);
+        && EntryKey.compare(bytes, offset, prefix.length, prefix, 0, prefix.length) == 0;
   }
 
   boolean hasCommonPrefix(Entry other, int length) {
     return length <= keyLength
         && length <= other.keyLength
-        && Arrays.equals(
-            bytes, offset, offset + length, other.bytes, other.offset, other.offset + length);
+        && EntryKey.compare(bytes, offset, length, other.bytes, other.offset, length) == 0;
   }
 
   boolean hasSameId(Entry other) {
@@ -131,17 +130,11 @@ record Entry(
   }
 
   int compareKey(byte[] key) {
-    return Arrays.compareUnsigned(bytes, offset, offset + keyLength, key, 0, key.length);
+    return EntryKey.compare(bytes, offset, keyLength, key, 0, key.length);
   }
 
   int compareKey(Entry other) {
-    return Arrays.compareUnsigned(
-        bytes,
-        offset,
-        offset + keyLength,
-        other.bytes,
-        other.offset,
-        other.offset + other.keyLength);
+    return EntryKey.compare(bytes, offset, keyLength, other.bytes, other.offset, other.keyLength);
   }
 
   @Override

@@ -6,6 +6,9 @@ import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.MalformedDataException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -44,7 +47,48 @@ final class EntryKey {
   static final byte[] ERASURE_KEY = {ERASURE};
   static final byte[] TOMBSTONE_KEY = {TOMBSTONE};
 
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
   private EntryKey() {}
+
+  /** Compares two keys as unsigned bytes. For short keys, it is faster than {@link Arrays}. */
+  static int compare(
+      byte[] left, int leftOffset, int leftLength, byte[] right, int rightOffset, int rightLength) {
+    int length = Math.min(leftLength, rightLength);
+    int wordLimit = Math.min(left.length - leftOffset, right.length - rightOffset) - Long.BYTES;
+    int index = 0;
+    // A word may extend beyond the keys, as long as it is inside both arrays.
+    for (; index < length && index <= wordLimit; index += Long.BYTES) {
+      long leftWord = (long) LONG_VIEW.get(left, leftOffset + index);
+      long rightWord = (long) LONG_VIEW.get(right, rightOffset + index);
+      if (leftWord != rightWord) {
+        index += Long.numberOfTrailingZeros(leftWord ^ rightWord) / Byte.SIZE;
+        break;
+      }
+    }
+    for (; index < length; index++) {
+      int order = Byte.compareUnsigned(left[leftOffset + index], right[rightOffset + index]);
+      if (order != 0) {
+        return order;
+      }
+    }
+    return leftLength - rightLength;
+  }
+
+  /** Returns whether both keys belong to the same top-level field. */
+  static boolean shareTopLevelField(byte[] left, int leftOffset, byte[] right, int rightOffset) {
+    if (left[leftOffset] != CHILD || right[rightOffset] != CHILD) {
+      return false;
+    }
+    int leftEnd = skipName(left, leftOffset);
+    int rightEnd = skipName(right, rightOffset);
+    // Neighboring names tend to differ late, so the last byte is compared first.
+    return left[leftEnd - 1] == right[rightEnd - 1]
+        && compare(
+                left, leftOffset, leftEnd - leftOffset, right, rightOffset, rightEnd - rightOffset)
+            == 0;
+  }
 
   static byte[] encodePath(FieldPath path) {
     byte[] encoded = ROOT_PATH;

@@ -90,6 +90,18 @@ final class EntryReader {
     if (segments.size() == 0) {
       return 0;
     }
+    int index = findSegmentIndex(key, offset, length);
+    return getPosition(index, getSegment(index).findLowerBound(key, offset, length));
+  }
+
+  /** Returns whether there is a segment at {@code index} whose first key has the given prefix. */
+  boolean segmentStartsWith(int index, byte[] prefix, int offset, int length) {
+    return index < segments.size()
+        && Segment.compareFirstKey(segments.get(index), prefix, offset, length) == 0;
+  }
+
+  /** Returns the index of the last segment whose first key is below the given one, or else 0. */
+  int findSegmentIndex(byte[] key, int offset, int length) {
     int low = 0;
     int high = segments.size() - 1;
     while (low < high) {
@@ -100,7 +112,7 @@ final class EntryReader {
         high = middle - 1;
       }
     }
-    return getPosition(low, getSegment(low).findLowerBound(key, offset, length));
+    return low;
   }
 
   int getNextPosition(int position) {
@@ -116,6 +128,10 @@ final class EntryReader {
 
   Entry getEntry(int position) {
     return getSegment(getSegmentIndex(position)).get(getEntryIndex(position));
+  }
+
+  Stamp getStamp(int position) {
+    return getSegment(getSegmentIndex(position)).getStamp(getEntryIndex(position));
   }
 
   /** Returns whether {@code position} has an entry, and its key has the given prefix. */
@@ -162,26 +178,6 @@ final class EntryReader {
       previous = entry;
     }
     return entries;
-  }
-
-  /**
-   * Returns the entries of {@code path} if it is a top-level field of only registers, else none.
-   */
-  List<Entry> listTopLevelRegisters(byte[] path) {
-    if (EntryKey.skipName(path, 0) != path.length) {
-      return List.of();
-    }
-    List<Entry> registers = new ArrayList<>(2);
-    for (int position = findPosition(path, 0, path.length);
-        startsWith(position, path, 0, path.length);
-        position = getNextPosition(position)) {
-      Entry entry = getEntry(position);
-      if (entry.getKindAt(path.length) != EntryKey.REGISTER) {
-        return List.of();
-      }
-      registers.add(entry);
-    }
-    return registers;
   }
 
   /** Returns the first entry of {@link #list}, or null if there is none. */

@@ -6,12 +6,12 @@ import io.curie.protocol.ValueCodec;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Extracts the encoded scalars by which one field is indexed: the displayed value of a register or
@@ -23,41 +23,123 @@ final class FieldTerms {
   static final List<byte[]> MISSING = List.of(new byte[] {TermCodec.MISSING});
 
   /** The results of {@link #list} and of {@link #listConcurrent} for all ranges. */
-  record Versions(List<byte[]> displayed, List<byte[]> concurrent) {}
+  @SuppressWarnings("ReferenceEquality") // Without hidden values, both components are one array.
+  record Versions(byte[][] displayed, byte[][] concurrent) {
+    Versions(byte[][] displayed) {
+      this(displayed, displayed);
+    }
+
+    boolean mayHaveHidden() {
+      return displayed != concurrent;
+    }
+
+    Versions withoutHidden() {
+      return mayHaveHidden() ? new Versions(displayed) : this;
+    }
+
+    boolean hasSameTerms(Versions other) {
+      return Arrays.deepEquals(displayed, other.displayed)
+          && Arrays.deepEquals(concurrent, other.concurrent);
+    }
+  }
+
+  private static final byte[][] NO_TERMS = {};
 
   private FieldTerms() {}
 
+  static boolean areEqual(List<byte[]> left, List<byte[]> right) {
+    boolean isEqual = left.size() == right.size();
+    for (int index = 0; isEqual && index < left.size(); index++) {
+      isEqual = Arrays.equals(left.get(index), right.get(index));
+    }
+    return isEqual;
+  }
+
   /** Returns up to {@code limit} terms of each kind. Without conflicts, both kinds are equal. */
   static Versions listVersions(EntryReader reader, byte[] path, boolean hasConflicts, int limit) {
-    List<Entry> registers = reader.listTopLevelRegisters(path);
-    if (!areStrings(registers) || registers.size() > limit) {
-      List<byte[]> displayed = list(reader, path, TermCodec.ALL, limit);
-      return new Versions(
-          displayed, hasConflicts ? listConcurrent(reader, path, TermCodec.ALL, limit) : displayed);
+    Versions scalars = findTopLevelScalars(reader, path, hasConflicts, limit);
+    if (scalars != null) {
+      return scalars;
     }
-    List<byte[]> displayed = List.of(encodeDisplayedString(registers));
-    if (registers.size() == 1 || !hasConflicts) {
-      return new Versions(displayed, displayed);
+    byte[][] displayed = list(reader, path, TermCodec.ALL, limit).toArray(NO_TERMS);
+    return hasConflicts
+        ? new Versions(
+            displayed, listConcurrent(reader, path, TermCodec.ALL, limit).toArray(NO_TERMS))
+        : new Versions(displayed);
+  }
+
+  /**
+   * Like {@link #listVersions}, without decoding an entry. Returns null unless {@code path} is a
+   * top-level field that has only a few registers, all with scalars.
+   */
+  private static @Nullable Versions findTopLevelScalars(
+      EntryReader reader, byte[] path, boolean hasConflicts, int limit) {
+    if (EntryKey.skipName(path, 0) != path.length) {
+      return null;
     }
-    List<byte[]> concurrent = new ArrayList<>(registers.size());
-    for (Entry register : registers) {
-      byte[] term = TermCodec.encodeStoredString(register.readValue());
-      int index = Collections.binarySearch(concurrent, term, Arrays::compareUnsigned);
-      if (index < 0) {
-        concurrent.add(~index, term);
+    byte[][] terms = NO_TERMS;
+    int start = reader.findPosition(path, 0, path.length);
+    for (int position = start;
+        reader.startsWith(position, path, 0, path.length);
+        position = reader.getNextPosition(position)) {
+      Segment segment = reader.getSegment(EntryReader.getSegmentIndex(position));
+      int index = EntryReader.getEntryIndex(position);
+      int valueOffset = segment.getKeyOffset(index) + path.length + 1;
+      if (segment.getBytes()[valueOffset - 1] != EntryKey.REGISTER
+          || terms.length == Math.min(limit, Segment.MAX_ENTRY_COUNT)) {
+        return null;
+      }
+      int valueLength = segment.getEndOffset(index) - valueOffset;
+      byte[] term =
+          TermCodec.encodeStored(new ByteReader(segment.getBytes(), valueOffset, valueLength));
+      if (term == null) {
+        return null;
+      }
+      byte[][] extended = new byte[terms.length + 1][];
+      System.arraycopy(terms, 0, extended, 0, terms.length);
+      extended[terms.length] = term;
+      terms = extended;
+    }
+    if (terms.length <= 1) {
+      return new Versions(terms);
+    }
+    byte[][] displayed = {terms[findLatestIndex(reader, start, terms.length)]};
+    return hasConflicts ? new Versions(displayed, sortDistinct(terms)) : new Versions(displayed);
+  }
+
+  /** Returns which of the {@code count} entries from {@code start} has the highest stamp. */
+  private static int findLatestIndex(EntryReader reader, int start, int count) {
+    Stamp latest = reader.getStamp(start);
+    int latestIndex = 0;
+    for (int index = 1, position = start; index < count; index++) {
+      position = reader.getNextPosition(position);
+      Stamp stamp = reader.getStamp(position);
+      if (stamp.compareTo(latest) > 0) {
+        latest = stamp;
+        latestIndex = index;
       }
     }
-    return new Versions(displayed, concurrent);
+    return latestIndex;
+  }
+
+  private static byte[][] sortDistinct(byte[][] terms) {
+    Arrays.sort(terms, Arrays::compareUnsigned);
+    int count = 1;
+    for (int index = 1; index < terms.length; index++) {
+      if (!Arrays.equals(terms[index], terms[count - 1])) {
+        terms[count++] = terms[index];
+      }
+    }
+    return count == terms.length ? terms : Arrays.copyOf(terms, count);
   }
 
   /** Returns up to {@code limit} distinct terms in {@code range}, in ascending order. */
   static List<byte[]> list(EntryReader reader, byte[] path, TermRange range, int limit) {
     List<byte[]> terms = new ArrayList<>(1);
-    List<Entry> registers = reader.listTopLevelRegisters(path);
-    if (areStrings(registers)) {
-      byte[] term = encodeDisplayedString(registers);
-      if (range.contains(term)) {
-        terms.add(term);
+    Versions scalars = findTopLevelScalars(reader, path, /* hasConflicts= */ false, limit);
+    if (scalars != null) {
+      if (scalars.displayed.length > 0 && range.contains(scalars.displayed[0])) {
+        terms.add(scalars.displayed[0]);
       }
       return terms;
     }
@@ -100,20 +182,6 @@ final class FieldTerms {
     Counters.groupValues(reader.list(EntryKey.appendKind(path, EntryKey.COUNTER)))
         .forEach(group -> values.add(group.getFirst()));
     return collectTerms(values, path, range, limit);
-  }
-
-  private static boolean areStrings(List<Entry> registers) {
-    for (Entry register : registers) {
-      if (register.readValue().readByte() != ValueCodec.STRING) {
-        return false;
-      }
-    }
-    return !registers.isEmpty();
-  }
-
-  private static byte[] encodeDisplayedString(List<Entry> registers) {
-    Field displayed = new Field(registers, registers.getFirst().pathLength()).getDisplayedValue();
-    return TermCodec.encodeStoredString(displayed.entries().getFirst().readValue());
   }
 
   private static List<Entry> listAncestorRegisters(EntryReader reader, byte[] path) {

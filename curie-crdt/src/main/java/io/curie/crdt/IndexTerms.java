@@ -1,5 +1,6 @@
 package io.curie.crdt;
 
+import io.curie.crdt.FieldTerms.Versions;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.FieldPath;
@@ -8,6 +9,7 @@ import io.curie.protocol.Where;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Computes the terms of one index. A term is the concatenation of one order-preserving encoding per
@@ -32,19 +34,37 @@ public final class IndexTerms {
    * @param conflicting the terms of all concurrent values; empty if the values that are not
    *     displayed add none
    */
-  public record RecordTerms(List<byte[]> displayed, List<byte[]> conflicting) {}
+  public record RecordTerms(List<byte[]> displayed, List<byte[]> conflicting) {
+    public boolean overflows() {
+      return isOverflow(displayed) || isOverflow(conflicting);
+    }
+
+    public boolean hasSameTerms(RecordTerms other) {
+      return FieldTerms.areEqual(displayed, other.displayed)
+          && FieldTerms.areEqual(conflicting, other.conflicting);
+    }
+  }
+
+  /** The terms of two versions of a record. */
+  public record Change(RecordTerms before, RecordTerms after) {}
+
+  private static final byte[][] MISSING = FieldTerms.MISSING.toArray(new byte[0][]);
+  private static final RecordTerms NO_TERMS = new RecordTerms(List.of(), List.of());
 
   private final List<FieldPath> fields;
   private final List<byte[]> paths = new ArrayList<>();
+  private final long[] pathMasks;
   private final long fieldMask;
 
   public IndexTerms(List<FieldPath> fields) {
     this.fields = List.copyOf(fields);
+    pathMasks = new long[fields.size()];
     long mask = 0;
     for (FieldPath field : fields) {
       byte[] path = EntryKey.encodePath(field);
+      pathMasks[paths.size()] = EntryKey.getFieldMask(path, 0, path.length);
+      mask |= pathMasks[paths.size()];
       paths.add(path);
-      mask |= EntryKey.getFieldMask(path, 0, path.length);
     }
     fieldMask = mask;
   }
@@ -56,29 +76,68 @@ public final class IndexTerms {
   /** Like {@link #extract(CrdtRecord)}, but a list also overflows beyond {@code maxTermCount}. */
   public RecordTerms extract(CrdtRecord record, int maxTermCount) {
     if (!record.isPresent()) {
-      return new RecordTerms(List.of(), List.of());
+      return NO_TERMS;
     }
-    List<List<byte[]>> displayedValues = new ArrayList<>(paths.size());
-    List<List<byte[]>> concurrentValues = new ArrayList<>(paths.size());
-    for (byte[] path : paths) {
-      FieldTerms.Versions values =
-          FieldTerms.listVersions(
-              record.openReader(), path, record.hasConflicts(), MAX_TERM_COUNT + 1);
-      displayedValues.add(values.displayed());
-      concurrentValues.add(values.concurrent());
+    var values = new Versions[paths.size()];
+    for (int index = 0; index < values.length; index++) {
+      values[index] = listVersions(record, index);
     }
-    List<byte[]> displayed = combineValues(displayedValues, maxTermCount);
-    if (!record.hasConflicts()) {
+    return combineVersions(values, record.hasConflicts(), maxTermCount);
+  }
+
+  /**
+   * Like an {@link #extract(CrdtRecord, int)} of both records, but reads an unchanged field at most
+   * once. Returns null only if all their values are equal.
+   */
+  public @Nullable Change extractChange(CrdtRecord before, CrdtRecord after, int maxTermCount) {
+    if (!before.isPresent() || !after.isPresent()) {
+      return new Change(extract(before, maxTermCount), extract(after, maxTermCount));
+    }
+    long changedMask = after.getChangedFieldMask(before);
+    var oldValues = new Versions[paths.size()];
+    var newValues = new Versions[paths.size()];
+    boolean differs = before.hasConflicts() != after.hasConflicts();
+    for (int index = 0; index < pathMasks.length; index++) {
+      if ((pathMasks[index] & changedMask) != 0) {
+        oldValues[index] = listVersions(before, index);
+        newValues[index] = listVersions(after, index);
+        differs = differs || !oldValues[index].hasSameTerms(newValues[index]);
+      }
+    }
+    if (!differs) {
+      return null;
+    }
+    // Only a record with conflicts lists its hidden values. The earlier one is already parsed.
+    CrdtRecord source = after.hasConflicts() && !before.hasConflicts() ? after : before;
+    for (int index = 0; index < pathMasks.length; index++) {
+      if (oldValues[index] == null) {
+        Versions values = listVersions(source, index);
+        oldValues[index] = before.hasConflicts() ? values : values.withoutHidden();
+        newValues[index] = after.hasConflicts() ? values : values.withoutHidden();
+      }
+    }
+    return new Change(
+        combineVersions(oldValues, before.hasConflicts(), maxTermCount),
+        combineVersions(newValues, after.hasConflicts(), maxTermCount));
+  }
+
+  private Versions listVersions(CrdtRecord record, int fieldIndex) {
+    return FieldTerms.listVersions(
+        record.openReader(), paths.get(fieldIndex), record.hasConflicts(), MAX_TERM_COUNT + 1);
+  }
+
+  private static RecordTerms combineVersions(
+      Versions[] values, boolean hasConflicts, int maxTermCount) {
+    List<byte[]> displayed = combineValues(values, /* includesHidden= */ false, maxTermCount);
+    boolean hasHidden = false;
+    for (Versions versions : values) {
+      hasHidden |= versions.mayHaveHidden();
+    }
+    if (!hasConflicts || !(hasHidden || isOverflow(displayed))) {
       return new RecordTerms(displayed, List.of());
     }
-    List<byte[]> concurrent =
-        concurrentValues.equals(displayedValues)
-            ? displayed
-            : combineValues(concurrentValues, maxTermCount);
-    boolean addsTerms =
-        (!concurrent.isEmpty() && Arrays.equals(concurrent.getFirst(), OVERFLOW_TERM))
-            || concurrent.size() != displayed.size()
-            || !Arrays.deepEquals(concurrent.toArray(), displayed.toArray());
+    List<byte[]> concurrent = combineValues(values, /* includesHidden= */ true, maxTermCount);
+    boolean addsTerms = isOverflow(concurrent) || !FieldTerms.areEqual(concurrent, displayed);
     return new RecordTerms(displayed, addsTerms ? concurrent : List.of());
   }
 
@@ -95,30 +154,46 @@ public final class IndexTerms {
         : FieldTerms.list(record.openReader(), path, TermCodec.ALL, limit);
   }
 
+  private static boolean isOverflow(List<byte[]> terms) {
+    return terms.size() == 1 && Arrays.equals(terms.get(0), OVERFLOW_TERM);
+  }
+
   /** Returns the product of the fields' values. */
-  private static List<byte[]> combineValues(List<List<byte[]>> valuesByField, int maxTermCount) {
-    List<byte[]> terms = List.of(new byte[0]);
-    for (int index = 0; index < valuesByField.size(); index++) {
-      List<byte[]> values = valuesByField.get(index);
-      if (values.isEmpty() && index == 0) {
+  private static List<byte[]> combineValues(
+      Versions[] values, boolean includesHidden, int maxTermCount) {
+    byte[][] terms = null;
+    for (Versions versions : values) {
+      byte[][] suffixes = includesHidden ? versions.concurrent() : versions.displayed();
+      if (suffixes.length == 0 && terms == null) {
         return List.of();
       }
-      List<byte[]> suffixes = values.isEmpty() ? FieldTerms.MISSING : values;
-      List<byte[]> extended = new ArrayList<>(suffixes.size());
-      int totalBytes = 0;
-      for (byte[] prefix : terms) {
-        for (byte[] suffix : suffixes) {
-          int length = prefix.length + suffix.length;
-          totalBytes += length;
-          if (length > MAX_TERM_BYTES
-              || totalBytes > MAX_TOTAL_BYTES
-              || extended.size() == Math.min(maxTermCount, MAX_TERM_COUNT)) {
-            return List.of(OVERFLOW_TERM);
-          }
-          extended.add(index == 0 ? suffix : EntryKey.concatenate(prefix, suffix));
-        }
+      terms = extendTerms(terms, suffixes.length == 0 ? MISSING : suffixes, maxTermCount);
+      if (terms == null) {
+        return List.of(OVERFLOW_TERM);
       }
-      terms = extended;
+    }
+    return terms == null ? List.of() : Arrays.asList(terms);
+  }
+
+  /** Returns null if the result overflows. The first field has no {@code prefixes}. */
+  private static byte @Nullable [][] extendTerms(
+      byte @Nullable [][] prefixes, byte[][] suffixes, int maxTermCount) {
+    int prefixCount = prefixes == null ? 1 : prefixes.length;
+    if (prefixCount * suffixes.length > Math.min(maxTermCount, MAX_TERM_COUNT)) {
+      return null;
+    }
+    byte[][] terms = new byte[prefixCount * suffixes.length][];
+    int totalBytes = 0;
+    for (int prefixIndex = 0, index = 0; prefixIndex < prefixCount; prefixIndex++) {
+      for (byte[] suffix : suffixes) {
+        int length = (prefixes == null ? 0 : prefixes[prefixIndex].length) + suffix.length;
+        totalBytes += length;
+        if (length > MAX_TERM_BYTES || totalBytes > MAX_TOTAL_BYTES) {
+          return null;
+        }
+        terms[index++] =
+            prefixes == null ? suffix : EntryKey.concatenate(prefixes[prefixIndex], suffix);
+      }
     }
     return terms;
   }

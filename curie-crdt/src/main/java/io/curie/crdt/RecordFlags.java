@@ -21,7 +21,62 @@ final class RecordFlags {
   /** Unset in the records of format versions 1 and 2, which may wrongly lack HAS_CONFLICTS. */
   static final int HAS_EXACT_FLAGS = 1 << 7;
 
+  /** The result of {@link #tryCompute} if only {@link #compute} can decide. */
+  static final int UNKNOWN = -1;
+
   private RecordFlags() {}
+
+  /**
+   * Like {@link #compute}, but decodes only floors and the fields that have several entries. It
+   * decides the common cases, in which any competing values are top-level registers.
+   */
+  static int tryCompute(SlotTable table) {
+    int flags = IS_PRESENT;
+    boolean hasUnexplainedOverlap = false;
+    boolean hasCreation = false;
+    int orphanCount = 0;
+    byte[] previousBytes = EntryKey.EXISTENCE_KEY;
+    int previousOffset = 0;
+    Entry previous = null;
+    for (int index = 0; index < table.size(); index++) {
+      byte[] bytes = table.getBytes(index);
+      int offset = table.getKeyOffset(index);
+      int keyLength = table.getKeyLength(index);
+      Entry entry =
+          EntryKey.isTopLevelRegister(bytes, offset, keyLength) ? null : table.getContent(index);
+      if (!EntryKey.shareTopLevelField(previousBytes, previousOffset, bytes, offset)) {
+        previous = null;
+      } else {
+        previous = previous == null ? table.getContent(index - 1) : previous;
+        entry = entry == null ? table.getContent(index) : entry;
+        if (Summary.isOverlap(previous, entry)) {
+          flags |= HAS_OVERLAPS | (Summary.isConflict(previous, entry) ? HAS_CONFLICTS : 0);
+          hasUnexplainedOverlap |=
+              !EntryKey.isTopLevelRegister(previousBytes, previousOffset, previous.keyLength());
+        }
+      }
+      if (entry != null) {
+        if (entry.getKind() == EntryKey.ERASURE) {
+          return UNKNOWN;
+        }
+        orphanCount += entry.isOrphanAfter(previous) ? 1 : 0;
+        hasCreation |=
+            bytes[offset] == EntryKey.MARKER && Existence.of(entry) == Existence.CREATION;
+      }
+      previous = entry;
+      previousBytes = bytes;
+      previousOffset = offset;
+    }
+    if (orphanCount == table.size()) {
+      return UNKNOWN;
+    }
+    flags |= orphanCount > 0 ? HAS_ORPHAN_FLOORS : 0;
+    // A record without any existence entry has survived a delete.
+    flags |= table.getBytes(0)[table.getKeyOffset(0)] == EntryKey.MARKER ? 0 : HAS_CONFLICTS;
+    return (flags & HAS_CONFLICTS) != 0 || (hasCreation && !hasUnexplainedOverlap)
+        ? flags
+        : UNKNOWN;
+  }
 
   /** Returns the flags that depend on the visible {@code entries}. */
   static int compute(EntryReader entries, Summary summary, boolean hasResolutions) {

@@ -8,9 +8,9 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.AbstractList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.RandomAccess;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A view of an encoded segment: a short, sorted sequence of entries. It locates the entries in one
@@ -39,6 +39,8 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
   private static final VarHandle LONG_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
+  static final Segment EMPTY = new Segment();
+
   // The columns of the layout table.
   private static final int KEY_OFFSET = 0;
   private static final int VALUE_OFFSET = 1;
@@ -54,33 +56,59 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
   private final int actorBits;
   private final int dotWidth;
   private final int stampsOffset;
+  private final int stampCount;
+  private final int entryCount;
   private final int[] layout;
+
+  /** A bit set of the indexes of the entries that have an id. */
+  private final long entriesWithId;
 
   /** Computed on access; all bits are set before that. */
   private volatile long plainEntries = -1;
 
   /** Opens the segment from {@code offset} to the end of {@code bytes}. */
   Segment(byte[] bytes, int offset, VersionVector actors) {
-    var header = new ByteReader(bytes, offset, bytes.length - offset);
-    int entryCount = header.readByte();
-    int stampCount = header.readByte();
-    this.bytes = bytes;
+    this(new ByteReader(bytes, offset, bytes.length - offset), actors, null);
+  }
+
+  /** Opens the rest of {@code header}. It borrows {@code buffer} unless that is null. */
+  Segment(ByteReader header, VersionVector actors, @Nullable RecordBuffer buffer) {
+    int endOffset = header.position() + header.remaining();
+    entryCount = header.readByte();
+    stampCount = header.readByte();
+    bytes = header.array();
     this.actors = actors;
     actorBits = getActorBits(actors);
     dotWidth = header.readByte();
-    stampsOffset = bytes.length - stampCount * (dotWidth + TIMESTAMP_BYTES);
+    stampsOffset = endOffset - stampCount * (dotWidth + TIMESTAMP_BYTES);
     if (Math.clamp(entryCount, 1, MAX_ENTRY_COUNT) != entryCount
         || Math.clamp(dotWidth, 1, Long.BYTES) != dotWidth
         || Math.clamp(stampCount, 1, entryCount) != stampCount
         || stampsOffset < header.position()) {
       throw new MalformedDataException("segment has an invalid header");
     }
-    layout = new int[entryCount * COLUMN_COUNT];
-    locateEntries(header.position(), stampCount);
+    layout = buffer == null ? allocateLayout(entryCount) : buffer.getLayout();
+    entriesWithId = locateEntries(header.position());
   }
 
-  /** Compares the first key of the encoded {@code segment} with the given one. */
-  static int compareFirstKey(byte[] segment, byte[] key, int offset, int length) {
+  private Segment() {
+    bytes = new byte[0];
+    actors = VersionVector.EMPTY;
+    layout = allocateLayout(0);
+    actorBits = 0;
+    dotWidth = 0;
+    stampsOffset = 0;
+    stampCount = 0;
+    entryCount = 0;
+    entriesWithId = 0;
+  }
+
+  static int[] allocateLayout(int entryCount) {
+    return new int[entryCount * COLUMN_COUNT];
+  }
+
+  /** Compares the first key of the encoded {@code segment} with a prefix; 0 if it has that. */
+  static int compareFirstKey(byte[] segment, byte[] prefix, int offset, int length) {
     var reader = new ByteReader(segment);
     reader.skip(HEADER_BYTES);
     int keyLength = reader.readVarInt() / 2;
@@ -89,7 +117,7 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
       reader.readVarInt();
     }
     int start = reader.skip(keyLength);
-    return Arrays.compareUnsigned(segment, start, start + keyLength, key, offset, offset + length);
+    return EntryKey.compare(segment, start, Math.min(keyLength, length), prefix, offset, length);
   }
 
   /** Returns the length of an id with {@code ordinal}. */
@@ -104,11 +132,13 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
     return Integer.SIZE - Integer.numberOfLeadingZeros(actors.size());
   }
 
-  private void locateEntries(int offset, int stampCount) {
+  /** Fills {@link #layout}, and returns {@link #entriesWithId}. */
+  private long locateEntries(int offset) {
+    long ids = 0;
     int position = offset;
     int stampIndex = stampCount;
     int ordinal = 0;
-    for (int row = 0; row < layout.length; row += COLUMN_COUNT) {
+    for (int row = 0; row < entryCount * COLUMN_COUNT; row += COLUMN_COUNT) {
       // Most headers have one-byte fields, and the stamps keep these reads inside the array.
       int header = bytes[position];
       int valueLength = bytes[position + 1];
@@ -125,7 +155,9 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
         int id = bytes[position++] & 0xFF;
         stampIndex = id / 4;
         ordinal = id % 4;
-        if (ordinal == EXTENDED_ORDINAL) {
+        if (ordinal == EXTENDED_ORDINAL && bytes[position] >= 0) {
+          ordinal += bytes[position++];
+        } else if (ordinal == EXTENDED_ORDINAL) {
           ByteReader reader = openReader(position);
           ordinal += reader.readVarInt();
           position = reader.position();
@@ -143,7 +175,9 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
       position += header / 2 + valueLength;
       layout[row + END_OFFSET] = position;
       layout[row + ID] = ordinal << Byte.SIZE | stampIndex << 1 | (header & 1);
+      ids |= (header & 1L) << (row / COLUMN_COUNT);
     }
+    return ids;
   }
 
   private ByteReader openReader(int position) {
@@ -193,19 +227,24 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
 
   @Override
   public int size() {
-    return layout.length / COLUMN_COUNT;
+    return entryCount;
   }
 
   @Override
   public Entry get(int index) {
-    int stampIndex = getStampIndex(index);
     return Entry.wrap(
         bytes,
         getKeyOffset(index),
         getKeyLength(index),
         getEndOffset(index) - getCell(index, VALUE_OFFSET),
-        new Stamp(new Dot(getActor(stampIndex), getSequence(stampIndex)), getTimestamp(stampIndex)),
+        getStamp(index),
         getOrdinal(index));
+  }
+
+  Stamp getStamp(int index) {
+    int stampIndex = getStampIndex(index);
+    return new Stamp(
+        new Dot(getActor(stampIndex), getSequence(stampIndex)), getTimestamp(stampIndex));
   }
 
   /** Returns the index of the first entry whose key is at least the given one. */
@@ -214,9 +253,8 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
     int high = size();
     while (low < high) {
       int middle = (low + high) >>> 1;
-      int start = getCell(middle, KEY_OFFSET);
-      int end = getCell(middle, VALUE_OFFSET);
-      if (Arrays.compareUnsigned(bytes, start, end, key, offset, offset + length) < 0) {
+      if (EntryKey.compare(bytes, getKeyOffset(middle), getKeyLength(middle), key, offset, length)
+          < 0) {
         low = middle + 1;
       } else {
         high = middle;
@@ -225,21 +263,10 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
     return low;
   }
 
-  /** Returns a bit set of the indexes of the entries whose key has the given prefix. */
-  long findMatches(byte[] prefix, int offset, int length) {
-    long matches = 0;
-    for (int index = findLowerBound(prefix, offset, length);
-        index < size() && startsWith(index, prefix, offset, length);
-        index++) {
-      matches |= 1L << index;
-    }
-    return matches;
-  }
-
   /** Returns each actor's lowest sequence among the entries. */
   VersionVector getOldestSequences() {
     VersionVector oldest = VersionVector.EMPTY;
-    for (int stamp = 0; getStampEnd(stamp) <= bytes.length; stamp++) {
+    for (int stamp = 0; stamp < stampCount; stamp++) {
       oldest = oldest.withAtMost(getActor(stamp), getSequence(stamp));
     }
     return oldest;
@@ -265,11 +292,30 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
     return getCell(index, END_OFFSET);
   }
 
-  /** Returns the offset of the entry's id, or -1 if it has none. */
+  long getEntriesWithId() {
+    return entriesWithId;
+  }
+
+  /** Returns the offset of the id of an entry that has one. */
   int getIdOffset(int index) {
-    return (getCell(index, ID) & 1) == 0
-        ? -1
-        : getKeyOffset(index) - getIdLength(getOrdinal(index));
+    return getKeyOffset(index) - getIdLength(getOrdinal(index));
+  }
+
+  /** Returns a bit set of the stamp indexes of the bit set {@code entries}. */
+  long findStamps(long entries) {
+    long stamps = 0;
+    for (int index = 0; index < entryCount; index++) {
+      stamps |= (entries >>> index & 1) << getStampIndex(index);
+    }
+    return stamps;
+  }
+
+  int getDotWidth() {
+    return dotWidth;
+  }
+
+  void copyStamps(int start, int count, ByteWriter output) {
+    output.writeRaw(bytes, getStampEnd(start - 1), count * (dotWidth + TIMESTAMP_BYTES));
   }
 
   int getOrdinal(int index) {
@@ -297,11 +343,8 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
   }
 
   boolean startsWith(int index, byte[] prefix, int offset, int length) {
-    int start = getKeyOffset(index);
-    // Neighboring keys tend to differ late, so the last byte is compared first.
     return length <= getKeyLength(index)
-        && (length == 0 || bytes[start + length - 1] == prefix[offset + length - 1])
-        && Arrays.equals(bytes, start, start + length, prefix, offset, offset + length);
+        && EntryKey.compare(bytes, getKeyOffset(index), length, prefix, offset, length) == 0;
   }
 
   long getPackedDot(int stampIndex) {

@@ -5,7 +5,6 @@ import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.MalformedDataException;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The entries of a record that exceeds one segment. Immutable: applying a delta rewrites only the
@@ -60,27 +59,26 @@ record SegmentList(
             && byteCount <= Segments.MAX_BYTES * 3 / 4);
   }
 
-  /** Returns the list after {@code delta}, or null if nothing changes. */
-  @Nullable SegmentList apply(Delta delta, EntryReader reader) {
-    var edit = new SegmentListEdit(delta, reader);
-    List<Replacement> replacements = edit.listReplacements();
-    if (replacements.isEmpty()) {
-      return null;
-    }
-
+  /**
+   * Returns the list with {@code replacements}. {@code before} and {@code after} have the entries
+   * that those change, and both have the unchanged entries next to them.
+   */
+  SegmentList replace(
+      List<Replacement> replacements,
+      List<Entry> before,
+      List<Entry> after,
+      VersionVector newOldestSequences) {
     int newByteCount = byteCount;
     for (Replacement replacement : replacements) {
       List<byte[]> removed = segments.subList(replacement.start(), replacement.end());
       newByteCount += getByteCount(replacement.segments()) - getByteCount(removed);
     }
-    List<Entry> before = edit.listChangedRange();
-    List<Entry> after = delta.applyTo(before, delta.getEntries());
     return new SegmentList(
         segments.replace(replacements),
         summary.replace(Summary.of(before), Summary.of(after)),
         contentDigest.replace(before, after),
         newByteCount,
-        oldestSequences.withAtMost(delta.getDot().actor(), delta.getDot().sequence()));
+        newOldestSequences);
   }
 
   private static SegmentList of(List<byte[]> segments, Summary summary, VersionVector oldest) {

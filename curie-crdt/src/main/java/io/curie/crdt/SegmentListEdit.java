@@ -1,119 +1,120 @@
 package io.curie.crdt;
 
 import io.curie.crdt.SegmentArray.Replacement;
-import io.curie.protocol.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** The effect of a delta on a {@link SegmentList}. Its cost does not depend on the list's size. */
-final class SegmentListEdit {
+/**
+ * The effect of deltas on a {@link SegmentList}, with a {@link SlotTable} for each segment that
+ * they touch. Its cost does not depend on the list's size. The first entries of the list's segments
+ * stay the bounds between the tables, also once they are removed.
+ */
+final class SegmentListEdit implements EntryEditor {
   /** A segment with fewer entries is merged with its successor when it is rewritten. */
   private static final int MIN_ENTRY_COUNT = Segment.MAX_ENTRY_COUNT / 4;
 
-  /** What the delta does to one segment. The bit sets hold indexes of its entries. */
-  private static final class SegmentEdit {
-    final Segment source;
-    final List<Entry> added = new ArrayList<>();
-
-    /** The entries whose keys the delta clears or writes. */
-    long touched;
-
-    /** The entries that are adjacent to a touched or an added one. */
-    long neighbors;
-
-    SegmentEdit(Segment source) {
-      this.source = source;
-    }
-  }
-
-  private final Delta delta;
+  private final SegmentList list;
   private final EntryReader reader;
-  private final NavigableMap<Integer, SegmentEdit> editsBySegment = new TreeMap<>();
+  private final NavigableMap<Integer, SlotTable> tablesBySegment = new TreeMap<>();
+  private VersionVector oldestSequences;
+  private int entryCount;
+  private boolean hasOversizedTable;
 
-  SegmentListEdit(Delta delta, EntryReader reader) {
-    this.delta = delta;
+  SegmentListEdit(SegmentList list, EntryReader reader) {
+    this.list = list;
     this.reader = reader;
-    for (byte[] prefix : delta.getClearedPrefixes()) {
-      markMatches(prefix, 0, prefix.length);
-    }
-    for (Entry entry : delta.getEntries()) {
-      int start = markMatches(entry.bytes(), entry.offset(), entry.keyLength());
-      getEdit(findNeighbor(entry, start)).added.add(entry);
-    }
+    oldestSequences = list.oldestSequences();
+    entryCount = list.getEntryCount();
   }
 
-  /** Returns the changed segments in ascending order. */
-  List<Replacement> listReplacements() {
+  @Override
+  public boolean clearPrefix(byte[] prefix, Delta delta) {
+    int index = reader.findSegmentIndex(prefix, 0, prefix.length);
+    boolean isChanged = false;
+    do {
+      SlotTable table = getTable(index);
+      int oldSize = table.size();
+      isChanged |= table.clearPrefix(prefix, delta);
+      entryCount += table.size() - oldSize;
+    } while (reader.segmentStartsWith(++index, prefix, 0, prefix.length));
+    return isChanged;
+  }
+
+  @Override
+  public boolean mergeEntry(Entry entry) {
+    int index = reader.findSegmentIndex(entry.bytes(), entry.offset(), entry.keyLength());
+    // A counter has one entry per key, whatever its dot.
+    while (reader.segmentStartsWith(index + 1, entry.bytes(), entry.offset(), entry.keyLength())
+        && (entry.getKind() == EntryKey.COUNTER
+            || reader.getSegment(index + 1).get(0).compareTo(entry) < 0)) {
+      index++;
+    }
+    SlotTable table = getTable(index);
+    int oldSize = table.size();
+    if (!table.mergeEntry(entry)) {
+      return false;
+    }
+    entryCount += table.size() - oldSize;
+    oldestSequences = oldestSequences.withAtMost(entry.getDot().actor(), entry.getDot().sequence());
+    hasOversizedTable |= table.size() > Segment.MAX_ENTRY_COUNT;
+    return true;
+  }
+
+  @Override
+  public boolean needsEncoding() {
+    return hasOversizedTable || entryCount == 0;
+  }
+
+  /** Returns the list after all changes. */
+  SegmentList finish() {
     List<Replacement> replacements = new ArrayList<>();
-    editsBySegment.forEach(
-        (index, edit) -> {
-          var splice = new Splice(edit.source, edit.touched, delta, edit.added);
-          if (!splice.isEmpty()) {
-            replacements.add(createReplacement(index, splice));
+    Map<Integer, Long> neighborsBySegment = new TreeMap<>();
+    tablesBySegment.forEach(
+        (index, table) -> {
+          if (table.isChanged()) {
+            replacements.add(createReplacement(index, table));
+            markNeighbors(index, table, neighborsBySegment);
           }
         });
-    return replacements;
-  }
-
-  /** Returns the entries before the edit that contain each adjacent pair which it changes. */
-  List<Entry> listChangedRange() {
     List<Entry> before = new ArrayList<>();
-    for (SegmentEdit edit : editsBySegment.values()) {
-      before.addAll(edit.source.select(edit.touched | edit.neighbors));
-    }
-    return before;
-  }
-
-  /** Marks the entries with the key prefix, and returns the position at which they start. */
-  private int markMatches(byte[] prefix, int offset, int length) {
-    int start = reader.findPosition(prefix, offset, length);
-    if (start > 0) {
-      markNeighbor(reader.getPreviousPosition(start));
-    }
-    int position = start;
-    while (reader.startsWith(position, prefix, offset, length)) {
-      getEdit(position).touched |= 1L << EntryReader.getEntryIndex(position);
-      position = reader.getNextPosition(position);
-    }
-    if (position < reader.getEndPosition()) {
-      markNeighbor(position);
-    }
-    return start;
-  }
-
-  private void markNeighbor(int position) {
-    getEdit(position).neighbors |= 1L << EntryReader.getEntryIndex(position);
+    List<Entry> after = new ArrayList<>();
+    neighborsBySegment.forEach(
+        (index, neighbors) -> getTable(index).collectChanges(neighbors, before, after));
+    return list.replace(replacements, before, after, oldestSequences);
   }
 
   /**
-   * Returns the position of an entry next to which {@code entry} belongs, and which has its key if
-   * any has. The entries with that key begin at {@code start}.
+   * Adds the unchanged entries next to the changes of {@code table} to their segments' bit sets.
    */
-  private int findNeighbor(Entry entry, int start) {
-    if (start == reader.getEndPosition()) {
-      return reader.getPreviousPosition(start);
+  private void markNeighbors(int index, SlotTable table, Map<Integer, Long> neighborsBySegment) {
+    neighborsBySegment.merge(index, table.findNeighbors(), (left, right) -> left | right);
+    if (index > 0 && (table.isEmpty() || table.getSourceIndex(0) != 0)) {
+      long last = 1L << (reader.getSegment(index - 1).size() - 1);
+      neighborsBySegment.merge(index - 1, last, (left, right) -> left | right);
     }
-    int neighbor = start;
-    for (int position = start;
-        reader.startsWith(position, entry.bytes(), entry.offset(), entry.keyLength())
-            && reader.getEntry(position).compareTo(entry) < 0;
-        position = reader.getNextPosition(position)) {
-      neighbor = position;
+    if (index + 1 < reader.getSegmentCount()
+        && (table.isEmpty()
+            || table.getSourceIndex(table.size() - 1) != table.getSource().size() - 1)) {
+      neighborsBySegment.merge(index + 1, 1L, (left, right) -> left | right);
     }
-    return neighbor;
   }
 
-  private SegmentEdit getEdit(int position) {
-    return editsBySegment.computeIfAbsent(
-        EntryReader.getSegmentIndex(position), index -> new SegmentEdit(reader.getSegment(index)));
+  private SlotTable getTable(int index) {
+    SlotTable table = tablesBySegment.get(index);
+    if (table == null) {
+      table = new SlotTable(reader.getSegment(index), /* tracksFlags= */ false);
+      tablesBySegment.put(index, table);
+    }
+    return table;
   }
 
-  private Replacement createReplacement(int index, Splice splice) {
+  private Replacement createReplacement(int index, SlotTable table) {
     VersionVector actors = reader.getActors();
-    if (splice.getResultEntryCount() < MIN_ENTRY_COUNT && isUnchanged(index + 1)) {
-      List<Entry> merged = splice.listResult();
+    if (table.size() < MIN_ENTRY_COUNT && isUnchanged(index + 1)) {
+      List<Entry> merged = new ArrayList<>(table);
       merged.addAll(reader.getSegment(index + 1));
       if (Segments.fitsInSegment(merged)) {
         return new Replacement(index, index + 2, Segments.encodeSegments(merged, actors));
@@ -122,14 +123,13 @@ final class SegmentListEdit {
     return new Replacement(
         index,
         index + 1,
-        splice.fitsInSegment()
-            ? List.of(splice.encode(new ByteWriter(0), actors))
-            : Segments.encodeSegments(splice.listResult(), actors));
+        !table.isEmpty() && table.fitsInSegment()
+            ? List.of(table.encodeSegment(actors))
+            : Segments.encodeSegments(new ArrayList<>(table), actors));
   }
 
   private boolean isUnchanged(int segmentIndex) {
-    SegmentEdit edit = editsBySegment.get(segmentIndex);
-    return segmentIndex < reader.getSegmentCount()
-        && (edit == null || (edit.touched == 0 && edit.added.isEmpty()));
+    SlotTable table = tablesBySegment.get(segmentIndex);
+    return segmentIndex < reader.getSegmentCount() && (table == null || !table.isChanged());
   }
 }

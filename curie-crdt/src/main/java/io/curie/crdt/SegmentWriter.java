@@ -2,224 +2,187 @@ package io.curie.crdt;
 
 import io.curie.protocol.ByteWriter;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes one {@link Segment} from entries in ascending order. It first collects them, so that it
- * copies their bytes once, into an array of the final size.
+ * Encodes a {@link SlotTable} as one {@link Segment}. It first measures the result, so that it
+ * copies each byte once. A <em>run</em> of entries that were adjacent in the table's source is
+ * copied whole. The source's stamps that are still used keep their order, and the new ones follow.
  */
 final class SegmentWriter {
-  /**
-   * Entries whose bytes are adjacent in {@code bytes}, from the first one's key on. Only the first
-   * has a new predecessor; in the others only stamp indexes can change.
-   *
-   * @param source has the other entries at [{@code start}, {@code end})
-   */
-  private record Run(
-      byte[] bytes,
-      int offset,
-      int length,
-      int keyLength,
-      int valueLength,
-      int stampIndex,
-      int ordinal,
-      boolean hasId,
-      @Nullable Segment source,
-      int start,
-      int end) {
-    int getHeader() {
-      return 2 * keyLength + (hasId ? 1 : 0);
-    }
-  }
-
+  private final SlotTable table;
+  private final Segment source;
   private final VersionVector actors;
-  private final List<Run> runs = new ArrayList<>();
 
-  /** Each stamp's packed dot, then its timestamp. */
-  private long[] stamps = new long[16];
+  /** A bit set of the source's stamps that the table's entries use. */
+  private final long keptStamps;
 
-  /** By a stamp's index in the source of the copies, one more than its index here, or 0. */
-  private final byte[] copiedStamps = new byte[Segment.MAX_ENTRY_COUNT];
+  private final List<Stamp> addedStamps = new ArrayList<>(2);
 
-  private final int entryCount;
+  /** A bit set of the entries that start a run. */
+  private final long runStarts;
 
-  /** A bit set of the stamps that {@link #append} added. */
-  private long appendedStamps;
+  /** For each run, the stamp index in its first entry's id, or -1 if that needs no id. */
+  private final byte[] runStamps;
 
-  private int stampCount;
+  private int dotWidth;
   private int entryBytes;
-  private int lastStampIndex = -1;
-  private int lastOrdinal;
 
-  /** Starts a segment that will have exactly {@code entryCount} entries. */
-  SegmentWriter(VersionVector actors, int entryCount) {
+  /** {@code table} must fit in a segment. If it is empty, its encoding has no bytes. */
+  SegmentWriter(SlotTable table, VersionVector actors) {
+    this.table = table;
     this.actors = actors;
-    this.entryCount = entryCount;
-  }
-
-  /** Returns {@code prefix}, followed by {@code entries} as a segment. */
-  static byte[] encode(ByteWriter prefix, List<Entry> entries, VersionVector actors) {
-    var writer = new SegmentWriter(actors, entries.size());
-    entries.forEach(writer::append);
-    return writer.finish(prefix);
-  }
-
-  void append(Entry entry) {
-    long packedDot = packDot(entry.getDot().actor(), entry.getDot().sequence());
-    int stampIndex = stampCount - 1;
-    while (stampIndex >= 0 && stamps[2 * stampIndex] != packedDot) {
-      stampIndex--;
-    }
-    if (stampIndex < 0) {
-      stampIndex = addStamp(packedDot, entry.stamp().timestampMillis());
-      appendedStamps |= 1L << stampIndex;
-    }
-    addRun(
-        new Run(
-            entry.bytes(),
-            entry.offset(),
-            entry.getLength(),
-            entry.keyLength(),
-            entry.valueLength(),
-            stampIndex,
-            entry.ordinal(),
-            needsId(stampIndex, entry.ordinal()),
-            null,
-            0,
-            0));
-  }
-
-  /**
-   * Appends the entries of {@code source} at [{@code start}, {@code end}) that are not in the bit
-   * set {@code removed}, without decoding them. All calls must have the same {@code source}.
-   */
-  void copyExcept(Segment source, int start, int end, long removed) {
-    int index = start;
-    while (index < end) {
-      int runEnd = Math.min(end, index + Long.numberOfTrailingZeros(removed >>> index));
-      if (runEnd > index) {
-        copyRun(source, index, runEnd);
-      }
-      index = runEnd + 1;
+    source = table.getSource();
+    keptStamps = source.findStamps(table.getKeptEntries());
+    runStarts = table.findRunStarts();
+    runStamps = new byte[Long.bitCount(runStarts)];
+    measureRuns();
+    int maxWidth = hasSameActors() ? source.getDotWidth() : Long.BYTES;
+    for (long stamps = keptStamps; stamps != 0 && dotWidth < maxWidth; stamps &= stamps - 1) {
+      widenDots(packSourceDot(Long.numberOfTrailingZeros(stamps)));
     }
   }
 
-  /** Returns {@code prefix}, followed by the segment. */
-  byte[] finish(ByteWriter prefix) {
-    long usedBits = 0;
-    for (int index = 0; index < stampCount; index++) {
-      usedBits |= stamps[2 * index];
-    }
-    int dotWidth = Long.BYTES - Long.numberOfLeadingZeros(usedBits) / Byte.SIZE;
-    int stampBytes = stampCount * (dotWidth + Segment.TIMESTAMP_BYTES);
-
-    var output = new ByteWriter(prefix.size() + Segment.HEADER_BYTES + entryBytes + stampBytes);
-    output.writeRaw(prefix.array(), 0, prefix.size());
-    output.writeByte(entryCount).writeByte(stampCount).writeByte(dotWidth);
-    for (Run run : runs) {
-      writeRun(run, output);
-    }
-    for (int index = 0; index < stampCount; index++) {
-      output.writeFixed(stamps[2 * index], dotWidth);
-      output.writeFixed(stamps[2 * index + 1], Segment.TIMESTAMP_BYTES);
-    }
-    return output.array();
+  int getLength() {
+    int stampBytes = getStampCount() * (dotWidth + Segment.TIMESTAMP_BYTES);
+    return table.isEmpty() ? 0 : Segment.HEADER_BYTES + entryBytes + stampBytes;
   }
 
-  private void copyRun(Segment source, int start, int end) {
-    int offset = source.getKeyOffset(start);
-    int keyLength = source.getKeyLength(start);
-    int stampIndex = copyStamp(source, start);
-    addRun(
-        new Run(
-            source.getBytes(),
-            offset,
-            source.getEndOffset(end - 1) - offset,
-            keyLength,
-            source.getEndOffset(start) - offset - keyLength,
-            stampIndex,
-            source.getOrdinal(start),
-            needsId(stampIndex, source.getOrdinal(start)),
-            source,
-            start + 1,
-            end));
-    for (int index = start + 1; index < end; index++) {
-      lastStampIndex = copyStamp(source, index);
+  /** Appends {@link #getLength} bytes to {@code output}, and returns it. */
+  ByteWriter writeTo(ByteWriter output) {
+    if (table.isEmpty()) {
+      return output;
     }
-    lastOrdinal = source.getOrdinal(end - 1);
+    output.writeByte(table.size()).writeByte(getStampCount()).writeByte(dotWidth);
+    int start = 0;
+    for (byte stampIndex : runStamps) {
+      int end = findRunEnd(start);
+      writeRun(start, end, stampIndex, output);
+      start = end;
+    }
+    writeKeptStamps(output);
+    for (int index = 0; index < addedStamps.size(); index++) {
+      Stamp stamp = addedStamps.get(index);
+      writeStamp(
+          packDot(stamp.dot().actor(), stamp.dot().sequence()), stamp.timestampMillis(), output);
+    }
+    return output;
   }
 
-  private boolean needsId(int stampIndex, int ordinal) {
-    return stampIndex != lastStampIndex || ordinal != lastOrdinal + 1;
+  private void measureRuns() {
+    int lastStampIndex = -1;
+    int lastOrdinal = 0;
+    for (int run = 0, start = 0; run < runStamps.length; run++) {
+      int end = findRunEnd(start);
+      int stampIndex = findOrAddStamp(start);
+      int ordinal = table.getOrdinal(start);
+      boolean needsId = stampIndex != lastStampIndex || ordinal != lastOrdinal + 1;
+      runStamps[run] = (byte) (needsId ? stampIndex : -1);
+      int keyLength = table.getKeyLength(start);
+      entryBytes +=
+          ByteWriter.getVarLongLength(2L * keyLength)
+              + ByteWriter.getVarLongLength(table.getLength(start) - keyLength)
+              + (needsId ? Segment.getIdLength(ordinal) : 0)
+              + getRunLength(start, end);
+      lastStampIndex = end == start + 1 ? stampIndex : findOrAddStamp(end - 1);
+      lastOrdinal = table.getOrdinal(end - 1);
+      start = end;
+    }
   }
 
-  private void addRun(Run run) {
-    runs.add(run);
-    entryBytes +=
-        ByteWriter.getVarLongLength(run.getHeader())
-            + ByteWriter.getVarLongLength(run.valueLength)
-            + (run.hasId ? Segment.getIdLength(run.ordinal) : 0)
-            + run.length;
-    lastStampIndex = run.stampIndex;
-    lastOrdinal = run.ordinal;
+  private int findRunEnd(int start) {
+    return Math.min(table.size(), Long.numberOfTrailingZeros(runStarts & (-2L << start)));
   }
 
-  private void writeRun(Run run, ByteWriter output) {
-    output.writeVarInt(run.getHeader()).writeVarInt(run.valueLength);
-    if (run.hasId) {
-      output.writeByte(4 * run.stampIndex + Math.min(run.ordinal, Segment.EXTENDED_ORDINAL));
-      if (run.ordinal >= Segment.EXTENDED_ORDINAL) {
-        output.writeVarInt(run.ordinal - Segment.EXTENDED_ORDINAL);
+  /** Returns the length of a run from its first key on. */
+  private int getRunLength(int start, int end) {
+    return end == start + 1
+        ? table.getLength(start)
+        : source.getEndOffset(table.getSourceIndex(end - 1)) - table.getKeyOffset(start);
+  }
+
+  private void writeRun(int start, int end, int stampIndex, ByteWriter output) {
+    int keyLength = table.getKeyLength(start);
+    output.writeVarInt(2 * keyLength + (stampIndex < 0 ? 0 : 1));
+    output.writeVarInt(table.getLength(start) - keyLength);
+    if (stampIndex >= 0) {
+      int ordinal = table.getOrdinal(start);
+      output.writeByte(4 * stampIndex + Math.min(ordinal, Segment.EXTENDED_ORDINAL));
+      if (ordinal >= Segment.EXTENDED_ORDINAL) {
+        output.writeVarInt(ordinal - Segment.EXTENDED_ORDINAL);
       }
     }
-
-    int shift = output.size() - run.offset;
-    byte[] bytes = output.writeRaw(run.bytes, run.offset, run.length).array();
-    Segment source = run.source;
-    for (int index = run.start; source != null && index < run.end; index++) {
-      int idOffset = source.getIdOffset(index);
-      if (idOffset >= 0) {
-        bytes[idOffset + shift] = (byte) (4 * copyStamp(source, index) + (run.bytes[idOffset] & 3));
+    int offset = table.getKeyOffset(start);
+    int shift = output.size() - offset;
+    byte[] input = table.getBytes(start);
+    byte[] bytes = output.writeRaw(input, offset, getRunLength(start, end)).array();
+    // Stamp indexes change only above a stamp that is no longer used.
+    if (end > start + 1 && (keptStamps & (keptStamps + 1)) != 0) {
+      long followers = ((1L << (end - start - 1)) - 1) << (table.getSourceIndex(start) + 1);
+      for (long ids = source.getEntriesWithId() & followers; ids != 0; ids &= ids - 1) {
+        int idOffset = source.getIdOffset(Long.numberOfTrailingZeros(ids));
+        int id = input[idOffset] & 0xFF;
+        bytes[idOffset + shift] = (byte) (4 * mapStampIndex(id / 4) + id % 4);
       }
     }
   }
 
-  /** Returns the index that the stamp of one of {@code source}'s entries has in this segment. */
-  private int copyStamp(Segment source, int entryIndex) {
-    int sourceIndex = source.getStampIndex(entryIndex);
-    if (copiedStamps[sourceIndex] == 0) {
-      copiedStamps[sourceIndex] = (byte) (findOrAddStamp(source, sourceIndex) + 1);
+  private void writeKeptStamps(ByteWriter output) {
+    boolean isSameLayout = hasSameActors() && dotWidth == source.getDotWidth();
+    long stamps = keptStamps;
+    while (stamps != 0) {
+      int start = Long.numberOfTrailingZeros(stamps);
+      int count = isSameLayout ? Long.numberOfTrailingZeros(~(stamps >>> start)) : 1;
+      if (isSameLayout) {
+        source.copyStamps(start, count, output);
+      } else {
+        writeStamp(packSourceDot(start), source.getTimestamp(start), output);
+      }
+      stamps &= -2L << (start + count - 1);
     }
-    return copiedStamps[sourceIndex] - 1;
   }
 
-  /** The stamps of {@code source} are distinct, so only an appended one can be equal. */
-  private int findOrAddStamp(Segment source, int sourceIndex) {
-    long packedDot =
-        source.getActors().size() == actors.size()
-            ? source.getPackedDot(sourceIndex)
-            : packDot(source.getActor(sourceIndex), source.getSequence(sourceIndex));
-    for (long remaining = appendedStamps; remaining != 0; remaining &= remaining - 1) {
-      int stampIndex = Long.numberOfTrailingZeros(remaining);
-      if (stamps[2 * stampIndex] == packedDot) {
-        return stampIndex;
+  private void writeStamp(long packedDot, long timestampMillis, ByteWriter output) {
+    output.writeFixed(packedDot, dotWidth).writeFixed(timestampMillis, Segment.TIMESTAMP_BYTES);
+  }
+
+  /** Returns the index of the stamp of the table's entry at {@code index}. */
+  private int findOrAddStamp(int index) {
+    if (table.getSourceIndex(index) >= 0) {
+      return mapStampIndex(source.getStampIndex(table.getSourceIndex(index)));
+    }
+    Stamp stamp = table.getStamp(index);
+    for (int added = addedStamps.size() - 1; added >= 0; added--) {
+      if (addedStamps.get(added).dot().compareTo(stamp.dot()) == 0) {
+        return Long.bitCount(keptStamps) + added;
       }
     }
-    return addStamp(packedDot, source.getTimestamp(sourceIndex));
+    addedStamps.add(stamp);
+    widenDots(packDot(stamp.dot().actor(), stamp.dot().sequence()));
+    return getStampCount() - 1;
+  }
+
+  private int mapStampIndex(int sourceStampIndex) {
+    return Long.bitCount(keptStamps & ((1L << sourceStampIndex) - 1));
+  }
+
+  private int getStampCount() {
+    return Long.bitCount(keptStamps) + addedStamps.size();
+  }
+
+  private boolean hasSameActors() {
+    return source.getActors().size() == actors.size();
+  }
+
+  private void widenDots(long packedDot) {
+    dotWidth = Math.max(dotWidth, Long.BYTES - Long.numberOfLeadingZeros(packedDot) / Byte.SIZE);
+  }
+
+  private long packSourceDot(int sourceStampIndex) {
+    return packDot(source.getActor(sourceStampIndex), source.getSequence(sourceStampIndex));
   }
 
   private long packDot(int actor, long sequence) {
     return sequence << Segment.getActorBits(actors) | actors.indexOf(actor);
-  }
-
-  private int addStamp(long packedDot, long timestampMillis) {
-    if (2 * stampCount == stamps.length) {
-      stamps = Arrays.copyOf(stamps, 2 * entryCount);
-    }
-    stamps[2 * stampCount] = packedDot;
-    stamps[2 * stampCount + 1] = timestampMillis;
-    return stampCount++;
   }
 }

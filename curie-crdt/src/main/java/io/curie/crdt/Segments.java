@@ -32,7 +32,7 @@ final class Segments {
     int start = 0;
     while (start < entries.size()) {
       int end = isSplit ? findSplitIndex(entries, start) : entries.size();
-      segments.add(SegmentWriter.encode(new ByteWriter(0), entries.subList(start, end), actors));
+      segments.add(SlotTable.of(entries.subList(start, end)).encodeSegment(actors));
       start = end;
     }
     return segments;

@@ -74,7 +74,7 @@ record Summary(
         idDigest - before.idDigest + after.idDigest);
   }
 
-  private static boolean isOverlap(Entry previous, Entry next) {
+  static boolean isOverlap(Entry previous, Entry next) {
     int pathLength = Math.min(previous.pathLength(), next.pathLength());
     if (pathLength == 0) {
       return false;
@@ -90,7 +90,7 @@ record Summary(
     return !isSameValue && previous.hasCommonPrefix(next, pathLength);
   }
 
-  private static boolean isConflict(Entry previous, Entry overlapping) {
+  static boolean isConflict(Entry previous, Entry overlapping) {
     return EntryKey.isTopLevelRegister(previous.bytes(), previous.offset(), previous.keyLength())
         && !previous.hasSameValue(overlapping);
   }

@@ -9,6 +9,7 @@ import io.curie.protocol.MalformedDataException;
 import io.curie.protocol.Value;
 import io.curie.protocol.ValueCodec;
 import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes scalars so that unsigned byte order is {@link Value#compareScalars} order and no encoding
@@ -52,17 +53,28 @@ final class TermCodec {
     };
   }
 
-  /** Encodes the string at {@code reader}, which is in {@link ValueCodec}'s encoding. */
-  static byte[] encodeStoredString(ByteReader reader) {
+  /** Encodes the value at {@code reader}, from {@link ValueCodec}; null if it is no scalar. */
+  static byte @Nullable [] encodeStored(ByteReader reader) {
+    int tag = reader.array()[reader.position()];
+    if (tag != ValueCodec.STRING) {
+      return tag == ValueCodec.ARRAY || tag == ValueCodec.OBJECT
+          ? null
+          : encode(Value.decode(reader));
+    }
     reader.skip(1);
-    return encodeString(reader.readBytes());
+    int length = reader.readVarInt();
+    return encodeString(reader.array(), reader.skip(length), length);
   }
 
   private static byte[] encodeString(byte[] text) {
-    byte[] term = new byte[text.length + 2];
+    return encodeString(text, 0, text.length);
+  }
+
+  private static byte[] encodeString(byte[] text, int offset, int length) {
+    byte[] term = new byte[length + 2];
     term[0] = STRING;
-    for (int index = 0; index < text.length; index++) {
-      term[index + 1] = (byte) (text[index] + 1);
+    for (int index = 0; index < length; index++) {
+      term[index + 1] = (byte) (text[offset + index] + 1);
     }
     return term;
   }

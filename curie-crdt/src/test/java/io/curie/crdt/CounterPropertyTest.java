@@ -437,8 +437,9 @@ final class CounterPropertyTest {
               site.record.openReader(), EntryKey.encodePath(path), site.record.hasConflicts(), 100);
       List<byte[]> expected =
           values.stream().map(value -> TermCodec.encode(value.value())).toList();
-      assertThat(terms.displayed()).containsExactlyElementsOf(expected.stream().limit(1).toList());
-      assertThat(terms.concurrent()).hasSameElementsAs(expected);
+      assertThat(List.of(terms.displayed()))
+          .containsExactlyElementsOf(expected.stream().limit(1).toList());
+      assertThat(List.of(terms.concurrent())).hasSameElementsAs(expected);
     }
 
     private void checkCopies(Replica site) {

@@ -7,6 +7,7 @@ import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.storage.StoreKeys;
 import io.curie.storage.StoreReader;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -115,6 +116,15 @@ record DeltaChain(CrdtRecord record, int weight, int preparedCount, boolean hasH
     return prependLength(record.toBytes());
   }
 
+  /** As above, as a view of {@code writer}, whose content it replaces. */
+  static ByteBuffer encodeRow(CrdtRecord record, ByteWriter writer) {
+    ByteBuffer encoded = record.toByteBuffer();
+    writer.truncate(0);
+    writer.writeVarInt(encoded.remaining());
+    writer.writeRaw(encoded.array(), encoded.arrayOffset(), encoded.remaining());
+    return ByteBuffer.wrap(writer.array(), 0, writer.size());
+  }
+
   static byte[] encodeRow(RecordVersions versions, long generation) {
     byte[] prepared = encodePreparedChange(generation, 0, false, versions.prepared().toBytes());
     return StoreKeys.concatenate(encodeRow(versions.current()), prepared);
@@ -122,7 +132,7 @@ record DeltaChain(CrdtRecord record, int weight, int preparedCount, boolean hasH
 
   static byte[] encodeSuffix(List<Delta> deltas, int expectedBytes) {
     var writer = new ByteWriter(expectedBytes);
-    deltas.forEach(delta -> writer.writeBytes(delta.toBytes()));
+    deltas.forEach(delta -> delta.encodeWithLength(writer));
     return writer.toByteArray();
   }
 

@@ -12,6 +12,7 @@ import io.curie.storage.StoreReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Converts between the records of one index, their postings and the hits of queries. */
 final class IndexLayout {
@@ -73,7 +74,15 @@ final class IndexLayout {
 
   /** Returns the postings of the record with {@code storeKey}, in ascending order. */
   List<Posting> listPostings(byte[] storeKey, CrdtRecord record) {
-    IndexTerms.RecordTerms recordTerms = terms.extract(record, getMaxTermCount(storeKey));
+    return listPostings(storeKey, terms.extract(record, getMaxTermCount(storeKey)));
+  }
+
+  /** See {@link IndexTerms#extractChange}. */
+  IndexTerms.@Nullable Change extractChange(byte[] storeKey, CrdtRecord before, CrdtRecord after) {
+    return terms.extractChange(before, after, getMaxTermCount(storeKey));
+  }
+
+  List<Posting> listPostings(byte[] storeKey, IndexTerms.RecordTerms recordTerms) {
     List<byte[]> displayed = recordTerms.displayed();
     List<Posting> postings = new ArrayList<>(displayed.size() + recordTerms.conflicting().size());
     for (byte[] term : displayed) {

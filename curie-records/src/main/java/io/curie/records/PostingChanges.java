@@ -37,6 +37,19 @@ record PostingChanges(
         && !terms.mayDiffer(before.prepared(), after.prepared())) {
       return NONE;
     }
+    if (base.equals(before.prepared()) && after.current().equals(after.prepared())) {
+      IndexTerms.Change change = layout.extractChange(storeKey, base, after.current());
+      if (change == null) {
+        return NONE;
+      }
+      if (!change.before().overflows() && !change.after().overflows()) {
+        return change.before().hasSameTerms(change.after())
+            ? NONE
+            : between(
+                layout.listPostings(storeKey, change.before()),
+                layout.listPostings(storeKey, change.after()));
+      }
+    }
     var currentBefore = new Version(base, layout.listPostings(storeKey, base));
     Version currentAfter = createVersion(layout, storeKey, currentBefore, after.current());
     Version preparedBefore = createVersion(layout, storeKey, currentBefore, before.prepared());
@@ -58,7 +71,7 @@ record PostingChanges(
 
   /** Returns the changes that turn {@code stored} into {@code next}. Both are sorted. */
   static PostingChanges between(List<Posting> stored, List<Posting> next) {
-    List<Posting> changes = new ArrayList<>();
+    List<Posting> changes = new ArrayList<>(stored.size() + next.size());
     forEachMissing(stored, next, Posting::compareTo, posting -> changes.add(posting.toRemoval()));
     forEachMissing(next, stored, Posting::compareTo, changes::add);
     return new PostingChanges(changes);

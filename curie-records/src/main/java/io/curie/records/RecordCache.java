@@ -1,6 +1,7 @@
 package io.curie.records;
 
 import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.RecordBuffer;
 import io.curie.crdt.RecordKey;
 import io.curie.storage.StoreKeys;
 import io.curie.storage.ValueCache;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * recently.
  */
 final class RecordCache {
-  private static final int MAX_COPIED_BYTES = 16 << 10;
+  private static final int MAX_COPIED_BYTES = RecordBuffer.CAPACITY_BYTES;
 
   /** The heap that an object may need beyond its encoding, for its parsed segments. */
   private static final int OBJECT_OVERHEAD_BYTES = 8 << 10;
@@ -57,6 +58,18 @@ final class RecordCache {
     return bytes == null ? null : CrdtRecord.fromBytes(bytes);
   }
 
+  /** Like {@link #get(RecordKey)}, but the record may borrow {@code buffer}. */
+  @Nullable CrdtRecord get(RecordKey key, RecordBuffer buffer) {
+    int length = encodedRecords.read(key.toBytes(), buffer.getArray());
+    return length < 0 ? get(key) : buffer.wrapRecord(length);
+  }
+
+  /** Returns the size of the record, or -1 if it is not cached. */
+  int getSizeBytes(RecordKey key) {
+    DeltaChain chain = objects.get(key);
+    return chain == null ? encodedRecords.getLength(key.toBytes()) : chain.record().getSizeBytes();
+  }
+
   /** Returns the {@link DeltaChain#weight} of {@code key}, or 0 if it is empty or not cached. */
   int getWeight(RecordKey key) {
     DeltaChain chain = objects.get(key);
@@ -86,7 +99,7 @@ final class RecordCache {
       putObject(key, after);
     } else {
       removeObject(key);
-      encodedRecords.replace(key.toBytes(), after.record().toBytes(), getTag(after));
+      encodedRecords.replace(key.toBytes(), after.record().toByteBuffer(), getTag(after));
     }
   }
 

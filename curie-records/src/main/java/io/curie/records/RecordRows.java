@@ -4,6 +4,7 @@ import com.google.common.math.IntMath;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Delta;
 import io.curie.crdt.RecordKey;
+import io.curie.protocol.ByteWriter;
 import io.curie.storage.Store;
 import io.curie.storage.StoreKeys;
 import io.curie.storage.StoreTable;
@@ -11,7 +12,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and writes the rows of {@link StoreTable#RECORDS} through the cache. */
-record RecordRows(Store store, RecordCache cache, Generations generations) {
+record RecordRows(Store store, RecordCache cache, Generations generations, ByteWriter rowWriter) {
+  RecordRows(Store store, RecordCache cache, Generations generations) {
+    this(store, cache, generations, new ByteWriter());
+  }
+
   /**
    * Returns the visible version of the record. With {@code cachesPrepared}, one read of the row
    * also serves the prepared version.
@@ -77,7 +82,7 @@ record RecordRows(Store store, RecordCache cache, Generations generations) {
           after.getSizeBytes(),
           isAbsent);
     } else if (!after.isEmpty()) {
-      store.put(StoreTable.RECORDS, storeKey, DeltaChain.encodeRow(after), isAbsent);
+      store.put(StoreTable.RECORDS, storeKey, DeltaChain.encodeRow(after, rowWriter), isAbsent);
     } else if (!before.isEmpty()) {
       store.delete(StoreTable.RECORDS, storeKey);
     }

@@ -2,6 +2,7 @@ package io.curie.records;
 
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Delta;
+import io.curie.crdt.RecordBuffer;
 import io.curie.crdt.RecordKey;
 import io.curie.records.migration.IndexMigration;
 import io.curie.runtime.memory.CacheBudget;
@@ -37,6 +38,8 @@ public final class RecordStore {
   private final PreparedRecords prepared;
   private final WriteBack writeBack;
   private final TagSweep tagSweep;
+  private final RecordBuffer beforeBuffer = new RecordBuffer();
+  private final RecordBuffer afterBuffer = new RecordBuffer();
 
   /** {@code cacheBytes} bounds the heap that cached records and indexes use together. */
   public RecordStore(Store store, long cacheBytes) {
@@ -148,6 +151,16 @@ public final class RecordStore {
       CrdtRecord before,
       List<Delta> deltas,
       @Nullable PlannedChange planned) {
+    return apply(partition, key, before, deltas, planned, null);
+  }
+
+  private CrdtRecord apply(
+      int partition,
+      RecordKey key,
+      CrdtRecord before,
+      List<Delta> deltas,
+      @Nullable PlannedChange planned,
+      @Nullable RecordBuffer output) {
     if (!deltas.isEmpty() && prepared.contains(partition, key)) {
       CrdtRecord next = before;
       for (Delta delta : deltas) {
@@ -159,7 +172,7 @@ public final class RecordStore {
       return next;
     }
     PlannedChange plan = planned != null && planned.isFor(before, deltas) ? planned : null;
-    CrdtRecord after = plan == null ? before.applyAll(deltas) : plan.after;
+    CrdtRecord after = plan == null ? before.applyAll(deltas, output) : plan.after;
     if (after.equals(before)) {
       return before;
     }
@@ -177,6 +190,35 @@ public final class RecordStore {
       derived.updateWithHistory(storeKey, RecordVersions.of(before), RecordVersions.of(after));
     }
     return after;
+  }
+
+  /**
+   * Like {@link #getForUpdate}, but allocates no copy of a cached record. The result is valid until
+   * the next call, and serves only as the record before a {@link #merge}.
+   */
+  public CrdtRecord borrowForUpdate(int partition, RecordKey key) {
+    CrdtRecord record = hasOneVersion(partition) ? cache.get(key, beforeBuffer) : null;
+    return record == null ? getForUpdate(partition, key) : record;
+  }
+
+  /** Like {@link #apply}, but allocates no copy of the resulting record. */
+  public MergeResult merge(
+      int partition,
+      RecordKey key,
+      CrdtRecord before,
+      List<Delta> deltas,
+      @Nullable PlannedChange planned) {
+    CrdtRecord after = apply(partition, key, before, deltas, planned, afterBuffer);
+    return new MergeResult(!after.equals(before), after.isErased());
+  }
+
+  /** Returns the size of a record that {@link #borrowForUpdate} finds in the cache, or else -1. */
+  public int getCachedBytes(int partition, RecordKey key) {
+    return hasOneVersion(partition) ? cache.getSizeBytes(key) : -1;
+  }
+
+  private boolean hasOneVersion(int partition) {
+    return generations.get(partition).phase() == Generation.Phase.COMPLETE;
   }
 
   /** Returns a thread-safe function that plans an {@link #apply} to {@code before}. */

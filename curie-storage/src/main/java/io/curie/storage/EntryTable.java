@@ -36,7 +36,7 @@ final class EntryTable {
   /**
    * Sets the value of {@code key}, and returns its location, which changes if it has outgrown it.
    */
-  int put(byte[] key, long hash, byte[] value, int state) {
+  int put(byte[] key, long hash, ByteBuffer value, int state) {
     int index = findSlot(key, hash);
     int location = (int) slots[index];
     if (location == NO_ENTRY || !Slab.replaceValue(getSlab(location), getOffset(location), value)) {
@@ -97,7 +97,7 @@ final class EntryTable {
     }
   }
 
-  private int append(byte[] key, byte[] value) {
+  private int append(byte[] key, ByteBuffer value) {
     int entryBytes = Slab.getEntryBytes(key, value);
     int lastSlabBytes = slabs[slabs.length - 1].capacity();
     if (entryBytes > lastSlabBytes - appendOffset) {

@@ -7,7 +7,8 @@ import java.nio.ByteOrder;
 
 /**
  * The layout of key-value entries inside large buffers, on the heap or outside it. They hold no
- * references, so the garbage collector neither traces nor copies their entries.
+ * references, so the garbage collector neither traces nor copies their entries. A value that is
+ * passed as a buffer must wrap an array.
  *
  * <pre>
  * entry = state(4) keyLength(4) valueLength(4) valueCapacity(4) key value padding
@@ -29,11 +30,11 @@ final class Slab {
   private Slab() {}
 
   /** Returns the size of an entry, with room for its value to grow a little. */
-  static int getEntryBytes(byte[] key, byte[] value) {
+  static int getEntryBytes(byte[] key, ByteBuffer value) {
     return KEY + key.length + getCapacity(value);
   }
 
-  static void writeEntry(ByteBuffer slab, int offset, byte[] key, byte[] value) {
+  static void writeEntry(ByteBuffer slab, int offset, byte[] key, ByteBuffer value) {
     slab.putInt(offset + KEY_LENGTH, key.length);
     slab.putInt(offset + VALUE_CAPACITY, getCapacity(value));
     slab.put(offset + KEY, key);
@@ -41,12 +42,16 @@ final class Slab {
   }
 
   /** Overwrites the value, and returns true, if {@code value} fits the entry. */
-  static boolean replaceValue(ByteBuffer slab, int offset, byte[] value) {
-    if (value.length > slab.getInt(offset + VALUE_CAPACITY)) {
+  static boolean replaceValue(ByteBuffer slab, int offset, ByteBuffer value) {
+    if (value.remaining() > slab.getInt(offset + VALUE_CAPACITY)) {
       return false;
     }
-    slab.putInt(offset + VALUE_LENGTH, value.length);
-    slab.put(getKeyEnd(slab, offset), value);
+    slab.putInt(offset + VALUE_LENGTH, value.remaining());
+    slab.put(
+        getKeyEnd(slab, offset),
+        value.array(),
+        value.arrayOffset() + value.position(),
+        value.remaining());
     return true;
   }
 
@@ -84,7 +89,18 @@ final class Slab {
   }
 
   static byte[] copyValue(ByteBuffer slab, int offset) {
-    return copyBytes(slab, getKeyEnd(slab, offset), slab.getInt(offset + VALUE_LENGTH));
+    return copyBytes(slab, getKeyEnd(slab, offset), getValueLength(slab, offset));
+  }
+
+  /** Copies the value to the start of {@code target}, and returns its length. */
+  static int copyValue(ByteBuffer slab, int offset, byte[] target) {
+    int length = getValueLength(slab, offset);
+    slab.get(getKeyEnd(slab, offset), target, 0, length);
+    return length;
+  }
+
+  static int getValueLength(ByteBuffer slab, int offset) {
+    return slab.getInt(offset + VALUE_LENGTH);
   }
 
   private static byte[] copyBytes(ByteBuffer slab, int start, int length) {
@@ -97,7 +113,7 @@ final class Slab {
     return offset + KEY + slab.getInt(offset + KEY_LENGTH);
   }
 
-  private static int getCapacity(byte[] value) {
-    return value.length + value.length / 16 + 4;
+  private static int getCapacity(ByteBuffer value) {
+    return value.remaining() + value.remaining() / 16 + 4;
   }
 }

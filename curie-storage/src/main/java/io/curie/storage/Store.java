@@ -1,6 +1,7 @@
 package io.curie.storage;
 
 import com.google.common.collect.Lists;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -166,7 +167,12 @@ public final class Store implements StoreReader, AutoCloseable {
 
   /** Acts as {@link #insert} if {@code isAbsent}. */
   public void put(StoreTable table, byte[] key, byte[] value, boolean isAbsent) {
-    countWrite(table, key.length + value.length).put(key, value, isAbsent);
+    put(table, key, ByteBuffer.wrap(value), isAbsent);
+  }
+
+  /** As above, for a view of an array. It is copied, so the caller may reuse the array. */
+  public void put(StoreTable table, byte[] key, ByteBuffer value, boolean isAbsent) {
+    countWrite(table, key.length + value.remaining()).put(key, value, isAbsent);
   }
 
   /**

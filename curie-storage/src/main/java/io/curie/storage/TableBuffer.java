@@ -2,6 +2,7 @@ package io.curie.storage;
 
 import static io.curie.storage.EntryTable.NO_ENTRY;
 
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class TableBuffer {
   private static final int RANGE_BYTES = 176;
   private static final byte[] NO_BYTES = {};
+  private static final ByteBuffer NO_VALUE = ByteBuffer.wrap(NO_BYTES);
 
   // An entry's state is one of these kinds, plus IS_NEW if older data lacks its key.
   private static final int VALUE = 0;
@@ -78,7 +80,7 @@ final class TableBuffer {
     }
     byte[] value =
         entry == NO_ENTRY ? suffix : StoreKeys.concatenate(entries.copyValue(entry), suffix);
-    write(key, hash, value, SUFFIX, false);
+    write(key, hash, ByteBuffer.wrap(value), SUFFIX, false);
     return true;
   }
 
@@ -104,11 +106,15 @@ final class TableBuffer {
   }
 
   void put(byte[] key, byte[] value, boolean isAbsent) {
+    put(key, ByteBuffer.wrap(value), isAbsent);
+  }
+
+  void put(byte[] key, ByteBuffer value, boolean isAbsent) {
     write(key, KeyHash.compute(key), value, VALUE, isAbsent);
   }
 
   void putDeferred(byte[] key, Supplier<byte[]> encoder, int valueBytes, boolean isAbsent) {
-    int entry = write(key, KeyHash.compute(key), NO_BYTES, DEFERRED, isAbsent);
+    int entry = write(key, KeyHash.compute(key), NO_VALUE, DEFERRED, isAbsent);
     deferredValues.put(entry, new DeferredValue(encoder, valueBytes));
     otherBytes += valueBytes;
   }
@@ -119,7 +125,7 @@ final class TableBuffer {
     if (entry != NO_ENTRY && (entries.getState(entry) & IS_NEW) != 0) {
       cancel(entry);
     } else {
-      write(key, hash, NO_BYTES, DELETION, false);
+      write(key, hash, NO_VALUE, DELETION, false);
     }
   }
 
@@ -160,7 +166,7 @@ final class TableBuffer {
     }
   }
 
-  private int write(byte[] key, long hash, byte[] value, int kind, boolean isAbsent) {
+  private int write(byte[] key, long hash, ByteBuffer value, int kind, boolean isAbsent) {
     int previous = find(key, hash);
     if (previous == NO_ENTRY) {
       int entry = entries.put(key, hash, value, kind | (isAbsent ? IS_NEW : 0));

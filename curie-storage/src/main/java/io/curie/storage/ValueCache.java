@@ -58,12 +58,28 @@ public final class ValueCache {
     if (index < 0) {
       return null;
     }
-    long slot = slots[index];
-    byte[] value = Slab.copyValue(getSlab(slot), getOffset(slot));
-    if (getAge(slot) >= slabs.length - slabs.length / 4) {
-      append(index, hash, key, value, Slab.getState(getSlab(slot), getOffset(slot)));
-    }
+    byte[] value = Slab.copyValue(getSlab(slots[index]), getOffset(slots[index]));
+    retainEntry(index, hash, key, value, value.length);
     return value;
+  }
+
+  /** Like {@link #get}, into {@code target}. Returns the length, or -1 if no value fits. */
+  public int read(byte[] key, byte[] target) {
+    long hash = KeyHash.compute(key);
+    int index = findSlot(key, hash);
+    if (index < 0
+        || Slab.getValueLength(getSlab(slots[index]), getOffset(slots[index])) > target.length) {
+      return -1;
+    }
+    int length = Slab.copyValue(getSlab(slots[index]), getOffset(slots[index]), target);
+    retainEntry(index, hash, key, target, length);
+    return length;
+  }
+
+  /** Returns the length of the value of {@code key}, or -1 if it is not cached. */
+  public int getLength(byte[] key) {
+    int index = findSlot(key, KeyHash.compute(key));
+    return index < 0 ? -1 : Slab.getValueLength(getSlab(slots[index]), getOffset(slots[index]));
   }
 
   public boolean contains(byte[] key) {
@@ -96,14 +112,14 @@ public final class ValueCache {
     long hash = KeyHash.compute(key);
     int index = findSlot(key, hash);
     if (index < 0) {
-      append(findOldestSlot(hash), hash, key, value, tag);
+      append(findOldestSlot(hash), hash, key, ByteBuffer.wrap(value), tag);
     } else {
-      replaceEntry(index, hash, key, value, tag);
+      replaceEntry(index, hash, key, ByteBuffer.wrap(value), tag);
     }
   }
 
   /** Like {@link #put}, but only if {@code key} is cached. */
-  public void replace(byte[] key, byte[] value, int tag) {
+  public void replace(byte[] key, ByteBuffer value, int tag) {
     long hash = KeyHash.compute(key);
     int index = findSlot(key, hash);
     if (index >= 0) {
@@ -118,7 +134,16 @@ public final class ValueCache {
     }
   }
 
-  private void replaceEntry(int index, long hash, byte[] key, byte[] value, int tag) {
+  /** Appends an entry again if it is about to be overwritten. */
+  private void retainEntry(int index, long hash, byte[] key, byte[] value, int length) {
+    long slot = slots[index];
+    if (getAge(slot) >= slabs.length - slabs.length / 4) {
+      int tag = Slab.getState(getSlab(slot), getOffset(slot));
+      append(index, hash, key, ByteBuffer.wrap(value, 0, length), tag);
+    }
+  }
+
+  private void replaceEntry(int index, long hash, byte[] key, ByteBuffer value, int tag) {
     if (Slab.replaceValue(getSlab(slots[index]), getOffset(slots[index]), value)) {
       Slab.setState(getSlab(slots[index]), getOffset(slots[index]), tag);
     } else {
@@ -126,7 +151,7 @@ public final class ValueCache {
     }
   }
 
-  private void append(int index, long hash, byte[] key, byte[] value, int tag) {
+  private void append(int index, long hash, byte[] key, ByteBuffer value, int tag) {
     int entryBytes = Slab.getEntryBytes(key, value);
     if (entryBytes > slabBytes) {
       slots[index] = 0;

@@ -2,6 +2,7 @@ package io.curie.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.NavigableSet;
 import java.util.Random;
@@ -34,7 +35,7 @@ final class EntryOrderTest {
           expected.remove(ceiling);
           order.remove(ceiling);
         } else if (expected.add(key)) {
-          order.add(key, entries.put(key, KeyHash.compute(key), new byte[0], 0));
+          order.add(key, entries.put(key, KeyHash.compute(key), ByteBuffer.wrap(new byte[0]), 0));
         }
       }
     }

@@ -30,7 +30,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
@@ -210,16 +209,19 @@ final class ReplicaBenchmark {
     shardNanos += getThreadCpuNanos() - startNanos;
   }
 
-  private CrdtRecord applyDeltas(RecordKey key, List<Delta> deltas) {
+  private void applyDeltas(RecordKey key, List<Delta> deltas) {
     int partition = getPartition(key);
-    return records.apply(partition, key, records.get(partition, key), deltas);
+    records.merge(partition, key, records.borrowForUpdate(partition, key), deltas, null);
   }
 
   private void runOperation(Operation operation, Map<RecordKey, List<Delta>> deltasByKey) {
     RecordKey key = operation.key();
     if (operation.delta().length == 0) {
-      List<Delta> deltas = Objects.requireNonNullElse(deltasByKey.remove(key), List.of());
-      contentDigest += applyDeltas(key, deltas).getDigest();
+      List<Delta> deltas = deltasByKey.remove(key);
+      if (deltas != null) {
+        applyDeltas(key, deltas);
+      }
+      contentDigest += records.get(getPartition(key), key).getDigest();
       return;
     }
     deltasByKey

@@ -15,6 +15,7 @@ import io.curie.protocol.Encoded.Fixed;
 import io.curie.records.JoinBatch;
 import io.curie.records.JoinPlans;
 import io.curie.records.KeyedJoin;
+import io.curie.records.MergeResult;
 import io.curie.records.PlannedChange;
 import io.curie.records.PreparedRecords;
 import io.curie.records.RecordJoin;
@@ -394,7 +395,7 @@ public final class StagedRows implements StagedRowsView {
   }
 
   /** Applies {@code keyDeltas} as {@link RecordStore#apply} does, but once to each version. */
-  public CrdtRecord applyDeltas(
+  public MergeResult applyDeltas(
       RecordKey key, CrdtRecord before, List<Delta> keyDeltas, @Nullable PlannedChange plan) {
     CrdtRecord record = before;
     int start = 0;
@@ -405,7 +406,7 @@ public final class StagedRows implements StagedRowsView {
         start = index + 1;
       }
     }
-    return records.apply(partition, key, record, keyDeltas.subList(start, keyDeltas.size()), plan);
+    return records.merge(partition, key, record, keyDeltas.subList(start, keyDeltas.size()), plan);
   }
 
   @Override

@@ -118,6 +118,14 @@ final class ChangePlanner {
       return true;
     }
     mergeKey = key;
+    // A small cached record needs no plan, so it is read only once, by its merge.
+    int cachedBytes = records.getCachedBytes(partition, key);
+    if (cachedBytes >= 0
+        && !pool.isLarge(cachedBytes)
+        && !isLargeMerge(CrdtRecord.EMPTY, deltas, pool)) {
+      mergeSlot.clear();
+      return true;
+    }
     CrdtRecord before = records.getForUpdate(partition, key);
     if (!isLargeMerge(before, deltas, pool)) {
       mergeSlot.setPlan(id, new MergePlan(before, deltas, null));

@@ -22,6 +22,7 @@ import io.curie.partition.stream.DeltaLog;
 import io.curie.partition.stream.DeltaLogView;
 import io.curie.partition.stream.DeltaRun;
 import io.curie.protocol.Encoded;
+import io.curie.records.MergeResult;
 import io.curie.records.PlannedChange;
 import io.curie.records.RecordBatch;
 import io.curie.records.RecordStore;
@@ -660,7 +661,8 @@ public final class PartitionState implements PartitionView {
     }
     for (List<Delta> part :
         Lists.partition(keyDeltas, isVersion1Admission ? 1 : keyDeltas.size())) {
-      if (applyDeltas(key, rows.readForUpdate(key), part, null) && isVersion1Admission) {
+      CrdtRecord before = rows.readForUpdate(key, records.borrowForUpdate(partition, key));
+      if (applyDeltas(key, before, part, null) && isVersion1Admission) {
         feed.append(key);
       }
     }
@@ -684,8 +686,8 @@ public final class PartitionState implements PartitionView {
   /** Returns whether {@code keyDeltas} have changed the record. */
   boolean applyDeltas(
       RecordKey key, CrdtRecord before, List<Delta> keyDeltas, @Nullable PlannedChange plan) {
-    CrdtRecord after = rows.applyDeltas(key, before, keyDeltas, plan);
-    purges.purgeIfErased(key, after);
-    return !after.equals(before);
+    MergeResult result = rows.applyDeltas(key, before, keyDeltas, plan);
+    purges.purgeIfErased(key, result);
+    return result.isChanged();
   }
 }

@@ -5,6 +5,7 @@ import io.curie.crdt.RecordKey;
 import io.curie.partition.stream.DeltaRun;
 import io.curie.partition.stream.StreamEntry;
 import io.curie.protocol.ByteReader;
+import io.curie.records.MergeResult;
 import io.curie.records.RecordStore;
 
 /**
@@ -13,6 +14,12 @@ import io.curie.records.RecordStore;
 record PurgeTrigger(RecordStore records, int partition, PartitionState.Listener listener) {
   void purgeIfErased(RecordKey key, CrdtRecord record) {
     if (record.isErased()) {
+      listener.onErasedKeyChanged(key);
+    }
+  }
+
+  void purgeIfErased(RecordKey key, MergeResult result) {
+    if (result.isErased()) {
       listener.onErasedKeyChanged(key);
     }
   }

@@ -1,0 +1,96 @@
+package io.curie.crdt;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies a sequence of deltas to a record. Consecutive ordinary deltas share one {@link
+ * EntryEditor}, so each segment is parsed and encoded once for all of them.
+ */
+final class RecordEdit {
+  /** The last version that was encoded. */
+  private CrdtRecord record;
+
+  private SuppressedEntries suppressed;
+
+  /** The visible entries, unless they are those of {@link #record}. */
+  private @Nullable EntryEditor editor;
+
+  /** The frontier that belongs to {@link #editor}. */
+  private VersionVector frontier = VersionVector.EMPTY;
+
+  private long fieldMask;
+
+  RecordEdit(CrdtRecord record) {
+    this.record = record;
+    suppressed = record.getSuppressedEntries();
+  }
+
+  void applyDelta(Delta delta) {
+    if (delta.isEmpty() || (record.isErased() && !delta.isErasure())) {
+      return;
+    }
+    if (needsRewrite(delta)) {
+      setRecord(finish(null).rewrite(delta), delta);
+      return;
+    }
+    EntryEditor entries = editor == null ? openEditor() : editor;
+    if (entries.applyDelta(delta)) {
+      editor = entries;
+      frontier = frontier.including(delta.getDot());
+      fieldMask |= delta.getFieldMask();
+      if (entries.needsEncoding()) {
+        finish(null);
+      }
+    }
+  }
+
+  /** Returns the result, which may borrow {@code output}. */
+  CrdtRecord finish(@Nullable RecordBuffer output) {
+    if (editor instanceof SlotTable table) {
+      record = record.createSuccessor(frontier, table, suppressed, fieldMask, output);
+    } else if (editor instanceof SegmentListEdit edit) {
+      record = record.replaceSegments(frontier, edit.finish(), suppressed, fieldMask);
+    }
+    editor = null;
+    return record;
+  }
+
+  /** Returns the union of the field masks of the deltas that had an effect. */
+  long getFieldMask() {
+    return fieldMask;
+  }
+
+  private boolean needsRewrite(Delta delta) {
+    SegmentList list = record.getSegmentList();
+    return delta.isErasure()
+        || Entries.containsResolution(delta.getEntries())
+        || (list != null && !isEditable(list, delta))
+        || (!suppressed.isEmpty()
+            && (record.openReader().getSegmentCount() == 0 || suppressed.mayChangeWith(delta)));
+  }
+
+  /** Segments refer to actors by their index in the frontier, so a new actor rewrites them all. */
+  private boolean isEditable(SegmentList list, Delta delta) {
+    return record.getFrontier().indexOf(delta.getDot().actor()) >= 0
+        && delta.getKeyCount() <= Math.max(Segment.MAX_ENTRY_COUNT, list.getEntryCount() / 4);
+  }
+
+  private EntryEditor openEditor() {
+    EntryReader reader = record.openReader();
+    SegmentList list = record.getSegmentList();
+    frontier = reader.getActors();
+    if (list != null) {
+      return new SegmentListEdit(list, reader);
+    }
+    Segment source = reader.getSegmentCount() == 0 ? Segment.EMPTY : reader.getSegment(0);
+    return new SlotTable(source, /* tracksFlags= */ true);
+  }
+
+  private void setRecord(CrdtRecord result, Delta delta) {
+    if (!result.equals(record)) {
+      record = result;
+      suppressed = result.getSuppressedEntries();
+      fieldMask |= delta.getFieldMask();
+    }
+  }
+}
