@@ -20,3 +20,24 @@ The queue counts against the bound on unapplied bytes. In `SlowStoreTest`, 500 w
 At first each applied entry admitted two queued writes, and an empty queue admitted all. A read then took 339 ms. But once slow nodes shed their leaderships, the
 whole queue reached the successor before it could notice a lag, and reads took 1.2 s. So a leader now has a window of 64 unapplied entries. It doubles
 with each commit while writes wait, and a lag resets it.
+
+## Reads behind a congested store
+
+`backlogThatShedsWritesRefusesNoRead` allows its reads 500 ms, and ran one seed. When an unrelated change moved that run, it failed, and its limit was first put on the median of ten seeds. That hid a real delay: of 300 seeds,
+15 exceeded 500 ms, up to 1,160 ms. A trace of the indexes showed the cause. One follower needed a snapshot, whose retained buffers shrink the leader's write buffer to as little as an eighth. The leader then applied about 60 entries a second
+instead of 300, so even the least window of 64 entries took a second.
+
+| Option | Result |
+| --- | --- |
+| A smaller window, or one in bytes | Not built. The buffer shrinks after the entries are in the log. |
+| A stalled replica refuses the read | Not built. Both running replicas are often stalled. |
+| **A barrier that has waited 200 ms has its entries applied, with up to 1 MiB beyond the buffer's bound** | Chosen. The slowest of the 300 seeds took 252 ms, and the median fell from 223 to 187 ms. |
+
+The delay keeps the backpressure: the leader still sees a lag of over 100 ms. A store that stalls for good uses the 1 MiB once, and reads then fail as before.
+
+That change moved the run of `longerWriteBacklogFailsNoRequest`, which then failed. Of 100 seeds, 22 had failed a write before it, and 24 after it. Two more causes showed:
+
+- A new leader serves nothing until it has applied its log, which took 900 ms. It may now use the reserve too. Alone, that made 30 seeds fail, but with at most 171 writes instead of 413.
+- A leader that hands over still completes about 100 writes, and reported them as outside a burst. Gateways took their latency for a standing queue, and shed writes although none had expired. They now count as part of a burst.
+
+Four of the 100 seeds still refuse writes, which have waited for the whole 4 s behind the shrunken buffer. In three others the backlog ends before the test expects it to.

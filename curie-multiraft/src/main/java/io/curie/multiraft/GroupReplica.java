@@ -310,6 +310,13 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
     return log.getStoreStallNanos();
   }
 
+  /**
+   * Returns whether a read is overdue, or a new leader serves none before it has applied its log.
+   */
+  boolean isApplyUrgent() {
+    return barriers.isOverdue(getAppliedIndex()) || (isElected() && !isLeader());
+  }
+
   long getUnappliedBytes() {
     RaftLog raftLog = raft.getLog();
     return raftLog.getSizeBytes(getAppliedIndex(), raftLog.getLastIndex());

@@ -9,6 +9,9 @@ import java.util.Queue;
 final class ReadBarriers {
   private static final int TIMEOUT_TICKS = 24;
 
+  /** Most stalls of the store end within this time. */
+  private static final int OVERDUE_TICKS = 4;
+
   /** A run of consecutive listeners that share a round. */
   private static final class Batch {
     final ReadRound round;
@@ -42,6 +45,15 @@ final class ReadBarriers {
         && (isReady(batch, appliedIndex)
             || batch.round.isFailed()
             || batch.ageTicks > TIMEOUT_TICKS);
+  }
+
+  /** Returns whether the oldest barrier is overdue, and waits only for entries to be applied. */
+  boolean isOverdue(long appliedIndex) {
+    Batch batch = batches.peek();
+    return batch != null
+        && batch.ageTicks >= OVERDUE_TICKS
+        && batch.round.isConfirmed()
+        && batch.round.getIndex() > appliedIndex;
   }
 
   /** Notifies the listeners whose outcome is known, except for those that they add. */

@@ -80,7 +80,8 @@ final class ReplicaDriver {
     // A congested store is retried at the next tick, or when its checkpoint ends.
     if (!applyQueue.isEmpty() && log.isStoreCongested()) {
       log.recordStoreStall();
-    } else if (!applyQueue.isEmpty() && !isNextSliceScheduled) {
+    }
+    if (!isNextSliceScheduled && hasApplicableReplica()) {
       runApplySlice();
       updateReplicas();
     }
@@ -111,10 +112,12 @@ final class ReplicaDriver {
     do {
       GroupReplica<?> replica = applyQueue.remove();
       replica.isApplyQueued = false;
-      replica.applier.applyEntries(this::hasTime);
+      if (mayApply(replica)) {
+        replica.applier.applyEntries(() -> hasTime() && mayApply(replica));
+      }
       queueProgress(replica);
       queueApply(replica);
-    } while (!applyQueue.isEmpty() && hasTime());
+    } while (hasApplicableReplica() && hasTime());
     if (!applyQueue.isEmpty()) {
       isNextSliceScheduled = true;
       long endNanos = clock.getMonotonicNanos();
@@ -123,9 +126,17 @@ final class ReplicaDriver {
   }
 
   private boolean hasTime() {
-    return ++sliceStepCount < MAX_SLICE_STEP_COUNT
-        && clock.getMonotonicNanos() < sliceEndNanos
-        && !log.isStoreCongested();
+    return ++sliceStepCount < MAX_SLICE_STEP_COUNT && clock.getMonotonicNanos() < sliceEndNanos;
+  }
+
+  private boolean hasApplicableReplica() {
+    return !applyQueue.isEmpty()
+        && (!log.isStoreCongested() || applyQueue.stream().anyMatch(this::mayApply));
+  }
+
+  /** A read would otherwise wait for several checkpoints; see journal/apply-backpressure.md. */
+  private boolean mayApply(GroupReplica<?> replica) {
+    return !log.isStoreCongested() || (replica.isApplyUrgent() && log.hasUrgentReserve());
   }
 
   private void queueSnapshotStep(GroupReplica<?> replica, SnapshotReceiver receiver) {

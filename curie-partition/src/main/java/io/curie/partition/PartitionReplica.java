@@ -443,7 +443,8 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
 
   @Override
   public boolean isAbsorbingBurst() {
-    return leader != null && leader.isAbsorbingBurst();
+    // The last writes of a leader that is handing over say nothing about its successor's queue.
+    return leader == null || leader.isAbsorbingBurst();
   }
 
   private void writeIfLeader(

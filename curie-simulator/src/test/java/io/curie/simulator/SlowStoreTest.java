@@ -3,7 +3,6 @@ package io.curie.simulator;
 import static io.curie.simulator.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.math.Quantiles;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
@@ -26,33 +25,30 @@ final class SlowStoreTest {
     verifyReadsAndEpochs(sites, 2.8);
   }
 
-  /** A read that meets a stall of the store takes longer, so the latency limit is on the median. */
+  /** The reads of every run have the same limit, but about one run in 20 sheds only after 8 s. */
   @Test
   void backlogThatShedsWritesRefusesNoRead() {
-    int seedCount = 10;
-    List<Long> latencyNanos = new ArrayList<>();
+    int seedCount = 20;
+    int sheddingRunCount = 0;
     for (int seed = 1; seed <= seedCount; seed++) {
       ScriptedCluster sites = createSlowSite(seed);
       EventQueue events = sites.cluster.getEvents();
       List<Response> responses = scheduleWrites(sites, 8000, Duration.ofMillis(1));
-      if (!events.runUntil(
+      if (events.runUntil(
           () -> !responses.isEmpty() && isShedByGateway(responses.getLast()),
           Duration.ofSeconds(8))) {
-        continue;
+        sheddingRunCount++;
       }
 
-      long startNanos = events.getNowNanos();
       List<Response> reads = new ArrayList<>();
       for (int index = 0; index < 30; index++) {
         sites.cluster.submit(0, new Request.Get(TABLE, "read", null), reads::add);
       }
-      events.runUntil(() -> reads.size() == 30, Duration.ofSeconds(2));
-      assertThat(reads).as("seed=%d", seed).hasSize(30).hasOnlyElementsOfType(Response.Found.class);
-      latencyNanos.add(events.getNowNanos() - startNanos);
-    }
+      sites.runSeconds(0.5);
 
-    assertThat(latencyNanos).hasSizeGreaterThan(seedCount / 2);
-    assertThat(Quantiles.median().compute(latencyNanos)).isLessThan(500e6);
+      assertThat(reads).as("seed=%d", seed).hasSize(30).hasOnlyElementsOfType(Response.Found.class);
+    }
+    assertThat(sheddingRunCount).isGreaterThan(seedCount * 3 / 4);
   }
 
   @Test
