@@ -7,5 +7,5 @@
 - **Fix:** The key is no longer stored. A step resumes after the last row of the merge's target.
 - **Not affected:** The keys of the history's blocks hold terms too, but an erasure rewrites those blocks. On two sites under load, no file had any of 2,400 former values after
   erasures that followed a checkpoint, a cut or a node's kill, or preceded a site's restart.
-- **Cost:** One seek for each 32 KiB that a merge copies.
-- **Test:** `TermHistoryTest.unfinishedMergeKeepsNoDeletedTerm`.
+- **Since then:** The history has become [a log without merges](term-history-log.md), whose state and row keys hold no term.
+- **Tests:** `TermHistoryTest.purgeDeletesOnlyTheErasedKeysEvenAfterARestart` and `droppedIndexLeavesNoTerms`.

@@ -5,14 +5,14 @@
   was affected: a prefix, a range, an `in` or no condition, in any order, and one page too if it took several rounds. Scans, exports and conflict lists go by key, and were not.
 - **Cause:** A cursor is a term and a key, and a write can move a key's first matching term across it.
 - **Fix:** A query lists each key under the term of its oldest matching version since the query reached its partition. The cursor holds that **baseline** for each
-  partition, as a position of the change feed, which all replicas share. Each replica keeps a `TermHistory` of changed postings, by record and by term, and a page undoes
+  partition, as a position of the change feed, which all replicas share. Each replica keeps a `TermHistory` of changed postings, and a page undoes
   a key's changes back to the baseline. The newest changes are also on the heap, so a short query reads no more than before.
   - Replicas merge an admission's keys in different orders. So all its changes have the admission's position, and a baseline during the merge precedes all of them.
   - A catch-up records its tagged postings while it is prepared, and publishes them with one position.
-  - Changes are buffered, written as sorted blocks, and merged into larger segments in steps. The first version wrote two rows per change, which raised an update's
+  - Changes are [appended to a log](term-history-log.md), which replaced sorted segments that were merged in steps. The first version wrote two rows per change, which raised an update's
     store writes from 2.8 to 4.8 and overloaded `SlowNodeTest`.
   - Another site never had the same versions, so it refuses the cursor. Both releases told clients to restart paged calls after a failover.
-  - The rows are part of checkpoints and Raft snapshots. An erasure and a dropped index delete theirs. A replica that lacks the history passes the request on.
+  - The rows are part of checkpoints and Raft snapshots. An erasure's purge and a dropped index delete theirs. A replica that lacks the history passes the request on.
 - **Options not built:**
 
   | Option | Why not |
@@ -29,7 +29,6 @@
   Such a [cursor expires](expiring-cursors.md). Release 0.2.0 instead returned a page that reported `indexing`.
   - A rebuild, a rollback or an index build loses the history in the same way.
   - [Overflowing records](bug-moved-overflowing-record.md) have limits of their own.
-- **Cost:** About 0.2 store writes for each change of a record's postings, none for a creation or a delete; up to about 24 MiB of disk per partition, plus 64 MiB after a catch-up; up to 16 MiB of heap per shard; about 4 bytes
-  of cursor per partition. Merges read their blocks on the shard's thread. A page of an old query takes a snapshot, and seeks each key in up to about 20 segments.
-  A [filter](bug-old-cursor-times-out.md) spares most of those seeks for keys that are not on the page.
+- **Cost:** About 4 bytes of cursor per partition, and [the log](term-history-log.md), to which a creation or a delete adds nothing. A page of an old query takes a snapshot, and searches for each key's changes.
+  A [filter](bug-old-cursor-times-out.md) spares most of those searches for keys that are not on the page.
 - **Test:** `MovedKeyTest`, `TermHistoryTest`, `QueryModelTest.keyThatMatchesThroughoutIsListedOnce`, `CurieClientTest.iteratorRepeatsQueryWhoseCursorIsRefused`.

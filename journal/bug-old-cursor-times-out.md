@@ -12,4 +12,4 @@
   - Keys beyond the filter's memory need searches. So do those whose first change removed no first term, such as an addition to a set of several elements, once a later change moves them past the cursor.
 - **Cost:** 13 to 27 bytes for each moved key while such a page is read, up to a third of the response limit: at least 130,000 keys per shard, and 650,000 with 1 GiB of heap per shard.
   Keys are compared by a 64-bit hash.
-- **Tests:** `OldCursorTest`. Additions to the sets of 10,000 keys take 441 steps, but fewer than 78 if each removal precedes the addition.
+- **Tests:** `OldCursorTest`. With sorted segments, before the [log](term-history-log.md), additions to the sets of 10,000 keys took 441 steps. They take fewer than 78 if each removal precedes the addition.

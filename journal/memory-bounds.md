@@ -117,7 +117,8 @@ Each shard gets an equal part of the heap, and divides it:
 
 | Use | Share | When it is full |
 | --- | --- | --- |
-| Cached records and postings | 45% of what exceeds 128 MiB | Eviction |
+| Cached records and postings | 43% of what exceeds 128 MiB | Eviction |
+| [Sorted term history](term-history-log.md) of old cursors | 1/64, from 4 to 256 MiB | Eviction. A cursor that alone needs more expires. |
 | Write buffers | Three of a tenth each, at most 192 MiB | A [checkpoint](../docs/storage.md#checkpoints) starts |
 | Requests as received | 1/64, from 24 to 256 MiB | `overloaded` above 8 KiB |
 | Decoded and expanded requests | 1/20, at least 20 MiB | The same |

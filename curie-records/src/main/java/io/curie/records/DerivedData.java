@@ -35,9 +35,9 @@ record DerivedData(IndexStore indexes, RecordList conflicts, RecordList orphanFl
     if (history == null) {
       return;
     }
-    if (after.current().isErased() || after.prepared().isErased()) {
-      history.deleteRecord(change.layouts(), storeKey, after.current().isPresent());
-      return;
+    if (!change.layouts().isEmpty()
+        && (after.current().isErased() || after.prepared().isErased())) {
+      history.markErased(storeKey);
     }
     for (int index = 0; index < change.layouts().size(); index++) {
       IndexLayout layout = change.layouts().get(index);
@@ -57,8 +57,8 @@ record DerivedData(IndexStore indexes, RecordList conflicts, RecordList orphanFl
   void applyJoin(byte[] storeKey, JoinPlan plan, DerivedChange change) {
     applyChange(storeKey, change);
     TermHistory history = indexes.findHistory(StoreKeys.readPartition(storeKey, 0));
-    if (history != null && plan.isErased()) {
-      history.deleteRecord(change.layouts(), storeKey, /* isVisible= */ plan.newRecord() == null);
+    if (history != null && plan.isErased() && !change.layouts().isEmpty()) {
+      history.markErased(storeKey);
     }
     if (history == null || plan.isErased() || plan.newRecord() != null) {
       return;

@@ -19,6 +19,8 @@ final class IndexLayout {
   /** Each posting repeats its record's key. Beyond this size of the copies, a record overflows. */
   private static final int MAX_REPEATED_KEY_BYTES = 128 << 10;
 
+  private static final byte[] NO_TERM = {};
+
   private final IndexDefinition definition;
   private final int id;
   private final long fingerprint;
@@ -105,6 +107,11 @@ final class IndexLayout {
     System.arraycopy(
         storeKey, keyOffset, key, term.length + Short.BYTES, storeKey.length - keyOffset);
     return key;
+  }
+
+  /** Returns what follows the term in each {@link #encodeKey} of {@code storeKey}. */
+  byte[] encodeKeySuffix(byte[] storeKey) {
+    return encodeKey(NO_TERM, storeKey);
   }
 
   /** Returns the prefix of the store keys of the indexed table's records in {@code partition}. */

@@ -66,17 +66,13 @@ public final class IndexPage implements IndexTask {
     remainingConflictRanges = reader.listConflictRanges(reverse);
     this.movedKeys = movedKeys;
     hasMovedKeys = movedKeys != null && !movedKeys.isEmpty();
-    if (movedKeys != null && movedKeys.readsSegments()) {
-      movedKeys.openRemovals(
-          partition ->
-              after == null
-                  ? null
-                  : getEnd(after, order == HitOrder.UNORDERED ? after.partition() : partition));
-    }
   }
 
   @Override
   public boolean step() {
+    if (movedKeys != null && !movedKeys.sortHistory(this::findBoundary)) {
+      return false;
+    }
     var budget = new StepBudget();
     while (!remainingRanges.isEmpty() && !budget.isExhausted()) {
       readRange(remainingRanges, /* isConflictRange= */ false, budget);
@@ -286,6 +282,13 @@ public final class IndexPage implements IndexTask {
     } else {
       cursor.skipTo(getStart(concatenate(postingTerm, StoreKeys.getPartitionPrefix(next))));
     }
+  }
+
+  /** Returns the posting key at which the hits of {@code partition} resume, or null. */
+  private byte @Nullable [] findBoundary(int partition) {
+    return after == null
+        ? null
+        : getEnd(after, order == HitOrder.UNORDERED ? after.partition() : partition);
   }
 
   /** Returns the boundary at which the cursor reaches the keys with {@code prefix}. */

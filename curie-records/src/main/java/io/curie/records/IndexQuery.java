@@ -24,7 +24,7 @@ public final class IndexQuery {
           ErrorCode.CURSOR_EXPIRED,
           "cursor has expired, because the former indexed values of its keys are not retained; start again without a cursor");
 
-  /** The page has reached the step limit of its {@link MovedKeys}, as it would on any replica. */
+  /** The page has reached a limit of its {@link MovedKeys}, as it would on any replica. */
   public static final Response.Failure STEP_LIMIT_EXCEEDED =
       new Response.Failure(
           ErrorCode.CURSOR_EXPIRED,
@@ -40,6 +40,7 @@ public final class IndexQuery {
   private final PostingTree tree;
   private final IndexReader reader;
   private final IntFunction<@Nullable TermHistory> histories;
+  private final SortedRunCache sortedRuns;
   private final List<TermBaseline> baselines = new ArrayList<>();
   private long maxFilterBytes = Long.MAX_VALUE;
 
@@ -48,8 +49,10 @@ public final class IndexQuery {
       PostingTree tree,
       Where where,
       BitSet partitions,
-      IntFunction<@Nullable TermHistory> histories) {
+      IntFunction<@Nullable TermHistory> histories,
+      SortedRunCache sortedRuns) {
     this.histories = histories;
+    this.sortedRuns = sortedRuns;
     this.tree = tree;
     reader = new IndexReader(layout, tree.getView(), where, partitions);
   }
@@ -117,7 +120,7 @@ public final class IndexQuery {
       throw CurieException.invalidRequest("cursor belongs to another table");
     }
     MovedKeys movedKeys = cursorBaselines == null ? null : openMovedKeys(order, cursorBaselines);
-    if (movedKeys != null && movedKeys.readsSegments() && !hasSnapshot()) {
+    if (movedKeys != null && movedKeys.readsStore() && !hasSnapshot()) {
       switchToSnapshot();
     }
     return start(new IndexPage(reader, order, after, limit, movedKeys));
@@ -148,19 +151,20 @@ public final class IndexQuery {
       reader.close();
       throw CurieException.invalidRequest("cursor has baselines of other partitions");
     }
-    var movedKeys = new MovedKeys(reader, order, maxFilterBytes);
+    var movedKeys = new MovedKeys(reader, order, maxFilterBytes, sortedRuns);
     for (int partition : reader.getPartitions().stream().toArray()) {
       TermHistory history = Objects.requireNonNull(histories.apply(partition));
       TermBaseline baseline =
           cursorBaselines.isEmpty()
               ? history.createBaseline()
               : cursorBaselines.get(baselines.size());
-      if (!history.covers(reader.getLayout().getFingerprint(), baseline)) {
+      IndexHistory index = history.findIndexCovering(reader.getLayout(), baseline);
+      if (index == null) {
         reader.close();
         throw HISTORY_MISSING.toException();
       }
       baselines.add(baseline);
-      movedKeys.addPartition(partition, history, baseline);
+      movedKeys.addPartition(index, baseline);
     }
     return movedKeys;
   }

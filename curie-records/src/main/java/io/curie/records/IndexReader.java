@@ -136,6 +136,16 @@ final class IndexReader implements AutoCloseable {
     return true;
   }
 
+  /** Returns whether a posting of the history, with any prefix, can make its record match. */
+  boolean mayMatch(Posting posting) {
+    if (OverflowValues.isEntry(posting)
+        || (ConflictPostings.isConflictPosting(posting) && !includesConflicts)) {
+      return false;
+    }
+    Posting unprefixed = ConflictPostings.removePrefix(posting);
+    return unprefixed.hasTerm(IndexTerms.OVERFLOW_TERM) || query.containsTerm(unprefixed.key());
+  }
+
   long getHeldBytes() {
     return firstTermBytes;
   }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -50,6 +51,8 @@ public final class IndexStore {
 
   private static final int BUFFER_BYTES_PER_TERM_LOG_ENTRY = 128;
 
+  private static final int DEFAULT_SORTED_RUN_BYTES = 4 << 20;
+
   /** The row {@link #STATE_KEY} in {@link StoreTable#METADATA}. */
   @Encoded
   record Saved(int nextIndexId, List<SavedIndex> indexes) {}
@@ -63,6 +66,7 @@ public final class IndexStore {
   private final TermLog termLog;
   private final List<IndexWriter> writers = new ArrayList<>();
   private final Map<Integer, TermHistory> histories = new HashMap<>();
+  private SortedRunCache sortedRuns = new SortedRunCache(DEFAULT_SORTED_RUN_BYTES);
   private int nextIndexId = FIRST_INDEX_ID;
 
   IndexStore(Store store, BlockCache blockCache, long bufferBytes, TagStates tagStates) {
@@ -128,6 +132,29 @@ public final class IndexStore {
     return history;
   }
 
+  /** Sets the heap in which the pages of old cursors keep the histories sorted. */
+  public void setSortedHistoryLimit(long capacityBytes) {
+    sortedRuns = new SortedRunCache(capacityBytes);
+  }
+
+  /**
+   * Deletes the terms of erased records from the histories of {@code partitions}. Each step goes to
+   * {@code executor} once its rows are loaded.
+   */
+  public void purgeHistories(
+      Iterator<Integer> partitions, Consumer<Runnable> executor, Runnable onPurged) {
+    while (partitions.hasNext()) {
+      int partition = partitions.next();
+      TermHistory history = histories.get(partition);
+      if (history != null) {
+        Runnable purgeRest = () -> purgeHistories(partitions, executor, onPurged);
+        new HistoryPurge(this, partition, history, executor, purgeRest).startBatch();
+        return;
+      }
+    }
+    onPurged.run();
+  }
+
   /** Returns whether the index is defined and completely built. */
   public boolean isReady(IndexDefinition definition) {
     IndexWriter writer = findWriter(definition);
@@ -180,7 +207,7 @@ public final class IndexStore {
   public IndexQuery createQuery(IndexDefinition definition, Where where, BitSet partitions) {
     IndexWriter writer = getReadyWriter(definition);
     return new IndexQuery(
-        writer.getLayout(), writer.getTree(), where, partitions, this::findHistory);
+        writer.getLayout(), writer.getTree(), where, partitions, this::findHistory, sortedRuns);
   }
 
   public Store getStore() {

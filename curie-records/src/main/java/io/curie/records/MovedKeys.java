@@ -1,7 +1,5 @@
 package io.curie.records;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
 import com.google.common.collect.SortedMultiset;
 import com.google.common.collect.TreeMultiset;
 import io.curie.crdt.CrdtRecord;
@@ -11,7 +9,6 @@ import io.curie.crdt.TermQuery;
 import io.curie.crdt.TermRange;
 import io.curie.records.OverflowValues.Version;
 import io.curie.storage.StoreKeys;
-import io.curie.storage.StoreReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
@@ -41,6 +39,9 @@ final class MovedKeys {
   /** Most pages need no more, and so no {@link PlacementFilter}. */
   private static final int MAX_UNFILTERED_MISS_COUNT = 16;
 
+  /** About the steps in which a {@link RemovalCursor} reads all blocks and removals of a run. */
+  private static final int STEPS_PER_REMOVAL_CURSOR = 8;
+
   /**
    * @param term the term under which a moved key is listed, or null if it is not listed
    * @param overflows whether the version with that term had an overflow posting in its place
@@ -57,20 +58,13 @@ final class MovedKeys {
     }
   }
 
-  /** {@code segments} hold those of the partition's changes that precede {@link #cachedChanges}. */
-  private record ChangedPartition(TermBaseline baseline, List<TermSegment> segments) {}
-
-  /** The part of {@code segment}'s removals that is yet to be read. */
-  private record RemovalRange(TermSegment segment, TermBaseline baseline, TermRange keys) {}
-
   private final IndexReader reader;
   private final HitOrder order;
   private final boolean reverse;
-  private final long indexFingerprint;
-  private final Map<Integer, ChangedPartition> partitions = new HashMap<>();
-  private final ListMultimap<RecordKey, TermChange> cachedChanges = ArrayListMultimap.create();
-  private final Deque<Posting> cachedRemovals = new ArrayDeque<>();
-  private final Deque<RemovalRange> removalRanges = new ArrayDeque<>();
+  private final SortedRunCache sortedRuns;
+  private final Map<Integer, HistoryReader> partitions = new HashMap<>();
+  private final Deque<HistoryReader> unsortedPartitions = new ArrayDeque<>();
+  private final Deque<RemovalCursor> removalCursors = new ArrayDeque<>();
 
   /** Spares a record with many present or former terms one search for each of them. */
   private final Map<RecordKey, Placement> placements = new HashMap<>();
@@ -79,6 +73,10 @@ final class MovedKeys {
   private final long maxFilterBytes;
   private long placementBytes;
   private long filterBytes;
+  private long sortedRunBytes;
+
+  /** The number of steps that have ended within the first of {@link #removalCursors}. */
+  private int cursorStepCount;
 
   /** The number of searches for postings that did not list their moved keys. */
   private long missCount;
@@ -86,30 +84,20 @@ final class MovedKeys {
   /** What the history has cost so far, in the unit of a {@link StepBudget}. */
   private long spentBytes;
 
-  MovedKeys(IndexReader reader, HitOrder order, long maxFilterBytes) {
+  MovedKeys(IndexReader reader, HitOrder order, long maxFilterBytes, SortedRunCache sortedRuns) {
     this.maxFilterBytes = maxFilterBytes;
     this.reader = reader;
     this.order = order;
+    this.sortedRuns = sortedRuns;
     reverse = order == HitOrder.DESCENDING;
-    indexFingerprint = reader.getLayout().getFingerprint();
   }
 
   /** Copies what it needs from {@code history}, which must cover {@code baseline}. */
-  void addPartition(int partition, TermHistory history, TermBaseline baseline) {
-    long position = baseline.getMergedPosition();
-    if (!history.hasChangesAbove(indexFingerprint, position)) {
-      return;
-    }
-    List<TermChange> changes = history.findCachedChanges(indexFingerprint, position);
-    if (changes == null) {
-      partitions.put(partition, new ChangedPartition(baseline, history.listSegments(position)));
-      changes = history.listBufferedChanges(indexFingerprint, position);
-    } else if (!changes.isEmpty()) {
-      partitions.put(partition, new ChangedPartition(baseline, List.of()));
-    }
-    for (TermChange change : changes) {
-      cachedChanges.put(RecordKeys.decode(change.storeKey(), 0), change);
-      change.postings().stream().filter(Posting::isRemoval).forEach(cachedRemovals::add);
+  void addPartition(IndexHistory history, TermBaseline baseline) {
+    if (history.hasChangesAbove(baseline.getMergedPosition())) {
+      var changed = new HistoryReader(history, baseline, sortedRuns);
+      partitions.put(changed.getPartition(), changed);
+      unsortedPartitions.add(changed);
     }
   }
 
@@ -117,30 +105,45 @@ final class MovedKeys {
     return partitions.isEmpty();
   }
 
-  /** Returns whether searches read {@link TermSegment}s, which needs a snapshot. */
-  boolean readsSegments() {
-    return partitions.values().stream().anyMatch(changed -> !changed.segments().isEmpty());
+  /** Returns whether some changes are only in the store, so that the page needs a snapshot. */
+  boolean readsStore() {
+    return partitions.values().stream().anyMatch(HistoryReader::readsStore);
   }
 
   /**
-   * Prepares {@link #visitRemovals}.
+   * Does a step of the sorting that all other reads need; returns true if that is complete. Later
+   * pages share its result, so it does not count toward {@link #MAX_STEP_COUNT}.
    *
    * @param boundaries returns the posting key at which a partition's hits resume, or null
+   * @throws io.curie.protocol.CurieException if the result exceeds the {@link SortedRunCache}
    */
-  void openRemovals(IntFunction<byte @Nullable []> boundaries) {
+  boolean sortHistory(IntFunction<byte @Nullable []> boundaries) {
+    if (unsortedPartitions.isEmpty()) {
+      return true;
+    }
     List<TermRange> ranges = reader.getQuery().getRanges();
-    partitions.forEach(
-        (partition, changed) -> {
-          if (!ranges.isEmpty()) {
-            var span = new TermRange(ranges.getFirst().from(), ranges.getLast().toExclusive());
-            addRemovalRanges(changed, skipTo(span, boundaries.apply(partition)));
-          }
-          addRemovalRanges(changed, IndexReader.OVERFLOW_RANGE);
-        });
+    TermRange span =
+        ranges.isEmpty()
+            ? new TermRange(IndexTerms.OVERFLOW_TERM, IndexTerms.OVERFLOW_TERM)
+            : new TermRange(ranges.getFirst().from(), ranges.getLast().toExclusive());
+    for (var budget = new StepBudget(); !unsortedPartitions.isEmpty() && !budget.isExhausted(); ) {
+      HistoryReader changed = unsortedPartitions.element();
+      TermRange keys = skipTo(span, boundaries.apply(changed.getPartition()));
+      sortedRunBytes += changed.sortStep(reader.getView().store(), keys, budget);
+      if (sortedRunBytes > sortedRuns.getCapacityBytes()) {
+        throw IndexQuery.STEP_LIMIT_EXCEEDED.toException();
+      }
+      if (changed.isSorted()) {
+        unsortedPartitions.remove();
+        addRemovalCursors(changed, keys);
+        addRemovalCursors(changed, IndexReader.OVERFLOW_RANGE);
+      }
+    }
+    return unsortedPartitions.isEmpty();
   }
 
   boolean hasRemovals() {
-    return !cachedRemovals.isEmpty() || !removalRanges.isEmpty();
+    return !removalCursors.isEmpty();
   }
 
   /**
@@ -151,36 +154,28 @@ final class MovedKeys {
   void visitRemovals(Predicate<Posting> isNeeded, Consumer<Posting> visitor, StepBudget budget) {
     // It also covers the searches of the visitor.
     long totalBytes = spentBytes + budget.getRemainingBytes();
-    while (!cachedRemovals.isEmpty() && !budget.isExhausted()) {
-      Posting posting = cachedRemovals.remove();
-      budget.chargePosting();
-      if (mayMatch(posting) && isNeeded.test(ConflictPostings.removePrefix(posting))) {
-        visitor.accept(ConflictPostings.removePrefix(posting));
-      }
-    }
-    while (!removalRanges.isEmpty() && !budget.isExhausted()) {
-      RemovalRange range = removalRanges.remove();
-      budget.chargeRow(0);
-      Predicate<TermSegment.Removal> onRemoval =
-          removal -> {
-            Posting posting = ConflictPostings.removePrefix(removal.posting());
-            if (!isNeeded.test(posting)) {
-              return false;
-            }
-            budget.chargeSeek(posting.key().length);
-            if (range.baseline().precedes(removal.position()) && mayMatch(removal.posting())) {
-              visitor.accept(posting);
-            }
-            if (!budget.isExhausted()) {
-              return true;
-            }
-            byte[] key = removal.posting().key();
-            TermRange rest = skipTo(range.keys(), reverse ? key : StoreKeys.getSuccessor(key));
-            // The other ranges go first, since they may fill the page and so shorten this one.
-            addRemovalRange(new RemovalRange(range.segment(), range.baseline(), rest));
+    RemovalCursor.Visitor onRemoval =
+        (removal, position) -> {
+          Posting posting = ConflictPostings.removePrefix(removal);
+          if (!isNeeded.test(posting)) {
             return false;
-          };
-      range.segment().visitRemovals(getStore(), indexFingerprint, range.keys(), reverse, onRemoval);
+          }
+          HistoryReader changed = Objects.requireNonNull(partitions.get(posting.getPartition()));
+          if (changed.getBaseline().precedes(position) && reader.mayMatch(removal)) {
+            visitor.accept(posting);
+          }
+          return true;
+        };
+    while (!removalCursors.isEmpty() && !budget.isExhausted()) {
+      if (removalCursors.element().visitRemovals(onRemoval, budget)) {
+        removalCursors.remove();
+        cursorStepCount = 0;
+      } else if (++cursorStepCount == STEPS_PER_REMOVAL_CURSOR) {
+        // The other cursors go first, since they may fill the page and so shorten this one.
+        removalCursors.element().releaseBlocks();
+        removalCursors.add(removalCursors.remove());
+        cursorStepCount = 0;
+      }
     }
     setSpentBytes(totalBytes - budget.getRemainingBytes());
   }
@@ -192,7 +187,7 @@ final class MovedKeys {
    *     OverflowValues}, or after {@link #MAX_STEP_COUNT} steps
    */
   Placement findPlacement(Posting posting, StepBudget budget) {
-    ChangedPartition changed = partitions.get(posting.getPartition());
+    HistoryReader changed = partitions.get(posting.getPartition());
     if (changed == null) {
       return Placement.UNMOVED;
     }
@@ -203,7 +198,7 @@ final class MovedKeys {
     return placement;
   }
 
-  private Placement findPlacement(Posting posting, ChangedPartition changed, StepBudget budget) {
+  private Placement findPlacement(Posting posting, HistoryReader changed, StepBudget budget) {
     if (placementBytes > MAX_PLACEMENT_BYTES) {
       placements.clear();
       placementBytes = 0;
@@ -215,7 +210,7 @@ final class MovedKeys {
     }
     PlacementFilter filter = filters.get(posting.getPartition());
     if (filter != null
-        && (filter.excludesPosting(key, posting)
+        && (filter.excludesPosting(posting)
             || (posting.isRemoval() && !matchesRecord(reader.readRecord(posting, budget))))) {
       return Placement.UNLISTED;
     }
@@ -230,7 +225,11 @@ final class MovedKeys {
   }
 
   long getHeldBytes() {
-    return placementBytes + filterBytes;
+    long heldBytes = placementBytes + filterBytes;
+    for (HistoryReader changed : partitions.values()) {
+      heldBytes += changed.getHeldBytes();
+    }
+    return heldBytes + (removalCursors.isEmpty() ? 0 : removalCursors.element().getHeldBytes());
   }
 
   private void setSpentBytes(long byteCount) {
@@ -241,12 +240,10 @@ final class MovedKeys {
   }
 
   /** Each miss pays for one step, so that scans take about as long as the misses at most. */
-  private void extendFilter(int partition, ChangedPartition changed, StepBudget budget) {
-    if (!changed.segments().isEmpty() && ++missCount > MAX_UNFILTERED_MISS_COUNT) {
+  private void extendFilter(int partition, HistoryReader changed, StepBudget budget) {
+    if (changed.readsStore() && ++missCount > MAX_UNFILTERED_MISS_COUNT) {
       PlacementFilter filter =
-          filters.computeIfAbsent(
-              partition,
-              _ -> new PlacementFilter(reader, reverse, changed.baseline(), changed.segments()));
+          filters.computeIfAbsent(partition, _ -> new PlacementFilter(reader, reverse, changed));
       filterBytes += filter.scanStep(maxFilterBytes - filterBytes, budget);
     }
   }
@@ -255,19 +252,18 @@ final class MovedKeys {
     return !reader.getQuery().listValues(record, reader.includesConflicts()).isEmpty();
   }
 
-  private void addRemovalRanges(ChangedPartition changed, TermRange keys) {
-    for (TermSegment segment : changed.segments()) {
-      addRemovalRange(new RemovalRange(segment, changed.baseline(), keys));
-      if (reader.includesConflicts()) {
-        addRemovalRange(
-            new RemovalRange(segment, changed.baseline(), ConflictPostings.addPrefix(keys)));
-      }
+  private void addRemovalCursors(HistoryReader changed, TermRange keys) {
+    if (!StoreKeys.isBelow(keys.from(), keys.toExclusive())) {
+      return;
     }
-  }
-
-  private void addRemovalRange(RemovalRange range) {
-    if (StoreKeys.isBelow(range.keys().from(), range.keys().toExclusive())) {
-      removalRanges.add(range);
+    for (BlockRange range : changed.getRanges()) {
+      if (range.getRun().getRemovalCount() == 0) {
+        continue;
+      }
+      removalCursors.add(new RemovalCursor(range, keys, reverse));
+      if (reader.includesConflicts()) {
+        removalCursors.add(new RemovalCursor(range, ConflictPostings.addPrefix(keys), reverse));
+      }
     }
   }
 
@@ -282,32 +278,17 @@ final class MovedKeys {
             range.toExclusive());
   }
 
-  private boolean mayMatch(Posting posting) {
-    if (OverflowValues.isEntry(posting)
-        || (ConflictPostings.isConflictPosting(posting) && !reader.includesConflicts())) {
-      return false;
-    }
-    Posting unprefixed = ConflictPostings.removePrefix(posting);
-    return unprefixed.hasTerm(IndexTerms.OVERFLOW_TERM)
-        || reader.getQuery().containsTerm(unprefixed.key());
-  }
-
-  private StoreReader getStore() {
-    return reader.getView().store();
-  }
-
   /** Undoes the changes of one key, from its current postings back to the baseline. */
   private final class VersionSearch {
     final Posting posting;
-    final RecordKey key;
     final byte[] storeKey;
-    final ChangedPartition changed;
+    final HistoryReader changed;
     final StepBudget budget;
 
-    /** The terms that {@link #mayMatch}, with the prefix of the conflict postings. */
+    /** The terms that {@link IndexReader#mayMatch}, with the prefix of the conflict postings. */
     final SortedMultiset<byte[]> terms = TreeMultiset.create(Arrays::compareUnsigned);
 
-    /** The changes of one position are stored in no order, so additions are undone last. */
+    /** The changes of one position count as one, so their additions are undone last. */
     final List<Posting> additions = new ArrayList<>();
 
     /** Only an ordered query needs them; others list an overflowing version under that term. */
@@ -319,16 +300,15 @@ final class MovedKeys {
     /** The first values of the oldest matching version that overflows; empty if unknown. */
     List<List<byte[]>> oldestValues = List.of();
 
-    VersionSearch(Posting posting, RecordKey key, ChangedPartition changed, StepBudget budget) {
+    VersionSearch(Posting posting, RecordKey key, HistoryReader changed, StepBudget budget) {
       this.posting = posting;
-      this.key = key;
       this.changed = changed;
       this.budget = budget;
       storeKey = RecordKeys.encode(posting.getPartition(), key);
     }
 
     Placement findPlacement() {
-      undoChanges();
+      changed.visitChanges(posting.copyKeySuffix(), this::undoChange, budget);
       if (position == 0) {
         return Placement.UNMOVED;
       }
@@ -342,25 +322,9 @@ final class MovedKeys {
       return new Placement(true, TermQuery.selectFirstTerm(oldestValues, reverse), true);
     }
 
-    void undoChanges() {
-      for (TermChange change : cachedChanges.get(key)) {
-        if (!undoChange(change)) {
-          return;
-        }
-      }
-      long mergedPosition = changed.baseline().getMergedPosition();
-      for (TermSegment segment : changed.segments()) {
-        budget.chargeRow(0);
-        if (!segment.visitChanges(
-            getStore(), indexFingerprint, storeKey, mergedPosition, this::undoChange)) {
-          return;
-        }
-      }
-    }
-
     /** Returns false if older changes do not matter. */
     boolean undoChange(TermChange change) {
-      if (!changed.baseline().precedes(change.position())) {
+      if (!changed.getBaseline().precedes(change.position())) {
         return false;
       }
       boolean isNewest = position == 0;
@@ -397,7 +361,7 @@ final class MovedKeys {
     }
 
     void addPosting(Posting added) {
-      if (mayMatch(added)) {
+      if (reader.mayMatch(added)) {
         terms.add(added.copyTerm());
       } else if (order != HitOrder.UNORDERED && OverflowValues.isEntry(added)) {
         overflowValues.addEntry(added);

@@ -19,13 +19,13 @@ import java.util.NavigableSet;
  * values. These entries have the form of {@link Posting}s, but are in no index:
  *
  * <pre>
- * key = 0xF1 byte(tag) value
- * tag = 2 * field index + (1 if it stands for conflict postings, else 0)
+ * term = 0xF1 byte(tag) value
+ * tag  = 2 * field index + (1 if it stands for conflict postings, else 0)
  * </pre>
  */
 final class OverflowValues {
   /** No key of a real posting starts with it. */
-  private static final byte PREFIX = (byte) 0xF1;
+  static final byte PREFIX = (byte) 0xF1;
 
   private static final int VALUE_OFFSET = 2;
 
@@ -114,7 +114,7 @@ final class OverflowValues {
   }
 
   void addEntry(Posting entry) {
-    if (entry.key().length < VALUE_OFFSET) {
+    if (entry.termLength() < VALUE_OFFSET) {
       isKnown = false;
     } else {
       addValue(entry.key()[1], copyValue(entry));
@@ -122,7 +122,7 @@ final class OverflowValues {
   }
 
   void removeEntry(Posting entry) {
-    if (entry.key().length < VALUE_OFFSET) {
+    if (entry.termLength() < VALUE_OFFSET) {
       isKnown = false;
     } else {
       getValues(entry.key()[1]).remove(copyValue(entry));
@@ -165,6 +165,6 @@ final class OverflowValues {
   }
 
   private static byte[] copyValue(Posting entry) {
-    return Arrays.copyOfRange(entry.key(), VALUE_OFFSET, entry.key().length);
+    return Arrays.copyOfRange(entry.key(), VALUE_OFFSET, entry.termLength());
   }
 }

@@ -1,18 +1,13 @@
 package io.curie.records;
 
 import com.google.common.hash.Hashing;
-import io.curie.crdt.RecordKey;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
 import java.util.Queue;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Hashes of the terms under which one partition's {@link MovedKeys} are listed, from a sequential
- * scan of its history. A page can thus pass their other postings without a search, which takes a
- * seek in each segment. It is valid after each step of the scan.
+ * scan of its history. A page can thus pass their other postings without a search, which reads the
+ * record and a block for each of its changes. It is valid after each step of the scan.
  */
 final class PlacementFilter {
   /** Scanning this many takes about as long as one search. */
@@ -28,27 +23,32 @@ final class PlacementFilter {
   private final int repetitionFlags;
 
   /** Oldest first. */
-  private final Queue<TermSegment> remainingSegments;
+  private final Queue<BlockRange> remainingRanges;
 
-  private @Nullable TermChange nextChange;
-  private int stepChangeCount;
+  private int nextBlockIndex;
+
+  /** A later entry of the catch-up may cancel a removal that the scan has seen. */
+  private boolean isWithinCatchUp;
+
+  /** The scan has continued to the end of a catch-up only for the keys that it already had. */
+  private boolean hasOmittedKeys;
+
   private long[] keyHashes = new long[2];
   private short[] termHashes = new short[2];
   private int keyCount;
 
-  /** {@code segments} start with the newest. */
-  PlacementFilter(
-      IndexReader reader, boolean reverse, TermBaseline baseline, List<TermSegment> segments) {
+  PlacementFilter(IndexReader reader, boolean reverse, HistoryReader history) {
     this.reader = reader;
-    this.baseline = baseline;
+    baseline = history.getBaseline();
     repetitionFlags = reader.getRepetitionFlags(reverse);
-    remainingSegments = new ArrayDeque<>(segments.reversed());
+    remainingRanges = new ArrayDeque<>(history.getRanges());
+    nextBlockIndex = remainingRanges.element().getFirstNeededIndex();
   }
 
-  /** Returns true only if {@code key} has moved, and is not listed under the posting's term. */
-  boolean excludesPosting(RecordKey key, Posting posting) {
-    short termHash = keyCount == 0 ? EMPTY_SLOT : termHashes[findSlot(hashKey(key))];
-    return termHash != EMPTY_SLOT && termHash != UNKNOWN_TERM && termHash != hashTerm(posting);
+  /** Returns true only if the posting's key has moved, and is not listed under its term. */
+  boolean excludesPosting(Posting posting) {
+    short termHash = termHashes[findSlot(hashKey(posting.copyKeySuffix()))];
+    return !isWithinCatchUp && (termHash & 1) == 1 && termHash != hashTerm(posting);
   }
 
   /**
@@ -57,25 +57,43 @@ final class PlacementFilter {
    * @return by how many bytes this filter has grown
    */
   long scanStep(long freeBytes, StepBudget budget) {
-    TermSegment segment = remainingSegments.peek();
     long oldBytes = getSizeBytes();
-    if (segment == null || (oldBytes > freeBytes && !hasCapacity(keyCount + STEP_CHANGE_COUNT))) {
-      return 0;
-    }
-    TermChange from = nextChange;
-    nextChange = null;
-    stepChangeCount = 0;
-    List<TermChange> group = new ArrayList<>();
-    boolean isComplete =
-        segment.visitAllChanges(
-            reader.getView().store(),
-            reader.getLayout().getFingerprint(),
-            from,
-            change -> visitChange(segment, change, group, budget));
-    if (isComplete) {
-      addGroup(remainingSegments.remove(), group);
+    boolean isFull = oldBytes > freeBytes && !hasCapacity(keyCount + STEP_CHANGE_COUNT);
+    hasOmittedKeys |= isFull && isWithinCatchUp;
+    int changeCount = 0;
+    while (changeCount < STEP_CHANGE_COUNT
+        && !remainingRanges.isEmpty()
+        && (isWithinCatchUp || !(isFull || hasOmittedKeys))) {
+      changeCount += scanBlock(budget);
     }
     return getSizeBytes() - oldBytes;
+  }
+
+  /** Returns the number of the block's entries. */
+  private int scanBlock(StepBudget budget) {
+    BlockRange range = remainingRanges.element();
+    byte[] block = range.findBlock(nextBlockIndex++, budget);
+    if (nextBlockIndex == range.getBlockCount()) {
+      remainingRanges.remove();
+      nextBlockIndex = 0;
+    }
+    ChangeSegment catchUp = range.getCatchUp();
+    isWithinCatchUp =
+        catchUp != null
+            && !remainingRanges.isEmpty()
+            && catchUp.equals(remainingRanges.element().getCatchUp());
+    if (block == null) {
+      return 0;
+    }
+    int entryCount = 0;
+    for (var entry = new ChangeBlock(block); entry.nextEntry(); entryCount++) {
+      var change = new TermChange(range.getPosition(entry), entry.readPostings());
+      budget.chargePostings(change.postings().size());
+      if (baseline.precedes(change.position())) {
+        addChange(hashKey(entry.copyKeySuffix()), change);
+      }
+    }
+    return entryCount;
   }
 
   private boolean hasCapacity(int count) {
@@ -86,74 +104,72 @@ final class PlacementFilter {
     return (long) keyHashes.length * (Long.BYTES + Short.BYTES);
   }
 
-  /** Collects the changes of one key and position in {@code group}; a step ends between two. */
-  private boolean visitChange(
-      TermSegment segment, TermChange change, List<TermChange> group, StepBudget budget) {
-    if (!group.isEmpty()
-        && (group.getFirst().position() != change.position()
-            || !Arrays.equals(group.getFirst().storeKey(), change.storeKey()))) {
-      addGroup(segment, group);
-      group.clear();
-      if (stepChangeCount >= STEP_CHANGE_COUNT) {
-        nextChange = change;
-        return false;
-      }
-    }
-    stepChangeCount++;
-    budget.chargePostings(change.postings().size());
-    group.add(change);
-    return true;
-  }
-
   /** The removals of a key's first change after the baseline are postings that it had at that. */
-  private void addGroup(TermSegment segment, List<TermChange> group) {
-    if (group.isEmpty() || !baseline.precedes(group.getFirst().position())) {
+  private void addChange(long keyHash, TermChange change) {
+    short known = termHashes[findSlot(keyHash)];
+    if (known == EMPTY_SLOT && hasOmittedKeys) {
       return;
     }
-    // A write before the baseline may follow the merge of its admission. Several changes of one
-    // position are stored in no order, while the rows of a catch-up form one change.
-    boolean isFirstChange =
-        group.getFirst().position() > baseline.position()
-            && (group.size() == 1 || segment.isCatchUp());
-    short termHash = isFirstChange ? findTermHash(group) : UNKNOWN_TERM;
-    if (termHash != EMPTY_SLOT) {
-      putIfAbsent(hashKey(RecordKeys.decode(group.getFirst().storeKey(), 0)), termHash);
+    if (known == hashPosition(change.position()) || cancelsRemoval(change)) {
+      putTermHash(keyHash, UNKNOWN_TERM);
+    } else if (known == EMPTY_SLOT || isPositionHash(known)) {
+      // A write before the baseline may follow the merge of its admission.
+      boolean isFirstChange = change.position() > baseline.position();
+      short termHash = isFirstChange ? findTermHash(change) : UNKNOWN_TERM;
+      if (termHash != EMPTY_SLOT) {
+        putTermHash(keyHash, termHash);
+      }
     }
   }
 
-  /** Returns {@link #EMPTY_SLOT} if the version before {@code group} certainly did not match. */
-  private short findTermHash(List<TermChange> group) {
-    for (TermChange change : group) {
-      for (Posting posting : change.postings()) {
-        if (!removesDisplayedTerm(posting)) {
-          continue;
-        }
-        boolean isMatch = reader.getQuery().containsTerm(posting.key());
-        if (isMatch && (posting.flags() & repetitionFlags) == 0) {
-          return hashTerm(posting);
-        }
-        if (!isMatch && posting.flags() == Posting.REMOVAL && !reader.includesConflicts()) {
-          return EMPTY_SLOT; // It was the version's only term.
-        }
+  private static boolean cancelsRemoval(TermChange change) {
+    for (Posting posting : change.postings()) {
+      if (posting.isRemoval() && (posting.flags() & Posting.PENDING_REMOVAL) != 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * If the version before {@code change} certainly did not match, returns {@link #EMPTY_SLOT}, or
+   * {@link #hashPosition} if the next one may.
+   */
+  private short findTermHash(TermChange change) {
+    for (Posting stored : change.postings()) {
+      boolean isPending = stored.hasTag() && !stored.isRemoval();
+      Posting posting = isPending ? stored.toPublishedChange() : stored;
+      if (!removesDisplayedTerm(posting)) {
+        continue;
+      }
+      boolean isMatch = reader.getQuery().containsTerm(posting.key());
+      if (isMatch && (posting.flags() & repetitionFlags) == 0) {
+        return hashTerm(posting);
+      }
+      if (!isMatch && posting.flags() == Posting.REMOVAL && !reader.includesConflicts()) {
+        // It was the version's only term.
+        return change.postings().stream().anyMatch(reader::mayMatch)
+            ? hashPosition(change.position())
+            : EMPTY_SLOT;
       }
     }
     return UNKNOWN_TERM;
   }
 
   private static boolean removesDisplayedTerm(Posting posting) {
-    return (posting.flags() & (Posting.REMOVAL | Posting.OVERFLOW)) == Posting.REMOVAL
+    return (posting.flags() & (Posting.REMOVAL | Posting.OVERFLOW | Posting.TAGS))
+            == Posting.REMOVAL
         && !ConflictPostings.isConflictPosting(posting)
         && !OverflowValues.isEntry(posting);
   }
 
-  private void putIfAbsent(long keyHash, short termHash) {
+  private void putTermHash(long keyHash, short termHash) {
     int slot = findSlot(keyHash);
-    if (termHashes[slot] == EMPTY_SLOT) {
-      keyHashes[slot] = keyHash;
-      termHashes[slot] = termHash;
-      if (!hasCapacity(++keyCount)) {
-        growTable();
-      }
+    boolean isNewKey = termHashes[slot] == EMPTY_SLOT;
+    keyHashes[slot] = keyHash;
+    termHashes[slot] = termHash;
+    if (isNewKey && !hasCapacity(++keyCount)) {
+      growTable();
     }
   }
 
@@ -165,7 +181,7 @@ final class PlacementFilter {
     keyCount = 0;
     for (int slot = 0; slot < oldKeyHashes.length; slot++) {
       if (oldTermHashes[slot] != EMPTY_SLOT) {
-        putIfAbsent(oldKeyHashes[slot], oldTermHashes[slot]);
+        putTermHash(oldKeyHashes[slot], oldTermHashes[slot]);
       }
     }
   }
@@ -179,8 +195,20 @@ final class PlacementFilter {
     return slot;
   }
 
-  private static long hashKey(RecordKey key) {
-    return Hashing.sipHash24().hashBytes(key.toBytes()).asLong();
+  private static long hashKey(byte[] keySuffix) {
+    return Hashing.sipHash24().hashBytes(keySuffix).asLong();
+  }
+
+  /**
+   * Marks a key that has not matched before {@code position}. Another change at that position would
+   * remove the terms of a version that does not count. The result is negative and even.
+   */
+  private static short hashPosition(long position) {
+    return (short) (Short.MIN_VALUE | (position << 1));
+  }
+
+  private static boolean isPositionHash(short hash) {
+    return hash < 0 && (hash & 1) == 0;
   }
 
   private static short hashTerm(Posting posting) {

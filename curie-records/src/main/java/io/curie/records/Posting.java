@@ -46,6 +46,11 @@ record Posting(byte[] key, int termLength, int flags) implements Comparable<Post
     return Arrays.copyOf(key, termLength);
   }
 
+  /** Returns the partition and the record's key, which follow the term. */
+  byte[] copyKeySuffix() {
+    return Arrays.copyOfRange(key, termLength, key.length);
+  }
+
   boolean hasTerm(byte[] term) {
     return Arrays.equals(key, 0, termLength, term, 0, term.length);
   }
@@ -65,6 +70,11 @@ record Posting(byte[] key, int termLength, int flags) implements Comparable<Post
 
   Posting toRemoval() {
     return new Posting(key, termLength, flags | REMOVAL);
+  }
+
+  /** Returns the untagged addition or removal that the publication of this tag stands for. */
+  Posting toPublishedChange() {
+    return (flags & PENDING_REMOVAL) == 0 ? withTag(0) : withTag(0).toRemoval();
   }
 
   /** Returns an entry that {@link BlockReader} decodes without its predecessor. */

@@ -54,12 +54,13 @@ final class OldCursorTest {
 
   @Test
   void cursorExpiresFarBeyondTheCapacityOfItsFilter() {
-    verifyExpiry(/* maxHeldBytes= */ 64 << 10, this::writeValue);
+    verifyExpiry(/* keyCount= */ 80_000, /* maxHeldBytes= */ 64 << 10, this::writeValue);
   }
 
   @Test
   void cursorExpiresAfterManyAdditionsToSets() {
     verifyExpiry(
+        /* keyCount= */ 60_000,
         /* maxHeldBytes= */ 1 << 20,
         (number, element) -> replaceElements(number, element, /* addsFirst= */ true));
   }
@@ -77,8 +78,9 @@ final class OldCursorTest {
     assertThat(stepCount).isLessThan(10_000 / 128);
   }
 
-  private void verifyExpiry(long maxHeldBytes, BiConsumer<Integer, Integer> termWriter) {
-    assertThatThrownBy(() -> readLastPage(30_000, /* moveCount= */ 1, maxHeldBytes, termWriter))
+  private void verifyExpiry(
+      int keyCount, long maxHeldBytes, BiConsumer<Integer, Integer> termWriter) {
+    assertThatThrownBy(() -> readLastPage(keyCount, /* moveCount= */ 1, maxHeldBytes, termWriter))
         .isInstanceOfSatisfying(
             CurieException.class,
             e -> assertThat(Response.Failure.of(e)).isEqualTo(IndexQuery.STEP_LIMIT_EXCEEDED));

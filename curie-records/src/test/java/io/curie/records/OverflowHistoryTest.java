@@ -1,11 +1,8 @@
 package io.curie.records;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.curie.crdt.RecordKey;
-import io.curie.protocol.CurieException;
-import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Update;
 import io.curie.protocol.Where;
 import io.curie.storage.MemoryStorage;
@@ -34,10 +31,8 @@ final class OverflowHistoryTest {
   }
 
   @Test
-  void rewritesOfALongTextInAnotherIndexExpireTheCursor() {
-    assertThatThrownBy(() -> verifyOrderAcrossRewrites("text"))
-        .isInstanceOfSatisfying(
-            CurieException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.CURSOR_EXPIRED));
+  void cursorOutlivesRewritesOfALongTextInAnotherIndex() {
+    verifyOrderAcrossRewrites("text");
   }
 
   @Test

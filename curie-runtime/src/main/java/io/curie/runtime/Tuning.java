@@ -87,6 +87,14 @@ public record Tuning(
     return checkpointBytes / 4;
   }
 
+  /**
+   * Returns the size of the former terms that each index keeps in each partition. Fewer partitions
+   * each get more of the writes; see journal/term-history-log.md.
+   */
+  public long getTermHistoryBytes(int partitionCount) {
+    return changeFeedBytes * Math.clamp(Math.ceilDiv(1024, partitionCount), 1, 4);
+  }
+
   /** Returns the bounds of a shard that has {@code heapBytes} of heap. */
   public static Tuning forHeap(long heapBytes, Duration scrubPeriod) {
     var memory = new MemoryBudget(heapBytes);

@@ -11,6 +11,7 @@ import io.curie.protocol.Order;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
+import io.curie.protocol.Value;
 import io.curie.protocol.Where;
 import io.curie.runtime.Tuning;
 import io.curie.storage.StoreTable;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
@@ -136,7 +138,7 @@ final class MovedKeyTest {
 
   @Test
   void cursorExpiresWithTheBoundedHistory() {
-    startCluster(1, 1, 1 << 10);
+    startCluster(1, 1, 256);
     List<PagedQuery> queries = startQueries();
     for (int count = 0; count < 100; count++) {
       setStatus(0, "other", drawTerm());
@@ -144,17 +146,15 @@ final class MovedKeyTest {
 
     queries.forEach(query -> query.verifyExpired(0));
     sites.runSeconds(35); // A checkpoint writes the buffered changes.
-    assertThat(listRows().stream().filter(row -> row.contains("other")))
-        .hasSizeLessThan(3 * 2 * 25);
-    List<String> blocks = listRows().stream().filter(row -> row.startsWith("u", 2)).toList();
-    // A change names its key in two postings and two row keys.
+    List<String> blocks = listRows().stream().filter(row -> row.startsWith("H", 2)).toList();
+    // Each of three replicas has about 1 KiB of changes, which name their key once in 24 bytes.
     assertThat(Pattern.compile("other").matcher(String.join("", blocks)).results())
-        .hasSizeLessThan(3 * 4 * 25);
+        .hasSizeBetween(3 * 30, 3 * 50);
   }
 
   @Test
   void changesOfAnotherIndexDoNotAffectAnUnchangedOne() {
-    startCluster(1, 1, 1 << 10);
+    startCluster(1, 1, 256);
     sites.call(0, new Request.PutIndex(TABLE, "by_count", List.of(FieldPath.of("count"))));
     sites.runSeconds(3);
     List<PagedQuery> queries = startQueries();
@@ -178,7 +178,7 @@ final class MovedKeyTest {
 
   @Test
   void movesBeyondTheHistoryExpireTheCursorButNoNewOne() {
-    startCluster(1, 1, 1 << 10);
+    startCluster(1, 1, 256);
     var query = new PagedQuery(Order.ASCENDING, false);
     query.readPage(0, KEYS.size() / 3);
     KEYS.forEach(key -> setStatus(0, key, drawTerm()));
@@ -253,7 +253,7 @@ final class MovedKeyTest {
     assertThat(listRows()).anyMatch(row -> row.contains("yyyyyy"));
 
     sites.call(0, new Request.EraseRecord(TABLE, "erased", null));
-    sites.runSeconds(1);
+    awaitPurge("erased");
 
     assertThat(listRows()).noneMatch(row -> row.contains("bbbbbb") || row.contains("yyyyyy"));
   }
@@ -271,7 +271,7 @@ final class MovedKeyTest {
     assertThat(listRows()).anyMatch(row -> row.contains("bbbbbb"));
 
     sites.call(0, new Request.EraseRecord(TABLE, "erased", null));
-    sites.runSeconds(1);
+    awaitPurge("erased");
     assertThat(listRows()).noneMatch(row -> row.contains("bbbbbb"));
     assertThat(listRows()).anyMatch(row -> row.contains("yyyyyy"));
 
@@ -298,11 +298,13 @@ final class MovedKeyTest {
 
     sites.heal();
     sites.awaitQuiescence();
+    erasedKeys.forEach(this::awaitPurge);
 
     assertThat(listRows()).noneMatch(row -> row.contains("bbbbbb"));
   }
 
-  private void startCluster(int seed, int siteCount, long historyBytes) {
+  /** Each index retains four times {@code changeFeedBytes} of changes per partition. */
+  private void startCluster(int seed, int siteCount, long changeFeedBytes) {
     random = new Random(seed);
     var tuning =
         new Tuning(
@@ -310,7 +312,7 @@ final class MovedKeyTest {
             16 << 10,
             512,
             1 << 20,
-            historyBytes,
+            changeFeedBytes,
             256,
             2000,
             128 << 20,
@@ -361,6 +363,14 @@ final class MovedKeyTest {
     query.readPage(0, KEYS.size() / 3);
     setStatus(0, KEYS.getLast(), "a");
     return query;
+  }
+
+  private void awaitPurge(String key) {
+    Map<String, ?> arguments = Map.of("table", TABLE, "key", key);
+    new SiteOperator(sites, 0)
+        .waitUntil(
+            site ->
+                site.execute("erasure.status", arguments).get("state").equals(Value.of("purged")));
   }
 
   private void startNodes() {

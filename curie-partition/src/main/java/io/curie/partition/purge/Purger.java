@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -119,9 +120,15 @@ public final class Purger {
           targets.removeIf(target -> dropEntries(target, getNowNanos() >= forceNanos));
           return targets.isEmpty();
         },
-        () ->
-            indexes.runFlush(
-                step -> work.submit(WorkClass.CLEANUP, step), () -> awaitLogWrite(partitions)));
+        () -> dropTerms(partitions));
+  }
+
+  private void dropTerms(List<Integer> partitions) {
+    Consumer<Runnable> executor = step -> work.submit(WorkClass.CLEANUP, step);
+    indexes.purgeHistories(
+        partitions.iterator(),
+        executor,
+        () -> indexes.runFlush(executor, () -> awaitLogWrite(partitions)));
   }
 
   /** A purge rewrites all of the shard's indexes, so one should serve a whole series of moves. */

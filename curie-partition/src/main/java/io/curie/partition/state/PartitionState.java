@@ -152,7 +152,7 @@ public final class PartitionState implements PartitionView {
     writes.load(parts.find(SavedParts.WRITES));
     var historyBounds =
         new TermHistory.Bounds(
-            tuning.changeFeedBytes(),
+            tuning.getTermHistoryBytes(partitionCount),
             tuning.getMemory().getTermHistoryCacheBytes() / partitionCount);
     termHistory =
         records

@@ -25,7 +25,7 @@ public record MemoryBudget(long heapBytes) {
 
   /** A small heap needs most of its space for the uses that have a minimum. */
   public long getCacheBytes() {
-    return Math.max(heapBytes / 4, heapBytes - 128 * MIB) * 45 / 100;
+    return Math.max(heapBytes / 4, heapBytes - 128 * MIB) * 43 / 100;
   }
 
   /** Bounds the request that is being decoded to a quarter of the heap, at 64 bytes per token. */
@@ -54,6 +54,11 @@ public record MemoryBudget(long heapBytes) {
   /** Returns the size of the latest changes of terms, which spare short queries the disk. */
   public long getTermHistoryCacheBytes() {
     return getShare(128, 0, 16 * MIB);
+  }
+
+  /** Returns the size of the sorted addresses of older changes, which only old cursors fill. */
+  public long getSortedHistoryBytes() {
+    return getShare(64, 4 * MIB, 256 * MIB);
   }
 
   /** Returns the size of the log records that may wait for a slow or stalled disk. */

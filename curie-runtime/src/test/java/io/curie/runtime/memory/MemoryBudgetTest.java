@@ -17,6 +17,7 @@ final class MemoryBudgetTest {
           memory.getCacheBytes()
               + 3 * memory.getWriteBufferBytes()
               + memory.getRetainedLogBytes()
+              + memory.getSortedHistoryBytes()
               + Tuning.forHeap(heapBytes, Duration.ZERO).getTermFilterBytes();
       long requestBytes =
           Stream.of(

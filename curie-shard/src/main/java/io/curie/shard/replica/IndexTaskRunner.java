@@ -77,6 +77,7 @@ final class IndexTaskRunner {
     this.catalogs = catalogs;
     store = records.getStore();
     indexes = records.getIndexes();
+    indexes.setSortedHistoryLimit(limits.memory().getSortedHistoryBytes());
     taskMemory = new ReplyBudget(limits, limits.memory().getIndexReadLimit());
     snapshotMemory = new MemoryPool(limits.memory().getIndexSnapshotLimit());
   }

@@ -1,0 +1,40 @@
+package io.curie.records;
+
+import io.curie.protocol.ByteWriter;
+
+/**
+ * The keys of a {@link TermHistory}. They are in the partition's part of {@link
+ * io.curie.storage.StoreTable#STREAMS}, so Raft snapshots and purges include their rows.
+ *
+ * <pre>
+ * int16(partition) 'T'                                      : {@link TermHistory.Saved}
+ * int16(partition) 'H' int64(index fingerprint)
+ *                  varlong(segment id) int32(block number)  : {@link ChangeBlock}
+ * int16(partition) 'X' store key of an erased record        : varlong(position)
+ * </pre>
+ */
+record HistoryKeys(int partition, long indexFingerprint) {
+  static byte[] encodeStateKey(int partition) {
+    return new ByteWriter().writeShort(partition).writeByte('T').toByteArray();
+  }
+
+  static byte[] encodeErasurePrefix(int partition) {
+    return new ByteWriter().writeShort(partition).writeByte('X').toByteArray();
+  }
+
+  byte[] encodeIndexPrefix() {
+    return openKey().toByteArray();
+  }
+
+  byte[] encodeSegmentPrefix(ChangeSegment segment) {
+    return openKey().writeVarLong(segment.id()).toByteArray();
+  }
+
+  byte[] encodeBlockKey(ChangeSegment segment, int blockNumber) {
+    return openKey().writeVarLong(segment.id()).writeInt(blockNumber).toByteArray();
+  }
+
+  private ByteWriter openKey() {
+    return new ByteWriter(32).writeShort(partition).writeByte('H').writeLong(indexFingerprint);
+  }
+}
