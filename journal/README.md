@@ -8,10 +8,11 @@ Each `bug-*.md` file records a bug: who found it, how it showed, its cause, the 
 | --- | --- | --- |
 | Overall | [site-as-actor](site-as-actor.md) | A site is one actor, and orders its history in epochs |
 | Records | [dots-per-partition](dots-per-partition.md) | A dot counts one site's deltas in one partition, and carries no epoch |
-| | [contexts](contexts.md) | A context names exactly the changes to its own record, deletes included, without a tombstone |
+| | [contexts](contexts.md) | A context names exactly the changes to its own record, deletes included |
 | | [record-encoding](record-encoding.md) | A record is its encoded bytes |
 | | [concurrent-objects](concurrent-objects.md) | Concurrent objects and mixed types are conflicts, and are never blended |
 | | [safe-writes](safe-writes.md) | Writes that need a context, forms and discards |
+| | [tombstones](tombstones.md) | Every delete leaves a tombstone, which is pruned with the record's floors |
 | Within a site | [own-raft](own-raft.md) | A Raft core of our own instead of a library |
 | | [evaluate-at-apply](evaluate-at-apply.md) | Each replica evaluates a write in log order |
 | | [read-barriers](read-barriers.md) | Linearizable reads without leases |
@@ -20,8 +21,11 @@ Each `bug-*.md` file records a bug: who found it, how it showed, its cause, the 
 | | [idempotency-records](idempotency-records.md) | Generated idempotency keys are numbers that share a row |
 | | [failover](failover.md) | Serving again within a second of a kill or a pause |
 | | [damaged-replicas](damaged-replicas.md) | Detecting and refilling replicas that lost data |
+| | [damaged-files](damaged-files.md) | When a node gives up its files |
+| | [limits-of-the-fault-model](limits-of-the-fault-model.md) | What the surviving nodes cannot decide, and a check of each argument |
 | | [bad-nodes](bad-nodes.md) | Swapped directories, copied or moved nodes, and idle clients |
 | | [catalog-and-tokens](catalog-and-tokens.md) | When a cached catalog may authorize, and how tokens merge |
+| | [catalog-epoch](catalog-epoch.md) | How a shard knows that its catalog has other sites' changes |
 | | [site-bootstrap](site-bootstrap.md) | Creating a site without trusting an empty disk |
 | | [placement](placement.md) | Even replica placement with few peers per node |
 | | [layout-confirmation](layout-confirmation.md) | Moves act only on a layout that the coordinator has confirmed |
@@ -41,6 +45,7 @@ Each `bug-*.md` file records a bug: who found it, how it showed, its cause, the 
 | | [work-scheduler](work-scheduler.md) | One scheduler for a shard's work, with credit from followers |
 | | [background-disturbances](background-disturbances.md) | Why heals, replays, backups and refills still disturbed requests |
 | | [ending-incarnations](ending-incarnations.md) | Merging a damaged site's writes, and ending its incarnation |
+| | [unchecked-restores](unchecked-restores.md) | A restore or rejoin that cannot be checked needs `--force` |
 | | [rollback-admission](rollback-admission.md) | Admitting one branch of a rolled-back site, and what such a site cannot know |
 | | [peer-transport](peer-transport.md) | Noticing a silent cut, and its heal |
 | Storage | [shared-log](shared-log.md) | One write-ahead log for all groups of a shard |
@@ -54,9 +59,11 @@ Each `bug-*.md` file records a bug: who found it, how it showed, its cause, the 
 | | [apply-cost](apply-cost.md) | Where the time of an applied write and a rendered read goes, and what did not reduce it |
 | | [caches-and-followers](caches-and-followers.md) | Records in native memory, one index update per admission, G1's marking, and followers that take the leader's result |
 | | [memory-bounds](memory-bounds.md) | Bounding the memory of a shard, and the size of an update |
+| | [admission-memory](admission-memory.md) | A large admission indexes its keys in the store, so the write buffer bounds its memory |
 | | [products-of-sizes](products-of-sizes.md) | Small requests that expanded, one memory budget, and overload |
 | | [purging-erased-data](purging-erased-data.md) | Removing erased bytes from every file |
 | | [backups](backups.md) | A backup is a catch-up |
+| | [versioned-state](versioned-state.md) | Each part of the stored state has a version, and its old layouts are in `migration` |
 | Indexes | [posting-layout](posting-layout.md) | The first layout of postings, since replaced |
 | | [posting-tree](posting-tree.md) | Blocks of postings behind a change buffer |
 | | [dashboard-queries](dashboard-queries.md) | Lists, filters, date buckets, arrays of objects and conflicting values |
@@ -67,6 +74,7 @@ Each `bug-*.md` file records a bug: who found it, how it showed, its cause, the 
 | | [large-sites](large-sites.md) | Packets, pacing and the control members at 40 and 100 nodes |
 | | [hot-partition](hot-partition.md) | A partition may exceed its share of the link while it uses it |
 | | [paged-reads](paged-reads.md) | Cursors that span partitions and resume on any node |
+| | [expiring-cursors](expiring-cursors.md) | A page is exact or its cursor expires; cancelling calls |
 | | [bulk-paths](bulk-paths.md) | Concurrent scans, and the cost of ordered pages, counts and loads |
 | Interfaces | [client-io](client-io.md) | The Java client's I/O and retries |
 | | [http-cost](http-cost.md) | The cost of HTTP against the binary protocol |
@@ -74,10 +82,12 @@ Each `bug-*.md` file records a bug: who found it, how it showed, its cause, the 
 | | [tool-clients](tool-clients.md) | One HTTP client, typed administrative operations, and the server's class path |
 | | [tls-and-audit](tls-and-audit.md) | The TLS provider and the audit log's format |
 | | [idempotent-import](idempotent-import.md) | Imports that keep types and conflicts, and resume without counting twice |
-| | [reimporting-exports](reimporting-exports.md) | A three-way merge for edited exports, and ambiguous input |
+| | [reimporting-exports](reimporting-exports.md) | An export carries its read's context, and the partition merges the row |
+| | [headers-and-footers](headers-and-footers.md) | Options that declare a CSV file's header and footer, and the checks that stay |
 | | [web-console](web-console.md) | A console without a build step |
 | Testing | [fault-injection](fault-injection.md) | Delays and cuts on one machine, through a proxy |
 | | [fault-audit](fault-audit.md) | New variants of the fixed faults, and a review of the changed tests |
+| | [suspected-recovery-bugs](suspected-recovery-bugs.md) | What became of eight suspected bugs |
 | | [simulation-checker](simulation-checker.md) | Checking simulated histories, and the bugs that this found |
 | | [history-check](history-check.md) | Checking histories through the public API |
 | | [benchmark-oracle](benchmark-oracle.md) | Checking answers while benchmarking |

@@ -10,10 +10,11 @@ the fixes of 0.2.0 were smaller, and the mutations were not all run again.
 ## Weak tests
 
 - `curie check` excuses a catch-up's first second in queries, because its clients cannot tell which changes came in one; `PromisesTest` checks that instead. The heal benchmark waits a second before it checks its cohort.
-- `LiveValuesModel` does not check the mark in the README's known issue on first deletes.
 - The simulator limits the time of an event and the number of events, but not a seed's total time.
 - No test fails if `AdmissionWindow` ignores the sealed epoch. `SiteRestoreTest` passes if the command sends no `closed_actors`.
-- `SlowStoreTest` passes with its seed, but failed 7 of 32 runs with seeds 1 to 12, by slow reads or failed writes.
+- The simulator's random workload sends no `keep` and no imports, and `curie check` no imports; scripted scenarios do.
+- The simulator has no corrupt or unreadable store, so it does not cover the [quarantine rule](damaged-files.md).
+- No fixture of an earlier release holds a restore or a rejoin in progress, or a heal of more than two sites.
 
 ## Suspected from the code
 
@@ -21,16 +22,13 @@ None of these has been reproduced with a control, and none has a test.
 
 - A disk on which 480df3e4 overwrote a staged row of format version 1 cannot be repaired locally.
 - A request for a key with a large pending merge merges it on the shard's thread, and a queued large get can finish an admission's listing in one step.
-- In a salvage, a pin or catch-up step after a deferred admission still merges that admission in memory.
-- Nothing tells which of two estimates is newer.
-- `site retire` refuses a salvaged site whose nodes still answer, if an earlier incarnation of it is retired.
 - A cut-off restored site rejects the marked rows of `import --replace`, which sends `keep`.
-- The 60 s that a binary request may wait omit its time in the socket's buffer.
-- Sites of a chain may keep selecting each other as relays if a link fails during their catch-up.
-- A rejoin skips an estimate's erasure in a table that has been dropped.
-- A site in its first sync trusts a backup's closed incarnations, although two sides of a split may have closed one at different epochs.
-- An import that starts over, because its options or its file's modification time changed, may undo later deletes.
-- Seen once each: the CSV title `Phone: Number` was read as a type, a cell `'+44 1` of a file that is no export lost its apostrophe, and `curie changes --cursor ''` started from the beginning.
+- Sites of a chain may keep selecting each other as relays if a link fails during their catch-up. [Eight seeds](suspected-recovery-bugs.md) did not show it.
+- If a key is recreated while only some sites have pruned its tombstone, its ETag may differ between sites, so `If-Match` in another site gets a needless 412.
+- `backup.check` is [not atomic](unchecked-restores.md#limits) with the restore, so a simultaneous retirement in a cut-off site shows only at the heal.
+- A removed node that still runs gets no broadcast of a [revocation](bug-new-node-misses-revocation.md), and may accept the token for the 2 s of its copy.
+- A pin right after a stalled epoch writes one partition's unpruned keys to the change index in one step (`ChangeIndex.indexWholeBacklog`).
+- `DetachedWrites` counts one dot for each lost log entry, but an imported row with conflicts takes several. That can affect only the listed estimates after a log gap.
 
 ## Unexplained failures
 
@@ -43,10 +41,10 @@ Each counts as a bug until its cause is known.
 - Two loads of 5 x 7 nodes with 1,024 partitions on 9 cores each had 4 bulks end with `outcome_unknown`.
 - In one simulator run with other timing, a removed node whose `node remove` reply was lost kept asking a former coordinator.
 - 13 of 663 copies of a counter's own number changed the record's ETag, with no wrong value.
-- Once each: a count on seven nodes was 0 just after a get had shown a rejoined record, and a node reported a second process that did not exist.
+- Once, a node reported a second process that did not exist.
 - An independent history check of 8ef57f02 on a busy machine had 6 failed requests without a local fault. The four that were examined were queries that timed out. [Slow pages of old cursors](bug-old-cursor-times-out.md) are a likely cause.
 - Two paging loads under faults, on shared cores, had 123 and 77 failed or slow requests outside the recorded faults. A run without node faults had none.
-- Two queries about 50 s old reported `indexing` beside erasures and catch-ups. [Evicted history](bug-overflow-values-evict-history.md) may be the cause.
+- Two queries about 50 s old reported `indexing` beside erasures and catch-ups. [Evicted history](bug-overflow-values-evict-history.md) may be the cause. Such queries now get `cursor_expired`.
 
 ## Disks and misconfigured nodes
 
@@ -63,6 +61,14 @@ Each counts as a bug until its cause is known.
 
 - A row [costs](heal-throughput.md#on-separate-machines) 154 µs of CPU and 3.8 KB of disk writes per replica. The targets are 50 µs and 2 KB.
 - A purge waits until its partition's catch-up is written back.
+
+## Costs of fixes
+
+- Imports that change every row are [slower](reimporting-exports.md) than in 0.2.0: by 8% to 31% with `--overwrite`, and by 24% to 55% for an edited export. Logging only the changed fields should help.
+- Every catch-up counts as a [change of the catalog](catalog-epoch.md), so a site that loses partition 0 between the admission and its first read answers `no_quorum` even if no definition changed.
+- With a full disk and a second failure, keys without a pending entry [could be read](limits-of-the-fault-model.md), by a second read path. They are refused.
+- A client that abandons a request but keeps its connection cancels nothing, because the wire protocol has no cancel frame.
+- The rules by which old log entries replay (`Mutation.Rules`, `isVersion1Admission`, `Version1Rows`) are still in the live classes. They can go only if old directories must upgrade through 0.2.0.
 
 ## Dashboard queries
 
