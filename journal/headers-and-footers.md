@@ -20,10 +20,13 @@ Only the last was built.
 `--header-row` replaces the search for the header, and `--single-header` the check for later ones. `--skip-footer` drops rows, but the rest are still checked, so a count that is
 too low stores no total. A repeated header is skipped only if it is exact: `Fever,Cough` below `fever,cough` may be two checkboxes, and was dropped silently.
 
-A file of rejected rows is imported with the same options, but has neither titles nor a footer. It is recognized by its column `_error`.
+A file of rejected rows is imported with the same options, but has neither titles nor a footer. It is recognized by its name, or by a filled `_error`.
+
+A black-box test found two inputs whose records `--skip-footer` dropped with exit code 0: such a file, renamed and with all errors emptied, and a pipe whose producer was interrupted.
+Neither can be told from an input with a footer, and importing the rows could store a total, so they are rejected.
 
 ## Check
 
 A sample file was saved in 65 variants, such as with other separators, titles and totals, and read with a key column and with generated keys. The options changed no result.
 The run found one silent misreading: with generated keys, a row of units that held only a dash became a record. It is now rejected.
-The tests are `RowOptionsTest` and `RowReaderTest.onlyAnExactRepeatOfTheHeaderIsSkipped`.
+The tests are `RowOptionsTest`, `ReimportedFileTest.lastRowsOfATruncatedPipeAreNoFooter` and `RowReaderTest.onlyAnExactRepeatOfTheHeaderIsSkipped`.

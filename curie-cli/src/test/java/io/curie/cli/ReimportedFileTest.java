@@ -151,6 +151,30 @@ final class ReimportedFileTest extends TransferFixture {
         .doesNotContain("Bostn");
   }
 
+  @Test
+  void clearingASelectedMemberKeepsAHiddenOne() throws IOException {
+    Path file = exportAndCorrectCity("cleared", Map.of("city", "Salem"));
+    replaceInFile(file, "Boston", "");
+
+    execute("import cleared " + file).assertSuccess();
+
+    assertThat(execute("get cleared k").output()).contains("Oak", "Salem").doesNotContain("Bostn");
+  }
+
+  @Test
+  void removalOfAMemberRevivesNoObject() throws IOException {
+    Table table = createTable("unset");
+    table.update("k", Update.builder().set("address", Map.of("city", "Leeds", "zip", 1)).build());
+    Path file = directory.resolve("unset.jsonl");
+    execute("export unset " + file + " --fields address.city").assertSuccess();
+    replaceInFile(file, "\"city\":\"Leeds\"", "");
+    table.get("k").orElseThrow().edit().unset("address").save();
+
+    execute("import unset " + file).assertSuccess();
+
+    assertThat(readRecord("unset", "k").fields()).isEmpty();
+  }
+
   private Path exportAndCorrectCity(String tableName, Object hiddenAddress) throws IOException {
     Table table = createTable(tableName);
     table.update("k", Update.builder().set("name", "Ann").build());
@@ -166,11 +190,29 @@ final class ReimportedFileTest extends TransferFixture {
   @Test
   void pipedTotalWithoutALineEndIsReportedAsATotal() {
     createTable("total");
+    assertPipeIsRejected(
+        "key,n\nc1,3\nc2,4\nTotal,7",
+        "total --rejects " + directory.resolve("total.csv"),
+        "a row of totals");
+  }
+
+  @Test
+  void lastRowsOfATruncatedPipeAreNoFooter() {
+    createTable("footer");
+    Path rejects = directory.resolve("footer.csv");
+
+    assertPipeIsRejected(
+        "key,n\nc1,3\nc2,4\nc3,1", "footer --skip-footer 2 --rejects " + rejects, "truncated");
+
+    execute("import footer --skip-footer 2 " + rejects).assertFailure(2, "or the footer");
+    assertThat(readTable("footer")).containsOnlyKeys("c1");
+  }
+
+  private void assertPipeIsRejected(String text, String arguments, String expectedMessage) {
     InputStream standardInput = System.in;
-    System.setIn(new ByteArrayInputStream("key,n\nc1,3\nc2,4\nTotal,7".getBytes(UTF_8)));
+    System.setIn(new ByteArrayInputStream(text.getBytes(UTF_8)));
     try {
-      execute("import total - --format csv --rejects " + directory.resolve("total.csv"))
-          .assertFailure(2, "a row of totals");
+      execute("import " + arguments + " - --format csv").assertFailure(2, expectedMessage);
     } finally {
       System.setIn(standardInput);
     }

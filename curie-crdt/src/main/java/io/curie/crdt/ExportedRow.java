@@ -168,7 +168,8 @@ final class ExportedRow {
 
   private void planValue(FieldPath path, TypedValue value) {
     byte[] key = EntryKey.encodePath(path);
-    if (wasRead(key, value)) {
+    // An object that the row has emptied is written as the removal of its members.
+    if (wasRead(key, value) || fitsReadType(key, EntryKey.MARKER, value)) {
       return;
     }
     if (fitsReadType(key, EntryKey.COUNTER, value)) {

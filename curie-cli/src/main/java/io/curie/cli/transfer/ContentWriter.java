@@ -217,7 +217,7 @@ public final class ContentWriter {
               ? new Outcome(Status.UNCHANGED, "")
               : new Outcome(
                   Status.REJECTED,
-                  "the generated key already exists with other values; use a new prefix for new records, or edit an export to change existing ones");
+                  "the generated key already exists with other values; use a new prefix for new records, also in the _key of a rejected row, or edit an export to change existing ones");
       return;
     }
     if (task.step == Step.PREVIEW_DRAFT) {

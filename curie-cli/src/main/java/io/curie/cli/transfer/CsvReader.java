@@ -146,7 +146,9 @@ final class CsvReader implements RowReader {
         }
       } else {
         SummaryRows.Kind kind =
-            header.mayHaveNonRecords() ? summaryRows.classifyRow(row.cells()) : null;
+            row.summaryKind() == null && header.mayHaveNonRecords()
+                ? summaryRows.classifyRow(row.cells())
+                : row.summaryKind();
         footer.add(row.withKind(kind));
         if (kind != null && !kind.mustBeLast) {
           break;
@@ -165,12 +167,7 @@ final class CsvReader implements RowReader {
     while (lookahead.size() <= options.footerRowCount()) {
       SplitRow row = splitRow();
       if (row == null) {
-        // A file of rejected rows has no footer, but is imported with the same options.
-        if (!lookahead.isEmpty() && !hasRejectedRows) {
-          remarks.accept("skipped the footer from line " + lookahead.element().lineNumber());
-          lookahead.clear();
-        }
-        break;
+        return readFooterRow();
       }
       if (!row.cells().stream().allMatch(cell -> CsvText.stripPadding(cell).isEmpty())) {
         lookahead.add(row);
@@ -178,6 +175,21 @@ final class CsvReader implements RowReader {
       }
     }
     return lookahead.poll();
+  }
+
+  /** Skips the declared footer, or returns its next row if the input may have none. */
+  private @Nullable SplitRow readFooterRow() {
+    // A file of rejected rows has no footer, but is imported with the same options.
+    if (lookahead.isEmpty() || hasRejectedRows) {
+      return lookahead.poll();
+    }
+    // Its user may have renamed it and emptied all errors.
+    if (header.getReservedIndex(ERROR_NAME) == 0 || (input.isPipe() && rawRows.isUnterminated())) {
+      return lookahead.remove().withKind(SummaryRows.Kind.POSSIBLE_FOOTER);
+    }
+    remarks.accept("skipped the footer from line " + lookahead.element().lineNumber());
+    lookahead.clear();
+    return null;
   }
 
   @Override

@@ -21,6 +21,7 @@ final class CsvRowParser {
       "quote values that contain the separator, or remove the last separators";
   private static final String NON_RECORD_ERROR = "this looks like a row of ";
   private static final String EMPTY_KEY_ERROR = "the key is empty; fill it in, or remove the row";
+  private static final String FOOTER_ERROR = "this row may be a record or the footer";
   private static final String TRUNCATION_ERROR = "the pipe ended without a line end";
 
   /**
@@ -65,12 +66,18 @@ final class CsvRowParser {
       SummaryRows.@Nullable Kind summaryKind) {
     if (mayBeTruncated || getReservedCell(RowReader.ERROR_NAME, cells).contains(TRUNCATION_ERROR)) {
       String advice =
-          summaryKind == null
+          summaryKind == null || summaryKind == SummaryRows.Kind.POSSIBLE_FOOTER
               ? "once it is complete, empty its %s in the file of rejected rows"
                   .formatted(RowReader.ERROR_NAME)
               : "also, " + describeNonRecord(summaryKind.content);
       throw CurieException.invalidRequest(
           TRUNCATION_ERROR + ", so this row may be truncated; " + advice);
+    }
+    if (summaryKind == SummaryRows.Kind.POSSIBLE_FOOTER
+        || getReservedCell(RowReader.ERROR_NAME, cells).contains(FOOTER_ERROR)) {
+      throw CurieException.invalidRequest(
+          "%s; if it is a record, empty its %s in the file of rejected rows, and import that without --skip-footer"
+              .formatted(FOOTER_ERROR, RowReader.ERROR_NAME));
     }
     checkShape(cells);
     if (summaryKind != null) {

@@ -17,7 +17,9 @@ final class SummaryRows {
   enum Kind {
     TOTALS("totals", false),
     POSSIBLE_TOTALS("totals", true),
-    POSSIBLE_NOTES("notes", true);
+    POSSIBLE_NOTES("notes", true),
+    /** Among the rows of {@code --skip-footer}, in an input that may lack its footer. */
+    POSSIBLE_FOOTER("a footer", false);
 
     final String content;
 

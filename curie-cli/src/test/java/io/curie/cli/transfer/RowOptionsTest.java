@@ -21,7 +21,7 @@ final class RowOptionsTest {
           --skip-footer 2                | key,n/c1,4/c2,5//Mean,4.5/Printed on Monday/,/
           --header-row 2 --skip-footer 1 | Cases/key,n/c1,4/key,n/c2,5/Total,9
           --header-row 2 --skip-footer 1 | _error,key,n/line 3: bad,c1,4/,c2,5
-          --skip-footer 1                | _error,key,n/,c1,4/,c2,5/,Total,9
+          --skip-footer 1                | key,n,_error/c1,4,/c2,5,/Total,9,
           """)
   void declaredRowsAreSkipped(String options, String lines) throws IOException {
     for (String keyOption : List.of("--key key ", "--generate-keys m- ")) {
@@ -29,6 +29,14 @@ final class RowOptionsTest {
           .hasSize(2)
           .isEqualTo(readRows(keyOption, "key,n/c1,4/c2,5"));
     }
+  }
+
+  @Test
+  void renamedFileOfRejectedRowsWithEmptiedErrorsLosesNoRow() throws IOException {
+    List<String> rows = readRows("--skip-footer 2", "_error,key,n/,c1,4/,c2,5/,c3,6");
+
+    assertThat(rows).hasSize(3);
+    assertThat(rows.subList(1, 3)).allMatch(row -> row.contains("may be a record or the footer"));
   }
 
   @Test
