@@ -2,7 +2,6 @@ package io.curie.shard.admin;
 
 import io.curie.control.api.AdminArguments;
 import io.curie.protocol.ErrorCode;
-import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Response.Failure;
 import io.curie.protocol.Value;
@@ -20,7 +19,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Drops tables. A drop deletes no record: it hides a table for as long as the table is empty. So a
@@ -48,7 +46,6 @@ public record TableDropService(
         catalog ->
             checkEmpty(
                 catalog.getTable(table).name(),
-                null,
                 callback,
                 isEmpty -> {
                   if (isEmpty) {
@@ -130,7 +127,6 @@ public record TableDropService(
   private void resolveDrop(String table, Consumer<Response> onFailure, Runnable onSuccess) {
     checkEmpty(
         table,
-        null,
         onFailure,
         isEmpty -> {
           if (isEmpty) {
@@ -149,21 +145,8 @@ public record TableDropService(
         });
   }
 
-  private void checkEmpty(
-      String table,
-      byte @Nullable [] cursor,
-      Consumer<Response> onFailure,
-      Consumer<Boolean> onSuccess) {
-    queries.scan(
-        new Request.Scan(table, 1, cursor, null),
-        response -> {
-          if (!(response instanceof Response.RecordPage page)) {
-            onFailure.accept(response);
-          } else if (page.records().isEmpty() && page.cursor() != null) {
-            checkEmpty(table, page.cursor(), onFailure, onSuccess);
-          } else {
-            onSuccess.accept(page.records().isEmpty());
-          }
-        });
+  private void checkEmpty(String table, Consumer<Response> onFailure, Consumer<Boolean> onSuccess) {
+    int partitionCount = siteClient.environment().cluster().partitionCount();
+    new EmptinessCheck(queries, table, partitionCount, onFailure, onSuccess).startScan();
   }
 }

@@ -54,7 +54,7 @@ final class PageRead {
 
   /**
    * A page, which is short only at the end, at the size limit of a response, or after {@link
-   * #MAX_FILTER_ROUND_COUNT} rounds.
+   * #MAX_SKIPPING_ROUND_COUNT} rounds.
    *
    * @param cursor null if no row follows
    * @param fanOut for an unordered first page, how many shards would very likely fill it
@@ -77,8 +77,8 @@ final class PageRead {
   private static final Failure TOO_MANY_CHANGES =
       new Failure(ErrorCode.OVERLOADED, "too many indexed values changed while the page was read");
 
-  /** Bounds the records that each shard tests for one page of a source with a filter. */
-  private static final int MAX_FILTER_ROUND_COUNT = 16;
+  /** Bounds the records that each shard filters, or the tombstones that it skips, for one page. */
+  private static final int MAX_SKIPPING_ROUND_COUNT = 16;
 
   private static final int SPARE_DEVIATION_COUNT = 3;
   private static final byte[] NO_TERM = {};
@@ -276,6 +276,12 @@ final class PageRead {
     onSuccess.accept(new Result(rows, cursor, estimateFanOut(parameters.limit() + 1), baselines));
   }
 
+  /** Returns whether a scan's round has ended at a key after its last row. */
+  private boolean isTombstone(IndexHit end) {
+    return parameters.source() instanceof PageSource.AllRecords
+        && (position == null || order.compare(position, end) < 0);
+  }
+
   private void mergeParts(List<Part<ReplicaReply.Page>> parts) {
     IndexHit end = null;
     List<Row> candidates = new ArrayList<>();
@@ -307,9 +313,10 @@ final class PageRead {
       sizeBytes += keptRow.getSizeBytes();
       position = row.hit();
     }
+    boolean isSkipping = end != null && (parameters.source().hasFilter() || isTombstone(end));
     position = end;
     reservation.shrinkTo(sizeBytes);
-    if (end != null && parameters.source().hasFilter() && ++roundCount == MAX_FILTER_ROUND_COUNT) {
+    if (isSkipping && ++roundCount == MAX_SKIPPING_ROUND_COUNT) {
       finishPage(new PageCursor(unvisited, current, position));
     } else if (end != null) {
       siteClient.schedule(Duration.ZERO, this::startRound); // Other events run between the slices.

@@ -210,7 +210,11 @@ public final class QueryExecutor {
       }
 
       while (partition >= 0 && examinedCount < stepEnd) {
-        int limit = Math.min(request.limit() - rows.size(), SCAN_STEP_RECORD_COUNT);
+        // Each batch loads a range of the store, so batches grow among tombstones.
+        int tombstoneCount =
+            request.source() instanceof PageSource.AllRecords ? examinedCount - rows.size() : 0;
+        int limit =
+            Math.min(request.limit() - rows.size(), SCAN_STEP_RECORD_COUNT) + tombstoneCount;
         RecordBatch batch =
             reader.tryRead(() -> lister.list(reader, partition, after, limit), this::readStep);
         if (batch == null) {
