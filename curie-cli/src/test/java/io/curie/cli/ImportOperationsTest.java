@@ -2,6 +2,7 @@ package io.curie.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import io.curie.client.CurieClient;
 import io.curie.client.Table;
 import io.curie.protocol.ErrorCode;
@@ -132,6 +133,27 @@ final class ImportOperationsTest extends TransferFixture {
     execute("import blanks " + file).assertSuccess();
 
     assertThat(execute("export blanks - --format jsonl").output()).contains(members);
+  }
+
+  @Test
+  void correctedFileResumesAfterTheWrittenRows() throws IOException {
+    Table table = createTable("corrected");
+    String rows = "name,age\n" + "Ann,30\n".repeat(3000);
+    Path file = Files.writeString(directory.resolve("corrected.csv"), rows + "\"B\"o,4\n");
+    String command = "import corrected --generate-keys row- " + file;
+    execute(command).assertFailure(2, "Some earlier rows were written");
+    String lastKey = "row-" + Iterables.size(table.scan(1000));
+    table.forceDelete(lastKey);
+
+    for (String editedText : List.of("name", "Ann")) {
+      Files.writeString(file, rows.replaceFirst(editedText, "other") + "Bo,4\n");
+      execute(command).assertFailure(2, "with other content");
+    }
+    Files.writeString(file, rows + "Bo,4\n");
+
+    assertThat(execute(command).assertSuccess().output()).contains("3001 created");
+    assertThat(Iterables.size(table.scan(1000))).isEqualTo(3000);
+    assertThat(table.get(lastKey)).isEmpty();
   }
 
   private static Request.ImportRecord createImport(String table, Object... results) {

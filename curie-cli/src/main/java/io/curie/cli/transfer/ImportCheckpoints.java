@@ -1,5 +1,7 @@
 package io.curie.cli.transfer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.collect.EvictingQueue;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
@@ -12,6 +14,8 @@ import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
@@ -22,6 +26,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Records how far an import has come. A row is announced in the checkpoint before it is sent, so a
@@ -37,15 +42,21 @@ final class ImportCheckpoints {
    * The state after all rows up to {@code lineNumber}.
    *
    * @param options the text of the {@link ImportOptions}
+   * @param rowsHash covers the header and those rows
    */
   record Checkpoint(
       String site,
       String options,
       String inputSha256,
       long lineNumber,
+      long rowsHash,
       long rejectsSize,
       Map<Status, Long> counts,
-      Target target) {}
+      Target target) {
+    boolean hasUncertainRows() {
+      return target.announcedLineNumber() > lineNumber;
+    }
+  }
 
   /**
    * What the import has done to its table.
@@ -58,13 +69,24 @@ final class ImportCheckpoints {
   record Target(
       String originId, Map<String, RowEffect> lastRows, long announcedLineNumber, String cursor) {}
 
+  /** Reads the input from its start. */
+  interface ReaderFactory {
+    RowReader createReader(InputStream bytes) throws IOException;
+  }
+
   private record AcceptedRow(KeyedContent record, Outcome outcome) {}
 
   private final CurieClient client;
   private final String table;
   private final Importer.Paths paths;
+  private final ReaderFactory readers;
   private final CheckpointFile<Checkpoint> file;
   private final Origin origin;
+
+  /** Is null unless the import is resumable. */
+  private final @Nullable Path input;
+
+  private final String inputSha256;
   private final Checkpoint start;
   private final Queue<AcceptedRow> lastWrittenRows = EvictingQueue.create(SAMPLE_KEY_COUNT);
   private final Queue<AcceptedRow> lastUnchangedRows = EvictingQueue.create(SAMPLE_KEY_COUNT);
@@ -77,6 +99,7 @@ final class ImportCheckpoints {
 
   private Predicate<String> mayHaveChanged = _ -> false;
   private long finishedLineNumber;
+  private long finishedRowsHash;
   private long sentLineNumber;
   private long announcedLineNumber;
 
@@ -84,15 +107,24 @@ final class ImportCheckpoints {
    * Reads the checkpoint, and throws {@link IllegalArgumentException} if it is another import's.
    */
   ImportCheckpoints(
-      CurieClient client, ImportOptions options, Importer.Paths paths, Progress progress)
+      CurieClient client,
+      ImportOptions options,
+      Importer.Paths paths,
+      ReaderFactory readers,
+      Progress progress)
       throws IOException {
     this.client = client;
     this.paths = paths;
+    this.readers = readers;
     table = options.table();
     file = new CheckpointFile<>(paths.checkpoint(), Checkpoint.class);
     origin = Responses.fetchOrigin(client, table);
+    input = paths.checkpoint() == null ? null : paths.input();
+    inputSha256 =
+        input == null ? "" : MoreFiles.asByteSource(input).hash(Hashing.sha256()).toString();
     start = chooseStart(options, progress);
     finishedLineNumber = start.lineNumber();
+    finishedRowsHash = start.rowsHash();
     Target target = start.target();
     uncertainLineNumber = target.announcedLineNumber();
     if (uncertainLineNumber > finishedLineNumber) {
@@ -132,6 +164,7 @@ final class ImportCheckpoints {
   /** Call it for each row, in the file's order. */
   void finishRow(Row row, Outcome outcome) {
     finishedLineNumber = row.lineNumber();
+    finishedRowsHash = extendHash(finishedRowsHash, row.lineNumber(), row.source());
     Status status = outcome.status();
     if (status != Status.REJECTED && status != Status.OUTDATED && row.record() != null) {
       (status == Status.UNCHANGED ? lastUnchangedRows : lastWrittenRows)
@@ -166,8 +199,9 @@ final class ImportCheckpoints {
         new Checkpoint(
             start.site(),
             start.options(),
-            start.inputSha256(),
+            inputSha256,
             finishedLineNumber,
+            finishedRowsHash,
             rejects.getSize(),
             new TreeMap<>(counts),
             target),
@@ -185,14 +219,10 @@ final class ImportCheckpoints {
   private Checkpoint chooseStart(ImportOptions options, Progress progress) throws IOException {
     Checkpoint saved = file.read();
     String site = Responses.fetchSiteName(client);
-    Path input = paths.input();
-    String inputSha256 =
-        input == null || paths.checkpoint() == null
-            ? ""
-            : MoreFiles.asByteSource(input).hash(Hashing.sha256()).toString();
     if (saved == null) {
       var target = new Target(origin.getId(), Map.of(), 0, "");
-      return new Checkpoint(site, options.toString(), inputSha256, 0, 0, Map.of(), target);
+      return new Checkpoint(
+          site, options.toString(), inputSha256, 0, hashRows(0), 0, Map.of(), target);
     }
     if (!site.equals(saved.site())) {
       throw new IllegalArgumentException(
@@ -200,18 +230,52 @@ final class ImportCheckpoints {
                   + " %s has received that site's writes, or counters would count twice")
               .formatted(paths.checkpoint(), saved.site(), site));
     }
-    if (!options.toString().equals(saved.options()) || !inputSha256.equals(saved.inputSha256())) {
+    if (!options.toString().equals(saved.options())) {
+      throw createRefusal("is from an import with other options" + describeProgress(saved));
+    }
+    // No hash covers the rows that were in flight.
+    if (!inputSha256.equals(saved.inputSha256())
+        && (saved.hasUncertainRows() || hashRows(saved.lineNumber()) != saved.rowsHash())) {
       throw createRefusal(
-          "is from an import %s, which stopped after line %d"
-              .formatted(
-                  inputSha256.equals(saved.inputSha256())
-                      ? "with other options"
-                      : "of a file with other content",
-                  saved.lineNumber()));
+          "is from an import of a file with other content" + describeProgress(saved));
     }
     checkTarget(saved);
     progress.printRemark("resuming after line " + saved.lineNumber());
     return saved;
+  }
+
+  private static String describeProgress(Checkpoint saved) {
+    return ", which stopped after line "
+        + saved.lineNumber()
+        + (saved.hasUncertainRows()
+            ? " and may have written rows up to line " + saved.target().announcedLineNumber()
+            : "");
+  }
+
+  /** Computes the input's {@link Checkpoint#rowsHash} at {@code lastLineNumber}. */
+  private long hashRows(long lastLineNumber) throws IOException {
+    if (input == null) {
+      return 0;
+    }
+    try (InputStream bytes = Files.newInputStream(input)) {
+      RowReader reader = readers.createReader(bytes);
+      long hash = extendHash(0, 0, List.of(reader.formatRejectsHeader()));
+      long lineNumber = 0;
+      while (lineNumber < lastLineNumber) {
+        Row.Unparsed row = reader.readRow(0);
+        if (row == null) {
+          break;
+        }
+        lineNumber = row.lineNumber();
+        hash = extendHash(hash, lineNumber, row.source());
+      }
+      return hash;
+    }
+  }
+
+  private static long extendHash(long hash, long lineNumber, List<String> cells) {
+    String text = hash + " " + lineNumber + " " + String.join("\0", cells);
+    return Hashing.farmHashFingerprint64().hashString(text, UTF_8).asLong();
   }
 
   private void checkTarget(Checkpoint saved) throws IOException {

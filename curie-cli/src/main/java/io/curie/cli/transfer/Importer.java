@@ -79,7 +79,8 @@ public final class Importer {
       var input = new TextInput(bytes, options.encoding(), isPipe);
       RowReader reader = createReader(input, progress::printRemark);
       Responses.checkTable(client, options.table());
-      var checkpoints = new ImportCheckpoints(client, options, paths, progress);
+      var checkpoints =
+          new ImportCheckpoints(client, options, paths, this::createQuietReader, progress);
       try (var rejects =
           new AppendFile(
               paths.rejects(), checkpoints.getStart().rejectsSize(), paths.isRejectsReserved())) {
@@ -129,6 +130,10 @@ public final class Importer {
     return reader;
   }
 
+  private RowReader createQuietReader(InputStream bytes) throws IOException {
+    return createReader(new TextInput(bytes, options.encoding()), _ -> {});
+  }
+
   /** Returns the keys of several rows, and a few others. */
   private Set<String> findRepeatedKeys(Path file) throws IOException {
     BloomFilter<CharSequence> seenKeys =
@@ -137,7 +142,7 @@ public final class Importer {
             Math.min(Files.size(file) / MIN_ROW_BYTES, MAX_FILTER_KEY_COUNT));
     Set<String> repeatedKeys = new HashSet<>();
     try (InputStream bytes = Files.newInputStream(file)) {
-      RowReader reader = createReader(new TextInput(bytes, options.encoding()), _ -> {});
+      RowReader reader = createQuietReader(bytes);
       for (Row.Unparsed row = reader.readRow(0); row != null; row = reader.readRow(0)) {
         KeyedContent record = row.parse().record();
         if (record != null && !seenKeys.put(record.key())) {
@@ -181,7 +186,9 @@ public final class Importer {
     void writeRows(int batchCount) throws IOException {
       try (var writes = new Pipeline<>(batchCount, this::finishBatch);
           var parses = new Pipeline<Batch>(PARSER_COUNT, batch -> writeBatch(batch, writes))) {
-        for (List<Row.Unparsed> next = readBatch(); !next.isEmpty(); next = readBatch()) {
+        for (List<Row.Unparsed> next = readBatchOrStop(writes);
+            !next.isEmpty();
+            next = readBatchOrStop(writes)) {
           List<Row.Unparsed> rows = next;
           long endOffset = input.getByteCount();
           parses.submit(
@@ -203,6 +210,17 @@ public final class Importer {
         throw writer.mayHaveWritten()
             ? new IllegalArgumentException(e.getMessage() + ". Some earlier rows were written", e)
             : e;
+      }
+    }
+
+    /** At a malformed row, leaves a checkpoint from which the corrected file can resume. */
+    private List<Row.Unparsed> readBatchOrStop(Pipeline<WrittenBatch> writes) throws IOException {
+      try {
+        return readBatch();
+      } catch (IllegalArgumentException e) {
+        writes.finishAll();
+        checkpoints.saveStop(rejects, counts);
+        throw e;
       }
     }
 
