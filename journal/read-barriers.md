@@ -5,29 +5,75 @@
 Reads outnumber writes four to one and must be linearizable. An index query needs a current replica
 of every partition. No clock may decide safety.
 
+Release 0.2.0 ran Raft's ReadIndex in each group. The messages of one iteration shared a frame, but each was still created, encoded and
+dispatched. With 256 partitions an operation sent 25 of them, because a query took one barrier per partition.
+
 ## Options
 
 | Option | Cost | Verdict |
 | --- | --- | --- |
 | Leader lease | No messages | Rejected: a paused process or a drifting clock gives stale reads. |
 | A log entry per batch of reads | A sync on two replicas | Rejected: reads would wait for disks, and stop when those are full. |
-| ReadIndex on the leader | 1 round trip, 4 messages | Used. |
-| Classic follower ReadIndex | 2 round trips, 6 messages | Used for learners and for more than 3 voters. |
-| Follower and leader as the majority | 1 round trip, 2 messages | Used. |
+| ReadIndex in each group | Per group, 4 messages at a leader and 2 at a follower | Used until 0.2.0. |
+| One request per peer, with a bit set of groups | 2 messages, and a row per requested group | Not built: it needs no state, but a query would still fetch every row. |
+| **One request per peer, answered with the changed groups** | 2 messages, and a row per change | Used. |
+| Classic follower ReadIndex | 2 round trips | Used for learners, for more than 3 voters, and while a new leader has not committed. |
 
-The last row works because ReadIndex only needs a majority that was still in the leader's term after
-the read began. The leader was when it answered, and the follower checks its own term when the answer
-arrives. A recovering follower cannot use it, because it may have forgotten a later term.
+## The protocol
 
-Messages are shared by all reads and groups of one loop iteration. `GroupHostTest` counts 4 messages
-for barriers on 20 groups at a leader, and 2 at a follower. A barrier adds its listener to a queue;
-objects are allocated only per group and round.
+A shard keeps a table for each peer shard (`StatusExchange`), with one status per group:
 
-So a follower's read takes fewer messages than the leader's. It can wait longer, because it must hold
-and apply the entries up to the leader's commit index.
+- A follower **confirms its term** to its leader, unless it is recovering or unconfirmed.
+- A leader confirms its term to each voter with which it is a majority, once it knows every commit. It adds its commit index and its read tag, the epoch whose [grant](epoch-grants.md) it holds.
+- Every other status confirms nothing.
+
+Each change raises the table's version. The peer keeps a copy. A request carries a round number and the version of that copy, and the reply
+lists the later changes. Both travel in the `Batch` of their iteration, after its checks for rolled-back disks and duplicate processes.
+
+A read joins the round that has not started yet. A leader serves it once a majority of the voters, itself included, has confirmed its term in that round or a later one.
+A follower serves it once its leader has, and it has applied the leader's commit index.
+
+A query starts one round for all its partitions (`SharedRounds`). When a peer answers, the query polls the partitions that it shares with that peer, without a message or an
+allocation. Only a partition that must still apply entries, or that the reply did not confirm, gets a barrier of its own. A leader needs only its faster follower.
+
+## Why it is safe
+
+ReadIndex needs a majority of which no member had entered a later term when the read began, and the commit index of that term's leader from after that time.
+Terms only rise, so it is enough that each member was in the term at *some* time after the read began. The protocol keeps this invariant:
+
+> If a shard has accepted round `r` from a peer, its copy equals that peer's table at some time after round `r` started.
+
+Each rule has a mutation in `curie-simulator/mutations`, whose name starts with `status-`.
+
+| Rule | Otherwise | Mutation |
+| --- | --- | --- |
+| A read uses only a round that started after it. | An isolated replica reads by an old reply. | `follows-leader-read`, `follows-follower-read` |
+| The status must name the reader's own term. | A peer that answers for its other groups would vouch for one in which it has voted again, or which it has left. | `names-leader-term`, `names-follower-term` |
+| A recovering or unconfirmed replica neither confirms nor reads. | It may have forgotten a later term. | `of-recovering-replica` |
+| The leader's latest membership decides whether two nodes are a majority. A former member's row is still updated. | A removed voter never receives its removal. | `needs-majority` |
+| A leader confirms nothing before it knows every commit. | Its commit index may precede its predecessor's. | `needs-commit-in-term` |
+| Every change is published before the next reply. The flush stage runs every replica that had an event, and only then sends. | Silence would mean "unchanged" wrongly. | `lists-each-commit`, `of-destroyed-replica` |
+| A reply names the last epoch that the shard has released, and tags up to it count as none. | A release changes no replica, so the copy would keep the grant. | `tag-expires` |
+| Each process numbers its rounds from a random start, and accepts only its own. | A late reply to its predecessor confirms a new read. | `reply-for-former-process` |
+| A table has a random id. A request for another id gets the whole table, which replaces the copy. | Versions start again at a restart. | `request-names-table`, `reply-names-table` |
+| A list of changes must start at or before the copy's version, and end at or after it. | Reordered requests are answered in the other order, so a later round can bring an older table. | `reply-has-no-gap`, `reply-is-not-older` |
+
+The responder remembers nothing about the copy, so a lost message costs only a retry after two ticks. Timers decide when to repeat or give up, never whether a read is current.
+
+`StatusExchangeTest` checks the invariant over 100,000 random steps with loss, duplicates, reordering and restarts of both sides. It failed at once: the first
+version refused only rounds above its own, and so accepted a predecessor's lower ones. No read could have joined such a round, but the bound is now checked on both sides.
+
+## Results
+
+One site of 3 nodes with one shard each ran the `registry` workload with TLS, 20,000 records and 200 requests in flight. Figures are per operation, as before / after.
+
+| Partitions | Barrier messages | Status rows | Bytes sent to peers | KB allocated |
+| --- | --- | --- | --- | --- |
+| 12 | 1.06 / 0.14 | 0 / 0.18 | 172 / 167 | 31.3 / 31.9 |
+| 256 | 25.2 / 0.14 | 0 / 1.46 | 509 / 229 | 40.8 / 35.5 |
 
 ## Not tried
 
-Probing one follower would halve the leader's messages, but reads would stall until a retry when that
+Asking one follower would halve a leader's messages, but reads would stall until a retry when that
 follower pauses. Allowing one round in flight per peer would save messages at moderate load, for up
 to one more round trip of latency.

@@ -81,6 +81,18 @@ public interface Group<R> {
   void awaitReadBarrier(BarrierListener listener);
 
   /**
+   * Like the other overload, for everything committed before the {@link GroupHost#startReadRound}
+   * that ended with {@code round}. It sends messages only if that round did not confirm this group.
+   */
+  void awaitReadBarrier(long round, BarrierListener listener);
+
+  /** Returns the read tag if a barrier for {@code round} has nothing to wait for, or else -1. */
+  long pollReadBarrier(long round);
+
+  /** Reports that {@link StateMachine#getReadTag} has risen. Followers otherwise learn it later. */
+  void publishReadTag();
+
+  /**
    * Runs {@code callback} once {@link #getLeaderNode} is known, or has been unknown for 400 ms.
    * That may be during this call.
    */

@@ -22,6 +22,7 @@ import io.curie.runtime.work.WorkScheduler;
 import io.curie.storage.Store;
 import io.curie.storage.wal.WriteAheadLog;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -32,6 +33,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,6 +58,7 @@ public final class GroupHost {
   private final StateMachineFactory factory;
   private final ShardLog log;
   private final Peers peers;
+  private final SharedRounds sharedRounds;
   private final ReplicaDriver driver;
   private final DelayProbe delayProbe;
   private final SnapshotSenders snapshotSenders;
@@ -78,19 +81,24 @@ public final class GroupHost {
   private boolean isApplyLagging;
   private @Nullable List<StoppedReplica> stoppedReplicas;
 
+  /**
+   * Creates a host. The {@link StateMachine#getReadTag}s up to {@code expiredReadTag} count as 0.
+   */
   public GroupHost(
       Environment environment,
       WriteAheadLog log,
       Store store,
       WorkScheduler work,
-      StateMachineFactory factory) {
+      StateMachineFactory factory,
+      LongSupplier expiredReadTag) {
     this.environment = environment;
     this.store = store;
     this.work = work;
     this.factory = factory;
     this.log = new ShardLog(environment, log, store);
-    peers = new Peers(environment, this.log);
-    driver = new ReplicaDriver(environment, work, this.log, this::flush);
+    peers = new Peers(environment, this.log, expiredReadTag);
+    sharedRounds = new SharedRounds(peers);
+    driver = new ReplicaDriver(environment, work, this.log, sharedRounds, this::flush);
     delayProbe = new DelayProbe(environment.clock(), this.log);
     snapshotSenders = new SnapshotSenders(environment, store, work);
     snapshotReceivers = new SnapshotReceivers(environment, this.log, driver);
@@ -149,6 +157,8 @@ public final class GroupHost {
   public List<StoppedReplica> stop() {
     if (stoppedReplicas == null) {
       stoppedReplicas = replicas.stream().map(GroupReplica::stop).filter(Objects::nonNull).toList();
+      sharedRounds.expireAll();
+      driver.requestRun();
     }
     return stoppedReplicas;
   }
@@ -213,6 +223,15 @@ public final class GroupHost {
         }
       }
     }
+    driver.requestRun();
+  }
+
+  /**
+   * Starts one read barrier for all of {@code groupIds}. It costs one request to each peer that
+   * shares one of them.
+   */
+  public void startReadRound(BitSet groupIds, RoundListener listener) {
+    sharedRounds.startRound(groupIds, listener);
     driver.requestRun();
   }
 
@@ -458,6 +477,19 @@ public final class GroupHost {
         peers.enqueue(node, envelope.groupId(), request.createAbstention());
       }
     }
+    if (batch.statusRequest() != null) {
+      peers.getStatusExchange(node).onRequest(batch.statusRequest());
+    }
+    if (batch.statusReply() != null) {
+      peers.getStatusExchange(node).onReply(batch.statusReply(), this::confirmReads);
+    }
+  }
+
+  private void confirmReads(int groupId) {
+    GroupReplica<?> replica = replicasById.get(groupId);
+    if (replica != null && replica.raft.onMemberStatus()) {
+      driver.schedule(replica);
+    }
   }
 
   /** Recovers unless {@code foreignGeneration} is 0, and returns false if that has to wait. */
@@ -508,6 +540,7 @@ public final class GroupHost {
       return;
     }
     tickCount++;
+    sharedRounds.tick();
     delayProbe.tick(replicas);
     sendOverdueHeartbeats();
     if (tickCount % SPACE_CHECK_TICKS == 0) {

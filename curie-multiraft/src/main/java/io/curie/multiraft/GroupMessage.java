@@ -20,6 +20,33 @@ public sealed interface GroupMessage extends Message {
   record NodeGeneration(int node, @Fixed long generation) {}
 
   /**
+   * What a replica tells one peer for its reads; see {@link io.curie.raft.MemberStatus}. Only a
+   * leader sets {@code commitIndex} and {@code readTag}.
+   */
+  record GroupStatus(int groupId, long confirmedTerm, long commitIndex, long readTag) {
+    static GroupStatus createEmpty(int groupId) {
+      return new GroupStatus(groupId, 0, 0, 0);
+    }
+  }
+
+  /** Asks for the statuses that have changed since {@code knownVersion} of {@code tableId}. */
+  record StatusRequest(long round, @Fixed long tableId, long knownVersion) {}
+
+  /**
+   * Answers a {@link StatusRequest} for all groups of the two shards.
+   *
+   * @param expiredReadTag the read tags up to this one count as 0
+   * @param statuses those that changed after {@code baseVersion}, as of {@code version}
+   */
+  record StatusReply(
+      long round,
+      @Fixed long tableId,
+      long baseVersion,
+      long version,
+      long expiredReadTag,
+      List<GroupStatus> statuses) {}
+
+  /**
    * All Raft messages of one event loop iteration for one peer.
    *
    * @param senderMark the sender's durable mark; position 0 until it has checked the receiver's
@@ -41,7 +68,9 @@ public sealed interface GroupMessage extends Message {
       @Nullable List<NodeLineage> lineages,
       boolean isDiskFull,
       boolean isRecovering,
-      List<Envelope> envelopes)
+      List<Envelope> envelopes,
+      @Nullable StatusRequest statusRequest,
+      @Nullable StatusReply statusReply)
       implements GroupMessage {}
 
   /** Identifies one snapshot transfer. Later transfers to a replica have higher ids. */

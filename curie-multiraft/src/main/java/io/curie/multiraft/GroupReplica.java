@@ -7,11 +7,13 @@ import io.curie.raft.Entry;
 import io.curie.raft.Leader;
 import io.curie.raft.LogPrefix;
 import io.curie.raft.LogUpdate;
+import io.curie.raft.MemberStatus;
 import io.curie.raft.Membership;
 import io.curie.raft.Raft;
 import io.curie.raft.RaftHost;
 import io.curie.raft.RaftLog;
 import io.curie.raft.RaftMessage;
+import io.curie.raft.ReadRound;
 import io.curie.runtime.Environment;
 import io.curie.runtime.memory.MemoryLimit;
 import io.curie.runtime.work.WorkScheduler;
@@ -40,11 +42,16 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   private final Environment environment;
   private final ShardLog log;
   private final Peers peers;
+  private final StatusRows statusRows;
   private final MemoryLimit unappliedLimit;
   private final LongSupplier shardUnappliedBytes;
   private final Consumer<GroupReplica<?>> changeListener;
   private final BackgroundCredit<R> credit = new BackgroundCredit<>();
   private final ReadBarriers barriers = new ReadBarriers();
+
+  /** These wait only for entries to be applied, and so must not queue behind a later round. */
+  private final ReadBarriers confirmedBarriers = new ReadBarriers();
+
   private final ElectionWaiters electionWaiters = new ElectionWaiters();
   private @Nullable StateMachine<R> stateMachine;
 
@@ -70,6 +77,7 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
     this.environment = environment;
     this.log = log;
     this.peers = peers;
+    statusRows = new StatusRows(id, peers);
     this.shardUnappliedBytes = shardUnappliedBytes;
     unappliedLimit = environment.tuning().getMemory().getUnappliedLimit();
     this.changeListener = changeListener;
@@ -110,6 +118,7 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
       deleteDetachedUpdates();
     }
     barriers.tick();
+    confirmedBarriers.tick();
     electionWaiters.tick();
     updateLeadership();
     credit.tick(windowEntryCount);
@@ -149,9 +158,14 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
     getStateMachine().saveState();
   }
 
+  void publishStatus() {
+    statusRows.publishStatus(raft, getReadTag());
+  }
+
   void completeBarriers() {
     electionWaiters.complete(getLeaderNode() != Raft.NO_NODE);
     barriers.complete(getReadableIndex());
+    confirmedBarriers.complete(getReadableIndex());
   }
 
   boolean canCompleteBarriers() {
@@ -248,7 +262,9 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   private void deactivate() {
     isDestroyed = true;
     snapshotReceiver = null;
+    statusRows.withdrawStatus();
     barriers.expireAll();
+    confirmedBarriers.expireAll();
     electionWaiters.expire();
   }
 
@@ -314,7 +330,9 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
    * Returns whether a read is overdue, or a new leader serves none before it has applied its log.
    */
   boolean isApplyUrgent() {
-    return barriers.isOverdue(getAppliedIndex()) || (isElected() && !isLeader());
+    return barriers.isOverdue(getAppliedIndex())
+        || confirmedBarriers.isOverdue(getAppliedIndex())
+        || (isElected() && !isLeader());
   }
 
   long getUnappliedBytes() {
@@ -363,6 +381,37 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
       barriers.add(raft.requestRead(), listener);
       changeListener.accept(this);
     }
+  }
+
+  @Override
+  public void awaitReadBarrier(long round, BarrierListener listener) {
+    long readIndex = findReadIndex(round);
+    if (readIndex < 0) {
+      awaitReadBarrier(listener);
+    } else {
+      confirmedBarriers.add(ReadRound.createConfirmed(readIndex, raft.getReadTag()), listener);
+      changeListener.accept(this);
+    }
+  }
+
+  @Override
+  public long pollReadBarrier(long round) {
+    long readIndex = findReadIndex(round);
+    return readIndex >= 0 && readIndex <= getReadableIndex() ? raft.getReadTag() : -1;
+  }
+
+  private long findReadIndex(long round) {
+    long commitIndex = raft.getCommitIndex();
+    long readIndex = isDestroyed ? -1 : raft.findReadIndex(round);
+    if (raft.getCommitIndex() > commitIndex) {
+      changeListener.accept(this);
+    }
+    return readIndex;
+  }
+
+  @Override
+  public void publishReadTag() {
+    changeListener.accept(this);
   }
 
   @Override
@@ -423,6 +472,16 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   @Override
   public void send(int node, RaftMessage message) {
     peers.enqueue(node, id, message);
+  }
+
+  @Override
+  public long getNextRound() {
+    return peers.getNextRound();
+  }
+
+  @Override
+  public MemberStatus getMemberStatus(int node) {
+    return statusRows.getRow(node);
   }
 
   @Override

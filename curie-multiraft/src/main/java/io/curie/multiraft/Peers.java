@@ -4,6 +4,8 @@ import com.google.common.collect.Maps;
 import io.curie.multiraft.GroupMessage.Batch;
 import io.curie.multiraft.GroupMessage.Envelope;
 import io.curie.multiraft.GroupMessage.NodeGeneration;
+import io.curie.multiraft.GroupMessage.StatusReply;
+import io.curie.multiraft.GroupMessage.StatusRequest;
 import io.curie.raft.Membership;
 import io.curie.raft.RaftMessage;
 import io.curie.runtime.Address;
@@ -17,7 +19,9 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Batches the Raft messages for each peer shard, and exchanges {@link LogMark}s with it. No Raft
@@ -27,8 +31,9 @@ final class Peers {
   private static final int MAX_BATCH_BYTES = 1 << 20;
   private static final int MAX_QUEUED_MESSAGE_COUNT = 16_384;
 
-  private static final class Peer {
+  private final class Peer {
     final Address address;
+    final StatusExchange statuses;
     final FailureDetector failureDetector = new FailureDetector();
     List<Envelope> outbox = new ArrayList<>();
     LogMark observedMark;
@@ -45,6 +50,12 @@ final class Peers {
     Peer(Address address, LogMark observedMark) {
       this.address = address;
       this.observedMark = observedMark;
+      statuses =
+          new StatusExchange(
+              address.node(),
+              environment.random().nextLong(),
+              () -> nextRound,
+              () -> requestBatch(this));
     }
   }
 
@@ -53,17 +64,36 @@ final class Peers {
   private final Environment environment;
   private final ShardLog log;
   private final Lineage lineage;
+  private final LongSupplier expiredReadTag;
+  private final List<StatusExchange> statusExchanges = new ArrayList<>();
   private final Map<Integer, Peer> peers = new TreeMap<>();
   private final List<Peer> duePeers = new ArrayList<>();
   private final KnownGenerations generations = new KnownGenerations();
   private List<Integer> unloadedNodes = List.of();
   private boolean isRecovering;
+  private long nextRound;
 
-  Peers(Environment environment, ShardLog log) {
+  Peers(Environment environment, ShardLog log, LongSupplier expiredReadTag) {
+    this.expiredReadTag = expiredReadTag;
+    // No reply to an earlier process of this node may confirm a round of this one.
+    nextRound = environment.random().nextLong(1, 1L << 62);
     this.environment = environment;
     this.log = log;
     lineage = log.state.lineage;
     lineageExchange = new LineageExchange(environment, log);
+  }
+
+  /** See {@link io.curie.raft.RaftHost#getNextRound}. */
+  long getNextRound() {
+    return nextRound;
+  }
+
+  StatusExchange getStatusExchange(int node) {
+    return getPeer(node).statuses;
+  }
+
+  List<StatusExchange> getStatusExchanges() {
+    return statusExchanges;
   }
 
   void enqueue(int node, int groupId, RaftMessage message) {
@@ -216,12 +246,23 @@ final class Peers {
       List<Envelope> envelopes = peer.outbox;
       peer.outbox = new ArrayList<>();
       peer.isBatchDue = false;
-      sendBatches(peer, peer.isChecked && isLatestProcess(peer) ? envelopes : List.of());
+      StatusRequest request = peer.statuses.pollRequest();
+      StatusReply reply = peer.statuses.pollReply(expiredReadTag.getAsLong());
+      if (peer.isChecked && isLatestProcess(peer)) {
+        sendBatches(peer, envelopes, request, reply);
+      } else {
+        sendBatches(peer, List.of(), null, null);
+      }
     }
     duePeers.clear();
+    nextRound++;
   }
 
-  private void sendBatches(Peer peer, List<Envelope> envelopes) {
+  private void sendBatches(
+      Peer peer,
+      List<Envelope> envelopes,
+      @Nullable StatusRequest request,
+      @Nullable StatusReply reply) {
     var mark = new LogMark(lineage.getGeneration(), peer.isChecked ? log.getDurablePosition() : 0);
     List<NodeLineage> lineages =
         lineageExchange.pollLineages(
@@ -245,7 +286,9 @@ final class Peers {
               lineages,
               !log.hasSpace(),
               isRecovering,
-              envelopes.subList(start, end));
+              envelopes.subList(start, end),
+              end == envelopes.size() ? request : null,
+              end == envelopes.size() ? reply : null);
       environment.network().send(peer.address, batch);
       start = end;
     } while (start < envelopes.size());
@@ -267,6 +310,7 @@ final class Peers {
     if (peer == null) {
       peer = new Peer(environment.address().withNode(node), getPersistedMark(node));
       peers.put(node, peer);
+      statusExchanges.add(peer.statuses);
     }
     return peer;
   }

@@ -26,6 +26,7 @@ final class ReplicaDriver {
   private final Scheduler scheduler;
   private final WorkScheduler work;
   private final ShardLog log;
+  private final SharedRounds sharedRounds;
   private final Runnable afterFlush;
   private final Queue<GroupReplica<?>> progressQueue = new ArrayDeque<>();
   private final Queue<GroupReplica<?>> applyQueue = new ArrayDeque<>();
@@ -41,11 +42,17 @@ final class ReplicaDriver {
 
   private boolean isNextSliceScheduled;
 
-  ReplicaDriver(Environment environment, WorkScheduler work, ShardLog log, Runnable afterFlush) {
+  ReplicaDriver(
+      Environment environment,
+      WorkScheduler work,
+      ShardLog log,
+      SharedRounds sharedRounds,
+      Runnable afterFlush) {
     clock = environment.clock();
     scheduler = environment.scheduler();
     this.work = work;
     this.log = log;
+    this.sharedRounds = sharedRounds;
     this.afterFlush = afterFlush;
     progressTrigger = scheduler.createTrigger(this::runProgressStage);
     flushTrigger = scheduler.createTrigger(this::runFlushStage);
@@ -56,7 +63,10 @@ final class ReplicaDriver {
     progressTrigger.run();
   }
 
-  /** Makes both stages run {@code replica} in this iteration. */
+  /**
+   * Makes both stages run {@code replica} in this iteration. Every change of its term, role,
+   * membership or commit index needs this call, or peers would read by its former status.
+   */
   void schedule(GroupReplica<?> replica) {
     queueProgress(replica);
     queueFlush(replica);
@@ -76,6 +86,7 @@ final class ReplicaDriver {
   }
 
   private void runProgressStage() {
+    sharedRounds.notifyListeners();
     updateReplicas();
     // A congested store is retried at the next tick, or when its checkpoint ends.
     if (!applyQueue.isEmpty() && log.isStoreCongested()) {
@@ -172,6 +183,7 @@ final class ReplicaDriver {
 
   private void flush(GroupReplica<?> replica) {
     replica.raft.flush();
+    replica.publishStatus();
     if (replica.raft.hasPendingWrites() && !replica.isSyncQueued) {
       replica.isSyncQueued = true;
       syncQueue.add(replica);

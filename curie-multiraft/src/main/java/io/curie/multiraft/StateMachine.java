@@ -88,7 +88,10 @@ public interface StateMachine<R> {
    */
   void saveState();
 
-  /** Returns what the leader tells each {@link BarrierListener}, on any replica; 0 is nothing. */
+  /**
+   * Returns what the leader tells each {@link BarrierListener}, on any replica; 0 is nothing.
+   * Within a leadership, a tag must stay valid until the host's {@code expiredReadTag} reaches it.
+   */
   default long getReadTag() {
     return 0;
   }

@@ -21,6 +21,7 @@ final class ListStateMachine implements StateMachine<Integer> {
   private final History history;
   private int rowCount;
   int installCount;
+  long readTag;
 
   /** Receives the completion of each command's load. */
   Executor loadExecutor = Runnable::run;
@@ -44,6 +45,11 @@ final class ListStateMachine implements StateMachine<Integer> {
       rows.add(new ByteReader(row).readLong());
     }
     return rows;
+  }
+
+  @Override
+  public long getReadTag() {
+    return readTag;
   }
 
   @Override

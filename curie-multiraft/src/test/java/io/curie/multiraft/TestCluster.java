@@ -8,6 +8,7 @@ import io.curie.raft.Membership;
 import io.curie.runtime.Address;
 import io.curie.runtime.Message;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +55,7 @@ final class TestCluster {
       new PriorityQueue<>(
           Comparator.comparingLong(Event::timeMicros).thenComparingLong(Event::order));
   private long eventCount;
+  private long readCount;
 
   TestCluster(long seed, int nodeCount) {
     random = new Random(seed * 0x9E3779B97F4A7C15L);
@@ -126,7 +128,9 @@ final class TestCluster {
     return outcome;
   }
 
-  /** Starts a barrier without ending the node's batch of events. */
+  /**
+   * Starts a barrier without ending the node's batch of events. Every third one is a shared round.
+   */
   Outcome startRead(TestNode node, int groupId) {
     int committedCount = getHistory(groupId).commands.size();
     var outcome = new Outcome();
@@ -145,7 +149,23 @@ final class TestCluster {
             outcome.complete(false);
           }
         };
-    node.getGroup(groupId).awaitReadBarrier(listener);
+    Group<Integer> group = node.getGroup(groupId);
+    if (++readCount % 3 == 0) {
+      var groupIds = new BitSet();
+      groupIds.set(groupId);
+      node.host.startReadRound(
+          groupIds,
+          (round, _) -> {
+            long readTag = group.pollReadBarrier(round);
+            if (readTag >= 0) {
+              listener.onReady(readTag);
+            } else {
+              group.awaitReadBarrier(round, listener);
+            }
+          });
+    } else {
+      group.awaitReadBarrier(listener);
+    }
     return outcome;
   }
 

@@ -33,6 +33,7 @@ final class TestNode implements Clock, Network {
   String endpoint = "original";
   long copyMillis;
   long pausedUntilMicros;
+  long expiredReadTag;
   long wallOffsetMillis;
   int minSyncMicros = 100;
   int maxSyncMicros = 3_000;
@@ -85,7 +86,8 @@ final class TestNode implements Clock, Network {
             createLog(disk),
             store,
             new WorkScheduler(this, scheduler, () -> false),
-            factory);
+            factory,
+            () -> expiredReadTag);
     runNow(() -> host.start(endpoint, millis -> copyMillis > millis));
   }
 

@@ -84,11 +84,16 @@ public interface Partition {
 
   /**
    * Waits until all records and postings of this replica reflect the local writes that were visible
-   * before this call, and the admissions up to {@code minEpoch}.
+   * before {@code round} started, and the admissions up to {@code minEpoch}. It must follow a
+   * {@link #pollEpoch} that returned null.
    *
+   * @param round a result of {@link io.curie.multiraft.GroupHost#startReadRound}
    * @param minEpoch a published epoch, {@link #CURRENT_EPOCH} or {@link #CURRENT_RECORDS}
    */
-  void awaitEpoch(long minEpoch, Consumer<Freshness> callback);
+  void awaitEpoch(long round, long minEpoch, Consumer<Freshness> callback);
+
+  /** Returns the result of {@link #awaitEpoch} if that has nothing to wait for, or else null. */
+  @Nullable Freshness pollEpoch(long round, long minEpoch);
 
   /**
    * Returns false only if no remote change to {@code key} is staged, or admitted but not merged.

@@ -474,14 +474,17 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
   public void awaitReadable(RecordKey key, Consumer<Boolean> callback) {
     Consumer<Freshness> onReadable =
         measureDelay(freshness -> callback.accept(freshness == Freshness.CURRENT));
-    services
-        .records()
-        .load(partition, List.of(key), () -> readGate.await(key, CURRENT_EPOCH, onReadable));
+    services.records().load(partition, List.of(key), () -> readGate.awaitKey(key, onReadable));
   }
 
   @Override
-  public void awaitEpoch(long minEpoch, Consumer<Freshness> callback) {
-    readGate.await(null, minEpoch, callback);
+  public void awaitEpoch(long round, long minEpoch, Consumer<Freshness> callback) {
+    readGate.awaitAllKeys(round, minEpoch, callback);
+  }
+
+  @Override
+  public @Nullable Freshness pollEpoch(long round, long minEpoch) {
+    return readGate.poll(round, minEpoch);
   }
 
   @Override

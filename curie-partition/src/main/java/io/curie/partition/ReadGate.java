@@ -39,20 +39,31 @@ final class ReadGate {
     this.state = state;
   }
 
-  /** See {@link Partition#awaitEpoch}. A null {@code key} stands for all keys. */
-  void await(@Nullable RecordKey key, long minEpoch, Consumer<Freshness> callback) {
+  /** See {@link Partition#awaitReadable}. */
+  void awaitKey(RecordKey key, Consumer<Freshness> callback) {
     if (!checkReplayEnd()) {
       callback.accept(Freshness.UNREADABLE);
       return;
     }
-    var read = new Read(key, minEpoch, callback);
+    var read = new Read(key, Partition.CURRENT_EPOCH, callback);
     group.awaitReadBarrier(read);
-    if (!isClosed
-        && minEpoch >= Partition.CURRENT_RECORDS
-        && state.mayHaveStagedChange(key)
-        && !isGrantLikely()) {
-      read.requestEpoch();
+    read.prefetchEpoch();
+  }
+
+  /** See {@link Partition#pollEpoch}. */
+  @Nullable Freshness poll(long round, long minEpoch) {
+    if (!checkReplayEnd()) {
+      return Freshness.UNREADABLE;
     }
+    long grantedEpoch = group.pollReadBarrier(round);
+    return grantedEpoch < 0 ? null : findFreshness(null, minEpoch, findCurrentEpoch(grantedEpoch));
+  }
+
+  /** See {@link Partition#awaitEpoch}. */
+  void awaitAllKeys(long round, long minEpoch, Consumer<Freshness> callback) {
+    var read = new Read(null, minEpoch, callback);
+    group.awaitReadBarrier(round, read);
+    read.prefetchEpoch();
   }
 
   /** Called before the state starts to apply a {@link Command.Advance}. */
@@ -71,7 +82,9 @@ final class ReadGate {
   private void releaseReads(Queue<Read> reads) {
     while (!reads.isEmpty()) {
       Read read = reads.element();
-      boolean isReadable = !isClosed && !read.isBehind();
+      boolean isReadable =
+          !isClosed
+              && !isBehind(read.key, read.minEpoch, read.currentEpoch, read.requiredEpochNumber);
       if (!isReadable && !isClosed && getNowNanos() < read.deadlineNanos) {
         return;
       }
@@ -83,6 +96,69 @@ final class ReadGate {
   void close() {
     isClosed = true;
     releaseReads();
+  }
+
+  /** Returns the current epoch if the leader's grant names it, or else null. */
+  private @Nullable Epoch findCurrentEpoch(long grantedEpoch) {
+    Epoch latest = services.epochs().getLatestEpoch();
+    return grantedEpoch != 0 && latest != null && latest.number() >= grantedEpoch ? latest : null;
+  }
+
+  /**
+   * Returns the result of a read whose barrier has passed, or null if it has to wait. A null {@code
+   * key} stands for all keys, and a null {@code currentEpoch} for an unknown one.
+   */
+  private @Nullable Freshness findFreshness(
+      @Nullable RecordKey key, long minEpoch, @Nullable Epoch currentEpoch) {
+    if (isClosed) {
+      return Freshness.UNREADABLE;
+    }
+    boolean needsEpoch = needsEpoch(key, currentEpoch);
+    if (!needsEpoch
+        && !isBehind(key, minEpoch, currentEpoch, getRequiredEpochNumber(currentEpoch))) {
+      return Freshness.CURRENT;
+    }
+    if (!includesEpoch(minEpoch)) {
+      return null;
+    }
+    boolean areRecordsCurrent =
+        !needsEpoch && !lacksAdmission(key, currentEpoch) && state.mayMergeInAnyOrder();
+    return areRecordsCurrent ? Freshness.MERGING : Freshness.RECENT;
+  }
+
+  private boolean needsEpoch(@Nullable RecordKey key, @Nullable Epoch currentEpoch) {
+    return !isClosed && currentEpoch == null && state.mayHaveStagedChange(key);
+  }
+
+  private long getRequiredEpochNumber(@Nullable Epoch currentEpoch) {
+    return currentEpoch == null ? state.getEpochNumber() : currentEpoch.number();
+  }
+
+  private static boolean readsPostings(@Nullable RecordKey key, long minEpoch) {
+    return key == null
+        && minEpoch != Partition.CURRENT_RECORDS
+        && minEpoch != Partition.CURRENT_CATALOG;
+  }
+
+  private boolean lacksAdmission(@Nullable RecordKey key, @Nullable Epoch currentEpoch) {
+    return currentEpoch != null
+        && state.mayHaveStagedChange(key)
+        && state.isChangedBy(currentEpoch);
+  }
+
+  /** A read of records merges their keys itself, if the order of merges is free. */
+  private boolean isBehind(
+      @Nullable RecordKey key,
+      long minEpoch,
+      @Nullable Epoch currentEpoch,
+      long requiredEpochNumber) {
+    return lacksAdmission(key, currentEpoch)
+        || state.isListingKeys()
+        || (state.hasUnfinishedCommand()
+            && (requiredEpochNumber > previousEpochNumber || state.isBetweenEpochs())
+            && (readsPostings(key, minEpoch)
+                || !state.mayMergeInAnyOrder()
+                || (minEpoch == Partition.CURRENT_RECORDS && state.hasUnloadedDeltas())));
   }
 
   /**
@@ -151,6 +227,16 @@ final class ReadGate {
       this.callback = callback;
     }
 
+    /** Reads the register beside the barrier, if the barrier will probably bring no grant. */
+    void prefetchEpoch() {
+      if (!isClosed
+          && minEpoch >= Partition.CURRENT_RECORDS
+          && state.mayHaveStagedChange(key)
+          && !isGrantLikely()) {
+        requestEpoch();
+      }
+    }
+
     void requestEpoch() {
       if (!isEpochRequested) {
         isEpochRequested = true;
@@ -160,9 +246,9 @@ final class ReadGate {
 
     @Override
     public void onReady(long grantedEpoch) {
-      Epoch latest = services.epochs().getLatestEpoch();
-      if (grantedEpoch != 0 && latest != null && latest.number() >= grantedEpoch) {
-        currentEpoch = latest;
+      Epoch epoch = findCurrentEpoch(grantedEpoch);
+      if (epoch != null) {
+        currentEpoch = epoch;
       }
       continueAfterBarrier();
     }
@@ -189,45 +275,21 @@ final class ReadGate {
     }
 
     private void continueAfterBarrier() {
-      boolean needsEpoch = !isClosed && currentEpoch == null && state.mayHaveStagedChange(key);
-      requiredEpochNumber = currentEpoch == null ? state.getEpochNumber() : currentEpoch.number();
-      if (isClosed || (needsEpoch && hasEpochFailed)) {
-        callback.accept(Freshness.UNREADABLE);
-      } else if (!needsEpoch && !isBehind()) {
-        callback.accept(Freshness.CURRENT);
-      } else if (includesEpoch(minEpoch)) {
-        boolean areRecordsCurrent = !needsEpoch && !lacksAdmission() && state.mayMergeInAnyOrder();
-        callback.accept(areRecordsCurrent ? Freshness.MERGING : Freshness.RECENT);
+      boolean needsEpoch = needsEpoch(key, currentEpoch);
+      requiredEpochNumber = getRequiredEpochNumber(currentEpoch);
+      Freshness freshness =
+          needsEpoch && hasEpochFailed
+              ? Freshness.UNREADABLE
+              : findFreshness(key, minEpoch, currentEpoch);
+      if (freshness != null) {
+        callback.accept(freshness);
       } else if (needsEpoch) {
         isAwaitingEpoch = true;
         requestEpoch();
       } else {
         deadlineNanos = getNowNanos() + TIMEOUT_NANOS;
-        (readsPostings() ? waitingPostingReads : waitingRecordReads).add(this);
+        (readsPostings(key, minEpoch) ? waitingPostingReads : waitingRecordReads).add(this);
       }
-    }
-
-    private boolean readsPostings() {
-      return key == null
-          && minEpoch != Partition.CURRENT_RECORDS
-          && minEpoch != Partition.CURRENT_CATALOG;
-    }
-
-    private boolean lacksAdmission() {
-      return currentEpoch != null
-          && state.mayHaveStagedChange(key)
-          && state.isChangedBy(currentEpoch);
-    }
-
-    /** A read of records merges their keys itself, if the order of merges is free. */
-    private boolean isBehind() {
-      return lacksAdmission()
-          || state.isListingKeys()
-          || (state.hasUnfinishedCommand()
-              && (requiredEpochNumber > previousEpochNumber || state.isBetweenEpochs())
-              && (readsPostings()
-                  || !state.mayMergeInAnyOrder()
-                  || (minEpoch == Partition.CURRENT_RECORDS && state.hasUnloadedDeltas())));
     }
   }
 }

@@ -5,14 +5,14 @@ import io.curie.raft.RaftMessage.AppendReply;
 import io.curie.raft.RaftMessage.AppendStatus;
 import io.curie.raft.RaftMessage.ReadIndexReply;
 import io.curie.raft.RaftMessage.ReadIndexRequest;
-import io.curie.raft.RaftMessage.ReadProbe;
-import io.curie.raft.RaftMessage.ReadProbeReply;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Follows one leader in one term, or waits for one. */
 final class Follower implements Role {
   private final LocalReplica local;
   private final int leaderNode;
+  private final @Nullable MemberStatus leaderStatus;
   private final ReadRounds reads;
   private final int timeoutTicks;
   private int elapsedTicks;
@@ -28,6 +28,7 @@ final class Follower implements Role {
     this.local = local;
     this.leaderNode = leaderNode;
     this.timeoutTicks = timeoutTicks;
+    leaderStatus = leaderNode == Raft.NO_NODE ? null : local.host.getMemberStatus(leaderNode);
     reads = new ReadRounds(local);
   }
 
@@ -67,13 +68,6 @@ final class Follower implements Role {
     }
   }
 
-  void onReadProbe(ReadProbe probe) {
-    elapsedTicks = 0;
-    if (!local.isRecovering()) {
-      local.send(leaderNode, new ReadProbeReply(probe.term(), probe.round()));
-    }
-  }
-
   void onReadIndexReply(ReadIndexReply reply) {
     if (local.hasDurableState()) {
       learnCommitIndex(reply.commitIndex());
@@ -96,20 +90,68 @@ final class Follower implements Role {
       sendReply(AppendStatus.ACCEPTED, durableMatchIndex);
     }
     isAcknowledgmentDue = false;
-    if (reads.startRound()) {
-      local.send(leaderNode, new ReadIndexRequest(local.getTerm(), reads.getSentNumber()));
+    if (reads.pollSendDue() && leaderStatus != null) {
+      if (local.getMembership().isMajority(local.node, leaderNode)) {
+        leaderStatus.requestRound();
+      } else {
+        requestReadIndex();
+      }
     }
   }
 
   @Override
   public ReadRound requestRead() {
-    boolean canRead = leaderNode != Raft.NO_NODE && local.state.hasState && !local.isRecovering();
-    return canRead ? reads.joinNextRound() : ReadRound.FAILED;
+    return canRead() ? reads.joinNextRound() : ReadRound.FAILED;
+  }
+
+  @Override
+  public boolean confirmsTerm(int node) {
+    // A recovering replica may have forgotten a later term.
+    return node == leaderNode && !local.isRecovering();
+  }
+
+  @Override
+  public boolean onMemberStatus() {
+    if (leaderStatus == null || !reads.awaitsRound(leaderStatus.getRound())) {
+      return false;
+    }
+    reads.confirmRounds(this);
+    if (reads.awaitsRound(leaderStatus.getRound())) {
+      requestReadIndex();
+    }
+    return true;
+  }
+
+  @Override
+  public long findReadIndex(long round) {
+    if (leaderStatus == null
+        || !canRead()
+        || leaderStatus.getRound() < round
+        || leaderStatus.getConfirmedTerm() != local.getTerm()) {
+      return -1;
+    }
+    if (local.hasDurableState()) {
+      learnCommitIndex(leaderStatus.getCommitIndex());
+    }
+    return leaderStatus.getCommitIndex();
+  }
+
+  @Override
+  public long getReadTag() {
+    return leaderStatus == null ? 0 : leaderStatus.getReadTag();
   }
 
   @Override
   public void close() {
     reads.failAll();
+  }
+
+  private boolean canRead() {
+    return leaderNode != Raft.NO_NODE && local.state.hasState && !local.isRecovering();
+  }
+
+  private void requestReadIndex() {
+    local.send(leaderNode, new ReadIndexRequest(local.getTerm(), local.host.getNextRound()));
   }
 
   /** Appends as many of {@code entries} as the disk allows, and returns the last one's index. */

@@ -3,8 +3,6 @@ package io.curie.raft;
 import io.curie.raft.RaftMessage.AppendReply;
 import io.curie.raft.RaftMessage.ReadIndexReply;
 import io.curie.raft.RaftMessage.ReadIndexRequest;
-import io.curie.raft.RaftMessage.ReadProbe;
-import io.curie.raft.RaftMessage.ReadProbeReply;
 import io.curie.raft.RaftMessage.TimeoutNow;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -155,20 +153,8 @@ public final class Leader implements Role {
     }
   }
 
-  void onReadProbeReply(int node, ReadProbeReply reply) {
-    Replicator replicator = findReplicator(node);
-    if (replicator != null) {
-      replicator.confirmedRound = Math.max(replicator.confirmedRound, reply.round());
-      confirmReads();
-    }
-  }
-
   void onReadIndexRequest(int node, ReadIndexRequest request) {
-    Membership membership = local.getMembership();
-    if (membership.isMajority(local.node, node) && mayConfirmReads()) {
-      // The follower accepts the reply only while it is in this term. The two are a majority.
-      sendReadIndex(node, request.round(), local.state.commitIndex, local.host.getReadTag());
-    } else if (membership.isMember(node)) {
+    if (local.getMembership().isMember(node)) {
       forwardedReads.add(new ForwardedRead(node, request.round(), reads.joinNextRound()));
     }
   }
@@ -201,7 +187,7 @@ public final class Leader implements Role {
       replicatedIndex = Math.min(replicatedIndex, replicator.getMatchIndex());
     }
     local.replicatedIndex = replicatedIndex;
-    confirmReads();
+    reads.confirmRounds(this);
   }
 
   @Override
@@ -236,12 +222,11 @@ public final class Leader implements Role {
     for (Replicator replicator : replicators) {
       replicator.flush(sendableIndex, needsFullVoter);
     }
-    if (reads.startRound()) {
-      var probe = new ReadProbe(local.getTerm(), reads.getSentNumber());
+    if (reads.pollSendDue()) {
       for (Replicator voter : otherVoters) {
-        local.send(voter.node, probe);
+        voter.status.requestRound();
       }
-      confirmReads();
+      reads.confirmRounds(this);
     }
     answerForwardedReads();
     // Waiting for the commit lets every proposal of this term end with a definite result.
@@ -257,6 +242,34 @@ public final class Leader implements Role {
   @Override
   public ReadRound requestRead() {
     return reads.joinNextRound();
+  }
+
+  @Override
+  public boolean confirmsTerm(int node) {
+    // The follower accepts the status only while it is in this term. The two are a majority.
+    return local.getMembership().isMajority(local.node, node) && mayConfirmReads();
+  }
+
+  @Override
+  public boolean onMemberStatus() {
+    boolean hasWaitingReads = !reads.isEmpty();
+    reads.confirmRounds(this);
+    return hasWaitingReads;
+  }
+
+  @Override
+  public long findReadIndex(long round) {
+    int voterCount = isVoter ? 1 : 0;
+    for (int index = 0; index < otherVoters.size(); index++) {
+      voterCount += otherVoters.get(index).getConfirmedRound() >= round ? 1 : 0;
+    }
+    boolean isConfirmed = voterCount >= local.getMembership().getQuorumSize() && mayConfirmReads();
+    return isConfirmed ? local.state.commitIndex : -1;
+  }
+
+  @Override
+  public long getReadTag() {
+    return local.host.getReadTag();
   }
 
   @Override
@@ -314,25 +327,17 @@ public final class Leader implements Role {
     return local.log.getLastIndex() == boundIndex;
   }
 
-  private void confirmReads() {
-    if (!reads.isEmpty() && mayConfirmReads()) {
-      long round = getQuorumValue(reads.getSentNumber(), voter -> voter.confirmedRound);
-      reads.confirm(round, local.state.commitIndex, local.host.getReadTag());
-    }
-  }
-
   private void answerForwardedReads() {
     for (ForwardedRead read; (read = forwardedReads.peek()) != null; forwardedReads.remove()) {
       if (read.round.isConfirmed()) {
-        sendReadIndex(read.node, read.requestRound, read.round.getIndex(), read.round.getTag());
+        local.send(
+            read.node,
+            new ReadIndexReply(
+                term, read.requestRound, read.round.getIndex(), read.round.getTag()));
       } else if (!read.round.isFailed()) {
         return;
       }
     }
-  }
-
-  private void sendReadIndex(int node, long round, long commitIndex, long tag) {
-    local.send(node, new ReadIndexReply(local.getTerm(), round, commitIndex, tag));
   }
 
   /** Returns the highest value that a majority of the voters has reached. */

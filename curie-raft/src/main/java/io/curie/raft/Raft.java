@@ -5,8 +5,6 @@ import io.curie.raft.RaftMessage.AppendReply;
 import io.curie.raft.RaftMessage.LogOffer;
 import io.curie.raft.RaftMessage.ReadIndexReply;
 import io.curie.raft.RaftMessage.ReadIndexRequest;
-import io.curie.raft.RaftMessage.ReadProbe;
-import io.curie.raft.RaftMessage.ReadProbeReply;
 import io.curie.raft.RaftMessage.TimeoutNow;
 import io.curie.raft.RaftMessage.Vote;
 import io.curie.raft.RaftMessage.VoteReply;
@@ -117,6 +115,33 @@ public final class Raft {
   /** Returns a round that starts at the next flush. It is confirmed or fails within a second. */
   public ReadRound requestRead() {
     return role.requestRead();
+  }
+
+  /**
+   * Returns the term in which {@code node} may count this replica toward the majority of a read, or
+   * 0. A follower confirms it to its leader, and a leader to each voter with which it is a
+   * majority.
+   */
+  public long getConfirmedTerm(int node) {
+    return role.confirmsTerm(node) ? getTerm() : 0;
+  }
+
+  /** Reports that a {@link MemberStatus} has advanced, and returns whether a read was waiting. */
+  public boolean onMemberStatus() {
+    return role.onMemberStatus();
+  }
+
+  /**
+   * Returns an index that covers everything committed before the host's {@code round} started, or
+   * -1 if the members' statuses prove none. A follower's commit index may advance toward it.
+   */
+  public long findReadIndex(long round) {
+    return role.findReadIndex(round);
+  }
+
+  /** Returns the {@link ReadRound#getTag} that belongs to the result of {@link #findReadIndex}. */
+  public long getReadTag() {
+    return role.getReadTag();
   }
 
   /** Advances the timers. {@code tickCount} grows by one with each call. */
@@ -235,7 +260,6 @@ public final class Raft {
   private void dispatch(int sender, RaftMessage message) {
     switch (message) {
       case Append append -> follow(sender).onAppend(append);
-      case ReadProbe probe -> follow(sender).onReadProbe(probe);
       case ReadIndexReply reply -> follow(sender).onReadIndexReply(reply);
       case VoteRequest request -> answerVote(sender, request);
       case LogOffer offer when getLeaderNode() == NO_NODE && canCampaign() -> {
@@ -250,8 +274,6 @@ public final class Raft {
       }
       case AppendReply reply when role instanceof Leader leader ->
           leader.onAppendReply(sender, reply);
-      case ReadProbeReply reply when role instanceof Leader leader ->
-          leader.onReadProbeReply(sender, reply);
       case ReadIndexRequest request when role instanceof Leader leader ->
           leader.onReadIndexRequest(sender, request);
       default -> {}

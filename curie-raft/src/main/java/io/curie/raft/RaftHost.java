@@ -12,6 +12,15 @@ public interface RaftHost {
    */
   long persist(LogUpdate update);
 
+  /**
+   * Returns the number of the read round that has not started yet. All of a host's groups share the
+   * rounds. The number rises before any message leaves, and no earlier process has used it.
+   */
+  long getNextRound();
+
+  /** Returns a view of {@code node}'s status, and reports this replica's to it from now on. */
+  MemberStatus getMemberStatus(int node);
+
   /** Returns the factor for the election timeout of a follower of {@code leaderNode}. */
   default int getElectionBackoff(int leaderNode) {
     return 1;

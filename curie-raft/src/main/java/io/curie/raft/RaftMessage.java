@@ -99,14 +99,7 @@ public sealed interface RaftMessage {
   @Tag(4)
   record TimeoutNow(long term) implements RaftMessage {}
 
-  /** Asks a follower whether it is still in {@code term}. */
-  @Tag(5)
-  record ReadProbe(long term, long round) implements RaftMessage {}
-
-  @Tag(6)
-  record ReadProbeReply(long term, long round) implements RaftMessage {}
-
-  /** Asks the leader for the index that a follower must apply before it reads. */
+  /** Asks for the index to apply before a read, if the leader's {@link MemberStatus} has none. */
   @Tag(7)
   record ReadIndexRequest(long term, long round) implements RaftMessage {}
 

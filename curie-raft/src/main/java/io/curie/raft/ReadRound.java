@@ -20,6 +20,13 @@ public final class ReadRound {
     this.startTick = startTick;
   }
 
+  /** Returns a round with the results of {@link Raft#findReadIndex} and {@link Raft#getReadTag}. */
+  public static ReadRound createConfirmed(long index, long tag) {
+    var round = new ReadRound(0, 0);
+    round.confirm(index, tag);
+    return round;
+  }
+
   public boolean isFailed() {
     return isFailed;
   }

@@ -7,44 +7,49 @@ import java.util.Deque;
 final class ReadRounds {
   private final LocalReplica local;
   private final Deque<ReadRound> rounds = new ArrayDeque<>();
-  private long sentNumber;
   private boolean isSendDue;
 
   ReadRounds(LocalReplica local) {
     this.local = local;
-    // A follower can hold several roles in one term. No reply to one may confirm another's round.
-    sentNumber = local.random.nextLong(1L << 48);
   }
 
   /** Returns the round whose messages the next flush sends. */
   ReadRound joinNextRound() {
-    if (rounds.isEmpty() || rounds.getLast().number <= sentNumber) {
-      rounds.add(new ReadRound(sentNumber + 1, local.tickCount));
+    long number = local.host.getNextRound();
+    if (rounds.isEmpty() || rounds.getLast().number < number) {
+      rounds.add(new ReadRound(number, local.tickCount));
       isSendDue = true;
     }
     return rounds.getLast();
   }
 
-  /** Returns whether the caller must now send the messages of {@link #getSentNumber}. */
-  boolean startRound() {
-    boolean isStarted = isSendDue;
-    if (isStarted) {
-      isSendDue = false;
-      sentNumber++;
-    }
-    return isStarted;
-  }
-
-  long getSentNumber() {
-    return sentNumber;
+  /** Returns whether the caller must now request the host's next round. */
+  boolean pollSendDue() {
+    boolean wasSendDue = isSendDue;
+    isSendDue = false;
+    return wasSendDue;
   }
 
   boolean isEmpty() {
     return rounds.isEmpty();
   }
 
+  /** Returns whether a round up to {@code number} is unconfirmed. */
+  boolean awaitsRound(long number) {
+    return !rounds.isEmpty() && rounds.element().number <= number;
+  }
+
+  /** Confirms the rounds for which {@code role} finds a read index. */
+  void confirmRounds(Role role) {
+    for (long index;
+        !rounds.isEmpty() && (index = role.findReadIndex(rounds.element().number)) >= 0; ) {
+      rounds.remove().confirm(index, role.getReadTag());
+    }
+  }
+
+  /** Confirms the rounds up to {@code number}, unless that is another process's round. */
   void confirm(long number, long commitIndex, long tag) {
-    while (number <= sentNumber && !rounds.isEmpty() && rounds.element().number <= number) {
+    while (number < local.host.getNextRound() && awaitsRound(number)) {
       rounds.remove().confirm(commitIndex, tag);
     }
   }

@@ -12,9 +12,7 @@ final class Replicator {
   private static final int MAX_APPEND_BYTES = 256 << 10;
 
   final int node;
-
-  /** The last read round in which the member confirmed the leader's term. */
-  long confirmedRound;
+  final MemberStatus status;
 
   private final LocalReplica local;
   private @Nullable Integer incarnation;
@@ -40,7 +38,13 @@ final class Replicator {
   Replicator(LocalReplica local, int node) {
     this.local = local;
     this.node = node;
+    status = local.host.getMemberStatus(node);
     sentIndex = local.log.getLastIndex();
+  }
+
+  /** Returns the last read round in which the member confirmed the leader's term, or 0. */
+  long getConfirmedRound() {
+    return status.getConfirmedTerm() == local.getTerm() ? status.getRound() : 0;
   }
 
   long getMatchIndex() {

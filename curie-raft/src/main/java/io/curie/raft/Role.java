@@ -10,6 +10,26 @@ sealed interface Role permits Follower, Candidate, Leader {
 
   ReadRound requestRead();
 
+  /** See {@link Raft#getConfirmedTerm}. */
+  default boolean confirmsTerm(int node) {
+    return false;
+  }
+
+  /** See {@link Raft#onMemberStatus}. */
+  default boolean onMemberStatus() {
+    return false;
+  }
+
+  /** See {@link Raft#findReadIndex}. */
+  default long findReadIndex(long round) {
+    return -1;
+  }
+
+  /** See {@link Raft#getReadTag}. */
+  default long getReadTag() {
+    return 0;
+  }
+
   /** Ends the role. */
   void close();
 }

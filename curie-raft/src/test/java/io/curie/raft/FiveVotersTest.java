@@ -49,6 +49,16 @@ final class FiveVotersTest {
     var host =
         new RaftHost() {
           @Override
+          public long getNextRound() {
+            return 1;
+          }
+
+          @Override
+          public MemberStatus getMemberStatus(int member) {
+            return new FakeStatus();
+          }
+
+          @Override
           public void send(int receiver, RaftMessage message) {
             pendingMessages.add(new Envelope(node, receiver, message));
           }

@@ -11,13 +11,12 @@ import io.curie.raft.RaftMessage.AppendReply;
 import io.curie.raft.RaftMessage.AppendStatus;
 import io.curie.raft.RaftMessage.ReadIndexReply;
 import io.curie.raft.RaftMessage.ReadIndexRequest;
-import io.curie.raft.RaftMessage.ReadProbe;
-import io.curie.raft.RaftMessage.ReadProbeReply;
 import io.curie.raft.RaftMessage.TimeoutNow;
 import io.curie.raft.RaftMessage.Vote;
 import io.curie.raft.RaftMessage.VoteReply;
 import io.curie.raft.RaftMessage.VoteRequest;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -28,11 +27,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Drives node 0 of the group {0, 1, 2} message by message, through interleavings that are rare. */
 final class RaftTest implements RaftHost {
+  private final Map<Integer, FakeStatus> statuses = new HashMap<>();
   private final List<Map.Entry<Integer, RaftMessage>> sentMessages = new ArrayList<>();
   private final ReplicaState state = ReplicaState.createInitial(List.of(1, 0, 2), 0);
   private final Raft raft = new Raft(0, state, this, new Random(1));
   private long writtenPosition;
   private long tickCount;
+  private long nextRound = 1;
 
   @Test
   void grantsOneVotePerTermOnceItIsDurable() {
@@ -93,7 +94,6 @@ final class RaftTest implements RaftHost {
   void recoveringReplicaNeitherVotesNorConfirmsReads() {
     raft.startRecovery();
     receive(1, new VoteRequest(1, false, 9, 9));
-    receive(1, new ReadProbe(1, 1));
     receive(1, new TimeoutNow(1));
     assertThat(raft.requestRead().isFailed()).isTrue();
     for (int count = 0; count < 20; count++) {
@@ -104,8 +104,13 @@ final class RaftTest implements RaftHost {
     int incarnation = state.hardState.incarnation();
     receive(1, new Append(1, 0, 0, List.of(), 0, 0, incarnation + 1, false));
     assertThat(raft.isRecovering()).isTrue();
+    answerRound(1, 1, 1);
+    assertThat(raft.getConfirmedTerm(1)).isZero();
+    assertThat(raft.findReadIndex(1)).isNegative();
+    assertThat(raft.requestRead().isFailed()).isTrue();
     receive(1, new Append(1, 0, 0, List.of(), 0, 0, incarnation, false));
     assertThat(state.hardState).isEqualTo(new HardState(1, 1, incarnation, Integrity.INTACT));
+    assertThat(raft.getConfirmedTerm(1)).isEqualTo(1);
   }
 
   @ParameterizedTest(name = "isConfirmed={0} votes={1},{2}")
@@ -173,7 +178,9 @@ final class RaftTest implements RaftHost {
     receive(2, new AppendReply(2, AppendStatus.REJECTED, 0, 0, Integrity.INTACT, false, false));
 
     receive(2, new ReadIndexRequest(2, 5));
+    answerRound(2, nextRound - 1, 2);
 
+    assertThat(raft.getConfirmedTerm(2)).isEqualTo(isDurable ? 2 : 0);
     assertThat(getSent(2, ReadIndexReply.class))
         .isEqualTo(isDurable ? List.of(new ReadIndexReply(2, 5, 1, 0)) : List.of());
   }
@@ -191,7 +198,9 @@ final class RaftTest implements RaftHost {
     receive(2, new AppendReply(term, AppendStatus.REJECTED, 0, 0, Integrity.INTACT, false, false));
 
     receive(2, new ReadIndexRequest(term, 5));
+    answerRound(2, nextRound - 1, term);
 
+    assertThat(raft.getConfirmedTerm(2)).isEqualTo(skippedTermCount == 0 ? term : 0);
     assertThat(getSent(2, ReadIndexReply.class))
         .isEqualTo(skippedTermCount == 0 ? List.of(new ReadIndexReply(term, 5, 0, 0)) : List.of());
   }
@@ -201,10 +210,11 @@ final class RaftTest implements RaftHost {
     becomeLeader();
     ReadRound firstRound = raft.requestRead();
     raft.flush();
+    long firstNumber = nextRound++;
     ReadRound secondRound = raft.requestRead();
-    ReadProbe probe = getSent(1, ReadProbe.class).getLast();
-    receive(1, new ReadProbeReply(probe.term(), probe.round()));
-    receive(2, new ReadIndexRequest(probe.term(), 5));
+    answerRound(1, firstNumber, 1);
+    receive(2, new ReadIndexRequest(1, 5));
+    assertThat(raft.getConfirmedTerm(2)).isZero();
     assertThat(firstRound.isConfirmed()).isFalse();
     assertThat(getSent(2, ReadIndexReply.class)).isEmpty();
     acknowledge(1, 1, 0, false);
@@ -218,9 +228,50 @@ final class RaftTest implements RaftHost {
     ReadRound round = raft.requestRead();
     raft.flush();
     receive(2, new VoteRequest(2, false, 0, 0));
-    receive(1, new ReadIndexReply(1, getSent(1, ReadIndexRequest.class).getLast().round(), 0, 0));
+    answerRound(1, round.number, 1);
+    receive(1, new ReadIndexReply(1, round.number, 0, 0));
     assertThat(round.isConfirmed()).isFalse();
     assertThat(round.isFailed()).isTrue();
+    assertThat(raft.findReadIndex(round.number)).isNegative();
+  }
+
+  @Test
+  void leaderCountsOnlyStatusesOfItsTerm() {
+    becomeLeader();
+    acknowledge(1, 1, 0, false);
+    answerRound(1, 1, 0);
+    assertThat(raft.findReadIndex(1)).isNegative();
+    answerRound(1, 1, 1);
+    assertThat(raft.findReadIndex(1)).isEqualTo(1);
+    assertThat(raft.findReadIndex(2)).isNegative();
+  }
+
+  @Test
+  void leaderConfirmsItsTermOnlyToVoterWithWhichItIsMajority() {
+    Leader leader = becomeLeader();
+    acknowledge(1, 1, 0, false);
+    leader.addLearner(3);
+    assertThat(raft.getConfirmedTerm(1)).isEqualTo(1);
+    assertThat(raft.getConfirmedTerm(3)).isZero();
+    acknowledge(1, 2, 0, false);
+    acknowledge(3, 2, 0, false);
+    assertThat(leader.promoteLearner(3)).isTrue();
+    assertThat(raft.getConfirmedTerm(1)).isZero();
+  }
+
+  @Test
+  void followerRequestsReadIndexIfLeaderStatusConfirmsNothing() {
+    receive(1, createAppend(1, 0, 0));
+    ReadRound round = raft.requestRead();
+    syncAndFlush();
+    answerRound(1, round.number - 1, 1);
+    assertThat(raft.findReadIndex(round.number)).isNegative();
+    assertThat(getSent(1, ReadIndexRequest.class)).isEmpty();
+    answerRound(1, round.number, 0);
+    receive(1, new ReadIndexReply(1, nextRound, 0, 0));
+    assertThat(round.isConfirmed()).isFalse();
+    receive(1, new ReadIndexReply(1, getSent(1, ReadIndexRequest.class).getLast().round(), 7, 0));
+    assertThat(round.getIndex()).isEqualTo(7);
   }
 
   @Test
@@ -324,8 +375,6 @@ final class RaftTest implements RaftHost {
             new VoteRequest(1, true, 2, 3),
             new VoteReply(1, true, Vote.DENIED),
             new TimeoutNow(1),
-            new ReadProbe(1, 2),
-            new ReadProbeReply(1, 2),
             new ReadIndexRequest(1, 2),
             new ReadIndexReply(1, 2, 3, 4));
     for (RaftMessage message : messages) {
@@ -355,6 +404,23 @@ final class RaftTest implements RaftHost {
   @Override
   public boolean canStoreCommands() {
     return true;
+  }
+
+  @Override
+  public long getNextRound() {
+    return nextRound;
+  }
+
+  @Override
+  public MemberStatus getMemberStatus(int node) {
+    return statuses.computeIfAbsent(node, _ -> new FakeStatus());
+  }
+
+  private void answerRound(int node, long round, long confirmedTerm) {
+    statuses.get(node).round = round;
+    statuses.get(node).confirmedTerm = confirmedTerm;
+    raft.onMemberStatus();
+    syncAndFlush();
   }
 
   private Leader becomeLeader() {
@@ -393,6 +459,7 @@ final class RaftTest implements RaftHost {
     raft.flush();
     raft.onDurable(writtenPosition);
     raft.flush();
+    nextRound++;
   }
 
   private <T extends RaftMessage> List<T> getSent(int node, Class<T> type) {

@@ -5,6 +5,7 @@ import io.curie.control.api.EpochService;
 import io.curie.control.api.SiteDirectory;
 import io.curie.crdt.ContextAuthenticator;
 import io.curie.crdt.ReadCache;
+import io.curie.multiraft.RoundListener;
 import io.curie.partition.Maintenance;
 import io.curie.partition.Partitions;
 import io.curie.protocol.AdminOperation;
@@ -59,6 +60,7 @@ import io.curie.shard.rpc.RequestMessage;
 import io.curie.shard.rpc.SiteClient;
 import io.curie.storage.Store;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -110,6 +112,7 @@ public final class RequestRouter {
       Consumer<Runnable> checkpointRequester,
       RecordStore records,
       Partitions partitions,
+      BiConsumer<BitSet, RoundListener> roundStarter,
       Maintenance maintenance,
       EpochService epochs,
       SiteDirectory directory,
@@ -150,7 +153,7 @@ public final class RequestRouter {
             tokens,
             epochs);
     var monitor = new ReplicaMonitor(scheduler, partitions);
-    var readBatcher = new ReadBatcher(environment, monitor);
+    var readBatcher = new ReadBatcher(environment, monitor, roundStarter);
     executor =
         new ReplicaExecutor(
             new RecordExecutor(environment, partitions, monitor, readBatcher, renderer, limits),

@@ -96,6 +96,9 @@ public final class Shard {
             new AdmissionBudget(),
             new AppliedEpoch());
     replicas = new PartitionReplicas(services, this::stopGroups);
+    groups =
+        new GroupHost(
+            environment, log, store, work, this::createStateMachine, epochs::getReleasedEpoch);
     router =
         new RequestRouter(
             environment,
@@ -104,6 +107,7 @@ public final class Shard {
             this::requestCheckpoint,
             records,
             replicas,
+            groups::startReadRound,
             replicas,
             epochs,
             directory,
@@ -112,7 +116,6 @@ public final class Shard {
                     Objects.requireNonNull(request.findOperation()),
                     request.arguments(),
                     callback));
-    groups = new GroupHost(environment, log, store, work, this::createStateMachine);
     scrubber =
         new Scrubber(
             environment,

@@ -153,9 +153,14 @@ final class FakeGroup {
     }
 
     @Override
-    public void awaitEpoch(long minEpoch, Consumer<Freshness> callback) {
+    public Freshness pollEpoch(long round, long minEpoch) {
+      return null;
+    }
+
+    @Override
+    public void awaitEpoch(long round, long minEpoch, Consumer<Freshness> callback) {
       if (id == 0 && site.isSystemPartitionStalled) {
-        site.runAfterLatency(() -> awaitEpoch(minEpoch, callback));
+        site.runAfterLatency(() -> awaitEpoch(round, minEpoch, callback));
         return;
       }
       awaitReadable(

@@ -41,6 +41,7 @@ import io.curie.storage.MemoryStorage;
 import io.curie.storage.Store;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -171,6 +172,10 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
               store::checkpoint,
               records,
               partition -> replicas[partition],
+              (partitions, listener) -> {
+                var groupIds = (BitSet) partitions.clone();
+                scheduler.defer(() -> listener.onRoundEnded(1, groupIds));
+              },
               /* maintenance= */ null,
               this,
               this,

@@ -127,7 +127,17 @@ final class NodeScenarioTest {
     nodes.get(1).crash();
     var batch =
         new GroupMessage.Batch(
-            new LogMark(0, 0), 0, new LogMark(1, 1), 0, List.of(), null, false, false, List.of());
+            new LogMark(0, 0),
+            0,
+            new LogMark(1, 1),
+            0,
+            List.of(),
+            null,
+            false,
+            false,
+            List.of(),
+            null,
+            null);
 
     cluster.getNetwork().send(new Address(0, 0, 0), new Address(0, filled.getId(), 0), batch);
     sites.runSeconds(2);

@@ -192,6 +192,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
       proposeAdvance();
     }
     grant.learnEpoch(epoch);
+    group.publishReadTag();
     update.run();
   }
 

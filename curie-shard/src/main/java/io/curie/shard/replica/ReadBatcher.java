@@ -1,6 +1,7 @@
 package io.curie.shard.replica;
 
 import io.curie.crdt.RecordKey;
+import io.curie.multiraft.RoundListener;
 import io.curie.partition.Freshness;
 import io.curie.partition.Partition;
 import io.curie.runtime.Clock;
@@ -15,13 +16,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs reads of several partitions once all of them are readable. The reads that arrive in one
- * batch of events share one barrier per partition.
+ * batch of events share one barrier for all partitions.
  */
 public final class ReadBatcher {
   /** After this long, the other reads of a round wait until the shard has polled its network. */
@@ -75,30 +77,65 @@ public final class ReadBatcher {
   private record Read(
       BitSet partitions, Consumer<ReplicaReply> callback, Consumer<Replicas> action) {}
 
-  /** One barrier on each partition that any of {@code reads} needs. */
-  private final class Round {
+  /** One barrier for the partitions that any of {@code reads} needs. */
+  private final class Round implements RoundListener {
+    final long minEpoch;
     final Replicas replicas = new Replicas(partitionCount);
     final BitSet pending = new BitSet();
     final Runnable finishTrigger = scheduler.createTrigger(this::finishReads);
     List<Read> reads = new ArrayList<>();
 
-    void start(long minEpoch) {
+    Round(long minEpoch) {
+      this.minEpoch = minEpoch;
       replicas.isForCatalog = minEpoch == Partition.CURRENT_CATALOG;
-      finishTrigger.run(); // A read of no partitions gets no barrier callback.
-
-      for (int id = pending.nextSetBit(0); id >= 0; id = pending.nextSetBit(id + 1)) {
-        int partition = id;
-        monitor.awaitEpoch(
-            partition, minEpoch, (replica, freshness) -> onBarrier(partition, replica, freshness));
-      }
     }
 
-    void onBarrier(int partition, @Nullable Partition replica, Freshness freshness) {
-      replicas.replicas[partition] = replica;
-      replicas.recentPartitions.set(partition, freshness != Freshness.CURRENT);
-      replicas.mergingPartitions.set(partition, freshness == Freshness.MERGING);
-      pending.clear(partition);
+    void start() {
+      for (int id = pending.nextSetBit(0); id >= 0; id = pending.nextSetBit(id + 1)) {
+        if (monitor.findUsableReplica(id) == null) {
+          pending.clear(id);
+        }
+      }
+      roundStarter.accept(pending, this);
+      finishTrigger.run(); // A read of no usable partition does not wait for the round.
+    }
+
+    @Override
+    public void onRoundEnded(long round, BitSet partitions) {
+      for (int id = partitions.nextSetBit(0); id >= 0; id = partitions.nextSetBit(id + 1)) {
+        pollPartition(round, id);
+      }
       finishTrigger.run();
+    }
+
+    void pollPartition(long round, int partition) {
+      Partition replica = monitor.findUsableReplica(partition);
+      if (replica == null) {
+        pending.clear(partition);
+        return;
+      }
+      Freshness freshness = replica.pollEpoch(round, minEpoch);
+      if (freshness != null) {
+        recordFreshness(partition, replica, freshness);
+        return;
+      }
+      replica.awaitEpoch(
+          round,
+          minEpoch,
+          result -> {
+            recordFreshness(partition, replica, result);
+            finishTrigger.run();
+          });
+    }
+
+    void recordFreshness(int partition, Partition replica, Freshness freshness) {
+      replicas.replicas[partition] =
+          monitor.recordOutcome(partition, replica, freshness != Freshness.UNREADABLE);
+      if (freshness != Freshness.CURRENT) {
+        replicas.recentPartitions.set(partition);
+        replicas.mergingPartitions.set(partition, freshness == Freshness.MERGING);
+      }
+      pending.clear(partition);
     }
 
     void finishReads() {
@@ -184,12 +221,18 @@ public final class ReadBatcher {
   private final Scheduler scheduler;
   private final Clock clock;
   private final ReplicaMonitor monitor;
+  private final BiConsumer<BitSet, RoundListener> roundStarter;
   private final int partitionCount;
 
   /** The rounds that have not started, by their minimum epoch. */
   private final Map<Long, Round> nextRounds = new HashMap<>();
 
-  public ReadBatcher(Environment environment, ReplicaMonitor monitor) {
+  /** {@code roundStarter} calls {@link io.curie.multiraft.GroupHost#startReadRound}. */
+  public ReadBatcher(
+      Environment environment,
+      ReplicaMonitor monitor,
+      BiConsumer<BitSet, RoundListener> roundStarter) {
+    this.roundStarter = roundStarter;
     this.monitor = monitor;
     scheduler = environment.scheduler();
     clock = environment.clock();
@@ -237,11 +280,11 @@ public final class ReadBatcher {
   }
 
   private Round createRound(long minEpoch) {
-    var round = new Round();
+    var round = new Round(minEpoch);
     scheduler.defer(
         () -> {
           nextRounds.remove(minEpoch);
-          round.start(minEpoch);
+          round.start();
         });
     return round;
   }

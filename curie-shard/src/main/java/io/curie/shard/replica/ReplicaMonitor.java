@@ -1,13 +1,11 @@
 package io.curie.shard.replica;
 
 import io.curie.crdt.RecordKey;
-import io.curie.partition.Freshness;
 import io.curie.partition.Partition;
 import io.curie.partition.Partitions;
 import io.curie.runtime.Scheduler;
 import io.curie.shard.rpc.SiteClient;
 import java.util.BitSet;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -40,27 +38,13 @@ public final class ReplicaMonitor {
     }
   }
 
-  /** Like {@link #awaitReplica}, for {@link Partition#awaitEpoch}. */
-  public void awaitEpoch(
-      int partition, long minEpoch, BiConsumer<@Nullable Partition, Freshness> callback) {
-    Partition replica = findUsableReplica(partition);
-    if (replica == null) {
-      callback.accept(null, Freshness.UNREADABLE);
-    } else {
-      replica.awaitEpoch(
-          minEpoch,
-          freshness ->
-              callback.accept(
-                  recordOutcome(partition, replica, freshness != Freshness.UNREADABLE), freshness));
-    }
-  }
-
-  private @Nullable Partition findUsableReplica(int partition) {
+  /** Returns the local replica of {@code partition}, unless its circuit breaker is open. */
+  @Nullable Partition findUsableReplica(int partition) {
     return failing.get(partition) ? null : partitions.get(partition);
   }
 
   /** Returns {@code replica} if it is readable, and otherwise opens the circuit breaker. */
-  private @Nullable Partition recordOutcome(int partition, Partition replica, boolean isReadable) {
+  @Nullable Partition recordOutcome(int partition, Partition replica, boolean isReadable) {
     if (!isReadable && !failing.get(partition)) {
       failing.set(partition);
       scheduleProbe(partition);

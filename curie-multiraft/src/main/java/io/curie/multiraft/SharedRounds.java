@@ -1,0 +1,96 @@
+package io.curie.multiraft;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Queue;
+
+/**
+ * The reads of many groups that wait for their peers' replies, without involving any replica. This
+ * class decides only when to poll a group, never whether it is current.
+ */
+final class SharedRounds {
+  /** After this long a message was probably lost, and each group repeats the round by itself. */
+  private static final int TIMEOUT_TICKS = 2;
+
+  private record Waiter(
+      long round,
+      long deadlineTick,
+      BitSet pendingGroups,
+      List<StatusExchange> exchanges,
+      RoundListener listener) {}
+
+  private final Peers peers;
+  private final Queue<Waiter> waiters = new ArrayDeque<>();
+  private final BitSet unsharedGroups = new BitSet();
+  private long tickCount;
+
+  SharedRounds(Peers peers) {
+    this.peers = peers;
+  }
+
+  void startRound(BitSet groupIds, RoundListener listener) {
+    List<StatusExchange> exchanges = new ArrayList<>();
+    for (StatusExchange exchange : peers.getStatusExchanges()) {
+      if (exchange.getSharedGroups().intersects(groupIds)) {
+        exchange.requestRound();
+        exchanges.add(exchange);
+      }
+    }
+    waiters.add(
+        new Waiter(
+            peers.getNextRound(),
+            tickCount + TIMEOUT_TICKS,
+            (BitSet) groupIds.clone(),
+            exchanges,
+            listener));
+  }
+
+  void tick() {
+    tickCount++;
+  }
+
+  /** Makes the next {@link #notifyListeners} end every round. */
+  void expireAll() {
+    tickCount += TIMEOUT_TICKS;
+  }
+
+  /** Reports the groups for which one peer has answered, or none is expected to. */
+  void notifyListeners() {
+    for (int count = waiters.size(); count > 0; count--) {
+      Waiter waiter = waiters.remove();
+      List<StatusExchange> exchanges = waiter.exchanges();
+      for (int index = exchanges.size() - 1; index >= 0; index--) {
+        if (exchanges.get(index).getAnsweredRound() >= waiter.round()) {
+          endRound(waiter, exchanges.remove(index).getSharedGroups());
+        }
+      }
+      endRound(
+          waiter,
+          tickCount >= waiter.deadlineTick() ? waiter.pendingGroups() : findUnsharedGroups(waiter));
+      if (!waiter.pendingGroups().isEmpty()) {
+        waiters.add(waiter);
+      }
+    }
+  }
+
+  /** Returns the groups that no outstanding reply can confirm, such as those in an election. */
+  private BitSet findUnsharedGroups(Waiter waiter) {
+    unsharedGroups.clear();
+    unsharedGroups.or(waiter.pendingGroups());
+    for (StatusExchange exchange : waiter.exchanges()) {
+      unsharedGroups.andNot(exchange.getSharedGroups());
+    }
+    return unsharedGroups;
+  }
+
+  private static void endRound(Waiter waiter, BitSet groupIds) {
+    if (waiter.pendingGroups().intersects(groupIds)) {
+      var endedGroups = (BitSet) waiter.pendingGroups().clone();
+      endedGroups.and(groupIds);
+      waiter.pendingGroups().andNot(endedGroups);
+      waiter.listener().onRoundEnded(waiter.round(), endedGroups);
+    }
+  }
+}

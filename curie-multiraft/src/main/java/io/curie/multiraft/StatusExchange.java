@@ -1,0 +1,222 @@
+package io.curie.multiraft;
+
+import io.curie.multiraft.GroupMessage.GroupStatus;
+import io.curie.multiraft.GroupMessage.StatusReply;
+import io.curie.multiraft.GroupMessage.StatusRequest;
+import io.curie.raft.MemberStatus;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SequencedSet;
+import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The read rounds between this shard and one peer, for all of their groups. Each side keeps a
+ * versioned table of its {@link GroupStatus}es, and a copy of the other's. One request and one
+ * reply bring the copy up to date, and the reply lists only the groups that have changed. Messages
+ * may be lost, duplicated or reordered; journal/read-barriers.md has the safety argument.
+ */
+final class StatusExchange {
+  /** One group's row of the local table, and of the copy of the peer's. It outlives replicas. */
+  final class Row implements MemberStatus {
+    private final int groupId;
+    private GroupStatus localStatus;
+    private long localStatusVersion;
+    private GroupStatus peerStatus;
+
+    /** The last round that the group has requested; 0 unless it is in {@code waitingRows}. */
+    private long awaitedRound;
+
+    private Row(int groupId) {
+      this.groupId = groupId;
+      localStatus = GroupStatus.createEmpty(groupId);
+      peerStatus = localStatus;
+    }
+
+    int getNode() {
+      return node;
+    }
+
+    /** Sets what later replies say about the group. */
+    void publishStatus(long confirmedTerm, long commitIndex, long readTag) {
+      if (confirmedTerm != localStatus.confirmedTerm()) {
+        sharedGroups.set(groupId, confirmedTerm != 0);
+      } else if (commitIndex == localStatus.commitIndex() && readTag == localStatus.readTag()) {
+        return;
+      }
+      localStatus = new GroupStatus(groupId, confirmedTerm, commitIndex, readTag);
+      localStatusVersion = ++localVersion;
+      rowsByVersion.addLast(this);
+    }
+
+    @Override
+    public long getRound() {
+      return answeredRound;
+    }
+
+    @Override
+    public long getConfirmedTerm() {
+      return peerStatus.confirmedTerm();
+    }
+
+    @Override
+    public long getCommitIndex() {
+      return peerStatus.commitIndex();
+    }
+
+    @Override
+    public long getReadTag() {
+      return peerStatus.readTag() > peerExpiredReadTag ? peerStatus.readTag() : 0;
+    }
+
+    @Override
+    public void requestRound() {
+      if (awaitedRound == 0) {
+        waitingRows.add(this);
+      }
+      awaitedRound = nextRound.getAsLong();
+      StatusExchange.this.requestRound();
+    }
+  }
+
+  private final int node;
+  private final long localTableId;
+  private final long firstRound;
+  private final LongSupplier nextRound;
+  private final Runnable batchRequester;
+  private final Map<Integer, Row> rowsByGroup = new HashMap<>();
+  private final SequencedSet<Row> rowsByVersion = new LinkedHashSet<>();
+  private final Queue<Row> waitingRows = new ArrayDeque<>();
+  private final BitSet sharedGroups = new BitSet();
+  private long localVersion;
+  private @Nullable StatusRequest unansweredRequest;
+
+  private long peerTableId;
+  private long peerVersion;
+  private long peerExpiredReadTag;
+  private long answeredRound;
+  private boolean isRequestDue;
+
+  /**
+   * Creates the exchange with {@code node}.
+   *
+   * @param localTableId a random number that distinguishes this process's versions from others'
+   * @param batchRequester makes the next flush poll the request and the reply
+   */
+  StatusExchange(int node, long localTableId, LongSupplier nextRound, Runnable batchRequester) {
+    this.node = node;
+    this.localTableId = localTableId;
+    this.nextRound = nextRound;
+    firstRound = nextRound.getAsLong();
+    this.batchRequester = batchRequester;
+  }
+
+  Row getRow(int groupId) {
+    Row row = rowsByGroup.get(groupId);
+    if (row == null) {
+      row = new Row(groupId);
+      rowsByGroup.put(groupId, row);
+    }
+    return row;
+  }
+
+  /** Returns the groups whose reads the peer can probably confirm. Callers must not change it. */
+  BitSet getSharedGroups() {
+    return sharedGroups;
+  }
+
+  long getAnsweredRound() {
+    return answeredRound;
+  }
+
+  void requestRound() {
+    isRequestDue = true;
+    batchRequester.run();
+  }
+
+  @Nullable StatusRequest pollRequest() {
+    if (!isRequestDue) {
+      return null;
+    }
+    isRequestDue = false;
+    return new StatusRequest(nextRound.getAsLong(), peerTableId, peerVersion);
+  }
+
+  void onRequest(StatusRequest request) {
+    if (unansweredRequest == null || request.round() > unansweredRequest.round()) {
+      unansweredRequest = request;
+    }
+    batchRequester.run();
+  }
+
+  /** Returns the reply that is due. All changes before its request must have been published. */
+  @Nullable StatusReply pollReply(long expiredReadTag) {
+    StatusRequest request = unansweredRequest;
+    if (request == null) {
+      return null;
+    }
+    unansweredRequest = null;
+    long baseVersion = request.tableId() == localTableId ? request.knownVersion() : 0;
+    List<GroupStatus> statuses = baseVersion == localVersion ? List.of() : listChanges(baseVersion);
+    return new StatusReply(
+        request.round(), localTableId, baseVersion, localVersion, expiredReadTag, statuses);
+  }
+
+  /** Updates the copy, and tells {@code groupListener} of each group that awaited the reply. */
+  void onReply(StatusReply reply, IntConsumer groupListener) {
+    if (reply.round() <= answeredRound || !hasStartedRound(reply.round())) {
+      return;
+    }
+    if (reply.baseVersion() == 0) {
+      rowsByGroup.values().forEach(row -> row.peerStatus = GroupStatus.createEmpty(row.groupId));
+    } else if (!continuesCopy(reply)) {
+      return;
+    }
+    for (GroupStatus status : reply.statuses()) {
+      getRow(status.groupId()).peerStatus = status;
+    }
+    peerTableId = reply.tableId();
+    peerVersion = reply.version();
+    peerExpiredReadTag = reply.expiredReadTag();
+    answeredRound = reply.round();
+    for (int count = waitingRows.size(); count > 0; count--) {
+      Row row = waitingRows.remove();
+      if (row.awaitedRound > answeredRound) {
+        waitingRows.add(row);
+      } else {
+        row.awaitedRound = 0;
+      }
+      groupListener.accept(row.groupId);
+    }
+  }
+
+  /** Returns false for the round of another process of this node. */
+  private boolean hasStartedRound(long round) {
+    return round >= firstRound && round < nextRound.getAsLong();
+  }
+
+  /** Returns whether {@code reply} lists every group in which its table differs from the copy. */
+  private boolean continuesCopy(StatusReply reply) {
+    return reply.tableId() == peerTableId
+        && reply.baseVersion() <= peerVersion
+        && reply.version() >= peerVersion;
+  }
+
+  private List<GroupStatus> listChanges(long baseVersion) {
+    List<GroupStatus> statuses = new ArrayList<>();
+    for (Row row : rowsByVersion.reversed()) {
+      if (row.localStatusVersion <= baseVersion) {
+        break;
+      }
+      statuses.add(row.localStatus);
+    }
+    return statuses;
+  }
+}
