@@ -1,6 +1,5 @@
 package io.curie.partition;
 
-import io.curie.control.api.Epoch;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Dot;
 import io.curie.crdt.RecordKey;
@@ -13,7 +12,6 @@ import io.curie.records.RecordBatch;
 import io.curie.storage.StoreReader;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,14 +63,11 @@ public interface Partition {
    * Replicates and applies {@code command} if this replica is the leader. It refuses a write that a
    * backlog keeps out of the log for {@code maxQueueNanos}.
    *
-   * @param acceptsEpoch tests an epoch that includes all that the site showed before this call; if
-   *     it returns false, the write is rejected with {@link ApplyResult#EPOCH_REFUSED}
+   * @param catalogEpoch if the site showed a later catalog epoch before this call, the write is
+   *     rejected with {@link ApplyResult#EPOCH_REFUSED}
    */
   void write(
-      EncodedWrite command,
-      long maxQueueNanos,
-      Predicate<Epoch> acceptsEpoch,
-      Consumer<ApplyResult> callback);
+      EncodedWrite command, long maxQueueNanos, long catalogEpoch, Consumer<ApplyResult> callback);
 
   /**
    * Waits until this replica, leader or follower, holds every change to {@code key} that was

@@ -15,6 +15,7 @@ import io.curie.partition.catchup.CatchUpSource;
 import io.curie.partition.catchup.PinnedState;
 import io.curie.partition.leader.BranchIndex;
 import io.curie.partition.leader.PartitionLeader;
+import io.curie.partition.leader.PendingWrite;
 import io.curie.partition.leader.RestartDetector;
 import io.curie.partition.leader.WriteHolds;
 import io.curie.partition.scrub.ReplicaScrub;
@@ -44,7 +45,6 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Connects a partition's Raft group to its state, its reads and, while it leads, its leader. */
@@ -433,12 +433,9 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
 
   @Override
   public void write(
-      EncodedWrite command,
-      long maxQueueNanos,
-      Predicate<Epoch> acceptsEpoch,
-      Consumer<ApplyResult> callback) {
+      EncodedWrite command, long maxQueueNanos, long catalogEpoch, Consumer<ApplyResult> callback) {
     long deadlineNanos = getNowNanos() + maxQueueNanos;
-    group.awaitElection(() -> writeIfLeader(command, deadlineNanos, acceptsEpoch, callback));
+    group.awaitElection(() -> writeIfLeader(command, deadlineNanos, catalogEpoch, callback));
   }
 
   @Override
@@ -448,10 +445,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
   }
 
   private void writeIfLeader(
-      EncodedWrite command,
-      long deadlineNanos,
-      Predicate<Epoch> acceptsEpoch,
-      Consumer<ApplyResult> callback) {
+      EncodedWrite command, long deadlineNanos, long catalogEpoch, Consumer<ApplyResult> callback) {
     if (group.isBlockedByFullDisk()) {
       callback.accept(
           ApplyResult.reject(
@@ -466,7 +460,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
               ErrorCode.IDEMPOTENCY_KEY_REUSED,
               "release 0.1.0 may have applied this Idempotency-Key before the upgrade; check the record, and send no key of your own in the 21 minutes after the upgrade"));
     } else {
-      leader.write(command, deadlineNanos, acceptsEpoch, measureDelay(callback));
+      leader.write(new PendingWrite(command, deadlineNanos, catalogEpoch, measureDelay(callback)));
     }
   }
 

@@ -30,6 +30,7 @@ import io.curie.shard.replica.RecordRenderer;
 import io.curie.shard.replica.Tokens;
 import io.curie.shard.rpc.CallServer;
 import io.curie.shard.rpc.ClientCallback;
+import io.curie.shard.rpc.ClientRequest;
 import io.curie.shard.rpc.LeaderWrite;
 import io.curie.shard.rpc.SiteClient;
 import java.util.List;
@@ -59,16 +60,16 @@ final class RequestDispatcher {
       SiteDirectory directory,
       RecordRenderer renderer,
       CatalogCache catalogs,
-      ReplicaExecutor localExecutor,
+      ReplicaServer localServer,
       SiteBarrier barrier) {
     this.siteClient = siteClient;
     this.epochs = epochs;
     this.directory = directory;
     this.catalogs = catalogs;
     tokens = renderer.tokens();
-    gets = new GetService(siteClient, localExecutor.records());
+    gets = new GetService(siteClient, localServer.records());
     writes = new WriteService(siteClient, directory, catalogs, renderer.contextAuthenticator());
-    queries = new QueryService(siteClient, epochs, tokens, localExecutor.counter());
+    queries = new QueryService(siteClient, epochs, tokens, localServer.counter());
     publisher = new CatalogPublisher(siteClient, directory, catalogs, barrier.controlHandler());
     catalogService = new CatalogService(publisher, gets, new CatalogWriter(writes));
     drops = new TableDropService(siteClient, catalogService, queries, barrier);
@@ -95,41 +96,35 @@ final class RequestDispatcher {
         new CredentialService(catalogService, directory, siteClient.environment().clock());
   }
 
-  /**
-   * A query or count may miss the last second's changes if it {@code allowsStaleness}.
-   *
-   * @param deadlineNanos the time after which the request must not start
-   */
-  void dispatch(
-      Request request, boolean allowsStaleness, long deadlineNanos, Consumer<Response> callback) {
+  /** Starts {@code request}, which is that of {@code origin} without its versions. */
+  void dispatch(Request request, ClientRequest origin) {
     RequestDispatcher dispatcher =
         Request.Keyed.acceptsRequest(request)
-            ? new RequestDispatcher(this, createWriter(request, deadlineNanos))
+            ? new RequestDispatcher(this, createWriter(request, origin))
             : this;
-    dispatcher.startOperation(request, allowsStaleness, deadlineNanos, callback);
+    dispatcher.startOperation(request, origin, origin);
   }
 
-  private CatalogWriter createWriter(Request request, long deadlineNanos) {
-    return new CatalogWriter(writes, request, () -> siteClient.hasPassed(deadlineNanos));
+  private CatalogWriter createWriter(Request request, ClientRequest origin) {
+    return new CatalogWriter(
+        writes, request, () -> siteClient.hasPassed(origin.getDeadlineNanos()));
   }
 
-  private void startOperation(
-      Request request, boolean allowsStaleness, long deadlineNanos, Consumer<Response> callback) {
+  private void startOperation(Request request, ClientRequest origin, Consumer<Response> callback) {
     try {
-      checkDeadline(deadlineNanos);
+      checkDeadline(origin);
       switch (request) {
         case Request.PutTable put ->
             drops.withResolvedDrops(
                 put.table()::equals,
                 callback,
                 catalog -> catalogService.putTable(catalog, put, drops, callback));
-        case Request.TableRequest tableRequest ->
-            resolveTable(tableRequest, allowsStaleness, deadlineNanos, callback);
+        case Request.TableRequest tableRequest -> resolveTable(tableRequest, origin, callback);
         case Request.ListTables _ ->
             drops.withResolvedDrops(
                 _ -> true, callback, catalog -> callback.accept(describeTables(catalog)));
         case Request.Admin admin -> executeAdmin(admin, callback);
-        case Request.Keyed keyed -> dispatchKeyed(keyed, deadlineNanos, callback);
+        case Request.Keyed keyed -> dispatchKeyed(keyed, origin, callback);
         case Request.After _, Request.GetTopology _ ->
             throw new IllegalArgumentException("the router serves " + request.getClass());
       }
@@ -138,18 +133,18 @@ final class RequestDispatcher {
     }
   }
 
-  private void dispatchKeyed(Request.Keyed keyed, long deadlineNanos, Consumer<Response> callback) {
+  private void dispatchKeyed(
+      Request.Keyed keyed, ClientRequest origin, Consumer<Response> callback) {
     if (keyed.request() instanceof Request.Admin admin && !admin.changesCatalog()) {
       executeAdmin(admin, callback);
       return;
     }
-    CatalogWriter writer = createWriter(keyed, deadlineNanos);
+    CatalogWriter writer = createWriter(keyed, origin);
     var attempt = new RequestDispatcher(this, writer);
     Response success = findSingleChangeResult(keyed.request());
     attempt.startOperation(
         keyed.request(),
-        /* allowsStaleness= */ false,
-        deadlineNanos,
+        origin,
         response -> {
           if (success != null
               && response instanceof Response.Failure refusal
@@ -190,24 +185,25 @@ final class RequestDispatcher {
     credentials.confirmSuspendedTokens(catalogs.get().getCredentials());
   }
 
-  private void checkDeadline(long deadlineNanos) {
-    if (siteClient.hasPassed(deadlineNanos)) {
+  private void checkDeadline(ClientRequest origin) {
+    if (siteClient.hasPassed(origin.getDeadlineNanos())) {
       throw CallServer.EXPIRED.toException();
     }
   }
 
   private void resolveTable(
-      Request.TableRequest request,
-      boolean allowsStaleness,
-      long deadlineNanos,
-      Consumer<Response> callback) {
+      Request.TableRequest request, ClientRequest origin, Consumer<Response> callback) {
     if (request.table().equals(Limits.SYSTEM_TABLE)) {
       throw CurieException.invalidRequest("table " + Limits.SYSTEM_TABLE + " is reserved");
     }
+    if (catalogs.isFresh() && canUseCached(catalogs.get(), request)) {
+      execute(catalogs.get(), request, origin, callback);
+      return;
+    }
     Consumer<Catalog> action =
         catalog -> {
-          checkDeadline(deadlineNanos);
-          execute(catalog, request, allowsStaleness, callback);
+          checkDeadline(origin);
+          execute(catalog, request, origin, callback);
         };
     catalogService.withFreshCatalog(
         callback,
@@ -237,7 +233,7 @@ final class RequestDispatcher {
   private void execute(
       Catalog catalog,
       Request.TableRequest request,
-      boolean allowsStaleness,
+      ClientRequest origin,
       Consumer<Response> callback) {
     // A wait for the definitions may have brought a restriction of the token.
     if (request instanceof Request.Write && ClientCallback.hasInvalidToken(callback)) {
@@ -247,11 +243,13 @@ final class RequestDispatcher {
     Catalog.Table table = getTable(catalog, request);
     switch (request) {
       case Request.Get get -> gets.getRecord(get, callback);
-      case Request.RecordWrite write -> writes.write(table, write, callback);
+      case Request.RecordWrite write -> writes.write(table, write, origin.size(), callback);
       case Request.Query query ->
-          queries.query(getIndex(catalog, table, query.index()), query, allowsStaleness, callback);
+          queries.query(
+              getIndex(catalog, table, query.index()), query, origin.allowsStaleness(), callback);
       case Request.Count count ->
-          queries.count(getIndex(catalog, table, count.index()), count, allowsStaleness, callback);
+          queries.count(
+              getIndex(catalog, table, count.index()), count, origin.allowsStaleness(), callback);
       case Request.Bulk bulk -> writes.writeBulk(table, bulk, callback);
       case Request.PreviewImports preview -> writes.previewImports(table, preview, callback);
       case Request.MultiGet get -> new MultiGet(siteClient, epochs, get, callback).startAttempt();

@@ -1,6 +1,5 @@
 package io.curie.shard;
 
-import io.curie.control.api.AdminArguments;
 import io.curie.control.api.EpochService;
 import io.curie.control.api.SiteDirectory;
 import io.curie.crdt.ContextAuthenticator;
@@ -8,13 +7,8 @@ import io.curie.crdt.ReadCache;
 import io.curie.multiraft.RoundListener;
 import io.curie.partition.Maintenance;
 import io.curie.partition.Partitions;
-import io.curie.protocol.AdminOperation;
-import io.curie.protocol.CurieException;
-import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
-import io.curie.protocol.Response.Failure;
-import io.curie.protocol.Value;
 import io.curie.records.IndexDefinition;
 import io.curie.records.RecordStore;
 import io.curie.runtime.Address;
@@ -29,7 +23,6 @@ import io.curie.shard.admin.MaintenanceExecutor;
 import io.curie.shard.admin.ShardVerifier;
 import io.curie.shard.admin.SiteBarrier;
 import io.curie.shard.admission.AdmissionControl;
-import io.curie.shard.admission.RequestSize;
 import io.curie.shard.catalog.Catalog;
 import io.curie.shard.catalog.cache.CatalogCache;
 import io.curie.shard.catalog.cache.FirstBuildReporter;
@@ -44,12 +37,10 @@ import io.curie.shard.replica.RecordRenderer;
 import io.curie.shard.replica.RefusalClassifier;
 import io.curie.shard.replica.ReplicaMonitor;
 import io.curie.shard.replica.Tokens;
-import io.curie.shard.replica.Version;
 import io.curie.shard.routing.TermDirectory;
 import io.curie.shard.routing.TermExecutor;
 import io.curie.shard.rpc.CallClient;
 import io.curie.shard.rpc.CallServer;
-import io.curie.shard.rpc.ClientCallback;
 import io.curie.shard.rpc.EpochWatermark;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest;
@@ -61,43 +52,29 @@ import io.curie.shard.rpc.SiteClient;
 import io.curie.storage.Store;
 import java.time.Duration;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
- * One shard's entry point for client requests and for other shards' calls. It does no
- * authorization.
+ * Connects one shard's {@link RequestGateway} and {@link ReplicaServer} to each other, to the
+ * network and to their copy of the catalog. It does no authorization.
  */
 public final class RequestRouter {
-  private static final int MAX_WAITING_REQUEST_COUNT = 1024;
   private static final Duration CONFIRMATION_PERIOD = Duration.ofSeconds(1);
-
-  private static final Failure OVERLOADED =
-      new Failure(ErrorCode.OVERLOADED, "the node has too many requests in flight");
-  private static final Failure NO_LAYOUT =
-      new Failure(ErrorCode.NO_QUORUM, "the node has not joined its site yet");
 
   private final Environment environment;
   private final SiteDirectory directory;
   private final EpochService epochs;
-  private final BiConsumer<Request.Admin, Consumer<Response>> controlHandler;
-  private final AdmissionControl admission;
-  private final Tokens tokens;
-  private final VersionWaiter versionWaiter;
-  private final SiteClient siteClient;
-  private final FirstSyncGate firstSyncGate;
+  private final CallClient calls;
   private final IndexBuilder indexBuilder;
   private final CatalogCache catalogs;
-  private final ReplicaExecutor executor;
-  private final RefusalClassifier refusalClassifier;
+  private final ReplicaServer replicaServer;
   private final CallServer callServer;
   private final RequestDispatcher dispatcher;
-  private int waitingRequestCount;
+  private final RequestGateway gateway;
 
   /**
    * Loads the stored catalog and defines its indexes, so it must run before any log is replayed.
@@ -120,30 +97,26 @@ public final class RequestRouter {
     this.environment = environment;
     this.directory = directory;
     this.epochs = epochs;
-    this.controlHandler = controlHandler;
     ClusterConfig cluster = environment.cluster();
     Scheduler scheduler = environment.scheduler();
     MemoryBudget memory = environment.tuning().getMemory();
-    admission = new AdmissionControl(memory.getRequestLimit());
     ClusterSecrets secrets = cluster.secrets();
-    tokens = new Tokens(secrets.current(), secrets.getAlternate());
+    var tokens = new Tokens(secrets.current(), secrets.getAlternate());
 
     ReplyLimits limits = ReplyLimits.of(environment);
     var watermark = new EpochWatermark(epochs, partitions);
-    var calls = new CallClient(environment, watermark, this::execute);
-    siteClient =
+    calls = new CallClient(environment, watermark, this::execute);
+    var siteClient =
         new SiteClient(
             environment,
             calls,
             new ReplicaSelector(environment, directory, partitions, calls),
             new ReplyBudget(limits, memory.getGatewayReadLimit()),
-            admission);
-    firstSyncGate = new FirstSyncGate(siteClient, directory, controlHandler);
+            new AdmissionControl(memory.getRequestLimit()));
     indexBuilder = new IndexBuilder(scheduler, work, records.getIndexes());
     catalogs =
         new CatalogCache(
             siteClient, directory, epochs, watermark, store, checkpointRequester, indexBuilder);
-    versionWaiter = new VersionWaiter(siteClient, epochs, catalogs);
 
     List<String> siteNames = cluster.sites().stream().map(ClusterConfig.Site::name).toList();
     var renderer =
@@ -154,8 +127,8 @@ public final class RequestRouter {
             epochs);
     var monitor = new ReplicaMonitor(scheduler, partitions);
     var readBatcher = new ReadBatcher(environment, monitor, roundStarter);
-    executor =
-        new ReplicaExecutor(
+    replicaServer =
+        new ReplicaServer(
             new RecordExecutor(environment, partitions, monitor, readBatcher, renderer, limits),
             new QueryExecutor(scheduler, work, readBatcher, renderer, records, catalogs, limits),
             new SiteCounter(siteClient, epochs),
@@ -165,9 +138,9 @@ public final class RequestRouter {
             new CatalogExecutor(readBatcher, store, siteNames, catalogs, indexBuilder),
             new ShardVerifier(work, readBatcher, store, records.getIndexes()),
             new MaintenanceExecutor(
-                maintenance, readBatcher, new ChunkUploads(environment, partitions, maintenance)));
-    refusalClassifier = new RefusalClassifier(environment, partitions, epochs);
-    callServer = new CallServer(environment, watermark, this::execute);
+                maintenance, readBatcher, new ChunkUploads(environment, partitions, maintenance)),
+            new RefusalClassifier(environment, partitions, epochs));
+    callServer = new CallServer(environment, watermark, replicaServer);
     dispatcher =
         new RequestDispatcher(
             siteClient,
@@ -175,8 +148,11 @@ public final class RequestRouter {
             directory,
             renderer,
             catalogs,
-            executor,
+            replicaServer,
             new SiteBarrier(siteClient, controlHandler));
+    gateway =
+        new RequestGateway(
+            siteClient, directory, epochs, tokens, catalogs, dispatcher, controlHandler);
   }
 
   /** Starts the periodic refresh of the catalog, and a {@link FirstBuildReporter}. */
@@ -249,164 +225,26 @@ public final class RequestRouter {
     }
     switch (message) {
       case RequestMessage.Call call -> callServer.onCall(source, call);
-      case RequestMessage.Reply reply -> siteClient.calls().onReply(reply);
+      case RequestMessage.Reply reply -> calls.onReply(reply);
       case RequestMessage.Open open -> callServer.onOpen(source, open);
-      case RequestMessage.Running running -> siteClient.calls().onRunning(source, running.callId());
+      case RequestMessage.Running running -> calls.onRunning(source, running.callId());
       case RequestMessage.Cancel cancel -> callServer.onCancel(source, cancel.callId());
-      case RequestMessage.Opened opened -> siteClient.calls().onOpened(source, opened);
+      case RequestMessage.Opened opened -> calls.onOpened(source, opened);
     }
   }
 
   /** Moves the calls to {@code shard} to other replicas. */
   public void suspectShard(Address shard) {
-    siteClient.calls().suspectShard(shard);
+    calls.suspectShard(shard);
   }
 
   /** Serves {@code request}. {@code callback} runs exactly once, possibly during this call. */
   public void submit(Request request, Consumer<Response> callback) {
-    Request operation = request.unwrap();
-    boolean isControl = isControlRequest(operation);
-    boolean hasVersions = request instanceof Request.After;
-    if (!directory.hasLayout() && (hasVersions || !isForCoordinator(operation))) {
-      callback.accept(NO_LAYOUT);
-    } else if (isControl && !hasVersions) {
-      dispatch(request, callback);
-    } else if (isControl
-        || (operation instanceof Request.ReadChanges read && read.waitMillis() > 0)) {
-      admitWaitingRequest(request, callback);
-    } else {
-      admit(request, callback);
-    }
-  }
-
-  /** These bypass admission control and the first sync: operators need them most at such times. */
-  private static boolean isControlRequest(Request operation) {
-    return operation instanceof Request.GetTopology || isForCoordinator(operation);
-  }
-
-  private static boolean isForCoordinator(Request request) {
-    AdminOperation operation =
-        request instanceof Request.Admin admin ? admin.findOperation() : null;
-    return operation != null && operation.getService() == AdminOperation.Service.COORDINATOR;
-  }
-
-  private static Request.Admin addIdempotencyKey(Request.Admin admin, Request request) {
-    AdminOperation operation = admin.findOperation();
-    if (operation == null
-        || !operation.changesNodes()
-        || !(request instanceof Request.Keyed keyed)
-        || !(admin.arguments() instanceof Value.ObjectValue object)) {
-      return admin;
-    }
-    Map<String, Value> arguments = new HashMap<>(object.members());
-    arguments.put(AdminArguments.IDEMPOTENCY_KEY, Value.of(keyed.idempotencyKey()));
-    return new Request.Admin(operation, Value.from(arguments));
-  }
-
-  private static boolean isRestoreStep(Request operation) {
-    return operation instanceof Request.Admin admin
-        && (admin.findOperation() == AdminOperation.BACKUP_READ
-            || admin.findOperation() == AdminOperation.BACKUP_COMPARE
-            || admin.findOperation() == AdminOperation.BACKUP_WRITE
-            || admin.findOperation() == AdminOperation.CREDENTIAL_SUSPEND);
-  }
-
-  private void admit(Request request, Consumer<Response> callback) {
-    var size = RequestSize.of(request.unwrap());
-    long sizeBytes = size.getInFlightBytes();
-    boolean isWrite = request.unwrap() instanceof Request.Write;
-    Failure violation = size.findViolation();
-    if (violation != null || !admission.tryAcquire(sizeBytes, isWrite)) {
-      callback.accept(violation == null ? OVERLOADED : violation);
-      return;
-    }
-    long startNanos = environment.clock().getMonotonicNanos();
-    boolean isSampled =
-        request instanceof Request.RecordRequest || request instanceof Request.Query;
-    dispatch(
-        request,
-        ClientCallback.wrapCallback(
-            callback,
-            response -> {
-              admission.release(sizeBytes, isWrite);
-              if (isSampled && !(response instanceof Failure)) {
-                admission.recordLatency(startNanos, environment.clock().getMonotonicNanos());
-              }
-              callback.accept(response);
-            }));
-  }
-
-  /** Requests that mostly wait have their own bound, and take no slot from the others. */
-  private void admitWaitingRequest(Request request, Consumer<Response> callback) {
-    if (waitingRequestCount == MAX_WAITING_REQUEST_COUNT) {
-      callback.accept(OVERLOADED);
-      return;
-    }
-    waitingRequestCount++;
-    dispatch(
-        request,
-        ClientCallback.wrapCallback(
-            callback,
-            response -> {
-              waitingRequestCount--;
-              callback.accept(response);
-            }));
-  }
-
-  private void dispatch(Request request, Consumer<Response> callback) {
-    dispatch(request, siteClient.getDeadlineNanos(CallServer.MAX_WRITE_AGE), callback);
-  }
-
-  private void dispatch(Request request, long deadlineNanos, Consumer<Response> callback) {
-    if (!isControlRequest(request.unwrap())
-        && !directory.getLayout().isOpen()
-        && !isRestoreStep(request.unwrap())) {
-      firstSyncGate.awaitOpening(() -> dispatch(request, deadlineNanos, callback), callback);
-      return;
-    }
-    if (!(request instanceof Request.After(List<byte[]> versions, Request operation))) {
-      startOperation(request, /* allowsStaleness= */ true, deadlineNanos, callback);
-      return;
-    }
-    List<Version> required;
-    try {
-      required = versions.stream().map(tokens::verifyVersion).toList();
-    } catch (CurieException e) {
-      callback.accept(Failure.of(e));
-      return;
-    }
-    versionWaiter.awaitVersions(
-        required,
-        () -> {
-          var raiser = new VersionRaiser(tokens, epochs, required);
-          startOperation(
-              operation,
-              /* allowsStaleness= */ false,
-              deadlineNanos,
-              ClientCallback.wrapCallback(
-                  callback, response -> callback.accept(raiser.raiseVersions(response))));
-        },
-        callback);
-  }
-
-  /** Starts a request whose waits have ended. Any of them may have brought a revocation. */
-  private void startOperation(
-      Request request, boolean allowsStaleness, long deadlineNanos, Consumer<Response> callback) {
-    Request operation = request.unwrap();
-    if (ClientCallback.hasInvalidToken(callback)) {
-      callback.accept(ClientCallback.TOKEN_INVALIDATED);
-    } else if (operation instanceof Request.Admin admin && isForCoordinator(admin)) {
-      controlHandler.accept(addIdempotencyKey(admin, request), callback);
-    } else if (operation instanceof Request.GetTopology) {
-      callback.accept(siteClient.selector().getTopology());
-    } else {
-      dispatcher.dispatch(request, allowsStaleness, deadlineNanos, callback);
-    }
+    gateway.submit(request, callback);
   }
 
   private void execute(
       ReplicaRequest request, BooleanSupplier isCancelled, Consumer<ReplicaReply> callback) {
-    executor.execute(
-        request, isCancelled, reply -> callback.accept(refusalClassifier.classify(reply)));
+    replicaServer.execute(request, isCancelled, callback);
   }
 }

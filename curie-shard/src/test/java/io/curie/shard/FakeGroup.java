@@ -1,6 +1,5 @@
 package io.curie.shard;
 
-import io.curie.control.api.Epoch;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Dot;
 import io.curie.crdt.RecordKey;
@@ -27,7 +26,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /** A partition without consensus: a write changes every replica's real store in one step. */
 final class FakeGroup {
@@ -119,7 +117,7 @@ final class FakeGroup {
     public void write(
         EncodedWrite encoded,
         long maxQueueNanos,
-        Predicate<Epoch> acceptsEpoch,
+        long catalogEpoch,
         Consumer<ApplyResult> callback) {
       WriteCommand command = ((Command.Write) Command.fromBytes(encoded.toLogEntry(0))).write();
       site.proposalCount++;
@@ -131,7 +129,7 @@ final class FakeGroup {
         callback.accept(ApplyResult.reject(ErrorCode.OVERLOADED, "the log is full"));
         return;
       }
-      if (!acceptsEpoch.test(site.getLatestEpoch())) {
+      if (site.getLatestEpoch().catalogEpoch() > catalogEpoch) {
         callback.accept(new ApplyResult.Rejected(ApplyResult.EPOCH_REFUSED.toException()));
         return;
       }

@@ -4,8 +4,6 @@ import io.curie.multiraft.Group;
 import io.curie.multiraft.ProposalListener;
 import io.curie.partition.state.ApplyResult;
 import io.curie.partition.state.Command;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
 
@@ -18,12 +16,16 @@ final class BranchStarter implements ProposalListener<Optional<ApplyResult>> {
   private final Group<Optional<ApplyResult>> group;
   private final RestartDetector restartDetector;
   private final RandomGenerator random;
-  private final List<Runnable> deferredWrites = new ArrayList<>();
+  private final Runnable onCommitted;
   private boolean isProposed;
   private boolean isAwaitingCommit;
 
   BranchStarter(
-      Group<Optional<ApplyResult>> group, RestartDetector restartDetector, RandomGenerator random) {
+      Group<Optional<ApplyResult>> group,
+      RestartDetector restartDetector,
+      RandomGenerator random,
+      Runnable onCommitted) {
+    this.onCommitted = onCommitted;
     this.group = group;
     this.restartDetector = restartDetector;
     this.random = random;
@@ -42,24 +44,19 @@ final class BranchStarter implements ProposalListener<Optional<ApplyResult>> {
     return !isAwaitingCommit;
   }
 
-  /** Runs {@code write} when the branch is committed, or the leadership has ended. */
-  void deferWrite(Runnable write) {
-    deferredWrites.add(write);
+  boolean isAwaitingCommit() {
+    return isAwaitingCommit;
   }
 
   @Override
   public void onApplied(Optional<ApplyResult> result) {
-    releaseWrites();
+    if (isAwaitingCommit) {
+      isAwaitingCommit = false;
+      onCommitted.run();
+    }
   }
 
+  /** The leadership has ended, and has refused its waiting writes. */
   @Override
-  public void onUnknown() {
-    releaseWrites();
-  }
-
-  private void releaseWrites() {
-    isAwaitingCommit = false;
-    deferredWrites.forEach(Runnable::run);
-    deferredWrites.clear();
-  }
+  public void onUnknown() {}
 }

@@ -2,9 +2,6 @@ package io.curie.partition.leader;
 
 import io.curie.control.api.Epoch;
 import io.curie.control.api.EpochService;
-import java.util.ArrayDeque;
-import java.util.Queue;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,8 +13,6 @@ import org.jspecify.annotations.Nullable;
 final class EpochGrant {
   private final EpochService epochs;
   private final Runnable onFirstEpoch;
-  private final Queue<Consumer<@Nullable Epoch>> waitingCallbacks = new ArrayDeque<>();
-  private long completedCallbackCount;
   private Epoch latest;
 
   /**
@@ -46,9 +41,6 @@ final class EpochGrant {
 
   void learnEpoch(Epoch epoch) {
     latest = epoch;
-    if (isHeld()) {
-      completeCallbacks(Long.MAX_VALUE, epoch);
-    }
   }
 
   /** Returns whether this leadership holds the grant of the latest epoch. */
@@ -65,24 +57,8 @@ final class EpochGrant {
     return Math.max(firstEpochNumber, epochs.getReleasedEpoch());
   }
 
-  /**
-   * Like {@link EpochService#readCurrentEpoch} for a write, but a grant answers during the call.
-   * Callbacks run in the order of the calls.
-   */
-  void awaitCurrentEpoch(Consumer<@Nullable Epoch> callback) {
-    waitingCallbacks.add(callback);
-    long callbackCount = completedCallbackCount + waitingCallbacks.size();
-    if (isHeld()) {
-      completeCallbacks(callbackCount, latest);
-    } else {
-      epochs.readCurrentEpoch(epoch -> completeCallbacks(callbackCount, epoch));
-    }
-  }
-
-  private void completeCallbacks(long callbackCount, @Nullable Epoch epoch) {
-    while (completedCallbackCount < callbackCount && !waitingCallbacks.isEmpty()) {
-      completedCallbackCount++;
-      waitingCallbacks.remove().accept(epoch);
-    }
+  /** Returns the current epoch if this leadership holds its grant, or else null. */
+  @Nullable Epoch findGrantedEpoch() {
+    return isHeld() ? latest : null;
   }
 }

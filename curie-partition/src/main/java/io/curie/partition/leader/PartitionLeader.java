@@ -34,7 +34,6 @@ import io.curie.runtime.PartitionMessage;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +47,6 @@ public final class PartitionLeader implements ChunkProposer.Host {
   private final PartitionView state;
   private final CatchUpSource catchUpSource;
   private final StreamExchange streams;
-  private final BranchStarter branchStarter;
   private final BranchMatcher branchMatcher;
   private final Sealer sealer;
   private final CatalogChangeTracker catalogChanges;
@@ -58,7 +56,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
   private final ReplayCredit replayCredit;
   private final Runnable update;
   private final WriteHolds writeHolds;
-  private final WriteBackpressure backpressure;
+  private final ProposalQueue proposals;
   private Epoch latestEpoch;
   private long proposedEpoch;
   private @Nullable CatchUpReceiver catchUp;
@@ -87,21 +85,22 @@ public final class PartitionLeader implements ChunkProposer.Host {
     lastCatchUpId = state.getRows().getCatchUpId();
     update = services.environment().scheduler().createTrigger(this::update);
     writeHolds = new WriteHolds(services.environment().scheduler());
-    backpressure = new WriteBackpressure(services.environment().clock(), group);
     grant = new EpochGrant(services.epochs(), latestEpoch, update);
+    proposals = new ProposalQueue(services, group, grant, restartDetector, this::proposeAdvance);
 
     replayCredit = new ReplayCredit(services.work(), services.admissionBudget(), update);
     sealer = new Sealer(group, update);
     catalogChanges = new CatalogChangeTracker(state.getDeltas());
 
     stepProposer = new StepProposer(state.getRows(), this::proposeStep);
-    branchStarter = new BranchStarter(group, restartDetector, services.environment().random());
     var floorArchive =
         new FloorArchive(
             services.environment(),
             group.getId(),
             (command, callback) ->
-                write(EncodedWrite.of(command), Long.MAX_VALUE, _ -> true, callback));
+                write(
+                    new PendingWrite(
+                        EncodedWrite.of(command), Long.MAX_VALUE, Long.MAX_VALUE, callback)));
     floorPruner = new FloorPruner(services, group, state, floorArchive);
     branchMatcher =
         new BranchMatcher(
@@ -130,32 +129,24 @@ public final class PartitionLeader implements ChunkProposer.Host {
     services.statusPacer().removeLeader(group.getId(), streams);
     catchUpSource.closeSenders();
     replayCredit.close();
-    backpressure.close();
+    proposals.close();
     writeHolds.releaseAll();
   }
 
-  public void write(
-      EncodedWrite command,
-      long deadlineNanos,
-      Predicate<Epoch> acceptsEpoch,
-      Consumer<ApplyResult> callback) {
+  public void write(PendingWrite write) {
     if (!group.hasDiskSpace()) {
-      callback.accept(
+      write.complete(
           ApplyResult.reject(
               ErrorCode.DISK_FULL, "no majority of the partition's replicas has disk space"));
-
+    } else if (writeHolds.isEmpty()) {
+      proposals.addWrite(write);
     } else {
-      // With the current epoch, the write follows its causes and every seal of an earlier leader.
-      writeHolds.runAfterHolds(
-          command.readKey(),
-          () ->
-              grant.awaitCurrentEpoch(
-                  epoch -> proposeWrite(epoch, command, deadlineNanos, acceptsEpoch, callback)));
+      writeHolds.runAfterHolds(write.command().readKey(), () -> proposals.addWrite(write));
     }
   }
 
   public boolean isAbsorbingBurst() {
-    return backpressure.isAbsorbingBurst();
+    return proposals.isAbsorbingBurst();
   }
 
   public WriteHolds getWriteHolds() {
@@ -192,6 +183,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
       proposeAdvance();
     }
     grant.learnEpoch(epoch);
+    proposals.checkGrantedWrites();
     group.publishReadTag();
     update.run();
   }
@@ -227,7 +219,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
 
   /** Called after each command is applied. */
   public void recordApplied(Command command) {
-    backpressure.releaseWrites();
+    proposals.releaseWrites();
     boolean isWorkReported = reportedProgress != null && reportedProgress.hasWork();
     if (!(command instanceof Command.Write) || !isWorkReported || sealer.isWaitingForLog()) {
       update.run();
@@ -237,7 +229,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
   /** Repeats what may have been lost, and prunes. */
   public void sendHeartbeats() {
     grant.readFirstEpoch();
-    backpressure.releaseWrites();
+    proposals.releaseWrites();
     streams.sendHeartbeats(services.statusPacer());
     catchUpSource.sendProbes(streams::getLink);
     if (catchUp != null) {
@@ -279,57 +271,6 @@ public final class PartitionLeader implements ChunkProposer.Host {
 
   private void proposeDeltas(DeltaRun run, long branchId) {
     propose(new Command.StageDeltas(run, branchId));
-  }
-
-  private void proposeWrite(
-      @Nullable Epoch epoch,
-      EncodedWrite command,
-      long deadlineNanos,
-      Predicate<Epoch> acceptsEpoch,
-      Consumer<ApplyResult> callback) {
-    if (isClosed) {
-      callback.accept(new ApplyResult.NotLeader());
-    } else if (epoch == null) {
-      callback.accept(new ApplyResult.NoQuorum());
-    } else if (!acceptsEpoch.test(epoch)) {
-      callback.accept(new ApplyResult.Rejected(ApplyResult.EPOCH_REFUSED.toException()));
-    } else {
-      byte[] entry = command.toLogEntry(services.environment().clock().getWallMillis());
-      if (group.hasLogCapacity(backpressure.getDeferredBytes() + entry.length)) {
-        submitWrite(entry, deadlineNanos, callback);
-      } else {
-        refuseAsOverloaded(callback);
-      }
-    }
-  }
-
-  private void submitWrite(byte[] entry, long deadlineNanos, Consumer<ApplyResult> callback) {
-    backpressure.submitWrite(
-        entry.length,
-        deadlineNanos,
-        () -> appendWrite(entry, deadlineNanos, callback),
-        () -> refuseAsOverloaded(callback));
-  }
-
-  private static void refuseAsOverloaded(Consumer<ApplyResult> callback) {
-    callback.accept(
-        ApplyResult.reject(ErrorCode.OVERLOADED, "the shard's log has too many pending writes"));
-  }
-
-  private void appendWrite(byte[] entry, long deadlineNanos, Consumer<ApplyResult> callback) {
-    if (isClosed) {
-      callback.accept(new ApplyResult.NotLeader());
-      return;
-    }
-    proposeAdvance();
-    if (branchStarter.tryStartBranch()) {
-      propose(
-          entry,
-          result -> callback.accept(result.orElseThrow()),
-          () -> callback.accept(new ApplyResult.Unknown()));
-    } else {
-      branchStarter.deferWrite(() -> submitWrite(entry, deadlineNanos, callback));
-    }
   }
 
   private void proposeAdvance() {

@@ -55,6 +55,10 @@ public final class WriteHolds {
     return true;
   }
 
+  boolean isEmpty() {
+    return holds.isEmpty();
+  }
+
   void releaseAll() {
     List.copyOf(holds.keySet()).forEach(this::releaseHold);
   }

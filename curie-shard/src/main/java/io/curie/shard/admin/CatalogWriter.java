@@ -12,6 +12,7 @@ import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
 import io.curie.protocol.Response.Failure;
 import io.curie.protocol.Value;
+import io.curie.shard.admission.RequestSize;
 import io.curie.shard.catalog.Catalog;
 import io.curie.shard.record.WriteService;
 import io.curie.shard.rpc.CallServer;
@@ -156,7 +157,8 @@ public final class CatalogWriter {
     if (isExpired.getAsBoolean()) {
       onFailure.accept(convertFailure(index, CallServer.EXPIRED));
     } else if (group == null || isCompleting) {
-      writes.write(SYSTEM_TABLE, change.toRequest(), onResult);
+      Request.RecordWrite write = change.toRequest();
+      writes.write(SYSTEM_TABLE, write, RequestSize.of(write), onResult);
     } else {
       writes.write(SYSTEM_TABLE, change.toRequest(), WriteId.of(group, index, digest), onResult);
     }

@@ -31,7 +31,7 @@ import java.util.function.Consumer;
 final class BulkWrite {
   /** Starts the operation at {@code index}. */
   interface OperationWriter {
-    void write(int index, Consumer<WriteResult> callback);
+    void write(int index, RequestSize size, Consumer<WriteResult> callback);
   }
 
   private static final int MIN_WINDOW_OPERATION_COUNT = 8;
@@ -137,6 +137,7 @@ final class BulkWrite {
     runningBytes += size.getExpandedBytes();
     writer.write(
         index,
+        size,
         result -> {
           runningBytes -= size.getExpandedBytes();
           onResult(index, result);

@@ -68,10 +68,12 @@ public final class WriteService {
   public void write(
       Catalog.Table table,
       Request.RecordWrite request,
+      RequestSize size,
       Consumer<? super Response.WriteResult> callback) {
     writeOperation(
         new WriteGuard(catalogs, table, callback),
         request,
+        size,
         assignWriteIds(request, 1),
         0,
         callback);
@@ -83,7 +85,13 @@ public final class WriteService {
       Request.RecordWrite request,
       WriteId id,
       Consumer<? super Response.WriteResult> callback) {
-    writeOperation(new WriteGuard(catalogs, table, callback), request, (_, _) -> id, 0, callback);
+    writeOperation(
+        new WriteGuard(catalogs, table, callback),
+        request,
+        RequestSize.of(request),
+        (_, _) -> id,
+        0,
+        callback);
   }
 
   public void writeBulk(Catalog.Table table, Request.Bulk bulk, Consumer<Response> callback) {
@@ -93,10 +101,11 @@ public final class WriteService {
             : Suppliers.ofInstance(assignWriteIds(bulk, bulk.operations().size()));
     var guard = new WriteGuard(catalogs, table, callback);
     BulkWrite.OperationWriter writer =
-        (index, onResult) ->
+        (index, size, onResult) ->
             writeOperation(
                 guard,
                 bulk.operations().get(index),
+                size,
                 ids.get(),
                 index,
                 result -> {
@@ -120,17 +129,24 @@ public final class WriteService {
   private void writeOperation(
       WriteGuard guard,
       Request.RecordWrite operation,
+      RequestSize size,
       WriteIds ids,
       int operationIndex,
       Consumer<? super Response.WriteResult> callback) {
     int partition = siteClient.getPartition(guard.getTable().name(), operation.key());
     sendOperation(
-        guard, operation, ids, operationIndex, new LeaderWrite(siteClient, partition, callback));
+        guard,
+        operation,
+        size,
+        ids,
+        operationIndex,
+        new LeaderWrite(siteClient, partition, callback));
   }
 
   private void sendOperation(
       WriteGuard guard,
       Request.RecordWrite operation,
+      RequestSize size,
       WriteIds ids,
       int operationIndex,
       LeaderWrite write) {
@@ -140,9 +156,10 @@ public final class WriteService {
     Runnable onOutdated =
         () ->
             guard.repeatChecks(
-                () -> sendOperation(guard, operation, ids, operationIndex, write), write::fail);
+                () -> sendOperation(guard, operation, size, ids, operationIndex, write),
+                write::fail);
     worker.computeResult(
-        RequestSize.of(operation).getExpandedBytes(),
+        size.getExpandedBytes(),
         () ->
             EncodedWrite.of(
                 new WriteCommand(

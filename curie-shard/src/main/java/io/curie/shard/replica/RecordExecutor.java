@@ -66,7 +66,7 @@ public final class RecordExecutor {
       replica.write(
           request.command(),
           request.maxQueueNanos(),
-          epoch -> epoch.catalogEpoch() <= request.catalogEpoch(),
+          request.catalogEpoch(),
           result -> callback.accept(toReply(replica, result)));
     }
   }

@@ -26,22 +26,20 @@ public record ClientCallback(
     this(callback, isClosed, () -> false);
   }
 
-  /** Returns {@code wrapper} with the client of {@code callback}, if that has one. */
-  public static Consumer<Response> wrapCallback(
-      Consumer<Response> callback, Consumer<Response> wrapper) {
-    return callback instanceof ClientCallback client
-        ? new ClientCallback(wrapper, client.isClosed, client.isTokenInvalid)
-        : wrapper;
-  }
-
   /** Returns false for any other kind of {@code callback}. */
   public static boolean hasInvalidToken(Consumer<?> callback) {
-    return callback instanceof ClientCallback client && client.isTokenInvalid.getAsBoolean();
+    return unwrapCallback(callback) instanceof ClientCallback client
+        && client.isTokenInvalid.getAsBoolean();
   }
 
   /** Returns false for any other kind of {@code callback}. */
   public static boolean hasClientClosed(Consumer<Response> callback) {
-    return callback instanceof ClientCallback client && client.isClosed.getAsBoolean();
+    return unwrapCallback(callback) instanceof ClientCallback client
+        && client.isClosed.getAsBoolean();
+  }
+
+  private static Consumer<?> unwrapCallback(Consumer<?> callback) {
+    return callback instanceof ClientRequest request ? request.callback() : callback;
   }
 
   @Override

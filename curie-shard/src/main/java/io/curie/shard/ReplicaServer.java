@@ -7,15 +7,20 @@ import io.curie.shard.replica.CatalogExecutor;
 import io.curie.shard.replica.ChangeExecutor;
 import io.curie.shard.replica.QueryExecutor;
 import io.curie.shard.replica.RecordExecutor;
+import io.curie.shard.replica.RefusalClassifier;
 import io.curie.shard.routing.TermDirectory;
 import io.curie.shard.routing.TermExecutor;
+import io.curie.shard.rpc.CallClient;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
-/** Hands each {@link ReplicaRequest} to the part of this shard that executes it. */
-record ReplicaExecutor(
+/**
+ * The replica's side of a request. It hands each {@link ReplicaRequest} to the part of this shard
+ * that executes it.
+ */
+record ReplicaServer(
     RecordExecutor records,
     QueryExecutor queries,
     SiteCounter counter,
@@ -24,8 +29,16 @@ record ReplicaExecutor(
     ChangeExecutor changes,
     CatalogExecutor catalog,
     ShardVerifier verifier,
-    MaintenanceExecutor maintenance) {
-  void execute(
+    MaintenanceExecutor maintenance,
+    RefusalClassifier refusals)
+    implements CallClient.Handler {
+  @Override
+  public void execute(
+      ReplicaRequest request, BooleanSupplier isCancelled, Consumer<ReplicaReply> callback) {
+    dispatch(request, isCancelled, reply -> callback.accept(refusals.classify(reply)));
+  }
+
+  private void dispatch(
       ReplicaRequest request, BooleanSupplier isCancelled, Consumer<ReplicaReply> callback) {
     switch (request) {
       case ReplicaRequest.WriteRecord write -> records.writeRecord(write, callback);

@@ -1,0 +1,31 @@
+package io.curie.partition.leader;
+
+import io.curie.multiraft.ProposalListener;
+import io.curie.partition.state.ApplyResult;
+import io.curie.partition.state.EncodedWrite;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * A write from its arrival at a replica until its result.
+ *
+ * @param deadlineNanos the time at which it is refused if a backlog keeps it out of the log
+ * @param catalogEpoch the last catalog epoch whose definitions its checks have covered
+ */
+public record PendingWrite(
+    EncodedWrite command, long deadlineNanos, long catalogEpoch, Consumer<ApplyResult> callback)
+    implements ProposalListener<Optional<ApplyResult>> {
+  public void complete(ApplyResult result) {
+    callback.accept(result);
+  }
+
+  @Override
+  public void onApplied(Optional<ApplyResult> result) {
+    complete(result.orElseThrow());
+  }
+
+  @Override
+  public void onUnknown() {
+    complete(new ApplyResult.Unknown());
+  }
+}

@@ -1,0 +1,41 @@
+package io.curie.shard.rpc;
+
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.shard.admission.RequestSize;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * A client's request at its gateway, from its arrival to its response. It is also the request's
+ * callback.
+ *
+ * @param size that of the {@linkplain Request#unwrap unwrapped} request
+ * @param responder frees what the request holds, and passes the response to {@code callback}
+ */
+public record ClientRequest(
+    Request request,
+    RequestSize size,
+    long startNanos,
+    Consumer<Response> callback,
+    BiConsumer<ClientRequest, Response> responder)
+    implements Consumer<Response> {
+  /** Returns the time after which the request must not start. */
+  public long getDeadlineNanos() {
+    return startNanos + CallServer.MAX_WRITE_AGE.toNanos();
+  }
+
+  /** Returns whether a query or count may miss the last second's changes. */
+  public boolean allowsStaleness() {
+    return !(request instanceof Request.After);
+  }
+
+  public ClientRequest withResponder(BiConsumer<ClientRequest, Response> newResponder) {
+    return new ClientRequest(request, size, startNanos, callback, newResponder);
+  }
+
+  @Override
+  public void accept(Response response) {
+    responder.accept(this, response);
+  }
+}
