@@ -183,11 +183,13 @@ final class ReadGate {
    * Returns false while a new or restarted follower replays its log, so that reads go elsewhere.
    */
   private boolean checkReplayEnd() {
+    if (hasReplayedLog) {
+      return true;
+    }
     // Beside a full disk, a leader's last entries can stay uncommitted.
     long endIndex = group.isElected() ? group.getCommitIndex() : group.getLastIndex();
     hasReplayedLog =
-        hasReplayedLog
-            || group.isLeader()
+        group.isLeader()
             || (!group.isRecovering()
                 && endIndex - group.getAppliedIndex() <= MAX_REPLAYED_LAG_ENTRY_COUNT);
     return hasReplayedLog;

@@ -247,7 +247,7 @@ public final class Leader implements Role {
   @Override
   public boolean confirmsTerm(int node) {
     // The follower accepts the status only while it is in this term. The two are a majority.
-    return local.getMembership().isMajority(local.node, node) && mayConfirmReads();
+    return isMajorityWith(node) && mayConfirmReads();
   }
 
   @Override
@@ -358,6 +358,11 @@ public final class Leader implements Role {
     return voterCount >= local.getMembership().getQuorumSize();
   }
 
+  private boolean isMajorityWith(int node) {
+    Replicator replicator = findReplicator(node);
+    return replicator != null && replicator.isMajorityWithLeader;
+  }
+
   private boolean changeMembership(List<Integer> voters, List<Integer> learners) {
     // Without a commit in this term, a change that an earlier leader started could still win.
     if (transferTarget != null
@@ -380,6 +385,9 @@ public final class Leader implements Role {
       if (node != local.node && findReplicator(node) == null) {
         replicators.add(new Replicator(local, node));
       }
+    }
+    for (Replicator replicator : replicators) {
+      replicator.isMajorityWithLeader = membership.isMajority(local.node, replicator.node);
     }
     otherVoters.clear();
     replicators.stream()

@@ -14,6 +14,9 @@ final class Replicator {
   final int node;
   final MemberStatus status;
 
+  /** Whether the member and the leader are a majority of the latest membership. */
+  boolean isMajorityWithLeader;
+
   private final LocalReplica local;
   private @Nullable Integer incarnation;
   private long matchIndex;
