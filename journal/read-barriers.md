@@ -63,6 +63,8 @@ The responder remembers nothing about the copy, so a lost message costs only a r
 `StatusExchangeTest` checks the invariant over 100,000 random steps with loss, duplicates, reordering and restarts of both sides. It failed at once: the first
 version refused only rounds above its own, and so accepted a predecessor's lower ones. No read could have joined such a round, but the bound is now checked on both sides.
 
+The first `SharedRounds` also let a group wait for a silent peer although it had begun an election. A scan then missed the 440 ms of `FailoverScenarioTest`. A group now leaves the round as soon as no outstanding reply can confirm it.
+
 ## Results
 
 One site of 3 nodes with one shard each ran the `registry` workload with TLS, 20,000 records and 200 requests in flight. Figures are per operation, as before / after.
@@ -71,6 +73,17 @@ One site of 3 nodes with one shard each ran the `registry` workload with TLS, 20
 | --- | --- | --- | --- | --- |
 | 12 | 1.06 / 0.14 | 0 / 0.18 | 172 / 167 | 31.3 / 31.9 |
 | 256 | 25.2 / 0.14 | 0 / 1.46 | 509 / 229 | 40.8 / 35.5 |
+
+## What remains
+
+Shares are of the shard's thread with 256 partitions, from one profile.
+
+- **A query still polls each partition** (4.9%), and checks twice that it is scannable (3.1%). A bit set of partitions that have had no event since their last poll would make both follow the changes. It must be
+  cleared by `ReplicaDriver.schedule`, by a changed status, and by every merge outside the log. With five sites most partitions change several times an epoch, so we expect it to save half.
+- **Appends and their replies** are 3.1 messages per operation and about 10%, against 0.5 messages with 12 partitions. By their period, half of them are the heartbeats of groups and their replies. A status round
+  every 100 ms could replace those. A leader would skip a member that has its whole log and commit index, and whose status confirms the term; either side would count a new answered round as contact.
+  The follower's status must then also say that it has its state, its entries and disk space. A one-way batch must not count as contact: a follower that cannot reach its former leader would keep a stale copy and refuse pre-votes.
+  We estimate 2% to 3%, and did not build it.
 
 ## Not tried
 

@@ -35,3 +35,16 @@ round per operation on a key that repeats within a bulk.
 
 A client's idempotency key is scoped to a record, because it is stored in that record's partition. Reusing it for
 another record is a new write, not a 422; detecting that would cost every write a second partition.
+
+## One request object, one proposal queue
+
+A leader kept a write's closures in three queues: for the current epoch, for the [apply backlog](apply-backpressure.md) and for its branch. `ProposalQueue` now holds a `PendingWrite` through all three waits,
+and that object is also its proposal's listener. Writes that wait for the branch thereby count against the bound on unapplied bytes, which they did not. Two waits stay outside it: an election precedes the leadership, and
+a multi-get's hold on one key must not block the others. The leader decodes a write's key only while such a hold exists.
+
+At the gateway, a `ClientRequest` carries the size, the deadline and the callback, so a write is measured once instead of twice. `RequestGateway` admits it, `ReplicaServer` executes calls, and `RequestRouter` connects them.
+
+This simplifies more than it saves. Before it, the leader's whole path from `PartitionReplica.write` to the log was 0.4% of a shard's thread, and all of `RequestSize` another 0.4% (one site of 3 nodes, 12 partitions).
+
+**One message for all calls to a shard was not built.** The transport already puts an iteration's messages into one frame, and sending all messages of all protocols was 0.8% of that thread. A batch would only
+save the 17 bytes that name the channel in each call. Large sites forward more requests, but were not profiled.
