@@ -9,6 +9,7 @@ import io.curie.protocol.RecordImport;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.TypedValue;
+import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -18,10 +19,14 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** An imported row with conflicts is several deltas, of which no site shows only some. */
+/**
+ * Imports under faults. A row with conflicts is several deltas, of which no site shows only some.
+ */
 final class ImportScenarioTest {
   private static final int ROW_COUNT = 200;
   private static final RecordContent CONTENT =
@@ -76,6 +81,43 @@ final class ImportScenarioTest {
     sites.cluster.awaitResponses();
     assertThat(writtenKeys).hasSizeGreaterThan(ROW_COUNT / 2);
     assertThat(reads).containsOnly(CONTENT);
+  }
+
+  @Test
+  void exportOfALostSiteIsPreviewedIfItsWritesWereReplicated() {
+    assertThat(previewExportOfLostSite(/* isReplicated= */ true))
+        .isInstanceOf(Response.ImportPreviews.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a row that waits for a lost write fails its whole request with site_behind",
+      withExceptions = AssertionError.class)
+  void rowWithALostWriteIsRefusedByItself() {
+    assertThat(previewExportOfLostSite(/* isReplicated= */ false))
+        .isInstanceOf(Response.ImportPreviews.class);
+  }
+
+  private static Response previewExportOfLostSite(boolean isReplicated) {
+    var sites = new ScriptedCluster(1, 2, ScriptedCluster.SMALL_BOUNDS);
+    sites.update(0, "case", Update.builder().set("name", "Ann"));
+    sites.awaitQuiescence();
+    if (!isReplicated) {
+      sites.isolate(1);
+    }
+    sites.update(1, "case", Update.builder().set("status", "open"));
+    var read = (Response.Found) sites.call(1, new Request.Get(TABLE, "case", null));
+    sites.runSeconds(2);
+    sites.cluster.getNodes(1).forEach(SimulatedNode::wipe);
+    sites.cluster.getNodes(1).forEach(SimulatedNode::start);
+    sites.heal();
+    sites.awaitConvergence();
+    SiteOperations.retireFormerIncarnations(sites.cluster, 1);
+
+    var export = new RecordImport.Export(1, List.of(), RecordContent.EMPTY);
+    var row = new RecordImport(RecordImport.Mode.EDIT, CONTENT, List.of(), export);
+    var write = new Request.ImportRecord(TABLE, "case", row, read.record().context(), null);
+    return sites.cluster.call(0, new Request.PreviewImports(TABLE, List.of(write)));
   }
 
   private static void submitScan(ScriptedCluster sites, int site, Set<RecordContent> reads) {
