@@ -35,8 +35,8 @@ public final class Delta {
 
   private final Set<EntryId> sparedIds;
 
-  /** The bytes that the delta was decoded from, which are its encoding. */
-  private final @Nullable Slice source;
+  /** The encoding, once it is known. A race between threads only repeats work. */
+  private @Nullable Slice source;
 
   private record Slice(byte[] bytes, int offset, int length) {}
 
@@ -93,8 +93,9 @@ public final class Delta {
   }
 
   public void encode(ByteWriter writer) {
-    if (source != null) {
-      writer.writeRaw(source.bytes, source.offset, source.length);
+    Slice encoded = source;
+    if (encoded != null) {
+      writer.writeRaw(encoded.bytes, encoded.offset, encoded.length);
       return;
     }
     DotCodec.encode(
@@ -111,13 +112,16 @@ public final class Delta {
     }
   }
 
-  /** Like {@link ByteWriter#writeBytes} of {@link #toBytes}. */
+  /** Like {@link ByteWriter#writeBytes} of {@link #toBytes}. It retains the encoding. */
   public void encodeWithLength(ByteWriter writer) {
-    if (source == null) {
-      writer.writeBytes(toBytes());
-    } else {
-      encode(writer.writeVarInt(source.length));
+    Slice encoded = source;
+    if (encoded == null) {
+      var output = new ByteWriter(estimateSize());
+      encode(output);
+      encoded = new Slice(output.array(), 0, output.size());
+      source = encoded;
     }
+    writer.writeVarInt(encoded.length).writeRaw(encoded.bytes, encoded.offset, encoded.length);
   }
 
   /** Decodes {@code bytes}, which the delta retains. */

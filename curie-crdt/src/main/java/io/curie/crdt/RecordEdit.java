@@ -37,7 +37,7 @@ final class RecordEdit {
     if (entries.applyDelta(delta)) {
       editor = entries;
       frontier = frontier.including(delta.getDot());
-      fieldMask |= delta.getFieldMask();
+      fieldMask |= record.isEmpty() ? -1 : delta.getFieldMask();
       if (entries.needsEncoding()) {
         finish(null);
       }

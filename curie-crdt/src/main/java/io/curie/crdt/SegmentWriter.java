@@ -10,6 +10,15 @@ import java.util.List;
  * copied whole. The source's stamps that are still used keep their order, and the new ones follow.
  */
 final class SegmentWriter {
+  /**
+   * The table's entries in [{@code start}, {@code end}). The other components describe the first.
+   *
+   * @param length the bytes of all entries, from the first key on
+   * @param header the first field of an entry in a {@link Segment}
+   */
+  private record Run(
+      int start, int end, byte[] bytes, int offset, int length, int header, int valueLength, int stampIndex, int ordinal) {}
+
   private final SlotTable table;
   private final Segment source;
   private final VersionVector actors;
@@ -19,14 +28,11 @@ final class SegmentWriter {
 
   private final List<Stamp> addedStamps = new ArrayList<>(2);
 
-  /** A bit set of the entries that start a run. */
-  private final long runStarts;
-
-  /** For each run, the stamp index in its first entry's id, or -1 if that needs no id. */
-  private final byte[] runStamps;
-
+  private final Run[] runs;
   private int dotWidth;
   private int entryBytes;
+  private int lastStampIndex = -1;
+  private int lastOrdinal;
 
   /** {@code table} must fit in a segment. If it is empty, its encoding has no bytes. */
   SegmentWriter(SlotTable table, VersionVector actors) {
@@ -34,9 +40,16 @@ final class SegmentWriter {
     this.actors = actors;
     source = table.getSource();
     keptStamps = source.findStamps(table.getKeptEntries());
-    runStarts = table.findRunStarts();
-    runStamps = new byte[Long.bitCount(runStarts)];
-    measureRuns();
+    long starts = table.findRunStarts();
+    runs = new Run[Long.bitCount(starts)];
+    for (int index = 0; index < runs.length; index++) {
+      int start = Long.numberOfTrailingZeros(starts);
+      starts &= starts - 1;
+      runs[index] =
+          table.getSourceIndex(start) < 0
+              ? measureAddedEntry(start)
+              : measureSourceRun(start, Math.min(table.size(), Long.numberOfTrailingZeros(starts)));
+    }
     int maxWidth = hasSameActors() ? source.getDotWidth() : Long.BYTES;
     for (long stamps = keptStamps; stamps != 0 && dotWidth < maxWidth; stamps &= stamps - 1) {
       widenDots(packSourceDot(Long.numberOfTrailingZeros(stamps)));
@@ -54,11 +67,8 @@ final class SegmentWriter {
       return output;
     }
     output.writeByte(table.size()).writeByte(getStampCount()).writeByte(dotWidth);
-    int start = 0;
-    for (byte stampIndex : runStamps) {
-      int end = findRunEnd(start);
-      writeRun(start, end, stampIndex, output);
-      start = end;
+    for (Run run : runs) {
+      writeRun(run, output);
     }
     writeKeptStamps(output);
     for (int index = 0; index < addedStamps.size(); index++) {
@@ -69,59 +79,58 @@ final class SegmentWriter {
     return output;
   }
 
-  private void measureRuns() {
-    int lastStampIndex = -1;
-    int lastOrdinal = 0;
-    for (int run = 0, start = 0; run < runStamps.length; run++) {
-      int end = findRunEnd(start);
-      int stampIndex = findOrAddStamp(start);
-      int ordinal = table.getOrdinal(start);
-      boolean needsId = stampIndex != lastStampIndex || ordinal != lastOrdinal + 1;
-      runStamps[run] = (byte) (needsId ? stampIndex : -1);
-      int keyLength = table.getKeyLength(start);
-      entryBytes +=
-          ByteWriter.getVarLongLength(2L * keyLength)
-              + ByteWriter.getVarLongLength(table.getLength(start) - keyLength)
-              + (needsId ? Segment.getIdLength(ordinal) : 0)
-              + getRunLength(start, end);
-      lastStampIndex = end == start + 1 ? stampIndex : findOrAddStamp(end - 1);
-      lastOrdinal = table.getOrdinal(end - 1);
-      start = end;
-    }
+  private Run measureAddedEntry(int index) {
+    Entry entry = table.get(index);
+    int stampIndex = findOrAddStamp(entry.stamp());
+    int header = measureHeader(entry.keyLength(), entry.valueLength(), stampIndex, entry.ordinal());
+    entryBytes += entry.getLength();
+    lastStampIndex = stampIndex;
+    lastOrdinal = entry.ordinal();
+    return new Run(
+        index, index + 1, entry.bytes(), entry.offset(), entry.getLength(), header, entry.valueLength(), stampIndex, entry.ordinal());
   }
 
-  private int findRunEnd(int start) {
-    return Math.min(table.size(), Long.numberOfTrailingZeros(runStarts & (-2L << start)));
+  private Run measureSourceRun(int start, int end) {
+    int first = table.getSourceIndex(start);
+    int last = first + end - start - 1;
+    int offset = source.getKeyOffset(first);
+    int length = source.getEndOffset(last) - offset;
+    int valueLength = source.getEndOffset(first) - offset - source.getKeyLength(first);
+    int stampIndex = mapStampIndex(source.getStampIndex(first));
+    int ordinal = source.getOrdinal(first);
+    int header = measureHeader(source.getKeyLength(first), valueLength, stampIndex, ordinal);
+    entryBytes += length;
+    lastStampIndex = mapStampIndex(source.getStampIndex(last));
+    lastOrdinal = source.getOrdinal(last);
+    return new Run(start, end, source.getBytes(), offset, length, header, valueLength, stampIndex, ordinal);
   }
 
-  /** Returns the length of a run from its first key on. */
-  private int getRunLength(int start, int end) {
-    return end == start + 1
-        ? table.getLength(start)
-        : source.getEndOffset(table.getSourceIndex(end - 1)) - table.getKeyOffset(start);
+  /** Counts the bytes before the next entry's key, and returns its {@link Run#header}. */
+  private int measureHeader(int keyLength, int valueLength, int stampIndex, int ordinal) {
+    boolean needsId = stampIndex != lastStampIndex || ordinal != lastOrdinal + 1;
+    entryBytes +=
+        ByteWriter.getVarLongLength(2L * keyLength)
+            + ByteWriter.getVarLongLength(valueLength)
+            + (needsId ? Segment.getIdLength(ordinal) : 0);
+    return 2 * keyLength + (needsId ? 1 : 0);
   }
 
-  private void writeRun(int start, int end, int stampIndex, ByteWriter output) {
-    int keyLength = table.getKeyLength(start);
-    output.writeVarInt(2 * keyLength + (stampIndex < 0 ? 0 : 1));
-    output.writeVarInt(table.getLength(start) - keyLength);
-    if (stampIndex >= 0) {
-      int ordinal = table.getOrdinal(start);
-      output.writeByte(4 * stampIndex + Math.min(ordinal, Segment.EXTENDED_ORDINAL));
-      if (ordinal >= Segment.EXTENDED_ORDINAL) {
-        output.writeVarInt(ordinal - Segment.EXTENDED_ORDINAL);
+  private void writeRun(Run run, ByteWriter output) {
+    output.writeVarInt(run.header).writeVarInt(run.valueLength);
+    if (run.header % 2 == 1) {
+      output.writeByte(4 * run.stampIndex + Math.min(run.ordinal, Segment.EXTENDED_ORDINAL));
+      if (run.ordinal >= Segment.EXTENDED_ORDINAL) {
+        output.writeVarInt(run.ordinal - Segment.EXTENDED_ORDINAL);
       }
     }
-    int offset = table.getKeyOffset(start);
-    int shift = output.size() - offset;
-    byte[] input = table.getBytes(start);
-    byte[] bytes = output.writeRaw(input, offset, getRunLength(start, end)).array();
+    int shift = output.size() - run.offset;
+    byte[] bytes = output.writeRaw(run.bytes, run.offset, run.length).array();
     // Stamp indexes change only above a stamp that is no longer used.
-    if (end > start + 1 && (keptStamps & (keptStamps + 1)) != 0) {
-      long followers = ((1L << (end - start - 1)) - 1) << (table.getSourceIndex(start) + 1);
+    if (run.end > run.start + 1 && (keptStamps & (keptStamps + 1)) != 0) {
+      long followers = ((1L << (run.end - run.start - 1)) - 1) << (table.getSourceIndex(run.start) + 1);
       for (long ids = source.getEntriesWithId() & followers; ids != 0; ids &= ids - 1) {
         int idOffset = source.getIdOffset(Long.numberOfTrailingZeros(ids));
-        int id = input[idOffset] & 0xFF;
+        int id = run.bytes[idOffset] & 0xFF;
         bytes[idOffset + shift] = (byte) (4 * mapStampIndex(id / 4) + id % 4);
       }
     }
@@ -146,12 +155,7 @@ final class SegmentWriter {
     output.writeFixed(packedDot, dotWidth).writeFixed(timestampMillis, Segment.TIMESTAMP_BYTES);
   }
 
-  /** Returns the index of the stamp of the table's entry at {@code index}. */
-  private int findOrAddStamp(int index) {
-    if (table.getSourceIndex(index) >= 0) {
-      return mapStampIndex(source.getStampIndex(table.getSourceIndex(index)));
-    }
-    Stamp stamp = table.getStamp(index);
+  private int findOrAddStamp(Stamp stamp) {
     for (int added = addedStamps.size() - 1; added >= 0; added--) {
       if (addedStamps.get(added).dot().compareTo(stamp.dot()) == 0) {
         return Long.bitCount(keptStamps) + added;

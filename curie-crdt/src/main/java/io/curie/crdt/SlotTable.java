@@ -17,7 +17,7 @@ final class SlotTable extends AbstractList<Entry> implements RandomAccess, Entry
   private static final Stamp ANY_STAMP = new Stamp(new Dot(0, 1), 0);
 
   private final Segment source;
-  private final List<Entry> addedEntries;
+  private final ArrayList<Entry> addedEntries;
 
   /** An index in {@link #source}, or the complement of one in {@link #addedEntries}. */
   private int[] slots;
@@ -48,10 +48,17 @@ final class SlotTable extends AbstractList<Entry> implements RandomAccess, Entry
   /** Creates a table of the sorted {@code entries}. */
   static SlotTable of(List<Entry> entries) {
     var table = new SlotTable(Segment.EMPTY, /* tracksFlags= */ false);
-    for (Entry entry : entries) {
-      table.insertEntry(table.size, entry);
-    }
+    table.fillWith(entries);
     return table;
+  }
+
+  @Override
+  public boolean applyDelta(Delta delta) {
+    if (size > 0) {
+      return EntryEditor.super.applyDelta(delta);
+    }
+    fillWith(delta.getEntries());
+    return size > 0;
   }
 
   @Override
@@ -314,6 +321,17 @@ final class SlotTable extends AbstractList<Entry> implements RandomAccess, Entry
         && length <= getKeyLength(index)
         && EntryKey.compare(getBytes(index), getKeyOffset(index), length, prefix, offset, length)
             == 0;
+  }
+
+  /** The table must be empty, and {@code entries} sorted. */
+  private void fillWith(List<Entry> entries) {
+    size = entries.size();
+    slots = new int[size];
+    addedEntries.ensureCapacity(size);
+    for (int index = 0; index < size; index++) {
+      setEntry(index, entries.get(index));
+    }
+    mayChangeFlags = true;
   }
 
   private void insertEntry(int index, Entry entry) {

@@ -89,7 +89,7 @@ public final class ByteWriter {
 
   /** Writes a non-negative {@code value}. */
   public ByteWriter writeVarInt(int value) {
-    return writeVarLong(value);
+    return (value & ~0x7F) == 0 ? writeByte(value) : writeVarLong(value);
   }
 
   /** Writes {@code value} in zigzag coding, so that small negative values are short. */

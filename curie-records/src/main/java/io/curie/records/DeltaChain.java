@@ -1,5 +1,7 @@
 package io.curie.records;
 
+import java.util.ArrayList;
+import com.google.common.math.IntMath;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Delta;
 import io.curie.crdt.VersionVector;
@@ -84,6 +86,7 @@ record DeltaChain(CrdtRecord record, int weight, int preparedCount, boolean hasH
     // The store may repeat changes. The deltas of one actor have increasing sequences.
     VersionVector applied = VersionVector.EMPTY;
     var lastId = new ChangeId(0, 0);
+    List<Delta> deltas = new ArrayList<>();
     while (reader.hasRemaining()) {
       byte[] encodedDelta = reader.readBytes();
       if (encodedDelta.length == 0) {
@@ -93,23 +96,19 @@ record DeltaChain(CrdtRecord record, int weight, int preparedCount, boolean hasH
         if (id.follows(lastId)) {
           lastId = id;
           chain =
-              chain.addPreparedChange(
+              chain.addDeltas(deltas).addPreparedChange(
                   id.generation > visibleGeneration.getAsLong(), isJoin, content);
+          deltas.clear();
         }
         continue;
       }
       Delta delta = Delta.fromBytes(encodedDelta);
       if (!delta.getDot().isCoveredBy(applied)) {
         applied = applied.with(delta.getDot().actor(), delta.getDot().sequence());
-        chain =
-            new DeltaChain(
-                chain.record.apply(delta),
-                chain.weight + delta.estimateSize(),
-                chain.preparedCount,
-                chain.hasHiddenChange);
+        deltas.add(delta);
       }
     }
-    return chain;
+    return chain.addDeltas(deltas);
   }
 
   static byte[] encodeRow(CrdtRecord record) {
@@ -130,10 +129,13 @@ record DeltaChain(CrdtRecord record, int weight, int preparedCount, boolean hasH
     return StoreKeys.concatenate(encodeRow(versions.current()), prepared);
   }
 
-  static byte[] encodeSuffix(List<Delta> deltas, int expectedBytes) {
-    var writer = new ByteWriter(expectedBytes);
-    deltas.forEach(delta -> delta.encodeWithLength(writer));
-    return writer.toByteArray();
+  /** Returns a view of {@code writer}, whose content it replaces. */
+  static ByteBuffer encodeSuffix(List<Delta> deltas, ByteWriter writer) {
+    writer.truncate(0);
+    for (int index = 0; index < deltas.size(); index++) {
+      deltas.get(index).encodeWithLength(writer);
+    }
+    return ByteBuffer.wrap(writer.array(), 0, writer.size());
   }
 
   /**
@@ -159,6 +161,20 @@ record DeltaChain(CrdtRecord record, int weight, int preparedCount, boolean hasH
         || record.isSegmented()
         || preparedCount > MAX_RETAINED_JOIN_COUNT
         || weight > 2 * record.getSizeBytes();
+  }
+
+  private DeltaChain addDeltas(List<Delta> deltas) {
+    return deltas.isEmpty()
+        ? this
+        : new DeltaChain(record.applyAll(deltas), addWeights(weight, deltas), preparedCount, hasHiddenChange);
+  }
+
+  static int addWeights(int weight, List<Delta> deltas) {
+    int sum = weight;
+    for (int index = 0; index < deltas.size(); index++) {
+      sum = IntMath.saturatedAdd(sum, deltas.get(index).estimateSize());
+    }
+    return sum;
   }
 
   private DeltaChain addPreparedChange(boolean isHidden, boolean isJoin, byte[] content) {

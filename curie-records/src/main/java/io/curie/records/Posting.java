@@ -79,9 +79,11 @@ record Posting(byte[] key, int termLength, int flags) implements Comparable<Post
 
   /** Returns an entry that {@link BlockReader} decodes without its predecessor. */
   byte[] encode() {
-    var writer = new ByteWriter(key.length + 8);
+    int headerBytes =
+        1 + ByteWriter.getVarLongLength(key.length) + ByteWriter.getVarLongLength(termLength) + ByteWriter.getVarLongLength(flags);
+    var writer = new ByteWriter(headerBytes + key.length);
     BlockWriter.writeEntry(key, 0, key.length, termLength, flags, writer);
-    return writer.toByteArray();
+    return writer.array();
   }
 
   @Override

@@ -72,8 +72,23 @@ record PostingChanges(
   /** Returns the changes that turn {@code stored} into {@code next}. Both are sorted. */
   static PostingChanges between(List<Posting> stored, List<Posting> next) {
     List<Posting> changes = new ArrayList<>(stored.size() + next.size());
-    forEachMissing(stored, next, Posting::compareTo, posting -> changes.add(posting.toRemoval()));
-    forEachMissing(next, stored, Posting::compareTo, changes::add);
+    List<Posting> additions = new ArrayList<>(next.size());
+    int storedIndex = 0;
+    int nextIndex = 0;
+    while (storedIndex < stored.size() || nextIndex < next.size()) {
+      int order =
+          storedIndex < stored.size() && nextIndex < next.size()
+              ? stored.get(storedIndex).compareTo(next.get(nextIndex))
+              : (next.size() - nextIndex) - (stored.size() - storedIndex);
+      if (order < 0) {
+        changes.add(stored.get(storedIndex).toRemoval());
+      } else if (order > 0) {
+        additions.add(next.get(nextIndex));
+      }
+      storedIndex += order <= 0 ? 1 : 0;
+      nextIndex += order >= 0 ? 1 : 0;
+    }
+    changes.addAll(additions);
     return new PostingChanges(changes);
   }
 

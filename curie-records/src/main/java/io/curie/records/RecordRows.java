@@ -52,17 +52,13 @@ record RecordRows(Store store, RecordCache cache, Generations generations, ByteW
       List<Delta> deltas,
       boolean hasHiddenChange) {
     int weight = cache.getWeight(key);
-    int addedWeight = 0;
-    for (Delta delta : deltas) {
-      addedWeight = IntMath.saturatedAdd(addedWeight, delta.estimateSize());
-    }
     var chain =
-        new DeltaChain(after, IntMath.saturatedAdd(weight, addedWeight), 0, hasHiddenChange);
+        new DeltaChain(after, DeltaChain.addWeights(weight, deltas), 0, hasHiddenChange);
     boolean isAppended =
         weight > 0
             && !chain.needsReplacement()
             && store.tryAppend(
-                StoreTable.RECORDS, storeKey, DeltaChain.encodeSuffix(deltas, addedWeight));
+                StoreTable.RECORDS, storeKey, DeltaChain.encodeSuffix(deltas, rowWriter));
     if (isAppended) {
       cache.update(key, before, chain);
     }

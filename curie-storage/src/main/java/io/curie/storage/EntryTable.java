@@ -71,6 +71,14 @@ final class EntryTable {
     return Slab.copyValue(getSlab(location), getOffset(location));
   }
 
+  /** Returns a copy of the value, followed by {@code suffix}. */
+  ByteBuffer concatenateValue(int location, ByteBuffer suffix) {
+    int length = Slab.getValueLength(getSlab(location), getOffset(location));
+    ByteBuffer value = ByteBuffer.wrap(new byte[length + suffix.remaining()]);
+    Slab.copyValue(getSlab(location), getOffset(location), value.array());
+    return value.put(length, suffix, suffix.position(), suffix.remaining());
+  }
+
   private int findSlot(byte[] key, long hash) {
     int mask = slots.length - 1;
     int index = (int) (hash >>> Integer.SIZE) & mask;

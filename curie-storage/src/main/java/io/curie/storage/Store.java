@@ -202,7 +202,12 @@ public final class Store implements StoreReader, AutoCloseable {
    * @return false, without any effect, if the buffer has the whole value, which is cheap to replace
    */
   public boolean tryAppend(StoreTable table, byte[] key, byte[] suffix) {
-    return countWrite(table, key.length + suffix.length).tryAppend(key, suffix);
+    return tryAppend(table, key, ByteBuffer.wrap(suffix));
+  }
+
+  /** As above, for a view of an array. It is copied, so the caller may reuse the array. */
+  public boolean tryAppend(StoreTable table, byte[] key, ByteBuffer suffix) {
+    return countWrite(table, key.length + suffix.remaining()).tryAppend(key, suffix);
   }
 
   public void delete(StoreTable table, byte[] key) {

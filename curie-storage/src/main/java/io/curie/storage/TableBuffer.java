@@ -72,15 +72,13 @@ final class TableBuffer {
   }
 
   /** Returns false, and does nothing, if this buffer has replaced or deleted the value. */
-  boolean tryAppend(byte[] key, byte[] suffix) {
+  boolean tryAppend(byte[] key, ByteBuffer suffix) {
     long hash = KeyHash.compute(key);
     int entry = find(key, hash);
     if (entry == NO_ENTRY ? deletedRanges.contains(key) : !isSuffix(entry)) {
       return false;
     }
-    byte[] value =
-        entry == NO_ENTRY ? suffix : StoreKeys.concatenate(entries.copyValue(entry), suffix);
-    write(key, hash, ByteBuffer.wrap(value), SUFFIX, false);
+    write(key, hash, entry == NO_ENTRY ? suffix : entries.concatenateValue(entry, suffix), SUFFIX, false);
     return true;
   }
 
@@ -159,7 +157,7 @@ final class TableBuffer {
   }
 
   private void append(byte[] key, byte[] suffix) {
-    if (!tryAppend(key, suffix)) {
+    if (!tryAppend(key, ByteBuffer.wrap(suffix))) {
       int entry = find(key, KeyHash.compute(key));
       byte[] value = entry == NO_ENTRY ? null : getValue(entry);
       put(key, value == null ? suffix : StoreKeys.concatenate(value, suffix), false);
