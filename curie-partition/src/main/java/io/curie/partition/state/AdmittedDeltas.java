@@ -339,7 +339,9 @@ final class AdmittedDeltas {
 
   /** Reads the next deltas of {@code key}, which must have some. */
   private Batch readBatch(RecordKey key) {
-    return readBatch(key, findUnloaded(key));
+    return hasUnloadedDeltas()
+        ? readBatch(key, findUnloaded(key))
+        : new Batch(key, List.copyOf(deltasByKey.getOrDefault(key, List.of())), List.of(), null);
   }
 
   private Batch readBatch(RecordKey key, Iterator<Dot> dots) {
@@ -365,7 +367,9 @@ final class AdmittedDeltas {
     if (batch.nextDot() != null) {
       deltasByKey.put(batch.key(), new ArrayList<>());
     }
-    unloadedByActor.values().removeIf(UnloadedDeltas::isEmpty);
+    if (!batch.unloadedDots().isEmpty()) {
+      unloadedByActor.values().removeIf(UnloadedDeltas::isEmpty);
+    }
     merger.accept(batch.key(), batch.deltas());
     if (deferredPruning != null) {
       runWhenLoaded(deferredPruning);

@@ -266,7 +266,7 @@ public final class DeltaLog implements DeltaLogView {
   }
 
   public Delta readDelta(Dot dot) {
-    return StreamEntry.decode(getLog(dot.actor()).read(dot.sequence())).delta();
+    return StreamEntry.readDelta(getLog(dot.actor()).read(dot.sequence()));
   }
 
   /** Continues each actor's stream after {@code sequences}, which a catch-up will supply. */

@@ -35,6 +35,13 @@ public record StreamEntry(long epoch, long rank, RecordKey key, Delta delta) {
         reader.readVarLong(), reader.readVarLong(), RecordKey.decode(reader), Delta.decode(reader));
   }
 
+  static Delta readDelta(ByteReader reader) {
+    reader.readVarLong();
+    reader.readVarLong();
+    reader.skip(reader.readVarInt());
+    return Delta.decode(reader);
+  }
+
   static long readEpoch(ByteReader reader) {
     return reader.readVarLong();
   }
