@@ -11,11 +11,14 @@ record DerivedData(IndexStore indexes, RecordList conflicts, RecordList orphanFl
   static final int CONFLICT_LIST_ID = 0;
   private static final int ORPHAN_FLOOR_LIST_ID = 1;
 
+  /** Holds the tombstones of about 10,000 deletes. Each leader polls that list. */
+  private static final int ORPHAN_FLOOR_CACHE_BYTES = 1 << 20;
+
   DerivedData(Store store, IndexStore indexes) {
     this(
         indexes,
-        new RecordList(store, CONFLICT_LIST_ID, CrdtRecord::hasConflicts),
-        new RecordList(store, ORPHAN_FLOOR_LIST_ID, CrdtRecord::hasPruningCandidates));
+        new RecordList(store, CONFLICT_LIST_ID, CrdtRecord::hasConflicts, 0),
+        new RecordList(store, ORPHAN_FLOOR_LIST_ID, CrdtRecord::hasPruningCandidates, ORPHAN_FLOOR_CACHE_BYTES));
   }
 
   /**

@@ -1,5 +1,10 @@
 package io.curie.records;
 
+import java.util.TreeSet;
+import java.util.NavigableSet;
+import java.util.Map;
+import java.util.HashMap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.curie.crdt.CrdtRecord;
@@ -23,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecordList {
   private static final int MAX_LIST_COUNT = 4;
+  private static final int CACHED_KEY_OVERHEAD_BYTES = 80;
   private static final Set<Visibility> STORED_VISIBILITIES =
       EnumSet.complementOf(EnumSet.of(Visibility.NEITHER));
 
@@ -33,11 +39,19 @@ final class RecordList {
   /** The entries of internal tables, whose names start with an underscore. */
   private final Multiset<Sublist> internalCounts = HashMultiset.create();
 
+  /**
+   * All keys of some sublists, for {@link #listLiveKeys}. A sublist that would exceed {@link
+   * #freeCacheBytes} is not cached again until it has been empty.
+   */
+  private final Map<Sublist, NavigableSet<RecordKey>> cachedKeys = new HashMap<>();
+
   private final Store store;
   private final int listId;
   private final Predicate<CrdtRecord> predicate;
+  private long freeCacheBytes;
 
-  RecordList(Store store, int listId, Predicate<CrdtRecord> predicate) {
+  RecordList(Store store, int listId, Predicate<CrdtRecord> predicate, long cacheBytes) {
+    freeCacheBytes = cacheBytes;
     this.store = store;
     this.listId = listId;
     this.predicate = predicate;
@@ -87,10 +101,28 @@ final class RecordList {
   /** Adds {@code change} to the counts of the store key at {@code offset} of {@code bytes}. */
   private void countEntry(byte[] bytes, int offset, Visibility visibility, int change) {
     var sublist = new Sublist(StoreKeys.readPartition(bytes, offset), visibility);
-    entryCounts.setCount(sublist, Math.max(0, entryCounts.count(sublist) + change));
-    if (RecordKeys.decode(bytes, offset).getTable().startsWith("_")) {
+    RecordKey key = RecordKeys.decode(bytes, offset);
+    int oldCount = change > 0 ? entryCounts.add(sublist, 1) : entryCounts.remove(sublist, 1);
+    updateCache(sublist, key, change > 0, oldCount == 0);
+    if (key.toBytes()[0] == '_') {
       internalCounts.setCount(sublist, Math.max(0, internalCounts.count(sublist) + change));
     }
+  }
+
+  private void updateCache(Sublist sublist, RecordKey key, boolean isAdded, boolean wasEmpty) {
+    NavigableSet<RecordKey> keys =
+        wasEmpty ? cachedKeys.computeIfAbsent(sublist, _ -> new TreeSet<>()) : cachedKeys.get(sublist);
+    if (keys != null && (isAdded ? keys.add(key) : keys.remove(key))) {
+      freeCacheBytes += isAdded ? -getCachedBytes(key) : getCachedBytes(key);
+      if (freeCacheBytes < 0) {
+        keys.forEach(cached -> freeCacheBytes += getCachedBytes(cached));
+        cachedKeys.remove(sublist);
+      }
+    }
+  }
+
+  private static int getCachedBytes(RecordKey key) {
+    return CACHED_KEY_OVERHEAD_BYTES + key.getSizeBytes();
   }
 
   /** Returns the first keys that are visible in {@code generation}, in order. */
@@ -107,6 +139,23 @@ final class RecordList {
             .filter(visibility -> entryCounts.contains(new Sublist(partition, visibility)))
             .toList();
     return readKeys(reader, listId, visible, partition, table, after, limit);
+  }
+
+  /** Like {@link #listKeys} for all tables of the live store, but mostly without reading it. */
+  List<RecordKey> listLiveKeys(
+      StoreReader reader, int partition, Generation generation, @Nullable RecordKey after, int limit) {
+    List<RecordKey> keys = new ArrayList<>();
+    for (Visibility visibility : listVisibilities(generation.phase() == Generation.Phase.PUBLISHED)) {
+      var sublist = new Sublist(partition, visibility);
+      NavigableSet<RecordKey> cached = cachedKeys.get(sublist);
+      if (cached != null) {
+        Iterables.addAll(keys, Iterables.limit(after == null ? cached : cached.tailSet(after, false), limit));
+      } else if (entryCounts.contains(sublist)) {
+        return listKeys(reader, partition, generation, null, after, limit);
+      }
+    }
+    keys.sort(null);
+    return keys.subList(0, Math.min(limit, keys.size()));
   }
 
   /** Returns the number of keys of users' tables that are visible in {@code generation}. */

@@ -284,12 +284,12 @@ public final class RecordStore {
     return derived.conflicts().countKeys(partition, generations.get(partition));
   }
 
-  /** Returns, in order, up to {@code limit} keys after {@code after} that have orphan floors. */
+  /** Returns, in order, up to {@code limit} keys after {@code after} that have orphan floors. {@code reader} must read the live store. */
   public List<RecordKey> listOrphanFloorKeys(
       StoreReader reader, int partition, @Nullable RecordKey after, int limit) {
     return derived
         .orphanFloors()
-        .listKeys(reader, partition, generations.get(partition), null, after, limit);
+        .listLiveKeys(reader, partition, generations.get(partition), after, limit);
   }
 
   /** Starts to fill a cleared partition from a replica; see {@link #getGenerationKey}. */

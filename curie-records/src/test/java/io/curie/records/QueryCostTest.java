@@ -67,7 +67,7 @@ final class QueryCostTest {
     writer.write(records, key, Update.builder().set("status", "open"));
     byte[] storeKey = RecordKeys.encode(writer.getPartition(key), key);
     store.put(StoreTable.RECORDS, storeKey, DeltaChain.encodeRow(createConflict()));
-    new RecordList(store, DerivedData.CONFLICT_LIST_ID, CrdtRecord::hasConflicts)
+    new RecordList(store, DerivedData.CONFLICT_LIST_ID, CrdtRecord::hasConflicts, 0)
         .moveEntry(storeKey, Visibility.NEITHER, Visibility.BOTH);
     IndexMigrationTest.saveWithVersion(store, 1);
 

@@ -1,5 +1,7 @@
 package io.curie.records;
 
+import java.util.TreeSet;
+import java.util.SortedSet;
 import static io.curie.records.RecordWriter.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -227,6 +229,32 @@ final class RecordStoreTest {
     assertThat(listValues(StoreTable.RECORDS)).isEmpty();
     assertThat(listValues(StoreTable.POSTING_BLOCKS)).containsExactly(new byte[0]);
     assertThat(listValues(StoreTable.POSTINGS)).as("the header of the empty leaf").hasSize(1);
+  }
+
+  @Test
+  void orphanFloorListIsReadFromTheStoreOnlyBeyondItsCache() {
+    SortedSet<RecordKey> expected = new TreeSet<>();
+    for (int deleteCount : new int[] {100, 3000, 100}) {
+      for (int number = 0; expected.size() < deleteCount; number++) {
+        RecordKey key = RecordKey.of(TABLE, "k".repeat(400) + number);
+        if (writer.getPartition(key) == 0) {
+          writer.write(records, key, Update.builder().set("name", "x"));
+          writer.write(records, key, Mutation.DELETE);
+          expected.add(key);
+        }
+      }
+      store.checkpoint(() -> {});
+      long readRowCount = storage.getReadRowCount();
+      assertThat(records.listOrphanFloorKeys(store, 0, expected.first(), deleteCount))
+          .isEqualTo(List.copyOf(expected).subList(1, deleteCount));
+      assertThat(storage.getReadRowCount() > readRowCount).isEqualTo(deleteCount > 100);
+      assertThat(new RecordStore(store, 1 << 20).listOrphanFloorKeys(store, 0, null, 1))
+          .containsExactly(expected.first());
+
+      expected.forEach(key -> records.transform(0, key, record -> record.pruneFloors((_, _) -> true)));
+      expected.clear();
+      assertThat(records.listOrphanFloorKeys(store, 0, null, 1)).isEmpty();
+    }
   }
 
   @Test
