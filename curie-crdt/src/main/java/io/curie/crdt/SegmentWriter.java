@@ -17,7 +17,15 @@ final class SegmentWriter {
    * @param header the first field of an entry in a {@link Segment}
    */
   private record Run(
-      int start, int end, byte[] bytes, int offset, int length, int header, int valueLength, int stampIndex, int ordinal) {}
+      int start,
+      int end,
+      byte[] bytes,
+      int offset,
+      int length,
+      int header,
+      int valueLength,
+      int stampIndex,
+      int ordinal) {}
 
   private final SlotTable table;
   private final Segment source;
@@ -87,7 +95,15 @@ final class SegmentWriter {
     lastStampIndex = stampIndex;
     lastOrdinal = entry.ordinal();
     return new Run(
-        index, index + 1, entry.bytes(), entry.offset(), entry.getLength(), header, entry.valueLength(), stampIndex, entry.ordinal());
+        index,
+        index + 1,
+        entry.bytes(),
+        entry.offset(),
+        entry.getLength(),
+        header,
+        entry.valueLength(),
+        stampIndex,
+        entry.ordinal());
   }
 
   private Run measureSourceRun(int start, int end) {
@@ -102,7 +118,8 @@ final class SegmentWriter {
     entryBytes += length;
     lastStampIndex = mapStampIndex(source.getStampIndex(last));
     lastOrdinal = source.getOrdinal(last);
-    return new Run(start, end, source.getBytes(), offset, length, header, valueLength, stampIndex, ordinal);
+    return new Run(
+        start, end, source.getBytes(), offset, length, header, valueLength, stampIndex, ordinal);
   }
 
   /** Counts the bytes before the next entry's key, and returns its {@link Run#header}. */
@@ -127,7 +144,8 @@ final class SegmentWriter {
     byte[] bytes = output.writeRaw(run.bytes, run.offset, run.length).array();
     // Stamp indexes change only above a stamp that is no longer used.
     if (run.end > run.start + 1 && (keptStamps & (keptStamps + 1)) != 0) {
-      long followers = ((1L << (run.end - run.start - 1)) - 1) << (table.getSourceIndex(run.start) + 1);
+      long followers =
+          ((1L << (run.end - run.start - 1)) - 1) << (table.getSourceIndex(run.start) + 1);
       for (long ids = source.getEntriesWithId() & followers; ids != 0; ids &= ids - 1) {
         int idOffset = source.getIdOffset(Long.numberOfTrailingZeros(ids));
         int id = run.bytes[idOffset] & 0xFF;

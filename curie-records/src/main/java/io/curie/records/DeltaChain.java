@@ -1,6 +1,5 @@
 package io.curie.records;
 
-import java.util.ArrayList;
 import com.google.common.math.IntMath;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Delta;
@@ -10,6 +9,7 @@ import io.curie.protocol.ByteWriter;
 import io.curie.storage.StoreKeys;
 import io.curie.storage.StoreReader;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -96,8 +96,10 @@ record DeltaChain(CrdtRecord record, int weight, int preparedCount, boolean hasH
         if (id.follows(lastId)) {
           lastId = id;
           chain =
-              chain.addDeltas(deltas).addPreparedChange(
-                  id.generation > visibleGeneration.getAsLong(), isJoin, content);
+              chain
+                  .addDeltas(deltas)
+                  .addPreparedChange(
+                      id.generation > visibleGeneration.getAsLong(), isJoin, content);
           deltas.clear();
         }
         continue;
@@ -166,7 +168,8 @@ record DeltaChain(CrdtRecord record, int weight, int preparedCount, boolean hasH
   private DeltaChain addDeltas(List<Delta> deltas) {
     return deltas.isEmpty()
         ? this
-        : new DeltaChain(record.applyAll(deltas), addWeights(weight, deltas), preparedCount, hasHiddenChange);
+        : new DeltaChain(
+            record.applyAll(deltas), addWeights(weight, deltas), preparedCount, hasHiddenChange);
   }
 
   static int addWeights(int weight, List<Delta> deltas) {

@@ -18,7 +18,11 @@ record DerivedData(IndexStore indexes, RecordList conflicts, RecordList orphanFl
     this(
         indexes,
         new RecordList(store, CONFLICT_LIST_ID, CrdtRecord::hasConflicts, 0),
-        new RecordList(store, ORPHAN_FLOOR_LIST_ID, CrdtRecord::hasPruningCandidates, ORPHAN_FLOOR_CACHE_BYTES));
+        new RecordList(
+            store,
+            ORPHAN_FLOOR_LIST_ID,
+            CrdtRecord::hasPruningCandidates,
+            ORPHAN_FLOOR_CACHE_BYTES));
   }
 
   /**

@@ -80,7 +80,10 @@ record Posting(byte[] key, int termLength, int flags) implements Comparable<Post
   /** Returns an entry that {@link BlockReader} decodes without its predecessor. */
   byte[] encode() {
     int headerBytes =
-        1 + ByteWriter.getVarLongLength(key.length) + ByteWriter.getVarLongLength(termLength) + ByteWriter.getVarLongLength(flags);
+        1
+            + ByteWriter.getVarLongLength(key.length)
+            + ByteWriter.getVarLongLength(termLength)
+            + ByteWriter.getVarLongLength(flags);
     var writer = new ByteWriter(headerBytes + key.length);
     BlockWriter.writeEntry(key, 0, key.length, termLength, flags, writer);
     return writer.array();

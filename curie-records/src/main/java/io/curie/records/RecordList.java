@@ -1,11 +1,7 @@
 package io.curie.records;
 
-import java.util.TreeSet;
-import java.util.NavigableSet;
-import java.util.Map;
-import java.util.HashMap;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
@@ -17,8 +13,12 @@ import io.curie.storage.StoreReader;
 import io.curie.storage.StoreTable;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -111,7 +111,9 @@ final class RecordList {
 
   private void updateCache(Sublist sublist, RecordKey key, boolean isAdded, boolean wasEmpty) {
     NavigableSet<RecordKey> keys =
-        wasEmpty ? cachedKeys.computeIfAbsent(sublist, _ -> new TreeSet<>()) : cachedKeys.get(sublist);
+        wasEmpty
+            ? cachedKeys.computeIfAbsent(sublist, _ -> new TreeSet<>())
+            : cachedKeys.get(sublist);
     if (keys != null && (isAdded ? keys.add(key) : keys.remove(key))) {
       freeCacheBytes += isAdded ? -getCachedBytes(key) : getCachedBytes(key);
       if (freeCacheBytes < 0) {
@@ -143,13 +145,19 @@ final class RecordList {
 
   /** Like {@link #listKeys} for all tables of the live store, but mostly without reading it. */
   List<RecordKey> listLiveKeys(
-      StoreReader reader, int partition, Generation generation, @Nullable RecordKey after, int limit) {
+      StoreReader reader,
+      int partition,
+      Generation generation,
+      @Nullable RecordKey after,
+      int limit) {
     List<RecordKey> keys = new ArrayList<>();
-    for (Visibility visibility : listVisibilities(generation.phase() == Generation.Phase.PUBLISHED)) {
+    for (Visibility visibility :
+        listVisibilities(generation.phase() == Generation.Phase.PUBLISHED)) {
       var sublist = new Sublist(partition, visibility);
       NavigableSet<RecordKey> cached = cachedKeys.get(sublist);
       if (cached != null) {
-        Iterables.addAll(keys, Iterables.limit(after == null ? cached : cached.tailSet(after, false), limit));
+        Iterables.addAll(
+            keys, Iterables.limit(after == null ? cached : cached.tailSet(after, false), limit));
       } else if (entryCounts.contains(sublist)) {
         return listKeys(reader, partition, generation, null, after, limit);
       }

@@ -1,6 +1,5 @@
 package io.curie.records;
 
-import com.google.common.math.IntMath;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Delta;
 import io.curie.crdt.RecordKey;
@@ -52,8 +51,7 @@ record RecordRows(Store store, RecordCache cache, Generations generations, ByteW
       List<Delta> deltas,
       boolean hasHiddenChange) {
     int weight = cache.getWeight(key);
-    var chain =
-        new DeltaChain(after, DeltaChain.addWeights(weight, deltas), 0, hasHiddenChange);
+    var chain = new DeltaChain(after, DeltaChain.addWeights(weight, deltas), 0, hasHiddenChange);
     boolean isAppended =
         weight > 0
             && !chain.needsReplacement()

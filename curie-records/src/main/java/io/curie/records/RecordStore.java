@@ -39,6 +39,7 @@ public final class RecordStore {
   private final WriteBack writeBack;
   private final TagSweep tagSweep;
   private final RecordBuffer beforeBuffer = new RecordBuffer();
+  private final RecordBuffer evaluationBuffer = new RecordBuffer();
   private final RecordBuffer afterBuffer = new RecordBuffer();
 
   /** {@code cacheBytes} bounds the heap that cached records and indexes use together. */
@@ -197,7 +198,19 @@ public final class RecordStore {
    * the next call, and serves only as the record before a {@link #merge}.
    */
   public CrdtRecord borrowForUpdate(int partition, RecordKey key) {
-    CrdtRecord record = hasOneVersion(partition) ? cache.get(key, beforeBuffer) : null;
+    return borrowRecord(partition, key, beforeBuffer);
+  }
+
+  /**
+   * Like {@link #borrowForUpdate}, but the record stays valid while other keys are merged. It and
+   * the deltas evaluated against it are valid until the next call of this method.
+   */
+  public CrdtRecord borrowForEvaluation(int partition, RecordKey key) {
+    return borrowRecord(partition, key, evaluationBuffer);
+  }
+
+  private CrdtRecord borrowRecord(int partition, RecordKey key, RecordBuffer buffer) {
+    CrdtRecord record = hasOneVersion(partition) ? cache.get(key, buffer) : null;
     return record == null ? getForUpdate(partition, key) : record;
   }
 
@@ -284,7 +297,10 @@ public final class RecordStore {
     return derived.conflicts().countKeys(partition, generations.get(partition));
   }
 
-  /** Returns, in order, up to {@code limit} keys after {@code after} that have orphan floors. {@code reader} must read the live store. */
+  /**
+   * Returns, in order, up to {@code limit} keys after {@code after} that have orphan floors. {@code
+   * reader} must read the live store.
+   */
   public List<RecordKey> listOrphanFloorKeys(
       StoreReader reader, int partition, @Nullable RecordKey after, int limit) {
     return derived

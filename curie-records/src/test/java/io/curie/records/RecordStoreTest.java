@@ -1,7 +1,5 @@
 package io.curie.records;
 
-import java.util.TreeSet;
-import java.util.SortedSet;
 import static io.curie.records.RecordWriter.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -23,6 +21,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -251,7 +251,8 @@ final class RecordStoreTest {
       assertThat(new RecordStore(store, 1 << 20).listOrphanFloorKeys(store, 0, null, 1))
           .containsExactly(expected.first());
 
-      expected.forEach(key -> records.transform(0, key, record -> record.pruneFloors((_, _) -> true)));
+      expected.forEach(
+          key -> records.transform(0, key, record -> record.pruneFloors((_, _) -> true)));
       expected.clear();
       assertThat(records.listOrphanFloorKeys(store, 0, null, 1)).isEmpty();
     }

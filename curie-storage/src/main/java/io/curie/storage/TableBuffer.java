@@ -78,7 +78,12 @@ final class TableBuffer {
     if (entry == NO_ENTRY ? deletedRanges.contains(key) : !isSuffix(entry)) {
       return false;
     }
-    write(key, hash, entry == NO_ENTRY ? suffix : entries.concatenateValue(entry, suffix), SUFFIX, false);
+    write(
+        key,
+        hash,
+        entry == NO_ENTRY ? suffix : entries.concatenateValue(entry, suffix),
+        SUFFIX,
+        false);
     return true;
   }
 

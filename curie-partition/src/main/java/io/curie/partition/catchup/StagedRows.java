@@ -349,6 +349,11 @@ public final class StagedRows implements StagedRowsView {
     return joined == null ? stored : joined;
   }
 
+  /** Like {@link #readForUpdate(RecordKey)}; see {@link RecordStore#borrowForEvaluation}. */
+  public CrdtRecord borrowForEvaluation(RecordKey key) {
+    return readForUpdate(key, records.borrowForEvaluation(partition, key));
+  }
+
   /** Like {@link #read}, but makes that the stored record. It must precede each change to it. */
   public CrdtRecord readForUpdate(RecordKey key) {
     return readForUpdate(key, records.getForUpdate(partition, key));

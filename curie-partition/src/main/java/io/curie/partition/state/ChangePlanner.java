@@ -40,11 +40,14 @@ final class ChangePlanner {
     }
   }
 
-  record WritePlan(Command.Write command, int entryBytes, CrdtRecord before, Evaluation evaluation)
+  /** {@code before} is null for a small cached record, which the write reads itself. */
+  record WritePlan(
+      Command.Write command, int entryBytes, @Nullable CrdtRecord before, Evaluation evaluation)
       implements PlanPool.Plan {
     @Override
     public long estimateHeapBytes() {
-      return (long) EXPANSION_FACTOR * entryBytes + 2L * before.getSizeBytes();
+      return (long) EXPANSION_FACTOR * entryBytes
+          + (before == null ? 0 : 2L * before.getSizeBytes());
     }
   }
 
@@ -83,8 +86,14 @@ final class ChangePlanner {
     }
     if (!pool.isLarge(entry.length)) {
       var command = (Command.Write) Command.fromBytes(entry);
-      CrdtRecord before = records.getForUpdate(partition, command.write().key());
-      if (!isLargeWrite(before, command.write().mutation(), entry.length, evaluator, pool)) {
+      Mutation mutation = command.write().mutation();
+      long cachedBytes = records.getCachedBytes(partition, command.write().key());
+      long deltaCount = Math.max(1, ChangeCost.estimateDeltaCount(mutation));
+      CrdtRecord before =
+          cachedBytes >= 0 && !pool.isLarge(deltaCount * (cachedBytes + entry.length))
+              ? null
+              : records.getForUpdate(partition, command.write().key());
+      if (before == null || !isLargeWrite(before, mutation, entry.length, evaluator, pool)) {
         writeSlot.setPlan(entry, new WritePlan(command, entry.length, before, Evaluation.NONE));
         return true;
       }
@@ -185,7 +194,7 @@ final class ChangePlanner {
     if (hasOutcome.test(command.write().id())) {
       return null;
     }
-    CrdtRecord before = decoded.before();
+    CrdtRecord before = Objects.requireNonNull(decoded.before());
     Function<List<Delta>, PlannedChange> planner =
         records.createPlanner(partition, command.write().key(), before);
     return () -> {

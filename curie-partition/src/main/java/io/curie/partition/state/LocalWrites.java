@@ -115,8 +115,8 @@ final class LocalWrites {
     if (outcome == null) {
       ReadContext context = write.context();
       CrdtRecord before =
-          plan == null
-              ? rows.readForUpdate(write.key())
+          plan == null || plan.before() == null
+              ? rows.borrowForEvaluation(write.key())
               : rows.readForUpdate(write.key(), plan.before());
       if (context != null && before.isBehind(context, deltas.getAppliedSequences())) {
         purges.purgeIfErased(write.key(), before);
