@@ -9,6 +9,7 @@ import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
+import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -42,10 +43,13 @@ public final class ContextAuthenticator {
 
   private static final int CONTEXT_OFFSET = 1 + STATE_TAG_BYTES;
 
+  private static final int MAX_REUSED_BYTES = 16 << 10;
+
   private final HashFunction sipHash;
   private final SecretKeySpec cipherKey;
   private final Cipher cipher;
   private final @Nullable ContextAuthenticator alternate;
+  private ByteWriter messageBuffer = new ByteWriter();
 
   public ContextAuthenticator(byte[] clusterSecret) {
     this(clusterSecret, null);
@@ -66,17 +70,18 @@ public final class ContextAuthenticator {
   }
 
   /** Returns the opaque token of {@code context}. */
-  public byte[] sign(RecordKey key, ReadContext context) {
-    var writer = new ByteWriter(512).writeByte(TOKEN_VERSION);
-    writer.writeLong(context.getStateTag() ^ hashKey(key)).writeByte(0);
-    ByteWriter message = startMessage(key, writer.array());
+  public synchronized byte[] sign(RecordKey key, ReadContext context) {
+    var header = new ByteWriter(2 * Long.BYTES).writeByte(TOKEN_VERSION);
+    header.writeLong(context.getStateTag() ^ hashKey(key)).writeByte(0);
+    ByteWriter message = startMessage(key, header.array());
     int contextOffset = message.size();
     context.encode(message);
-    byte[] token =
-        writer
-            .writeRaw(message.array(), contextOffset, message.size() - contextOffset)
-            .writeLong(computeMac(message))
-            .toByteArray();
+    int contextLength = message.size() - contextOffset;
+    var token = new byte[header.size() + contextLength + Long.BYTES];
+    ByteBuffer.wrap(token)
+        .put(header.array(), 0, header.size())
+        .put(message.array(), contextOffset, contextLength)
+        .putLong(computeMac(message));
     applyKeystream(token);
     return token;
   }
@@ -86,12 +91,15 @@ public final class ContextAuthenticator {
     return CONTEXT_OFFSET + 1 + Byte.toUnsignedInt(token[CONTEXT_OFFSET]) * Integer.BYTES;
   }
 
-  /** Returns the input of the MAC of {@code token}, up to its context. */
-  private static ByteWriter startMessage(RecordKey key, byte[] token) {
-    var message = new ByteWriter(512);
-    key.encode(message);
+  /** Returns the input of the MAC of {@code token}, up to its context, in the shared buffer. */
+  private ByteWriter startMessage(RecordKey key, byte[] token) {
+    if (messageBuffer.size() > MAX_REUSED_BYTES) {
+      messageBuffer = new ByteWriter();
+    }
+    messageBuffer.truncate(0);
+    key.encode(messageBuffer);
     // No context starts with 0, so no MAC of an earlier token version is valid.
-    return message
+    return messageBuffer
         .writeByte(0)
         .writeRaw(token, CONTEXT_OFFSET, getHeaderLength(token) - CONTEXT_OFFSET);
   }
@@ -101,7 +109,10 @@ public final class ContextAuthenticator {
    *
    * @throws CurieException unless {@link #sign} returned {@code token} for {@code key}
    */
-  public ReadContext verify(RecordKey key, byte[] token) {
+  public synchronized ReadContext verify(RecordKey key, byte[] token) {
+    if (token.length == 0) {
+      throw CurieException.invalidRequest("context is empty; read the record with its context");
+    }
     if (token.length > CONTEXT_OFFSET && token[0] > 0 && token[0] < TOKEN_VERSION) {
       throw new CurieException(
           ErrorCode.PRECONDITION_FAILED, "context is from version 0.1.0; read the record again");
@@ -173,7 +184,7 @@ public final class ContextAuthenticator {
   }
 
   /** Encrypts or decrypts the context in {@code token}, in place. */
-  private synchronized void applyKeystream(byte[] token) {
+  private void applyKeystream(byte[] token) {
     int macOffset = token.length - Long.BYTES;
     var iv = new ByteWriter(2 * Long.BYTES);
     iv.writeRaw(token, macOffset, Long.BYTES).writeRaw(token, 1, STATE_TAG_BYTES);

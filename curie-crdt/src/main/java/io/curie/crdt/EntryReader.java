@@ -156,7 +156,7 @@ final class EntryReader {
     List<Entry> entries = new ArrayList<>();
     int index = 0;
     while (index < segments.size()) {
-      entries.addAll(getSegment(index).select(~getPlainEntries(index)));
+      entries.addAll(getSegment(index).selectNonPlain(getPlainEntries(index)));
       if (++index < segments.size() && entries.getLast().getKind() == EntryKey.ELEMENT) {
         Entry last = entries.getLast();
         byte[] setEnd = EntryKey.getSuccessor(last.copyPrefix(last.pathLength() + 1));

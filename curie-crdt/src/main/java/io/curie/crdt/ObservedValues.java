@@ -231,7 +231,7 @@ final class ObservedValues {
       for (int segmentIndex = 0; segmentIndex < reader.getSegmentCount(); segmentIndex++) {
         Segment segment = reader.getSegment(segmentIndex);
         long plain = reader.getPlainEntries(segmentIndex);
-        others.addAll(segment.select(~plain));
+        others.addAll(segment.selectNonPlain(plain));
         for (; plain != 0; plain &= plain - 1) {
           int index = Long.numberOfTrailingZeros(plain);
           int offset = segment.getKeyOffset(index);
@@ -323,15 +323,18 @@ final class ObservedValues {
 
     ObservedValues finish() {
       boolean hasAllElements = fields.size() + elementCount * Long.BYTES <= maxBytes;
+      int elementBytes = hasAllElements ? (int) elementCount * Long.BYTES : 0;
+      var encoded = ByteBuffer.allocate(fields.size() + elementBytes + details.size());
+      encoded.put(fields.array(), 0, fields.size());
       if (hasAllElements) {
         for (long[] elements : sets) {
           for (long element : elements) {
-            fields.writeLong(element);
+            encoded.putLong(element);
           }
         }
       }
-      fields.writeRaw(details.array(), 0, details.size());
-      return new ObservedValues(hasAllElements, fields.toByteArray());
+      encoded.put(details.array(), 0, details.size());
+      return new ObservedValues(hasAllElements, encoded.array());
     }
   }
 }

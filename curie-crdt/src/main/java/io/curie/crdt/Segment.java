@@ -66,6 +66,9 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
   /** Computed on access; all bits are set before that. */
   private volatile long plainEntries = -1;
 
+  /** Computed on access. */
+  private volatile @Nullable List<Entry> nonPlainEntries;
+
   /** Opens the segment from {@code offset} to the end of {@code bytes}. */
   Segment(byte[] bytes, int offset, VersionVector actors) {
     this(new ByteReader(bytes, offset, bytes.length - offset), actors, null);
@@ -215,6 +218,19 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
     return plain;
   }
 
+  /** Returns the entries outside the bit set {@code plain}. A read needs them several times. */
+  List<Entry> selectNonPlain(long plain) {
+    if (plain != getPlainEntries()) {
+      return select(~plain);
+    }
+    List<Entry> entries = nonPlainEntries;
+    if (entries == null) {
+      entries = List.copyOf(select(~plain));
+      nonPlainEntries = entries;
+    }
+    return entries;
+  }
+
   /** Returns the entries whose indexes are in the bit set {@code indexes}. */
   List<Entry> select(long indexes) {
     long existing = indexes & (-1L >>> (Long.SIZE - size()));
@@ -265,11 +281,13 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
 
   /** Returns each actor's lowest sequence among the entries. */
   VersionVector getOldestSequences() {
-    VersionVector oldest = VersionVector.EMPTY;
+    var oldest = new long[actors.size()];
     for (int stamp = 0; stamp < stampCount; stamp++) {
-      oldest = oldest.withAtMost(getActor(stamp), getSequence(stamp));
+      int index = getActorIndex(stamp);
+      long sequence = getSequence(stamp);
+      oldest[index] = oldest[index] == 0 ? sequence : Math.min(oldest[index], sequence);
     }
-    return oldest;
+    return actors.withCounters(oldest);
   }
 
   VersionVector getActors() {
@@ -327,11 +345,15 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
   }
 
   int getActor(int stampIndex) {
+    return actors.getActor(getActorIndex(stampIndex));
+  }
+
+  private int getActorIndex(int stampIndex) {
     long actorIndex = getPackedDot(stampIndex) & ((1L << actorBits) - 1);
     if (actorIndex >= actors.size()) {
       throw new MalformedDataException("stamp has the unknown actorIndex=" + actorIndex);
     }
-    return actors.getActor((int) actorIndex);
+    return (int) actorIndex;
   }
 
   long getSequence(int stampIndex) {

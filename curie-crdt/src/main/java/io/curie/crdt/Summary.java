@@ -34,7 +34,7 @@ record Summary(
     Entry previous = null;
     List<Entry> decoded = entries;
     if (entries instanceof Segment segment) {
-      decoded = segment.select(~segment.getPlainEntries());
+      decoded = segment.selectNonPlain(segment.getPlainEntries());
       for (long plain = segment.getPlainEntries(); plain != 0; plain &= plain - 1) {
         int index = Long.numberOfTrailingZeros(plain);
         int stamp = segment.getStampIndex(index);

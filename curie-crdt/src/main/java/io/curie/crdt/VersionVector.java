@@ -81,6 +81,23 @@ public final class VersionVector {
     return current != 0 && current <= counter ? this : with(actor, counter);
   }
 
+  /**
+   * Returns this vector's actors with {@code newCounters}, which it takes over; 0 omits an actor.
+   */
+  VersionVector withCounters(long[] newCounters) {
+    var newActors = new int[size()];
+    int count = 0;
+    for (int index = 0; index < size(); index++) {
+      if (newCounters[index] != 0) {
+        newActors[count] = actors[index];
+        newCounters[count++] = newCounters[index];
+      }
+    }
+    return count == size()
+        ? new VersionVector(actors, newCounters)
+        : new VersionVector(Arrays.copyOf(newActors, count), Arrays.copyOf(newCounters, count));
+  }
+
   /** Returns the pointwise maximum. */
   public VersionVector max(VersionVector other) {
     VersionVector result = this;
