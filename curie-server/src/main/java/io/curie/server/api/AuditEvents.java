@@ -36,21 +36,23 @@ final class AuditEvents {
       Request request,
       List<Value> invalidKeys,
       @Nullable Response response) {
-    return listAccesses(request, invalidKeys, response).stream()
-        .map(
-            access ->
-                new AuditEvent(
-                    timeMillis,
-                    credential,
-                    client,
-                    operation.label,
-                    access.table(),
-                    getTarget(request),
-                    getResult(response, invalidKeys.size()),
-                    access.keys(),
-                    0,
-                    access.isTransfer()))
-        .toList();
+    List<Access> accesses = listAccesses(request, invalidKeys, response);
+    List<AuditEvent> events = new ArrayList<>(accesses.size());
+    for (Access access : accesses) {
+      events.add(
+          new AuditEvent(
+              timeMillis,
+              credential,
+              client,
+              operation.label,
+              access.table(),
+              getTarget(request),
+              getResult(response, invalidKeys.size()),
+              access.keys(),
+              0,
+              access.isTransfer()));
+    }
+    return events;
   }
 
   private static List<Access> listAccesses(
@@ -60,8 +62,7 @@ final class AuditEvents {
             ? listTransferredKeys(admin, result)
             : List.of();
     if (keys.isEmpty()) {
-      List<String> namedKeys = new ArrayList<>(getKeys(request, response));
-      invalidKeys.forEach(key -> namedKeys.addAll(getValidStrings(key, "key", Limits::checkKey)));
+      List<String> namedKeys = addValidKeys(getKeys(request, response), invalidKeys);
       return List.of(new Access(getTable(request), namedKeys, false));
     }
     return Multimaps.index(keys, RecordKey::getTable).asMap().entrySet().stream()
@@ -72,6 +73,15 @@ final class AuditEvents {
                     table.getValue().stream().map(RecordKey::getKey).toList(),
                     true))
         .toList();
+  }
+
+  private static List<String> addValidKeys(List<String> keys, List<Value> uncheckedKeys) {
+    if (uncheckedKeys.isEmpty()) {
+      return keys;
+    }
+    List<String> allKeys = new ArrayList<>(keys);
+    uncheckedKeys.forEach(key -> allKeys.addAll(getValidStrings(key, "key", Limits::checkKey)));
+    return allKeys;
   }
 
   private static List<RecordKey> listTransferredKeys(Request.Admin admin, Value result) {

@@ -197,8 +197,8 @@ public final class Gateway {
     if (refusal != null) {
       call.accept(refusal);
     } else {
-      if (audit != null && !call.isReadOnly()) {
-        audit.startWrite(call, () -> call.createEvents(null));
+      if (audit != null && !call.isReadOnly) {
+        call.runningWrite = audit.startWrite(() -> call.createEvents(null));
       }
       var client = new ClientCallback(call, session::isClosed, call::recheckToken);
       loop.runGuarded(() -> backend.submit(request, client));
@@ -271,7 +271,9 @@ public final class Gateway {
     private final Operation operation;
     private final Consumer<Response> callback;
     private final long startNanos = loop.getMonotonicNanos();
+    private final boolean isReadOnly;
     private Credential credential;
+    private AuditBuffer.@Nullable RunningWrite runningWrite;
 
     /** The response that replaces {@link ClientCallback#TOKEN_INVALIDATED}. */
     private Failure tokenRefusal = UNAUTHENTICATED;
@@ -288,6 +290,7 @@ public final class Gateway {
       this.invalidKeys = invalidKeys;
       this.callback = callback;
       operation = Operation.of(request);
+      isReadOnly = isReadOnly(request);
     }
 
     @Nullable Failure findRefusal() {
@@ -339,7 +342,7 @@ public final class Gateway {
 
     @Override
     public void accept(Response result) {
-      if (!isReadOnly()) {
+      if (!isReadOnly) {
         respond(ClientCallback.TOKEN_INVALIDATED.equals(result) ? tokenRefusal : result);
         return;
       }
@@ -359,17 +362,13 @@ public final class Gateway {
       respond(refusal == null ? result : refusal);
     }
 
-    boolean isReadOnly() {
-      return Gateway.isReadOnly(request);
-    }
-
     private void respond(Response result) {
       Response response = restrictResponse(result);
       activeRequestCount--;
       metrics.recordDuration(operation, loop.getMonotonicNanos() - startNanos);
       if (audit != null) {
-        if (!isReadOnly()) {
-          audit.endWrite(this);
+        if (runningWrite != null) {
+          runningWrite.markEnded();
         }
         if (isAudited(response)) {
           for (AuditEvent event : createEvents(response)) {

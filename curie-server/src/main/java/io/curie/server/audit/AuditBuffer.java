@@ -1,9 +1,7 @@
 package io.curie.server.audit;
 
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 
@@ -14,18 +12,31 @@ public final class AuditBuffer {
   /**
    * A key counts as one more item for each multiple of this length, which bounds a queue's bytes.
    */
-  private static final int ITEM_CHAR_COUNT = 64;
+  private static final int ITEM_CHAR_COUNT = KeyQuota.FREE_CHAR_COUNT;
+
+  /** A write whose start is recorded unless it ends soon. */
+  public static final class RunningWrite {
+    private Supplier<List<AuditEvent>> startEvents;
+
+    private RunningWrite(Supplier<List<AuditEvent>> startEvents) {
+      this.startEvents = startEvents;
+    }
+
+    public void markEnded() {
+      startEvents = List::of;
+    }
+  }
 
   private final KeyQuota keyQuota = new KeyQuota();
   private final AuditLog log;
   private List<AuditEvent> events = new ArrayList<>();
   private int itemCount;
 
-  /** The events of the writes that have started since the last period, and are still running. */
-  private final Map<Object, Supplier<List<AuditEvent>>> runningWrites = new LinkedHashMap<>();
+  /** The writes that have started since the last period. */
+  private List<RunningWrite> recentWrites = new ArrayList<>();
 
   /** Those of the period before. */
-  private final Map<Object, Supplier<List<AuditEvent>>> slowWrites = new LinkedHashMap<>();
+  private List<RunningWrite> olderWrites = List.of();
 
   AuditBuffer(AuditLog log) {
     this.log = log;
@@ -42,28 +53,27 @@ public final class AuditBuffer {
 
   /** {@code isUnreadIndex} selects the keys of a read that returned no record. */
   public void add(AuditEvent event, IntPredicate isUnreadIndex) {
-    AuditEvent bounded = keyQuota.limitKeys(event, isUnreadIndex);
-    events.add(bounded);
-    itemCount++;
-    for (String key : bounded.keys()) {
-      itemCount += 1 + key.length() / ITEM_CHAR_COUNT;
+    int keyItemCount = countKeyItems(event);
+    AuditEvent bounded = event;
+    if (event.isForbidden() || keyItemCount > event.keys().size()) {
+      bounded = keyQuota.limitKeys(event, isUnreadIndex);
+      keyItemCount = countKeyItems(bounded);
     }
+    events.add(bounded);
+    itemCount += 1 + keyItemCount;
     if (itemCount >= MAX_BATCH_ITEM_COUNT) {
       appendBatch();
     }
   }
 
   /**
-   * Records {@code startEvents} at the second flush from now, unless {@link #endWrite} comes first.
-   * A crash may leave such a write applied.
+   * Records {@code startEvents} at the second flush from now, unless the write has ended. A crash
+   * may leave such a write applied.
    */
-  public void startWrite(Object write, Supplier<List<AuditEvent>> startEvents) {
-    runningWrites.put(write, startEvents);
-  }
-
-  public void endWrite(Object write) {
-    runningWrites.remove(write);
-    slowWrites.remove(write);
+  public RunningWrite startWrite(Supplier<List<AuditEvent>> startEvents) {
+    var write = new RunningWrite(startEvents);
+    recentWrites.add(write);
+    return write;
   }
 
   void flushAll() {
@@ -72,11 +82,18 @@ public final class AuditBuffer {
   }
 
   void flush() {
-    slowWrites.values().forEach(startEvents -> startEvents.get().forEach(this::add));
-    slowWrites.clear();
-    slowWrites.putAll(runningWrites);
-    runningWrites.clear();
+    olderWrites.forEach(write -> write.startEvents.get().forEach(this::add));
+    olderWrites = recentWrites;
+    recentWrites = new ArrayList<>();
     appendBatch();
+  }
+
+  private static int countKeyItems(AuditEvent event) {
+    int count = 0;
+    for (String key : event.keys()) {
+      count += 1 + key.length() / ITEM_CHAR_COUNT;
+    }
+    return count;
   }
 
   private void appendBatch() {

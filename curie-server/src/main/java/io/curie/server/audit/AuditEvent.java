@@ -1,6 +1,7 @@
 package io.curie.server.audit;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.curie.protocol.ErrorCode;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,10 @@ public record AuditEvent(
         keptKeys,
         omittedKeyCount + keys.size() - keptKeys.size(),
         isTransfer);
+  }
+
+  boolean isForbidden() {
+    return result.equals(ErrorCode.FORBIDDEN.getWireName());
   }
 
   /** Writes one line. The caller formats the time, which consecutive events mostly share. */

@@ -1,6 +1,5 @@
 package io.curie.server.audit;
 
-import io.curie.protocol.ErrorCode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,7 +13,7 @@ import java.util.function.IntPredicate;
  */
 final class KeyQuota {
   /** Each event may have this many characters of keys, whatever its credential has used. */
-  private static final int FREE_CHAR_COUNT = 64;
+  static final int FREE_CHAR_COUNT = 64;
 
   private static final int PERIOD_CHAR_COUNT = 256 << 10;
   private static final long PERIOD_MILLIS = Duration.ofHours(1).toMillis();
@@ -25,7 +24,7 @@ final class KeyQuota {
   /** Returns {@code event} without the keys that exceed the quota. */
   AuditEvent limitKeys(AuditEvent event, IntPredicate isUnreadIndex) {
     List<String> keys = event.keys();
-    boolean isForbidden = event.result().equals(ErrorCode.FORBIDDEN.getWireName());
+    boolean isForbidden = event.isForbidden();
     IntPredicate isCharged =
         index ->
             isForbidden

@@ -60,6 +60,25 @@ public final class AuditLogTest {
   }
 
   @Test
+  void eventsOfOneBatchKeepTheirOwnEscapedMembers() throws IOException {
+    var first =
+        new AuditEvent(1, "clinic", "::1", "admin", null, "\"é\n", "ok", List.of(), 2, false);
+    var second =
+        new AuditEvent(2, "clinic", "::1", "admin", null, "x", "ok", List.of("a", "b"), 0, false);
+    try (var log = new AuditLog(directory, 1 << 20, new PrometheusRegistry())) {
+      log.append(List.of(first, second, first), 5);
+    }
+
+    String format =
+        """
+        {"time":"1970-01-01T00:00:00.00%dZ","credential":"clinic","client":"::1","operation":"admin",\
+        "target":"%s","result":"ok","keys":%s}""";
+    String firstLine = format.formatted(1, "\\\"é\\n", "[],\"omitted_key_count\":2");
+    assertThat(readLines(directory))
+        .containsExactly(firstLine, format.formatted(2, "x", "[\"a\",\"b\"]"), firstLine);
+  }
+
+  @Test
   void deletesTheOldestFilesBeyondItsBudget() throws IOException {
     try (var log = new AuditLog(directory, 16_000, new PrometheusRegistry())) {
       for (int i = 0; i < 500; i++) {
@@ -106,10 +125,10 @@ public final class AuditLogTest {
   void recordsOnlyTheRunningWritesThatSpanAWholePeriod() throws IOException {
     try (var log = new AuditLog(directory, 1 << 20, new PrometheusRegistry())) {
       var buffer = new AuditBuffer(log);
-      buffer.startWrite("fast", () -> createBatch("fast"));
-      buffer.startWrite("slow", () -> createBatch("slow"));
+      AuditBuffer.RunningWrite fastWrite = buffer.startWrite(() -> createBatch("fast"));
+      buffer.startWrite(() -> createBatch("slow"));
       buffer.flush();
-      buffer.endWrite("fast");
+      fastWrite.markEnded();
       buffer.flush();
     }
 
