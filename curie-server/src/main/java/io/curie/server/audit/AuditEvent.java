@@ -1,6 +1,8 @@
 package io.curie.server.audit;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import io.curie.protocol.ErrorCode;
+import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -45,5 +47,31 @@ public record AuditEvent(
 
   boolean isForbidden() {
     return result.equals(ErrorCode.FORBIDDEN.getWireName());
+  }
+
+  /** Writes one line. The caller formats the time, which consecutive events mostly share. */
+  void writeTo(JsonGenerator json, String time) throws IOException {
+    json.writeStartObject();
+    json.writeStringField("time", time);
+    json.writeStringField("credential", credential);
+    json.writeStringField("client", client);
+    json.writeStringField("operation", operation);
+    if (table != null) {
+      json.writeStringField("table", table);
+    }
+    if (target != null) {
+      json.writeStringField("target", target);
+    }
+    json.writeStringField("result", result);
+    json.writeArrayFieldStart("keys");
+    for (String key : keys) {
+      json.writeString(key);
+    }
+    json.writeEndArray();
+    if (omittedKeyCount > 0) {
+      json.writeNumberField("omitted_key_count", omittedKeyCount);
+    }
+    json.writeEndObject();
+    json.writeRaw('\n');
   }
 }

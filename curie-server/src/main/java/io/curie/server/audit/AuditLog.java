@@ -1,10 +1,16 @@
 package io.curie.server.audit;
 
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.github.luben.zstd.RecyclingBufferPool;
+import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
 import com.google.common.collect.Lists;
 import io.curie.runtime.Scheduler;
+import io.curie.server.json.JsonValues;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -25,6 +31,7 @@ public final class AuditLog implements AutoCloseable {
   /** A running write is recorded within two periods. */
   private static final Duration FLUSH_PERIOD = Duration.ofMillis(125);
 
+  private static final int ZSTD_LEVEL = 1;
   private static final int FILES_PER_BUDGET = 16;
 
   /** The keys of backups and restores displace at most one of this many parts of the budget. */
@@ -105,7 +112,26 @@ public final class AuditLog implements AutoCloseable {
     if (files.needsNewFile()) {
       freeSpaceForNewFile();
     }
-    files.writeFrame(AuditEncoder.encodeFrame(events));
+    files.writeFrame(encodeBatch(events));
+  }
+
+  private static ByteBuffer encodeBatch(List<AuditEvent> events) throws IOException {
+    var frame = new ByteArrayOutputStream();
+    try (JsonGenerator json =
+        JsonValues.createGenerator(
+            new ZstdOutputStreamNoFinalizer(frame, RecyclingBufferPool.INSTANCE, ZSTD_LEVEL))) {
+      json.setRootValueSeparator(null);
+      long timeMillis = Long.MIN_VALUE;
+      String time = "";
+      for (AuditEvent event : events) {
+        if (event.timeMillis() != timeMillis) {
+          timeMillis = event.timeMillis();
+          time = JsonValues.formatTime(timeMillis);
+        }
+        event.writeTo(json, time);
+      }
+    }
+    return ByteBuffer.wrap(frame.toByteArray());
   }
 
   private void freeSpaceForNewFile() throws IOException {
