@@ -86,6 +86,11 @@ final class QueryCommands {
         description = "Print records with these fields instead of keys.")
     private @Nullable List<String> fields;
 
+    @Option(
+        names = "--omit-context",
+        description = "Print records with empty contexts, which is cheaper.")
+    private boolean omitsContext;
+
     @Option(names = "--order", paramLabel = "asc|desc", description = "Sort by the index's fields.")
     private @Nullable String order;
 
@@ -97,6 +102,7 @@ final class QueryCommands {
       ApiRequest request =
           addOptions(ApiRequest.queryIndex(table, index, parseWhere()))
               .withParameter("fields", fields)
+              .withParameter("omit_context", omitsContext ? true : null)
               .withParameter("order", order);
       connect().forEachPage(request, limit, this::printPage);
     }

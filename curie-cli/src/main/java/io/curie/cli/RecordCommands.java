@@ -45,10 +45,16 @@ final class RecordCommands {
     @Option(names = "--fields", paramLabel = "A,B", description = "Print only these fields.")
     private @Nullable String fields;
 
+    @Option(names = "--omit-context", description = "Print an empty context, which is cheaper.")
+    private boolean omitsContext;
+
     @Override
     void run() throws IOException {
       printResponse(
-          ApiRequest.getRecord(table, key).withParameter("fields", fields).withAfter(after));
+          ApiRequest.getRecord(table, key)
+              .withParameter("fields", fields)
+              .withParameter("omit_context", omitsContext ? true : null)
+              .withAfter(after));
     }
   }
 

@@ -1,13 +1,24 @@
 package io.curie.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.curie.cli.api.ClusterFile;
 import io.curie.cli.api.Json;
+import io.curie.cli.dev.DevCluster;
+import io.curie.client.CurieClient;
+import io.curie.client.CurieRecord;
+import io.curie.client.Table;
+import io.curie.protocol.Order;
+import io.curie.protocol.Update;
+import io.curie.protocol.Value;
+import io.curie.protocol.Where;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -78,6 +89,52 @@ final class CommandsTest extends TlsClusterFixture {
     assertThat(execute("get forms k").parseJson().path("fields"))
         .hasToString("{\"lab\":\"positive\",\"status\":\"closed\"}");
     assertThat(execute("conflicts forms").getLines()).isEmpty();
+  }
+
+  @Test
+  void readWithoutContextCannotBeUsedForAWrite() throws Exception {
+    try (CurieClient client = connectClient()) {
+      // This table would let a write without any context overwrite.
+      Table table = client.getTable("reports");
+      table.create(/* requireContext= */ false);
+      table.getIndex("by_status").create("status");
+      table.getIndex("by_status").waitUntilReady(Duration.ofMinutes(1));
+      table.update("k", Update.builder().set("status", "open").build());
+      Table reader = table.withoutContext();
+      List<CurieRecord> records = new ArrayList<>(List.of(reader.get("k").orElseThrow()));
+      records.add(reader.multiGet(List.of("k"), null).getFirst().orElseThrow());
+      reader.scan(10).forEach(records::add);
+      reader
+          .getIndex("by_status")
+          .queryRecords(Where.ALL, Order.ANY, 10, List.of())
+          .forEach(records::add);
+
+      assertThat(records).hasSize(4);
+      for (CurieRecord record : records) {
+        assertThat(record.getField("status")).contains(Value.of("open"));
+        assertThat(record.getContext()).isEmpty();
+        assertThatThrownBy(record::delete).hasMessageContaining("context is empty");
+        assertThatThrownBy(() -> record.edit().set("status", "closed").save())
+            .hasMessageContaining("context is empty");
+      }
+      assertThat(table.get("k").orElseThrow().getContext()).isNotEmpty();
+    }
+    for (String command : List.of("get reports k", "query reports by_status --fields status")) {
+      JsonNode record = execute(command + " --omit-context").parseJson();
+      assertThat(record.at("/fields/status").asText()).isEqualTo("open");
+      assertThat(record.path("context").textValue()).isEmpty();
+    }
+    execute("update reports k --set status=closed --context=").assertFailure(2, "invalid_request");
+    execute("delete reports k --context=").assertFailure(2, "invalid_request");
+  }
+
+  private static CurieClient connectClient() throws IOException {
+    var cluster = DevCluster.open(directory).describe();
+    String url = cluster.sites().getFirst().nodes().getFirst().http();
+    return CurieClient.builder(url)
+        .token(cluster.token())
+        .trustedCertificates(Path.of(cluster.caCertificate()))
+        .build();
   }
 
   @Test

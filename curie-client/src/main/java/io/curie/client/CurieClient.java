@@ -57,7 +57,7 @@ public final class CurieClient implements AutoCloseable {
 
   /** Returns a handle, without checking that the table exists. */
   public Table getTable(String name) {
-    return new Table(this, name);
+    return new Table(this, name, /* omitsContext= */ false);
   }
 
   public List<Response.TableInfo> listTables() {

@@ -120,7 +120,14 @@ public final class Index {
       @Nullable List<String> fields) {
     return client.submit(
         new Request.Query(
-            table.getName(), name, where, order, limit, cursor, Table.parseFields(fields)),
+            table.getName(),
+            name,
+            where,
+            order,
+            limit,
+            cursor,
+            Table.parseFields(fields),
+            table.omitsContext()),
         Response.QueryPage.class,
         page -> page);
   }

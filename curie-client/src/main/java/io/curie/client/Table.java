@@ -9,6 +9,7 @@ import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
 import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
+import io.curie.protocol.ScanSegment;
 import io.curie.protocol.Update;
 import java.time.Duration;
 import java.util.List;
@@ -24,15 +25,25 @@ import org.jspecify.annotations.Nullable;
 public final class Table {
   private final CurieClient client;
   private final String name;
+  private final boolean omitsContext;
 
-  Table(CurieClient client, String name) {
+  Table(CurieClient client, String name, boolean omitsContext) {
     Limits.checkTableName(name);
     this.client = client;
     this.name = name;
+    this.omitsContext = omitsContext;
   }
 
   public String getName() {
     return name;
+  }
+
+  /**
+   * Returns a handle whose gets, multi-gets, scans and queries are cheaper, because their records
+   * have an empty context. An edit or delete of such a record fails with {@code invalid_request}.
+   */
+  public Table withoutContext() {
+    return new Table(client, name, /* omitsContext= */ true);
   }
 
   /** Declares the table for all sites, and keeps the settings of an existing one. */
@@ -78,7 +89,7 @@ public final class Table {
   public CompletableFuture<Optional<CurieRecord>> getAsync(
       String key, @Nullable List<String> fields) {
     return client.submit(
-        new Request.Get(name, key, parseFields(fields)),
+        new Request.Get(name, key, parseFields(fields), omitsContext),
         response ->
             response instanceof Response.Failure failure && failure.code() == ErrorCode.NOT_FOUND
                 ? Optional.empty()
@@ -94,7 +105,7 @@ public final class Table {
   public CompletableFuture<List<Optional<CurieRecord>>> multiGetAsync(
       List<String> keys, @Nullable List<String> fields) {
     return client.submit(
-        new Request.MultiGet(name, keys, parseFields(fields)),
+        new Request.MultiGet(name, keys, parseFields(fields), omitsContext),
         Response.Records.class,
         response ->
             response.records().stream()
@@ -177,7 +188,8 @@ public final class Table {
         client,
         cursor ->
             client.submit(
-                new Request.Scan(name, pageSize, cursor, null),
+                new Request.Scan(
+                    name, pageSize, cursor, null, ScanSegment.WHOLE_TABLE, omitsContext),
                 Response.RecordPage.class,
                 page -> new Pages.Page<>(wrapRecords(page.records()), page.cursor())));
   }
@@ -231,6 +243,10 @@ public final class Table {
 
   CurieClient getClient() {
     return client;
+  }
+
+  boolean omitsContext() {
+    return omitsContext;
   }
 
   List<CurieRecord> wrapRecords(List<RecordData> records) {

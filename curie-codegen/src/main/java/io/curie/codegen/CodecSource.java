@@ -7,6 +7,7 @@ import static io.curie.codegen.Mirrors.hasAnnotation;
 import static io.curie.codegen.Mirrors.listComponents;
 import static io.curie.codegen.Mirrors.listValues;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -93,13 +94,19 @@ final class CodecSource {
     var writes = new StringBuilder();
     var reads = new StringJoiner(",\n    ", "return new " + type + "(\n    ", ");");
     header.forEach(component -> reads.add(component.getSimpleName()));
+    List<VariableElement> parameters = new ArrayList<>(header);
     List<VariableElement> components = listComponents(type);
     for (VariableElement component : components.subList(header.size(), components.size())) {
+      if (hasAnnotation(component.asType(), "InTag")) {
+        parameters.add(component);
+        reads.add(component.getSimpleName());
+        continue;
+      }
       Format format = getFormat(component.asType(), type);
       writes.append(format.getWrite("value." + component + "()")).append(";\n");
       reads.add(format.read());
     }
-    return addMethods(type.asType(), header, writes.toString(), reads.toString());
+    return addMethods(type.asType(), parameters, writes.toString(), reads.toString());
   }
 
   private Format addUnion(TypeElement type) {
@@ -123,10 +130,17 @@ final class CodecSource {
               .formatted(constantName.toUpperCase(Locale.ROOT), tags.getFirst()));
       Format format = getVariantFormat(variant, header, tags.size() == 1 ? "" : ", tag");
       Object writtenTag = declaresMember(variant, "getTag") ? "variant.getTag()" : tags.getFirst();
+      String read = format.read() + ";";
+      for (VariableElement flag : listTagFlags(variant)) {
+        writtenTag = "variant.%s() ? %s : %s".formatted(flag, tags.getLast(), tags.getFirst());
+        read = "{ boolean %s = tag == %s; yield %s }".formatted(flag, tags.getLast(), read);
+      }
       writes.append(
           "if (value instanceof %s variant) {\n  writer.writeByte(%s);\n  %s;\n} else "
               .formatted(variant, writtenTag, format.getWrite("variant")));
-      tags.forEach(tag -> reads.append("  case " + tag + " -> " + format.read() + ";\n"));
+      for (Object tag : tags) {
+        reads.append("  case " + tag + " -> " + read + "\n");
+      }
     }
     writes.append(
         "{\n  throw new IllegalArgumentException(value.getClass() + \" has no tag\");\n}");
@@ -151,10 +165,20 @@ final class CodecSource {
     if (tags.isEmpty() || tags.stream().anyMatch(tag -> (int) tag >>> Byte.SIZE != 0)) {
       throw new IllegalArgumentException(variant + " needs a @Tag in [0, 255]");
     }
+    int flagCount = listTagFlags(variant).size();
+    if (flagCount > 1 || (flagCount == 1 && tags.size() != 2)) {
+      throw new IllegalArgumentException(variant + " needs two tags for its single @InTag");
+    }
     Stream<Object> names = listComponents(variant).stream().map(Object::toString);
     if (!names.limit(headerNames.size()).toList().equals(headerNames)) {
       throw new IllegalArgumentException(variant + " does not start with " + headerNames);
     }
+  }
+
+  private static List<VariableElement> listTagFlags(TypeElement variant) {
+    return listComponents(variant).stream()
+        .filter(component -> hasAnnotation(component.asType(), "InTag"))
+        .toList();
   }
 
   private Stream<TypeElement> listVariants(TypeElement type) {

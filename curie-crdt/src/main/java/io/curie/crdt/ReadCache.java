@@ -64,6 +64,14 @@ public final class ReadCache {
     return result;
   }
 
+  /** Like {@link #read}, for the body alone. It adds nothing to the cache. */
+  public byte[] readBody(RecordKey key, CrdtRecord record, @Nullable Projection fields) {
+    CachedResult cached = fields == null ? results.getIfPresent(key) : null;
+    return cached != null && cached.record.hasSameEncoding(record)
+        ? cached.result.body
+        : record.render(fields, siteNames);
+  }
+
   private Result computeResult(
       CrdtRecord record, VersionVector sequences, @Nullable Projection fields) {
     return new Result(record.render(fields, siteNames), record.getContext(sequences, fields));

@@ -38,6 +38,10 @@ public @interface Encoded {
     int[] value();
   }
 
+  /** Encodes a {@code boolean} as the second of its record's two {@link Tag}s, in no byte. */
+  @Target(ElementType.TYPE_USE)
+  @interface InTag {}
+
   /** Encodes an integer in its full width, big-endian. */
   @Target(ElementType.TYPE_USE)
   @interface Fixed {}

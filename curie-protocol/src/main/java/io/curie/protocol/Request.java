@@ -1,5 +1,6 @@
 package io.curie.protocol;
 
+import io.curie.protocol.Encoded.InTag;
 import io.curie.protocol.Encoded.Tag;
 import io.curie.protocol.Encoded.With;
 import java.util.Arrays;
@@ -10,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * An operation of the API. Constructors throw {@link CurieException} for invalid arguments, so an
  * instance is always well formed. Contexts, versions and cursors are opaque. A null {@code fields}
- * selects the whole record, and a null {@code cursor} the first page.
+ * selects the whole record, and a null {@code cursor} the first page. With {@code omitsContext}, a
+ * read is cheaper, and its records have an empty context, which every write refuses.
  */
 @Encoded
 public sealed interface Request {
@@ -119,8 +121,14 @@ public sealed interface Request {
   }
 
   /** Returns {@link Response.Found}, or fails with {@code not_found}. */
-  @Tag(5)
-  record Get(String table, String key, @Nullable List<FieldPath> fields) implements RecordRequest {
+  @Tag({5, 50})
+  record Get(
+      String table, String key, @Nullable List<FieldPath> fields, @InTag boolean omitsContext)
+      implements RecordRequest {
+    public Get(String table, String key, @Nullable List<FieldPath> fields) {
+      this(table, key, fields, /* omitsContext= */ false);
+    }
+
     public Get {
       Limits.checkTableName(table);
       Limits.checkKey(key);
@@ -296,9 +304,17 @@ public sealed interface Request {
   }
 
   /** Returns {@link Response.Records} that are causally consistent with each other. */
-  @Tag(6)
-  record MultiGet(String table, List<String> keys, @Nullable List<FieldPath> fields)
+  @Tag({6, 51})
+  record MultiGet(
+      String table,
+      List<String> keys,
+      @Nullable List<FieldPath> fields,
+      @InTag boolean omitsContext)
       implements TableRequest {
+    public MultiGet(String table, List<String> keys, @Nullable List<FieldPath> fields) {
+      this(table, keys, fields, /* omitsContext= */ false);
+    }
+
     public MultiGet {
       Limits.checkTableName(table);
       Limits.checkItemCount("key count", keys.size());
@@ -309,13 +325,14 @@ public sealed interface Request {
   }
 
   /** Returns a {@link Response.RecordPage} of a scan. A cursor overrides {@code segment}. */
-  @Tag(7)
+  @Tag({7, 52})
   record Scan(
       String table,
       int limit,
       byte @Nullable [] cursor,
       @Nullable List<FieldPath> fields,
-      ScanSegment segment)
+      ScanSegment segment,
+      @InTag boolean omitsContext)
       implements TableRequest {
     /** Scans the whole table. */
     public Scan(
@@ -329,6 +346,16 @@ public sealed interface Request {
         byte @Nullable [] cursor,
         @Nullable List<FieldPath> fields,
         ScanSegment segment) {
+      this(table, limit, cursor, fields, segment, /* omitsContext= */ false);
+    }
+
+    public Scan(
+        String table,
+        int limit,
+        byte @Nullable [] cursor,
+        @Nullable List<FieldPath> fields,
+        ScanSegment segment,
+        boolean omitsContext) {
       Limits.checkTableName(table);
       Limits.checkPageSize(limit);
       checkProjection(fields);
@@ -337,6 +364,7 @@ public sealed interface Request {
       this.cursor = cursor;
       this.fields = fields;
       this.segment = segment;
+      this.omitsContext = omitsContext;
     }
   }
 
@@ -422,7 +450,7 @@ public sealed interface Request {
   }
 
   /** Returns a {@link Response.QueryPage}, which has records only if {@code fields} is not null. */
-  @Tag(10)
+  @Tag({10, 53})
   record Query(
       String table,
       String index,
@@ -430,7 +458,8 @@ public sealed interface Request {
       Order order,
       int limit,
       byte @Nullable [] cursor,
-      @Nullable List<FieldPath> fields)
+      @Nullable List<FieldPath> fields,
+      @InTag boolean omitsContext)
       implements TableRequest {
     public Query(
         String table,
@@ -440,6 +469,18 @@ public sealed interface Request {
         int limit,
         byte @Nullable [] cursor,
         @Nullable List<FieldPath> fields) {
+      this(table, index, where, order, limit, cursor, fields, /* omitsContext= */ false);
+    }
+
+    public Query(
+        String table,
+        String index,
+        Where where,
+        Order order,
+        int limit,
+        byte @Nullable [] cursor,
+        @Nullable List<FieldPath> fields,
+        boolean omitsContext) {
       checkIndex(table, index);
       Limits.checkPageSize(limit);
       checkProjection(fields);
@@ -450,6 +491,7 @@ public sealed interface Request {
       this.limit = limit;
       this.cursor = cursor;
       this.fields = fields;
+      this.omitsContext = omitsContext;
     }
   }
 

@@ -106,18 +106,20 @@ final class HttpApiTest {
       delimiter = '|',
       textBlock =
           """
-      GET    | T/records/k?fields=a%2Cb.c    |                                  | Get[table=cases, key=k, fields=[a, b.c]]
-      GET    | T/records?limit=&cursor=      |                                  | Scan[table=cases, limit=100, cursor=null, fields=null, segment=ScanSegment[index=0, count=1]]
+      GET    | T/records/k?fields=a%2Cb.c    |                                  | Get[table=cases, key=k, fields=[a, b.c], omitsContext=false]
+      GET    | T/records?limit=&cursor=      |                                  | Scan[table=cases, limit=100, cursor=null, fields=null, segment=ScanSegment[index=0, count=1], omitsContext=false]
       GET    | T/conflicts?limit=10000       |                                  | ListConflicts[table=cases, limit=10000, cursor=null, field=null]
       GET    | T/conflicts?field=a.b         |                                  | field=a.b]
       GET    | T/changes?wait_s=0.5          |                                  | ReadChanges[table=cases, limit=100, cursor=null, waitMillis=500]
       DELETE | T/records/erase               |                                  | DeleteRecord[table=cases, key=erase, context=null, require=NONE, overwrite=false, idempotencyKey=null]
       POST   | T/records/k/erase             | {}                               | EraseRecord[table=cases, key=k, idempotencyKey=null]
-      POST   | T/multi-get                   | {"keys":["a"],"fields":null}     | MultiGet[table=cases, keys=[a], fields=null]
+      POST   | T/multi-get                   | {"keys":["a"],"fields":null}     | MultiGet[table=cases, keys=[a], fields=null, omitsContext=false]
       PUT    | /v1/tables/t                  | {"require_context":true}         | PutTable[table=t, requireContext=true]
       PUT    | T/indexes/i                   | {"fields":["a","b"]}             | PutIndex[table=cases, index=i, fields=[a, b]]
       DELETE | T/indexes/i                   |                                  | DropIndex[table=cases, index=i]
-      POST   | T/indexes/i/query             | {"order":"desc","cursor":null}   | order=DESCENDING, limit=100, cursor=null, fields=null]
+      POST   | T/indexes/i/query             | {"order":"desc","cursor":null}   | order=DESCENDING, limit=100, cursor=null, fields=null, omitsContext=false]
+      GET    | T/records?omit_context=true   |                                  | omitsContext=true]
+      POST   | T/multi-get                   | {"keys":[],"omit_context":true}  | omitsContext=true]
       POST   | T/indexes/i/query             | {"where":{"a":{"gt":1,"lte":2}}} | text=1], inclusive=false], upper=Bound[value=NumberValue[text=2], inclusive=true]
       POST   | T/indexes/i/count             | {"where":{"a":{"in":[]}}}        | groupings=[], where=Where[conditions={a=In[values=[]]}, filter={}, includesConflicts=false]
       POST   | T/indexes/i/query             | {"filter":{"a":{"in":[]}},"include_conflicts":true} | filter={a=In[values=[]]}, includesConflicts=true

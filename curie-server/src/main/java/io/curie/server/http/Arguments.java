@@ -180,7 +180,7 @@ final class Arguments {
     return seconds == null ? 0 : Math.round(seconds.toBigDecimal().doubleValue() * 1000);
   }
 
-  private boolean getFlag(String name) {
+  boolean getFlag(String name) {
     return switch (query.getOrDefault(name, "false")) {
       case "true" -> true;
       case "false" -> false;

@@ -58,7 +58,7 @@ final class HttpReplies {
     }
     var status = HttpResponseStatus.valueOf(JsonResponses.getHttpStatus(response));
     FullHttpResponse reply = create(status, HttpHeaderValues.APPLICATION_JSON, content);
-    if (response instanceof Response.Found found) {
+    if (response instanceof Response.Found found && found.record().context().length > 0) {
       reply
           .headers()
           .set(HttpHeaderNames.ETAG, ConditionalHeaders.formatEntityTag(found.record(), fields));

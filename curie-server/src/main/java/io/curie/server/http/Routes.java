@@ -26,8 +26,11 @@ final class Routes {
           new Route(
               GET,
               RECORD,
-              in -> new Request.Get(in.getTable(), in.getKey(), in.findFields()),
-              "fields"),
+              in ->
+                  new Request.Get(
+                      in.getTable(), in.getKey(), in.findFields(), in.getFlag("omit_context")),
+              "fields",
+              "omit_context"),
           new Route(PATCH, RECORD, Arguments::parseUpdate),
           new Route(
               POST,
@@ -61,10 +64,12 @@ final class Routes {
                       in.getLimit(),
                       in.findCursor(),
                       in.findFields(),
-                      in.getSegment()),
+                      in.getSegment(),
+                      in.getFlag("omit_context")),
               "limit",
               "cursor",
               "fields",
+              "omit_context",
               "segment",
               "segment_count"),
           new Route(

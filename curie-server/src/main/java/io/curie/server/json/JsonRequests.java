@@ -17,7 +17,15 @@ import org.jspecify.annotations.Nullable;
 /** Converts request bodies. Each method throws {@link CurieException} naming the faulty member. */
 public final class JsonRequests {
   private static final List<String> QUERY_MEMBERS =
-      List.of("where", "filter", "include_conflicts", "limit", "cursor", "fields", "order");
+      List.of(
+          "where",
+          "filter",
+          "include_conflicts",
+          "limit",
+          "cursor",
+          "fields",
+          "omit_context",
+          "order");
   private static final List<String> COUNT_MEMBERS =
       List.of("where", "filter", "include_conflicts", "group_by");
   private static final List<String> CONDITION_MEMBERS = List.of("gt", "gte", "lt", "lte", "in");
@@ -30,9 +38,12 @@ public final class JsonRequests {
   }
 
   public static Request.MultiGet parseMultiGet(String table, Value body) {
-    var object = new JsonObject("body", body, List.of("keys", "fields"));
+    var object = new JsonObject("body", body, List.of("keys", "fields", "omit_context"));
     return new Request.MultiGet(
-        table, JsonObject.toStrings("keys", object.get("keys")), object.findPaths("fields"));
+        table,
+        JsonObject.toStrings("keys", object.get("keys")),
+        object.findPaths("fields"),
+        object.getFlag("omit_context"));
   }
 
   public static Request.PutTable parseTableDefinition(String table, Value body) {
@@ -56,7 +67,8 @@ public final class JsonRequests {
         order == null ? Order.ANY : Order.parse(order),
         parseLimit(object.find("limit")),
         object.findOpaque("cursor"),
-        object.findPaths("fields"));
+        object.findPaths("fields"),
+        object.getFlag("omit_context"));
   }
 
   public static Request.Count parseCount(String table, String index, Value body) {

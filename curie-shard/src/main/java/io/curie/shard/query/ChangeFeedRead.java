@@ -184,7 +184,7 @@ public final class ChangeFeedRead {
           scanCursor = page.cursor();
           respondOrPoll(/* hasMore= */ true);
         };
-    var parameters = new PageRead.Parameters(source, limit, true, null);
+    var parameters = new PageRead.Parameters(source, limit, true, null, /* omitsContext= */ false);
     new PageRead(siteClient, reservation, changeBytes, parameters, cursor, onPage, callback)
         .startRound();
   }

@@ -44,11 +44,23 @@ final class PageRead {
       int limit,
       boolean includesRecords,
       @Nullable List<FieldPath> fields,
+      boolean omitsContext,
       long minEpoch,
       int fanOut) {
     Parameters(
-        PageSource source, int limit, boolean includesRecords, @Nullable List<FieldPath> fields) {
-      this(source, limit, includesRecords, fields, Partition.CURRENT_EPOCH, /* fanOut= */ 1);
+        PageSource source,
+        int limit,
+        boolean includesRecords,
+        @Nullable List<FieldPath> fields,
+        boolean omitsContext) {
+      this(
+          source,
+          limit,
+          includesRecords,
+          fields,
+          omitsContext,
+          Partition.CURRENT_EPOCH,
+          /* fanOut= */ 1);
     }
   }
 
@@ -172,6 +184,7 @@ final class PageRead {
                 getPartRowCount(rowCount, subset),
                 parameters.includesRecords(),
                 parameters.fields(),
+                parameters.omitsContext(),
                 parameters.minEpoch(),
                 baselines == null ? null : baselines.selectBaselines(current, subset)),
         this::verifyParts,

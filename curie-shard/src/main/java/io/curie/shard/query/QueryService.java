@@ -113,7 +113,13 @@ public final class QueryService {
     int fanOut = cached == null ? Integer.MAX_VALUE : cached.getFanOut();
     readPage(
         new PageRead.Parameters(
-            source, request.limit(), includesRecords, request.fields(), bound.minEpoch(), fanOut),
+            source,
+            request.limit(),
+            includesRecords,
+            request.fields(),
+            request.omitsContext(),
+            bound.minEpoch(),
+            fanOut),
         request.cursor(),
         partitions,
         callback,
@@ -145,7 +151,8 @@ public final class QueryService {
         .filter(request.segment()::containsPartition)
         .forEach(partitions::set);
     readPage(
-        new PageRead.Parameters(source, request.limit(), true, request.fields()),
+        new PageRead.Parameters(
+            source, request.limit(), true, request.fields(), request.omitsContext()),
         request.cursor(),
         partitions,
         callback,
@@ -155,7 +162,7 @@ public final class QueryService {
   public void listConflicts(Request.ListConflicts request, Consumer<Response> callback) {
     var source = new PageSource.Conflicts(request.table(), request.field());
     readPage(
-        new PageRead.Parameters(source, request.limit(), false, null),
+        new PageRead.Parameters(source, request.limit(), false, null, /* omitsContext= */ true),
         request.cursor(),
         siteClient.getAllPartitions(),
         callback,

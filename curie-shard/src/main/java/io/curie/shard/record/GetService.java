@@ -23,7 +23,9 @@ public final class GetService {
   public void getRecord(Request.Get request, Consumer<Response> callback) {
     var read =
         new ReplicaRequest.GetRecord(
-            siteClient.getPartitionKey(request.table(), request.key()), request.fields());
+            siteClient.getPartitionKey(request.table(), request.key()),
+            request.fields(),
+            request.omitsContext());
     if (!siteClient.selector().prefersLocalRead(read.key().partition())) {
       readFromAnyReplica(read, callback);
       return;

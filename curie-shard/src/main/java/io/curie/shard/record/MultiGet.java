@@ -147,7 +147,10 @@ public final class MultiGet {
             .collect(Collectors.groupingBy(PartitionKey::partition))
             .values()
             .stream()
-            .map(group -> new ReplicaRequest.ReadRecords(group, request.fields(), holdId))
+            .map(
+                group ->
+                    new ReplicaRequest.ReadRecords(
+                        group, request.fields(), request.omitsContext(), holdId))
             .toList();
     new HeldRead(siteClient, knownVersion, this::tryAddResults, this::onHeldRead).start(reads);
   }
@@ -178,7 +181,10 @@ public final class MultiGet {
 
   private ReplicaRequest createRead(BitSet subset) {
     return new ReplicaRequest.ReadRecords(
-        selectKeys(subset), request.fields(), ReplicaRequest.ReadRecords.NO_HOLD);
+        selectKeys(subset),
+        request.fields(),
+        request.omitsContext(),
+        ReplicaRequest.ReadRecords.NO_HOLD);
   }
 
   private ReplicaRequest createCheck(BitSet subset) {

@@ -139,7 +139,9 @@ public final class ChangeExecutor {
         RecordKey key = remaining.next();
         positions.set(index, positions.get(index) + 1);
         if (isInTable(key) && seenKeys.add(key)) {
-          RecordData record = renderer.render(replica, key, replica.getRecord(key), null);
+          RecordData record =
+              renderer.render(
+                  replica, key, replica.getRecord(key), null, /* omitsContext= */ false);
           changes.add(new Change(key.getKey(), record));
           remainingBytes -= ReplicaReply.estimateRowBytes(record);
         }

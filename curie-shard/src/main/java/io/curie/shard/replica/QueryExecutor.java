@@ -153,7 +153,12 @@ public final class QueryExecutor {
     void add(IndexHit hit, CrdtRecord record, Replicas replicas) {
       RecordData data =
           request.includesRecords()
-              ? renderer.render(replicas.get(hit.partition()), hit.key(), record, projection)
+              ? renderer.render(
+                  replicas.get(hit.partition()),
+                  hit.key(),
+                  record,
+                  projection,
+                  request.omitsContext())
               : null;
       rows.add(new Row(hit, data));
       remainingBytes -= Math.max(record.getSizeBytes(), ReplicaReply.estimateRowBytes(data));

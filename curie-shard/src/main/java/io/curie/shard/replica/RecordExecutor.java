@@ -115,7 +115,12 @@ public final class RecordExecutor {
   private ReplicaReply renderReply(
       Partition replica, CrdtRecord record, ReplicaRequest.GetRecord request) {
     RecordData data =
-        renderer.render(replica, request.key().key(), record, Projection.of(request.fields()));
+        renderer.render(
+            replica,
+            request.key().key(),
+            record,
+            Projection.of(request.fields()),
+            request.omitsContext());
     return data == null ? new ReplicaReply.Failed(NOT_FOUND) : new ReplicaReply.Found(data);
   }
 
@@ -180,7 +185,8 @@ public final class RecordExecutor {
                 + Limits.MAX_MULTI_GET_STORED_BYTES
                 + " bytes, including the fields that are not selected; ask for fewer keys");
       }
-      RecordData data = renderer.render(replica, key.key(), record, projection);
+      RecordData data =
+          renderer.render(replica, key.key(), record, projection, request.omitsContext());
       records.add(new StampedRecord(data, RecordStamp.of(replica, record)));
       version = version.max(replica.getVersion());
       sizeBytes += ReplicaReply.estimateRowBytes(data);

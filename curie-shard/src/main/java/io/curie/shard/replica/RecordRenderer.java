@@ -19,14 +19,23 @@ public record RecordRenderer(
     ContextAuthenticator contextAuthenticator,
     Tokens tokens,
     EpochService epochs) {
+  private static final byte[] NO_CONTEXT = {};
 
   /**
    * Returns {@code record}, or its {@code projection} unless that is null; null if it is absent.
    */
   public @Nullable RecordData render(
-      Partition partition, RecordKey key, CrdtRecord record, @Nullable Projection projection) {
+      Partition partition,
+      RecordKey key,
+      CrdtRecord record,
+      @Nullable Projection projection,
+      boolean omitsContext) {
     if (!record.isPresent()) {
       return null;
+    }
+    if (omitsContext) {
+      byte[] body = readCache.readBody(key, record, projection);
+      return new RecordData(key.getKey(), body, NO_CONTEXT, signVersion(partition));
     }
     ReadCache.Result result = readCache.read(key, record, partition.getSequences(), projection);
     return new RecordData(

@@ -40,7 +40,8 @@ public sealed interface ReplicaRequest {
 
   /** Reads one record; {@link ReplicaReply.Found}, or {@code not_found}. */
   @Tag(1)
-  record GetRecord(PartitionKey key, @Nullable List<FieldPath> fields) implements ReplicaRequest {}
+  record GetRecord(PartitionKey key, @Nullable List<FieldPath> fields, boolean omitsContext)
+      implements ReplicaRequest {}
 
   /** Asks the leader to defer later writes to {@code keys}; {@link ReplicaReply.WritesHeld}. */
   @Tag(19)
@@ -54,7 +55,11 @@ public sealed interface ReplicaRequest {
    *     and releases
    */
   @Tag(2)
-  record ReadRecords(List<PartitionKey> keys, @Nullable List<FieldPath> fields, @Fixed long holdId)
+  record ReadRecords(
+      List<PartitionKey> keys,
+      @Nullable List<FieldPath> fields,
+      boolean omitsContext,
+      @Fixed long holdId)
       implements ReplicaRequest {
     public static final long NO_HOLD = 0;
   }
@@ -91,6 +96,7 @@ public sealed interface ReplicaRequest {
       int limit,
       boolean includesRecords,
       @Nullable List<FieldPath> fields,
+      boolean omitsContext,
       long minEpoch,
       @Nullable List<TermBaseline> baselines)
       implements ReplicaRequest {}
