@@ -7,5 +7,7 @@
 - **Fix.** `CatalogPublisher` waits the 2 s unless the coordinator also confirms the version of the layout that the broadcast used.
 - **Rejected.** Comparing the layout versions of the shards that answer. After a power failure, all of them can have an old one.
 - **Cost.** One round to the coordinator per change. Without a coordinator, or during a change of the layout, a change takes 2 s.
-- **Not examined.** A node that was removed from the layout, but still runs, gets no broadcast either.
+- **A node outside the layout.** One that was removed or never added, but runs, gets no broadcast either. Random simulations found that in 2 of 300 seeds. Its copy now never counts as fresh, so each of its requests
+  reads the system partition, and a copy that it read before its addition does not count afterward (`RevocationTest.nodeOutsideTheLayoutRefusesARevokedToken`).
+- **Not examined.** A removed node that reaches the replicas, but never learns the layout that lacks it. It would accept a revoked token for at most 2 s.
 - **Test.** `CatalogFreshnessTest.revocationOutlastsOldCopiesOnlyIfItsGatewayMayNotKnowAllNodes`.

@@ -10,10 +10,12 @@ import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Site 1 loses its system partition just as it admits a revocation of site 0. */
 final class RevocationTest {
@@ -85,6 +87,44 @@ final class RevocationTest {
         .map(response -> ((Response.Failure) response).code())
         .startsWith(ErrorCode.NO_QUORUM)
         .contains(ErrorCode.NOT_FOUND);
+  }
+
+  /** No revocation is sent to such a node, but it reaches the replicas. */
+  @ParameterizedTest(name = "wasMember={0}")
+  @ValueSource(booleans = {false, true})
+  void nodeOutsideTheLayoutRefusesARevokedToken(boolean wasMember) {
+    SimulatedNode node = cluster.createNode(0);
+    node.start();
+    if (wasMember) {
+      var operator = new SiteOperator(script, 0);
+      operator.execute(
+          "node.add",
+          Map.of(
+              "id",
+              node.getId(),
+              "zone",
+              "a",
+              "peer_endpoint",
+              "spare:1",
+              "client_endpoint",
+              "spare:2"));
+      script.runSeconds(5);
+      Map<String, Integer> id = Map.of("id", node.getId());
+      operator.execute("node.drain", id);
+      operator.waitUntil(_ -> operator.call("node.remove", id) instanceof Response.Admin);
+    }
+    execute(new Request.PutTable(RevocationChecker.TABLE, false));
+    TOKENS.forEach(token -> execute(RevocationChecker.createToken(token)));
+    script.runSeconds(4);
+
+    for (String token : TOKENS) {
+      execute(RevocationChecker.createRevocation(token));
+      execute(RevocationChecker.createMarker(token));
+      checker.readMarker(node, token);
+      script.runSeconds(0.3);
+    }
+
+    assertThat(checker.getRefusalCount()).isEqualTo(TOKENS.size());
   }
 
   private void revokeDuringSplit() {

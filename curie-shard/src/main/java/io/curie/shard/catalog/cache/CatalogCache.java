@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toCollection;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.EpochService;
 import io.curie.control.api.SiteDirectory;
+import io.curie.control.api.SiteLayout;
 import io.curie.protocol.Partitioner;
 import io.curie.protocol.Value;
 import io.curie.shard.catalog.Catalog;
@@ -37,7 +38,8 @@ import java.util.function.Predicate;
  * <ul>
  *   <li>For other sites' changes, it has reached the {@link Epoch#catalogEpoch} of every epoch that
  *       the shard has seen.
- *   <li>For local changes, which must work while epochs stall, it was read within {@link #MAX_AGE}.
+ *   <li>For local changes, which must work while epochs stall, it was read within {@link #MAX_AGE}
+ *       by a node of the layout.
  * </ul>
  *
  * <p>A shard that cannot read the system table takes the newest copy of the {@link CatalogQuorum},
@@ -91,6 +93,11 @@ public final class CatalogCache {
   /** The last version at which {@link #catalog} is known to have been current. */
   private long checkedVersion;
 
+  /** The expiry of the last read that started outside the layout. */
+  private long unlistedExpiryNanos = Long.MIN_VALUE;
+
+  private long checkedLayoutVersion = -1;
+  private boolean isInLayout;
   private boolean isReadingQuorum;
   private long expiryNanos = Long.MIN_VALUE;
   private List<Waiter> waiters = new ArrayList<>();
@@ -139,7 +146,30 @@ public final class CatalogCache {
 
   /** Returns whether requests may use {@link #get} at once. */
   public boolean isFresh() {
-    return !hasExpired() && !lacksAdmittedChange();
+    return hasLocalChanges() && !lacksAdmittedChange();
+  }
+
+  /** A change is acknowledged without waiting for a node that was removed, or never added. */
+  private boolean hasLocalChanges() {
+    return !hasExpired() && expiryNanos > unlistedExpiryNanos && isNodeInLayout();
+  }
+
+  /** Returns the expiry of a copy whose read starts now. */
+  private long startLease() {
+    long newExpiryNanos = siteClient.getDeadlineNanos(MAX_AGE);
+    if (!isNodeInLayout()) {
+      unlistedExpiryNanos = newExpiryNanos;
+    }
+    return newExpiryNanos;
+  }
+
+  private boolean isNodeInLayout() {
+    SiteLayout layout = directory.getLayout();
+    if (layout.version() != checkedLayoutVersion) {
+      checkedLayoutVersion = layout.version();
+      isInLayout = layout.findNode(siteClient.environment().address().node()) != null;
+    }
+    return isInLayout;
   }
 
   private boolean lacksAdmittedChange() {
@@ -162,7 +192,7 @@ public final class CatalogCache {
       return;
     }
     isReadingQuorum = true;
-    long newExpiryNanos = siteClient.getDeadlineNanos(MAX_AGE);
+    long newExpiryNanos = startLease();
     quorum.readCopies(
         checkedVersion,
         copies -> {
@@ -256,7 +286,7 @@ public final class CatalogCache {
   }
 
   private boolean isSatisfied(Waiter waiter) {
-    return waiter.catalogEpoch() <= stored.catalogEpoch() && !hasExpired();
+    return waiter.catalogEpoch() <= stored.catalogEpoch() && hasLocalChanges();
   }
 
   private void completeWaiters(Predicate<Waiter> condition, boolean result) {
@@ -273,7 +303,7 @@ public final class CatalogCache {
     isRefreshing = true;
     readCount++;
 
-    long newExpiryNanos = siteClient.getDeadlineNanos(MAX_AGE);
+    long newExpiryNanos = startLease();
     long catalogEpoch = watermark.getNumber();
     CatalogCopy known = stored;
     Scatter.start(
