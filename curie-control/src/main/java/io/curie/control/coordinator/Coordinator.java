@@ -233,6 +233,9 @@ public final class Coordinator {
     long round = getNowNanos() / WeightController.ROUND.toNanos();
     if (round != weightRound) {
       weightRound = round;
+      if (state.getEpoch().catchUp() != null) {
+        weights.recordCatchUp();
+      }
       isAnnouncementDue |= weights.updateWeights(state.getLayout());
     }
   }

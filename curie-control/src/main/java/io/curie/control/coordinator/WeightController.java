@@ -42,6 +42,9 @@ final class WeightController {
    */
   private static final int REPLICAS_PER_SLOW_ROUND = 24;
 
+  /** A catch-up causes bursts of delay, on one shard after another, for up to this long. */
+  private static final int CATCH_UP_SLOW_ROUND_COUNT = 20;
+
   private static final int MAX_SILENT_ROUND_COUNT = 4;
   private static final int PERCENT_PER_ROUND = 3;
   private static final int MIN_HOLD_ROUND_COUNT = 4;
@@ -99,9 +102,11 @@ final class WeightController {
       return Math.max((double) NORMAL_DELAY_FLOOR_MICROS, MAX_NORMAL_RATIO * medianMicros);
     }
 
-    boolean hasStayedSlow() {
+    boolean hasStayedSlow(boolean isCatchingUp) {
+      int burstRoundCount =
+          Math.max(replicaCount / REPLICAS_PER_SLOW_ROUND, isCatchingUp ? CATCH_UP_SLOW_ROUND_COUNT : 0);
       return consecutiveSlowRoundCount
-          >= Math.max(SLOW_ROUND_COUNT, isSlow ? 0 : replicaCount / REPLICAS_PER_SLOW_ROUND);
+          >= Math.max(SLOW_ROUND_COUNT, isSlow ? 0 : burstRoundCount);
     }
 
     void recordNormalRound() {
@@ -137,6 +142,9 @@ final class WeightController {
   private List<ShardWeight> reducedWeights;
   private long layoutVersion = -1;
 
+  /** The remaining rounds in which a delay may stem from a catch-up. */
+  private int catchUpRoundCount;
+
   /** Continues from the {@code reducedWeights} of {@code site}'s previous coordinator. */
   WeightController(ClusterConfig cluster, int site, List<ShardWeight> reducedWeights) {
     this.cluster = cluster;
@@ -165,12 +173,18 @@ final class WeightController {
     }
   }
 
+  /** Records that the site is receiving or writing back a catch-up. */
+  void recordCatchUp() {
+    catchUpRoundCount = CATCH_UP_SLOW_ROUND_COUNT;
+  }
+
   /** Runs one round, and returns whether a weight has changed. */
   boolean updateWeights(SiteLayout layout) {
     if (layout.version() != layoutVersion) {
       indexLayout(layout);
     }
     shards.values().forEach(this::updateWeight);
+    catchUpRoundCount = Math.max(0, catchUpRoundCount - 1);
     restoreFullMajority();
     List<ShardWeight> previous = reducedWeights;
     reducedWeights =
@@ -194,7 +208,7 @@ final class WeightController {
       shard.holdRoundCount = 0; // A restart may have removed the cause.
     } else if (excess <= 1) {
       shard.recordNormalRound();
-    } else if (shard.hasStayedSlow() && mayLowerWeight(shard)) {
+    } else if (shard.hasStayedSlow(catchUpRoundCount > 0) && mayLowerWeight(shard)) {
       shard.lowerWeight(1 / excess);
     }
   }

@@ -59,6 +59,30 @@ final class WeightControllerTest {
   }
 
   @Test
+  void onlyFiveSecondsOfDelayMoveLoadDuringACatchUp() {
+    runRounds(1, 1, 1, 1, 1, 1);
+    for (int round = 0; round < 20; round++) {
+      assertThat(controller.listReducedWeights()).isEmpty();
+      controller.recordCatchUp();
+      runRounds(1, 1, 1, 500, 1, 1);
+    }
+
+    assertThat(controller.listReducedWeights()).map(ShardWeight::node).containsExactly(2);
+  }
+
+  @Test
+  void spikeIsIgnoredOnlyShortlyAfterACatchUp() {
+    controller.recordCatchUp();
+    runRounds(12, 1, 1, 1, 1, 1);
+    runRounds(6, 1, 1, 500, 1, 1);
+    runRounds(4, 1, 1, 1, 1, 1);
+    assertThat(controller.listReducedWeights()).isEmpty();
+
+    runRounds(6, 1, 1, 500, 1, 1);
+    assertThat(controller.listReducedWeights()).map(ShardWeight::node).containsExactly(2);
+  }
+
+  @Test
   void lowersAWeightInProportionAndKeepsItBetweenTheLimits() {
     runRounds(5, 1, 1, 20, 1, 1);
     runRounds(100, 1, 1, 8, 1, 1);
