@@ -1,5 +1,6 @@
 package io.curie.partition;
 
+import io.curie.partition.catchup.SweepPacer;
 import com.google.common.collect.Maps;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
@@ -57,7 +58,7 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
     services
         .records()
         .getTagSweep()
-        .enable(step -> services.work().submit(WorkClass.WRITE_BACK, step));
+        .enable(new SweepPacer(services.work(), services.records().getStore()));
     replicasByPartition = new PartitionReplica[services.environment().cluster().partitionCount()];
   }
 

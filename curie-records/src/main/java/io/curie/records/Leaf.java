@@ -35,6 +35,9 @@ final class Leaf {
   private int postingCount;
   private byte[] sortedChanges = NO_CHANGES;
 
+  /** The length of {@link #sortedChanges}, which saves a cache miss for each change. */
+  private int sortedBytes;
+
   /** A bare array, which saves a cache miss for each change. It is reused after a sort. */
   private byte[] unsortedChanges = NO_CHANGES;
 
@@ -46,6 +49,8 @@ final class Leaf {
 
   /** Of the block. It is immutable and can be recomputed, so readers of snapshots may race. */
   private PrefixCounter.@Nullable Summary prefixSummary;
+
+  private @Nullable LeafMerge merge;
 
   private Leaf(long blockPosition, int blockBytes, int flags, int[] counts) {
     this.blockPosition = blockPosition;
@@ -117,6 +122,31 @@ final class Leaf {
     return mayHaveFlags(Posting.TAGS) && PartitionCounts.hasTaggedCell(counts, filter);
   }
 
+  boolean hasEndedTags(TagStates tagStates) {
+    return mayHaveFlags(Posting.TAGS) && mayHaveTags(tagStates::hasEnded);
+  }
+
+  /** Returns the postings of this leaf: its {@code block} with its changes. */
+  BlockMerger readPostings(byte[] block, TagStates tagStates) {
+    var postings = new BlockMerger(block, sortChanges());
+    return hasEndedTags(tagStates) ? tagStates.resolve(postings, block.length) : postings;
+  }
+
+  /** Returns the merge whose result may replace this leaf. Only the tree's thread may call it. */
+  @Nullable LeafMerge getMerge() {
+    return merge;
+  }
+
+  /** Starts a merge of the changes so far, which supersedes any running one. */
+  synchronized LeafMerge startMerge(byte[] lowerBound, long logPosition, TagStates tagStates) {
+    var source = new Leaf(blockPosition, blockBytes, flags, counts.clone());
+    source.sortedChanges = sortedChanges;
+    source.unsortedChanges = Arrays.copyOf(unsortedChanges, unsortedBytes);
+    source.unsortedBytes = unsortedBytes;
+    merge = new LeafMerge(lowerBound, source, logPosition, tagStates);
+    return merge;
+  }
+
   /** Returns whether the lower bound is a part of a posting that has been removed. */
   boolean hasOrphanBound() {
     return (flags & HAS_ORPHAN_BOUND) != 0;
@@ -149,8 +179,10 @@ final class Leaf {
     }
     var copy = new Leaf(blockPosition, blockBytes, flags, counts.clone());
     copy.sortedChanges = sortChanges();
+    copy.sortedBytes = copy.sortedChanges.length;
     copy.firstChangePosition = firstChangePosition;
     copy.prefixSummary = prefixSummary;
+    copy.merge = merge;
     copy.generation = treeGeneration;
     return copy;
   }
@@ -166,6 +198,9 @@ final class Leaf {
     System.arraycopy(entry, 0, unsortedChanges, unsortedBytes, entry.length);
     unsortedBytes += entry.length;
     addToSummary(change.getPartition(), change.flags());
+    if (merge != null) {
+      merge.getLaterChanges().add(new LeafMerge.LaterChange(change, position));
+    }
   }
 
   int getUnsortedBytes() {
@@ -173,7 +208,7 @@ final class Leaf {
   }
 
   int getSortedBytes() {
-    return sortedChanges.length;
+    return sortedBytes;
   }
 
   /**
@@ -192,6 +227,7 @@ final class Leaf {
             : new BlockWriter(sortedChanges.length + recent.length)
                 .appendAll(new BlockMerger(sortedChanges, recent))
                 .toBytes();
+    sortedBytes = sortedChanges.length;
     return sortedChanges;
   }
 

@@ -1,17 +1,23 @@
 package io.curie.records;
 
+import org.jspecify.annotations.Nullable;
+import io.curie.storage.KeySnapshot;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.TreeMap;
+import java.util.NavigableSet;
+import java.util.NavigableMap;
 import static io.curie.storage.StoreKeys.concatenate;
 
 import io.curie.crdt.TermRange;
 import io.curie.storage.Store;
 import io.curie.storage.StoreCursor;
 import io.curie.storage.StoreTable;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Queue;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 
@@ -20,6 +26,7 @@ import java.util.stream.IntStream;
  * list of {@link Leaf leaves} is in memory, and each leaf's postings are one block in the store. A
  * change reads nothing: it is appended to its leaf and to the {@link PostingLog}. A block is
  * rewritten once its leaf has collected many changes, or its oldest change must leave the log.
+ * Another thread computes it, as a {@link LeafMerge}, unless that thread does not keep up.
  *
  * <pre>
  * POSTING_BLOCKS  index id, lower bound        ->  block
@@ -28,17 +35,23 @@ import java.util.stream.IntStream;
  * </pre>
  */
 final class PostingTree {
-  /** Keeps the leaves' lower bounds a small part of the index, also if its keys are long. */
-  private static final int MIN_SPLIT_POSTING_COUNT = 16;
-
   /** A change adds at most one leaf to {@link #changedLeaves}, so two rewrites catch up. */
   private static final int MAX_EXPIRED_LEAVES_PER_CHANGE = 2;
 
   private static final int FLUSHED_LEAVES_PER_STEP = 4;
   private static final int READ_AHEAD_LEAF_COUNT = 64;
 
-  /** Obsolete once the leaf at {@code lowerBound} has been rewritten. */
-  private record ChangedLeaf(byte[] lowerBound, long firstChangePosition) {}
+  /** The merges that share a snapshot, a read and two hand-offs between threads. */
+  private static final int BATCH_LEAF_COUNT = 16;
+
+  /** Merges start when a change reaches the oldest of this many parts of the log. */
+  private static final int LOG_PART_COUNT = 8;
+
+  // Beyond either bound, a leaf is rewritten without waiting for another thread.
+  private static final int MAX_CHANGED_BLOCKS_PER_LEAF = 2;
+  private static final int MAX_LATER_CHANGE_COUNT = 512;
+
+  private static final int MAX_SCANNED_LEAF_COUNT = 1024;
 
   private final Store store;
   private final BlockCache blockCache;
@@ -48,15 +61,17 @@ final class PostingTree {
   private final PostingView view;
   private final PostingLog log;
 
-  /** In log order. */
-  private final Queue<ChangedLeaf> changedLeaves = new ArrayDeque<>();
+  /** The lower bounds of the leaves with changes, by the log position of their oldest change. */
+  private final NavigableMap<Long, byte[]> changedLeaves = new TreeMap<>();
 
-  /** The number of {@link #changedLeaves}, from the oldest, whose blocks were requested. */
-  private int loadedLeafCount;
+  /** The keys in {@link #changedLeaves} of the leaves that wait for a batch. */
+  private final NavigableSet<Long> duePositions = new TreeSet<>();
 
-  /** The lower bounds of the leaves that wait in {@link #rewriteWhenLoaded}. */
-  private final Set<byte[]> loadingBounds = new TreeSet<>(Arrays::compareUnsigned);
+  /** The {@link #changedLeaves} below this position have been due. */
+  private long expiredPosition;
 
+  private boolean isBatchRunning;
+  private boolean isDropped;
   private long maxLogBytes;
   private long flushPosition;
 
@@ -120,10 +135,36 @@ final class PostingTree {
     byte[] entry = change.encode();
     Leaf leaf = addToLeaf(leafIndex, change, entry, log.getEndPosition());
     log.append(entry);
-    if (leaf.getSortedBytes() > getMaxChangeBytes(leaf)) {
-      rewriteWhenLoaded(leafIndex);
+    LeafMerge merge = leaf.getMerge();
+    int changeBytes = leaf.getSortedBytes();
+    boolean isUrgent = false;
+    if (changeBytes > MAX_CHANGED_BLOCKS_PER_LEAF * maxBlockBytes
+        || (merge != null && merge.getLaterChanges().size() > MAX_LATER_CHANGE_COUNT)) {
+      rewriteLeaf(leafIndex);
+    } else if (merge == null && changeBytes > getMaxChangeBytes(leaf)) {
+      duePositions.add(leaf.getFirstChangePosition());
+      isUrgent = changeBytes > 2 * getMaxChangeBytes(leaf);
     }
     truncateLog(log.getEndPosition() - maxLogBytes, MAX_EXPIRED_LEAVES_PER_CHANGE);
+    expireChanges();
+    startBatchIfDue(isUrgent);
+  }
+
+  /**
+   * Merges the next few leaves from {@code position} that have tags of an ended generation. Then it
+   * passes the next position to {@code onMerged}, or an empty one after the last leaf.
+   */
+  void mergeTaggedLeaves(byte[] position, TagSweep.Pacer pacer, Consumer<byte[]> onMerged) {
+    List<byte[]> lowerBounds = new ArrayList<>();
+    int index = isDropped ? leaves.size() : leaves.find(position);
+    int endIndex = Math.min(leaves.size(), index + MAX_SCANNED_LEAF_COUNT);
+    for (; index < endIndex && lowerBounds.size() < BATCH_LEAF_COUNT; index++) {
+      if (view.hasEndedTags(index)) {
+        lowerBounds.add(leaves.getLowerBound(index));
+      }
+    }
+    byte[] nextPosition = index == leaves.size() ? new byte[0] : leaves.getLowerBound(index);
+    runBatch(lowerBounds, pacer::runOffThread, () -> onMerged.accept(nextPosition));
   }
 
   /** Returns the keys of the blocks that one step of a scan from {@code position} reads. */
@@ -149,9 +190,7 @@ final class PostingTree {
     int leafCount = readsAhead ? READ_AHEAD_LEAF_COUNT : FLUSHED_LEAVES_PER_STEP;
     IntStream leafIndexes =
         hasChangeBelow(flushPosition)
-            ? changedLeaves.stream()
-                .limit(leafCount)
-                .mapToInt(leaf -> leaves.find(leaf.lowerBound()))
+            ? changedLeaves.values().stream().limit(leafCount).mapToInt(leaves::find)
             : IntStream.iterate(leaves.find(sweepKey), index -> index > 0, index -> index - 1)
                 .filter(index -> leaves.get(index).hasOrphanBound() || view.hasEndedTags(index))
                 .limit(leafCount)
@@ -213,7 +252,8 @@ final class PostingTree {
 
   /** Deletes the tree from the store. It must not be used afterward. */
   void drop() {
-    loadingBounds.clear();
+    isDropped = true;
+    duePositions.clear();
     store.deletePrefix(StoreTable.POSTING_BLOCKS, view.idPrefix());
     store.deletePrefix(StoreTable.POSTINGS, view.idPrefix());
   }
@@ -234,20 +274,81 @@ final class PostingTree {
     return Math.max(leaf.getBlockBytes(), maxBlockBytes / 4) / 2;
   }
 
-  /** The leaf collects further changes while its block is loading. */
-  private void rewriteWhenLoaded(int leafIndex) {
-    byte[] lowerBound = leaves.getLowerBound(leafIndex);
-    if (!store.isReadSlow(StoreTable.POSTING_BLOCKS)) {
-      rewriteLeaf(leafIndex);
-    } else if (loadingBounds.add(lowerBound)) {
-      store.load(
-          StoreTable.POSTING_BLOCKS,
-          List.of(getBlockKey(leafIndex)),
-          () -> {
-            if (loadingBounds.remove(lowerBound)) {
-              rewriteLeaf(leaves.find(lowerBound));
-            }
-          });
+  /** Makes the leaves due whose oldest changes must soon leave the log. */
+  private void expireChanges() {
+    long endPosition = log.getEndPosition() - maxLogBytes + maxLogBytes / LOG_PART_COUNT;
+    for (int count = 0; count < MAX_EXPIRED_LEAVES_PER_CHANGE && expiredPosition < endPosition; count++) {
+      Long position = changedLeaves.ceilingKey(expiredPosition);
+      expiredPosition = position == null ? log.getEndPosition() : position;
+      if (expiredPosition < endPosition) {
+        duePositions.add(expiredPosition++);
+      }
+    }
+  }
+
+  /** An incomplete batch starts if {@code isUrgent}, or if half of a leaf's time has passed. */
+  private void startBatchIfDue(boolean isUrgent) {
+    long urgentPosition = log.getEndPosition() - maxLogBytes + maxLogBytes / LOG_PART_COUNT / 2;
+    if (isBatchRunning
+        || duePositions.isEmpty()
+        || !(isUrgent || duePositions.size() >= BATCH_LEAF_COUNT || duePositions.first() < urgentPosition)) {
+      return;
+    }
+    List<byte[]> lowerBounds = new ArrayList<>();
+    while (lowerBounds.size() < BATCH_LEAF_COUNT && !duePositions.isEmpty()) {
+      lowerBounds.add(changedLeaves.get(duePositions.pollFirst()));
+    }
+    isBatchRunning = true;
+    runBatch(
+        lowerBounds,
+        store::readInBackground,
+        () -> {
+          isBatchRunning = false;
+          startBatchIfDue(/* isUrgent= */ false);
+        });
+  }
+
+  /** Merges the leaves at {@code lowerBounds} through {@code executor}, and installs them. */
+  private void runBatch(
+      List<byte[]> lowerBounds,
+      BiConsumer<Supplier<List<LeafMerge>>, Consumer<List<LeafMerge>>> executor,
+      Runnable onInstalled) {
+    TagStates tagStates = view.tagStates().copy();
+    List<LeafMerge> merges = new ArrayList<>();
+    for (byte[] bound : lowerBounds) {
+      merges.add(leaves.get(leaves.find(bound)).startMerge(bound, log.getEndPosition(), tagStates));
+    }
+    KeySnapshot blocks =
+        store.openSnapshot(
+            StoreTable.POSTING_BLOCKS, lowerBounds.stream().map(view::encodeBlockKey).toList());
+    executor.accept(
+        () -> {
+          IntFunction<byte @Nullable []> rows = blocks.readValues();
+          for (int index = 0; index < merges.size(); index++) {
+            merges.get(index).computeBlocks(rows.apply(index), maxBlockBytes);
+          }
+          return merges;
+        },
+        computed -> {
+          blocks.close();
+          computed.forEach(this::installMerge);
+          onInstalled.run();
+        });
+  }
+
+  /** Ignores {@code merge} if its leaf has been rewritten since its start. */
+  private void installMerge(LeafMerge merge) {
+    int leafIndex = leaves.find(merge.getLowerBound());
+    if (isDropped || !merge.equals(leaves.get(leafIndex).getMerge())) {
+      return;
+    }
+    replaceLeaf(leafIndex, merge.getBlocks());
+    for (LeafMerge.LaterChange later : merge.getLaterChanges()) {
+      Posting change = later.change();
+      addToLeaf(leaves.find(change.key()), change, change.encode(), later.position());
+    }
+    if (merge.getBlocks().size() == 1 && needsJoin(leaves.get(leafIndex).getBlockBytes())) {
+      joinLeaves(Math.max(0, leafIndex - 1));
     }
   }
 
@@ -273,7 +374,7 @@ final class PostingTree {
     leaf.addChange(change, entry, position);
     leaves.addPartition(change.getPartition());
     if (leaf.getFirstChangePosition() == position) {
-      changedLeaves.add(new ChangedLeaf(leaves.getLowerBound(leafIndex), position));
+      changedLeaves.put(position, leaves.getLowerBound(leafIndex));
     }
     if (leaf.getUnsortedBytes() > maxBlockBytes / 4) {
       leaf.sortChanges();
@@ -284,36 +385,13 @@ final class PostingTree {
   /** Rewrites up to {@code maxLeafCount} leaves with changes below {@code position}. */
   private void truncateLog(long position, int maxLeafCount) {
     for (int leafCount = 0; leafCount < maxLeafCount && hasChangeBelow(position); leafCount++) {
-      ChangedLeaf oldest = removeOldestChange();
-      int leafIndex = leaves.find(oldest.lowerBound());
-      if (leaves.get(leafIndex).getFirstChangePosition() == oldest.firstChangePosition()) {
-        rewriteLeaf(leafIndex);
-      }
+      rewriteLeaf(leaves.find(changedLeaves.sequencedValues().getFirst()));
     }
-    ChangedLeaf next = changedLeaves.peek();
-    log.truncate(next == null ? log.getEndPosition() : next.firstChangePosition());
-  }
-
-  /** Also loads the blocks that will expire next, so that no write waits for the disk. */
-  private ChangedLeaf removeOldestChange() {
-    ChangedLeaf oldest = changedLeaves.remove();
-    loadedLeafCount = Math.max(0, loadedLeafCount - 1);
-    if (loadedLeafCount < READ_AHEAD_LEAF_COUNT / 2
-        && store.isReadSlow(StoreTable.POSTING_BLOCKS)) {
-      List<byte[]> blockKeys =
-          changedLeaves.stream()
-              .limit(READ_AHEAD_LEAF_COUNT)
-              .skip(loadedLeafCount)
-              .map(leaf -> view.encodeBlockKey(leaf.lowerBound()))
-              .toList();
-      loadedLeafCount += blockKeys.size();
-      store.load(StoreTable.POSTING_BLOCKS, blockKeys, () -> {});
-    }
-    return oldest;
+    log.truncate(changedLeaves.isEmpty() ? log.getEndPosition() : changedLeaves.firstKey());
   }
 
   private boolean hasChangeBelow(long position) {
-    return !changedLeaves.isEmpty() && changedLeaves.element().firstChangePosition() < position;
+    return !changedLeaves.isEmpty() && changedLeaves.firstKey() < position;
   }
 
   /** Rewrites a leaf, and returns true, if it has tags of an ended generation. */
@@ -328,11 +406,15 @@ final class PostingTree {
   /** Applies a leaf's changes to its block. A block that becomes small joins its neighbor. */
   private void rewriteLeaf(int leafIndex) {
     byte[] postings = mergeLeaves(leafIndex, 1);
-    if (postings.length >= maxBlockBytes / 4 || leaves.size() == 1) {
-      replaceLeaf(leafIndex, postings);
-    } else {
+    if (needsJoin(postings.length)) {
       joinLeaves(Math.max(0, leafIndex - 1));
+    } else {
+      replaceLeaf(leafIndex, postings);
     }
+  }
+
+  private boolean needsJoin(int blockBytes) {
+    return blockBytes < maxBlockBytes / 4 && leaves.size() > 1;
   }
 
   /** Rewrites the leaf at {@code firstIndex} and the next one without the bound between them. */
@@ -341,6 +423,7 @@ final class PostingTree {
     byte[] removedBound = leaves.getLowerBound(firstIndex + 1);
     store.delete(StoreTable.POSTING_BLOCKS, view.encodeBlockKey(removedBound));
     store.delete(StoreTable.POSTINGS, concatenate(headerPrefix, removedBound));
+    releaseChanges(firstIndex + 1);
     leaves.remove(firstIndex + 1);
     replaceLeaf(firstIndex, postings);
   }
@@ -353,47 +436,31 @@ final class PostingTree {
     return block.toBytes();
   }
 
-  /** Stores {@code postings} as one block if they fit, and otherwise as blocks of equal size. */
   private void replaceLeaf(int leafIndex, byte[] postings) {
     byte[] lowerBound = leaves.getLowerBound(leafIndex);
-    if (postings.length <= maxBlockBytes) {
-      leaves.set(leafIndex, writeBlock(lowerBound, postings));
-      return;
-    }
-    int partCount = Math.ceilDiv(postings.length, maxBlockBytes);
-    var reader = new BlockReader(postings);
-    BlockWriter part = copyPart(reader, postings.length / partCount);
-    leaves.set(leafIndex, writeBlock(lowerBound, part.toBytes()));
-    for (int partIndex = 1; reader.isValid(); partIndex++) {
-      lowerBound = part.getSeparator(reader.toPosting().key());
-      part = copyPart(reader, postings.length * (partIndex + 1L) / partCount);
-      leaves.insert(leafIndex + partIndex, lowerBound, writeBlock(lowerBound, part.toBytes()));
+    replaceLeaf(leafIndex, LeafBlock.splitPostings(lowerBound, postings, maxBlockBytes, log.getEndPosition()));
+  }
+
+  private void replaceLeaf(int leafIndex, List<LeafBlock> blocks) {
+    releaseChanges(leafIndex);
+    blocks.forEach(this::writeBlock);
+    leaves.set(leafIndex, blocks.getFirst().leaf());
+    for (int index = 1; index < blocks.size(); index++) {
+      leaves.insert(leafIndex + index, blocks.get(index).lowerBound(), blocks.get(index).leaf());
     }
   }
 
-  /**
-   * Consumes the postings of {@code reader} up to {@code endOffset}, or more if those are few. No
-   * bound could separate the postings that two {@link RecordVersions} have under one key.
-   */
-  private BlockWriter copyPart(BlockReader reader, long endOffset) {
-    var part = new BlockWriter(maxBlockBytes);
-    int postingCount = 0;
-    while (reader.isValid()
-        && (postingCount++ < MIN_SPLIT_POSTING_COUNT
-            || reader.getEndOffset() <= endOffset
-            || part.endsWith(reader.toPosting().key()))) {
-      reader.appendTo(part);
-      reader.advance();
-    }
-    return part;
+  /** Lets the log drop the changes of a leaf that is being replaced. */
+  private void releaseChanges(int leafIndex) {
+    long position = leaves.get(leafIndex).getFirstChangePosition();
+    changedLeaves.remove(position);
+    duePositions.remove(position);
   }
 
-  private Leaf writeBlock(byte[] lowerBound, byte[] block) {
-    Leaf leaf = Leaf.summarize(lowerBound, block, log.getEndPosition());
-    byte[] blockKey = view.encodeBlockKey(lowerBound);
+  private void writeBlock(LeafBlock block) {
+    byte[] blockKey = view.encodeBlockKey(block.lowerBound());
     blockCache.remove(blockKey);
-    store.put(StoreTable.POSTING_BLOCKS, blockKey, block);
-    store.put(StoreTable.POSTINGS, concatenate(headerPrefix, lowerBound), leaf.encodeHeader());
-    return leaf;
+    store.put(StoreTable.POSTING_BLOCKS, blockKey, block.block());
+    store.put(StoreTable.POSTINGS, concatenate(headerPrefix, block.lowerBound()), block.leaf().encodeHeader());
   }
 }

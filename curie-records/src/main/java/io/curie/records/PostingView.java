@@ -35,15 +35,11 @@ record PostingView(
 
   /** Returns the postings of a leaf: its block with its changes. */
   BlockMerger readLeaf(int leafIndex) {
-    Leaf leaf = leaves.get(leafIndex);
-    byte[] block = readBlock(leafIndex);
-    var postings = new BlockMerger(block, leaf.sortChanges());
-    return hasEndedTags(leafIndex) ? tagStates.resolve(postings, block.length) : postings;
+    return leaves.get(leafIndex).readPostings(readBlock(leafIndex), tagStates);
   }
 
   boolean hasEndedTags(int leafIndex) {
-    Leaf leaf = leaves.get(leafIndex);
-    return leaf.mayHaveFlags(Posting.TAGS) && leaf.mayHaveTags(tagStates::hasEnded);
+    return leaves.get(leafIndex).hasEndedTags(tagStates);
   }
 
   /** Counts the visible postings of {@code partitions} in a leaf, without reading its block. */
@@ -86,15 +82,19 @@ record PostingView(
         : readBlock(encodeBlockKey(leaves.getLowerBound(leafIndex)));
   }
 
+  static byte[] requireBlock(byte @Nullable [] row) {
+    if (row == null) {
+      throw new StoreCorruptedException("a block of an index is missing", null);
+    }
+    return row;
+  }
+
   private byte[] readBlock(byte[] key) {
     byte[] block = cache == null ? null : cache.get(key);
     if (block != null) {
       return block;
     }
-    block = store.get(StoreTable.POSTING_BLOCKS, key);
-    if (block == null) {
-      throw new StoreCorruptedException("a block of an index is missing", null);
-    }
+    block = requireBlock(store.get(StoreTable.POSTING_BLOCKS, key));
     if (cache != null) {
       cache.put(key, block);
     }

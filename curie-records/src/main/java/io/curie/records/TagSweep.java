@@ -3,25 +3,39 @@ package io.curie.records;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Resolves the tagged postings of ended generations in the background, by a flush of the indexes.
- * All partitions of a shard share its leaves, so this is local work, outside their logs.
+ * Resolves the tagged postings of ended generations in the background, by merging each leaf that
+ * has any. All partitions of a shard share its leaves, so this is local work, outside their logs.
  */
 public final class TagSweep {
+  /** Paces the sweep. */
+  public interface Pacer {
+    /** Runs {@code step} on the store's thread, and never during this call. */
+    void submitStep(Runnable step);
+
+    /** Like {@link io.curie.storage.Store#readInBackground}, for the running step. */
+    <T> void runOffThread(Supplier<T> task, Consumer<T> onResult);
+  }
+
   private final IndexStore indexes;
   private final Queue<Runnable> waitingCallbacks = new ArrayDeque<>();
-  private @Nullable Consumer<Runnable> executor;
+  private final Queue<PostingTree> remainingTrees = new ArrayDeque<>();
+  private @Nullable Pacer pacer;
   private boolean isRunning;
+
+  /** Whether a generation has ended since the last pass began. */
+  private boolean needsPass;
 
   TagSweep(IndexStore indexes) {
     this.indexes = indexes;
   }
 
-  /** Runs the steps of all sweeps on {@code stepExecutor}, and resumes an interrupted one. */
-  public void enable(Consumer<Runnable> stepExecutor) {
-    executor = stepExecutor;
+  /** Runs all sweeps through {@code sweepPacer}, and resumes an interrupted one. */
+  public void enable(Pacer sweepPacer) {
+    pacer = sweepPacer;
     if (indexes.hasEndedTags()) {
       start();
     }
@@ -33,11 +47,10 @@ public final class TagSweep {
 
   /** Starts a sweep, or extends the running one. */
   void start() {
-    if (isRunning) {
-      indexes.startFlush();
-    } else if (executor != null) {
+    needsPass = true;
+    if (!isRunning && pacer != null) {
       isRunning = true;
-      indexes.runFlush(executor, this::finish);
+      submitStep(pacer, new byte[0]);
     }
   }
 
@@ -47,6 +60,32 @@ public final class TagSweep {
     if (!isRunning) {
       finish();
     }
+  }
+
+  private void submitStep(Pacer stepPacer, byte[] position) {
+    stepPacer.submitStep(() -> runStep(stepPacer, position));
+  }
+
+  private void runStep(Pacer stepPacer, byte[] position) {
+    if (remainingTrees.isEmpty() && needsPass) {
+      needsPass = false;
+      indexes.getWriters().forEach(writer -> remainingTrees.add(writer.getTree()));
+    }
+    if (remainingTrees.isEmpty()) {
+      finish();
+      return;
+    }
+    remainingTrees
+        .element()
+        .mergeTaggedLeaves(
+            position,
+            stepPacer,
+            nextPosition -> {
+              if (nextPosition.length == 0) {
+                remainingTrees.remove();
+              }
+              submitStep(stepPacer, nextPosition);
+            });
   }
 
   private void finish() {

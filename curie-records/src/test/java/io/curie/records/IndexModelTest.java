@@ -55,6 +55,7 @@ final class IndexModelTest {
 
   private final MemoryStorage storage = new MemoryStorage();
   private final RecordWriter writer = new RecordWriter(PARTITION_COUNT);
+  private QueuedPacer pacer = new QueuedPacer();
   private Store store = storage.openStore(Runnable::run);
   private RecordStore records = new RecordStore(store, 20_000);
   private Map<RecordKey, CrdtRecord> model = new TreeMap<>();
@@ -67,7 +68,7 @@ final class IndexModelTest {
   private long joinCount;
 
   static IntStream listSeeds() {
-    return IntStream.range(0, 32);
+    return IntStream.range(0, 38);
   }
 
   @ParameterizedTest(name = "seed={0}")
@@ -75,7 +76,11 @@ final class IndexModelTest {
   void queriesEqualFullScan(int seed) {
     random = new Random(seed);
     hasMultiValuedRecords = seed % 4 != 0;
+    enableSweep(seed);
     for (int step = 0; step < 8000; step++) {
+      if (step % (1 + seed % 16 * 3) == 0) {
+        pacer.runNextTask();
+      }
       int choice = random.nextInt(2000);
       if (choice < 1750 && seed >= 16) {
         changeVersionsRandomly();
@@ -100,6 +105,7 @@ final class IndexModelTest {
           IndexMigration.schedule(store);
         }
         records = new RecordStore(store, 5000 << random.nextInt(8));
+        enableSweep(seed);
         model = new TreeMap<>(durableModel);
         preparedModel = new TreeMap<>(durablePreparedModel);
       } else {
@@ -114,6 +120,14 @@ final class IndexModelTest {
     }
     verifyConflictLists();
     assertThat(verifiedHitCount).isPositive();
+  }
+
+  /** Without a sweep, the tags stay until the next generation. */
+  private void enableSweep(int seed) {
+    pacer = new QueuedPacer();
+    if (seed >= 32) {
+      records.getTagSweep().enable(pacer);
+    }
   }
 
   private void changeVersionsRandomly() {

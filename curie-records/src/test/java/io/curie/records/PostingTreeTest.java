@@ -1,5 +1,7 @@
 package io.curie.records;
 
+import java.util.Queue;
+import java.util.ArrayDeque;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,14 +25,19 @@ final class PostingTreeTest {
 
   private final MemoryStorage storage = new MemoryStorage();
   private final Random random = new Random(1);
+  private final Queue<Runnable> delayedTasks = new ArrayDeque<>();
+  private boolean delaysTasks;
   private NavigableSet<Posting> model = new TreeSet<>();
   private Store store;
   private PostingTree tree;
   private int maxTermLength;
 
-  @ParameterizedTest(name = "blockBytes={0} logBytes={1} maxTermLength={2}")
-  @CsvSource({"64, 500, 3", "256, 100000, 3", "256, 20000, 600", "4096, 40000, 12"})
-  void treeEqualsModel(int blockBytes, int logBytes, int termLength) {
+  @ParameterizedTest(name = "blockBytes={0} logBytes={1} maxTermLength={2} changesPerMerge={3}")
+  @CsvSource({
+    "64, 500, 3, 0", "256, 100000, 3, 0", "256, 20000, 600, 0", "4096, 40000, 12, 0",
+    "64, 500, 3, 3", "256, 100000, 3, 40", "256, 8000, 3, 2000", "256, 20000, 600, 5", "4096, 40000, 12, 200"
+  })
+  void treeEqualsModel(int blockBytes, int logBytes, int termLength, int changesPerMerge) {
     maxTermLength = termLength;
     openTree(blockBytes, logBytes);
     NavigableSet<Posting> durableModel = new TreeSet<>();
@@ -39,9 +46,14 @@ final class PostingTreeTest {
     int maxLeafCount = 0;
     for (int round = 0; round < 120; round++) {
       int additionPercent = round < 50 ? 85 : 15;
+      delaysTasks = changesPerMerge > 0;
       for (int step = 0; step < 150; step++) {
         applyRandomChange(additionPercent);
+        if (!delayedTasks.isEmpty() && random.nextInt(changesPerMerge) == 0) {
+          delayedTasks.remove().run();
+        }
       }
+      delaysTasks = false;
       maxLeafCount = Math.max(maxLeafCount, tree.getView().leaves().size());
       verifyRandomRange(tree.getView(), model);
       verifyRandomRange(snapshot, snapshotModel);
@@ -62,17 +74,36 @@ final class PostingTreeTest {
   }
 
   @Test
-  void rewritesOfExpiredLeavesRarelyWaitForTheDisk() {
+  void rewritesOfExpiredLeavesDoNotWaitForTheDisk() {
     maxTermLength = 12;
     openTree(4096, 2000);
     for (int step = 0; step < 40_000; step++) {
       applyRandomChange(100);
     }
 
-    long unloadedReadCount = countReadsAfterCheckpoint();
-    storage.setReadSlow(true);
 
-    assertThat(countReadsAfterCheckpoint()).isLessThan(unloadedReadCount / 10);
+    assertThat(countReadsAfterCheckpoint()).isZero();
+  }
+
+  @Test
+  void lateMergeDoesNotRestorePostingsThatAFlushHasRemoved() {
+    maxTermLength = 12;
+    openTree(4096, 40_000);
+    delaysTasks = true;
+    while (delayedTasks.isEmpty()) {
+      applyRandomChange(100);
+    }
+    model.forEach(posting -> tree.applyChange(posting.toRemoval()));
+    tree.startFlush();
+    while (!tree.flushStep()) {
+      // Each step advances the flush.
+    }
+    long writeCount = store.getWriteCount();
+
+    delayedTasks.remove().run();
+
+    assertThat(store.getWriteCount()).isEqualTo(writeCount);
+    assertThat(tree.getView().readBlock(0)).isEmpty();
   }
 
   private long countReadsAfterCheckpoint() {
@@ -84,8 +115,17 @@ final class PostingTreeTest {
     return storage.getReadRowCount() - startRowCount;
   }
 
+  private void executeTask(Runnable task) {
+    if (delaysTasks) {
+      delayedTasks.add(task);
+    } else {
+      task.run();
+    }
+  }
+
   private void openTree(int blockBytes, int logBytes) {
-    store = storage.openStore(Runnable::run);
+    delayedTasks.clear();
+    store = storage.openStore(this::executeTask);
     tree =
         new PostingTree(
             store,

@@ -1,5 +1,6 @@
 package io.curie.records;
 
+import org.junit.jupiter.api.BeforeEach;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.crdt.CrdtRecord;
@@ -17,17 +18,41 @@ import org.junit.jupiter.api.Test;
 final class TagSweepTest {
   private static final int KEY_COUNT = 5000;
 
-  @Test
-  void laggingSweepIsFinishedInPartsBeforeTheNextCatchUp() {
-    var records = new RecordStore(new MemoryStorage().openStore(Runnable::run), 1 << 14);
+  private final MemoryStorage storage = new MemoryStorage();
+  private final RecordStore records = new RecordStore(storage.openStore(Runnable::run), 1 << 14);
+  private final PreparedRecords prepared = records.getPrepared();
+  private final QueuedPacer pacer = new QueuedPacer();
+
+  @BeforeEach
+  void publishRecords() {
     RecordWriter.buildIndexes(
         records, new IndexDefinition("cases", "by_id", List.of(FieldPath.parse("id"))));
-    records.getTagSweep().enable(_ -> {});
-    PreparedRecords prepared = records.getPrepared();
-    List<KeyedJoin> joins =
-        IntStream.rangeClosed(1, KEY_COUNT).mapToObj(TagSweepTest::createJoin).toList();
-    joins.forEach(join -> prepared.join(0, 1, join, JoinPlans.NONE, 0));
+    records.getTagSweep().enable(pacer);
+    IntStream.rangeClosed(1, KEY_COUNT).forEach(id -> prepared.join(0, 1, createJoin(id), JoinPlans.NONE, 0));
     prepared.publish(0);
+  }
+
+  @Test
+  void sweepOfOneRecordWritesOnlyItsLeaf() {
+    pacer.runAllTasks();
+    assertThat(records.getIndexes().hasEndedTags()).isFalse();
+    for (int id = 100; id < KEY_COUNT; id += 200) {
+      prepared.join(2, 1, createJoin(id), JoinPlans.NONE, 0);
+    }
+    prepared.join(1, 1, createJoin(KEY_COUNT + 1), JoinPlans.NONE, 0);
+    prepared.publish(1);
+    long startWriteCount = records.getStore().getWriteCount();
+
+    pacer.runAllTasks();
+
+    assertThat(records.getIndexes().hasEndedTags()).isFalse();
+    assertThat(records.getStore().getWriteCount() - startWriteCount)
+        .as("a block and a header, or two of each after a split")
+        .isBetween(2L, 4L);
+  }
+
+  @Test
+  void laggingSweepIsFinishedInPartsBeforeTheNextCatchUp() {
     records.getWriteBack().writeNext(0, 2 * KEY_COUNT, () -> true);
 
     assertThat(prepared.resolveEarlierTags(0)).isFalse();
