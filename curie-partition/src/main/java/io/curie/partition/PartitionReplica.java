@@ -99,7 +99,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
     readGate = new ReadGate(services, group, state);
     releaseReads = services.environment().scheduler().createTrigger(() -> readGate.releaseReads());
     lastRotationNanos = getNowNanos();
-    submitDeferredJoins();
+    submitDeferredWork(WorkClass.CATCH_UP_RECEIVE);
   }
 
   /** Completes the state of a replica whose group has stopped for a salvage. */
@@ -198,7 +198,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
     boolean isReady =
         switch (Command.getWorkClass(command)) {
           case CATCH_UP_RECEIVE -> services.records().getPrepared().resolveEarlierTags(partition);
-          case SCRUB -> drainJoins();
+          case SCRUB -> drainDeferredWork();
           default -> true;
         };
     if (!isReady) {
@@ -244,12 +244,12 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
           result = salvagedRemovals.applyWrite(state, write);
       case Command.StageRows stage when !group.hasState() ->
           salvagedRemovals.applyRows(state, stage);
-      case Command.StageRows _ -> {
+      case Command.StageRows _, Command.ApplyRows _ -> {
         state.apply(command);
-        submitDeferredJoins();
+        submitDeferredWork(Command.getWorkClass(bytes));
       }
       case Command.Scrub step -> {
-        while (!drainJoins()) {
+        while (!drainDeferredWork()) {
           // The end of the compared range also depends on rows that have only a hidden version.
         }
         scrub.applyStep(step);
@@ -390,7 +390,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
     readGate = new ReadGate(services, group, state);
     lastRotationNanos = getNowNanos();
     isCleared = false;
-    submitDeferredJoins();
+    submitDeferredWork(WorkClass.CATCH_UP_RECEIVE);
   }
 
   @Override
@@ -555,23 +555,23 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
     };
   }
 
-  /** The step that grants the entry's credit follows this one, which bounds the deferred joins. */
-  private void submitDeferredJoins() {
-    if (state.getRows().hasDeferredJoins()) {
+  /** The step that grants the entry's credit follows this one, which bounds the deferred work. */
+  private void submitDeferredWork(WorkClass workClass) {
+    if (state.getRows().hasDeferredWork()) {
       PartitionState owner = state;
-      BooleanSupplier task = state.createJoinTask(services.work()::hasTime);
+      BooleanSupplier task = state.createDeferredTask(services.work()::hasTime);
       services
           .work()
           .submitInOrder(
-              WorkClass.CATCH_UP_RECEIVE,
+              workClass,
               () -> !isIntact() || !owner.equals(state) || task.getAsBoolean(),
               this::updateLeader);
     }
   }
 
-  /** Runs a bounded part of the deferred joins, and returns true if none is left. */
-  private boolean drainJoins() {
-    return state.createJoinTask(() -> true).getAsBoolean();
+  /** Runs a bounded part of the deferred work, and returns true if none is left. */
+  private boolean drainDeferredWork() {
+    return state.createDeferredTask(() -> true).getAsBoolean();
   }
 
   private void requestPurge() {

@@ -41,6 +41,11 @@ public final class WriteBack {
     return generations.get(partition).isWritingBack();
   }
 
+  /** Returns whether a {@link #writeNext} of {@code keyCount} records would leave work pending. */
+  public boolean staysPending(int partition, int keyCount) {
+    return isPending(partition) && listNext(partition, keyCount).size() == keyCount;
+  }
+
   /**
    * Writes back up to {@code keyCount} records: one, and further ones while {@code hasBudget}.
    *

@@ -36,7 +36,8 @@ import org.jspecify.annotations.Nullable;
  * admission only makes them visible.
  *
  * <p>A replica may {@linkplain DeferredJoins defer} a join whose plan proves that it changes the
- * record. No command's result depends on which joins it defers, or on when it runs them.
+ * record, and any step of the write-back but the last. No command's result depends on which work it
+ * defers, or on when it runs that.
  */
 public final class StagedRows implements StagedRowsView {
   /** The phases, in order. */
@@ -77,7 +78,8 @@ public final class StagedRows implements StagedRowsView {
       FullSyncSweep.Saved sweep,
       List<KeyedJoin> remainingJoins,
       int remainingKeyCount,
-      List<DeferredJoins.Saved> deferredJoins) {}
+      List<DeferredJoins.Saved> deferredJoins,
+      int deferredKeyCount) {}
 
   private static final byte[] EMPTY_DIFF = RecordDiff.EMPTY.toBytes();
 
@@ -86,6 +88,10 @@ public final class StagedRows implements StagedRowsView {
 
   private static final int INITIAL_STEP_KEY_LIMIT = 2;
   private static final int STEP_GROWTH_FACTOR = 4;
+  private static final int MAX_DEFERRED_KEY_COUNT = 256;
+
+  /** Writing back this many ordinary records takes less than a slice. */
+  private static final int PART_KEY_COUNT = 32;
 
   private final Store store;
   private final RecordStore records;
@@ -108,6 +114,9 @@ public final class StagedRows implements StagedRowsView {
   // What the last command has left for continueStep.
   private List<KeyedJoin> remainingJoins = List.of();
   private int remainingKeyCount;
+
+  /** The keys of logged write-back steps that this replica has yet to write. */
+  private int deferredKeyCount;
 
   /** It is not saved. */
   private int stepKeyLimit = INITIAL_STEP_KEY_LIMIT;
@@ -150,19 +159,24 @@ public final class StagedRows implements StagedRowsView {
         sweep.save(),
         remainingJoins,
         remainingKeyCount,
-        deferredJoins.save());
+        deferredJoins.save(),
+        deferredKeyCount);
   }
 
   @Override
-  public boolean hasDeferredJoins() {
-    return !deferredJoins.isEmpty();
+  public boolean hasDeferredWork() {
+    return !deferredJoins.isEmpty() || deferredKeyCount > 0;
   }
 
   /**
-   * Returns a task for the joins that are deferred now. A call runs one, and more while {@code
-   * hasTime}. It returns true once none of them is left.
+   * Returns a task for the work that is deferred now. A call runs a part, which {@code hasTime} may
+   * extend. It returns true once nothing of that work is left.
    */
-  public BooleanSupplier createJoinTask(BooleanSupplier hasTime) {
+  public BooleanSupplier createDeferredTask(BooleanSupplier hasTime) {
+    return deferredKeyCount > 0 ? this::writeBackDeferredKeys : createJoinTask(hasTime);
+  }
+
+  private BooleanSupplier createJoinTask(BooleanSupplier hasTime) {
     long lastBatchNumber = joinBatchCount;
     return () -> {
       BooleanSupplier hasBudget = createPartBudget();
@@ -424,39 +438,60 @@ public final class StagedRows implements StagedRowsView {
     if (sweep.isRunning()) {
       sweep.prefetch(keyCount, onLoaded);
     } else {
-      records.getWriteBack().prefetch(partition, keyCount, onLoaded);
+      records.getWriteBack().prefetch(partition, deferredKeyCount + keyCount, onLoaded);
     }
   }
 
   /** Sweeps, writes back or discards the next {@code keyCount} keys. */
   public void runStep(int keyCount) {
+    remainingKeyCount = 0;
     if (!drainJoins()) {
       // A sweep counts the stored keys, which must be the same on all replicas.
       remainingKeyCount = keyCount;
     } else if (sweep.isRunning()) {
-      remainingKeyCount = 0;
       prepare(
           sweep.listNextAbsentKeys(keyCount).stream()
               .map(key -> createJoin(key, EMPTY_DIFF, sweep.getSequences()))
               .toList(),
           JoinPlans.NONE);
     } else {
-      writeBackKeys(keyCount);
+      deferredKeyCount += keyCount;
+      if (!mayDeferWriteBack()) {
+        remainingKeyCount = writeBackKeys(deferredKeyCount);
+        deferredKeyCount = 0;
+      }
     }
   }
 
-  private void writeBackKeys(int keyCount) {
+  /** The last step changes the phase, which must happen at the same entry on all replicas. */
+  private boolean mayDeferWriteBack() {
+    return deferredKeyCount <= MAX_DEFERRED_KEY_COUNT
+        && !hasUnjoinedRows()
+        && records.getWriteBack().staysPending(partition, deferredKeyCount);
+  }
+
+  private boolean writeBackDeferredKeys() {
+    if (deferredKeyCount > 0) {
+      int keyCount = Math.min(deferredKeyCount, PART_KEY_COUNT);
+      deferredKeyCount -= keyCount - writeBackKeys(keyCount);
+    }
+    return deferredKeyCount == 0;
+  }
+
+  /** Returns the part of {@code keyCount} that the budget has left for another call. */
+  private int writeBackKeys(int keyCount) {
     BooleanSupplier hasBudget = createPartBudget();
     boolean isComplete;
+    int unwrittenCount;
     if (isAdmitted && version1Rows != null) {
       int remainingCount = version1Rows.joinNext(keyCount, this::readForUpdate, hasBudget);
-      remainingKeyCount = Math.max(0, remainingCount);
+      unwrittenCount = Math.max(0, remainingCount);
       isComplete = remainingCount == Version1Rows.END;
     } else {
-      remainingKeyCount = records.getWriteBack().writeNext(partition, keyCount, hasBudget);
+      unwrittenCount = records.getWriteBack().writeNext(partition, keyCount, hasBudget);
       isComplete = !records.getWriteBack().isPending(partition);
     }
-    int passedCount = keyCount - remainingKeyCount;
+    int passedCount = keyCount - unwrittenCount;
     stepKeyLimit = hasBudget.getAsBoolean() ? STEP_GROWTH_FACTOR * keyCount : passedCount;
     if (isAdmitted) {
       appliedKeyCount += passedCount;
@@ -465,6 +500,7 @@ public final class StagedRows implements StagedRowsView {
         reset(0);
       }
     }
+    return unwrittenCount;
   }
 
   @Override
@@ -568,6 +604,7 @@ public final class StagedRows implements StagedRowsView {
     }
     remainingJoins = saved.remainingJoins();
     remainingKeyCount = saved.remainingKeyCount();
+    deferredKeyCount = saved.deferredKeyCount();
   }
 
   private void reset(long nextCatchUpId) {

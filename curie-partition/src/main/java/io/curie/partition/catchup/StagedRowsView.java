@@ -22,8 +22,8 @@ public interface StagedRowsView {
   /** Returns whether admitted {@link Version1Rows} are missing from stored records and indexes. */
   boolean hasUnjoinedRows();
 
-  /** Returns whether this replica has yet to run some joins of the staged rows. */
-  boolean hasDeferredJoins();
+  /** Returns whether this replica has yet to run some joins or steps that the log has. */
+  boolean hasDeferredWork();
 
   /** Underestimates if rows have changed nothing. */
   double getAppliedFraction();

@@ -374,7 +374,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
             || streams.isAwaitingAdmission()
             || !hasSupersededPredecessors();
     // The admission or the next round would run the deferred joins ahead of all requests.
-    boolean isJoined = rows.getPhase() == StagedRows.Phase.STAGED && !rows.hasDeferredJoins();
+    boolean isJoined = rows.getPhase() == StagedRows.Phase.STAGED && !rows.hasDeferredWork();
     return new PartitionProgress(
         group.getId(),
         group.getTerm(),

@@ -35,8 +35,8 @@ public final class PartitionMigration {
     target.writeRaw(source.readRaw(source.remaining()));
   }
 
-  /** Converts the part {@code catch_up}, which gains an empty list of deferred joins. */
+  /** Converts the part {@code catch_up}, which has no deferred joins and no deferred keys. */
   public static void convertCatchUp(ByteReader source, ByteWriter target) {
-    target.writeRaw(source.readRaw(source.remaining())).writeVarInt(0);
+    target.writeRaw(source.readRaw(source.remaining())).writeVarInt(0).writeVarInt(0);
   }
 }

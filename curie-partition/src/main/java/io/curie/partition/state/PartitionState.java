@@ -187,9 +187,9 @@ public final class PartitionState implements PartitionView {
     }
   }
 
-  /** See {@link StagedRows#createJoinTask}. */
-  public BooleanSupplier createJoinTask(BooleanSupplier hasTime) {
-    return rows.createJoinTask(hasTime);
+  /** See {@link StagedRows#createDeferredTask}. */
+  public BooleanSupplier createDeferredTask(BooleanSupplier hasTime) {
+    return rows.createDeferredTask(hasTime);
   }
 
   @Override

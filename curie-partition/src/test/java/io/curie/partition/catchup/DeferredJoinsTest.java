@@ -81,14 +81,14 @@ final class DeferredJoinsTest {
     runSteps();
 
     assertThat(leader.getRows().getPhase()).isEqualTo(StagedRows.Phase.IDLE);
-    assertThat(leader.getRows().hasDeferredJoins()).isFalse();
+    assertThat(leader.getRows().hasDeferredWork()).isFalse();
   }
 
   @Test
   void entryLeavesItsJoinsToATaskThatEndsWithThem() {
     List<RowChunk> chunks = createChunks(20, 10);
     leader.stageChunk(chunks.getFirst());
-    var task = leader.getState().createJoinTask(() -> false);
+    var task = leader.getState().createDeferredTask(() -> false);
     leader.stageChunk(chunks.getLast());
 
     assertThat(leader.countStoredKeys()).isZero();
@@ -96,6 +96,22 @@ final class DeferredJoinsTest {
     assertThat(leader.countStoredKeys()).isOne();
     assertThat(IntStream.range(0, 10).anyMatch(_ -> task.getAsBoolean())).isTrue();
     assertThat(leader.countStoredKeys()).isEqualTo(10);
+  }
+
+  @Test
+  void onlyTheLastStepOfADiscardRunsWithItsEntry() {
+    leader.stageChunk(createChunks(20, 20).getFirst());
+    catchUp = null;
+    epochNumber++;
+    leader.applyCommand(createAdvance());
+
+    leader.applyCommand(new Command.ApplyRows(8, true));
+    assertThat(leader.countStoredKeys()).isEqualTo(20);
+    assertThat(leader.getState().createDeferredTask(() -> true).getAsBoolean()).isTrue();
+    leader.applyCommand(new Command.ApplyRows(8, true));
+    assertThat(leader.countStoredKeys()).isEqualTo(12);
+    leader.applyCommand(new Command.ApplyRows(8, true));
+    assertThat(leader.countStoredKeys()).isZero();
   }
 
   @Test
@@ -182,7 +198,7 @@ final class DeferredJoinsTest {
     switch (random.nextInt(6)) {
       case 0 -> follower.restart();
       case 1 -> follower.installSnapshot(leader);
-      default -> follower.getState().createJoinTask(random::nextBoolean).getAsBoolean();
+      default -> follower.getState().createDeferredTask(random::nextBoolean).getAsBoolean();
     }
 
     assertThat(leader.describeState()).isEqualTo(reference.describeState());

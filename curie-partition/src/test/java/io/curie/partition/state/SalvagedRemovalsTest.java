@@ -94,7 +94,7 @@ final class SalvagedRemovalsTest implements PartitionState.Listener {
     if (isStagedFirst) {
       state.apply(stage);
     }
-    assertThat(state.getRows().hasDeferredJoins()).isEqualTo(isDeferred);
+    assertThat(state.getRows().hasDeferredWork()).isEqualTo(isDeferred);
     removals.applyWrite(state, createWrite(builder().unset("diagnosis").unset("ward")));
     if (!isStagedFirst) {
       removals.applyRows(state, stage);
