@@ -80,7 +80,7 @@ public final class PreparedRecords {
         var versions = new RecordVersions(CrdtRecord.EMPTY, plan.newRecord());
         store.insert(StoreTable.RECORDS, storeKey, DeltaChain.encodeRow(versions, generation));
       }
-      cache.markPrepared(join.key());
+      cache.markPrepared(join.key(), join.join());
       derived.applyJoin(storeKey, plan, change);
       putWriteBackEntry(storeKey, change, plan.needsRewrite());
     }
@@ -175,7 +175,7 @@ public final class PreparedRecords {
   }
 
   private RecordVersions getVersions(int partition, RecordKey key, CrdtRecord current) {
-    CrdtRecord prepared = cache.getPrepared(key);
+    CrdtRecord prepared = cache.getPrepared(key, current);
     if (prepared == null) {
       byte[] row = store.get(StoreTable.RECORDS, RecordKeys.encode(partition, key));
       prepared = DeltaChain.decodePrepared(row).record();

@@ -1,5 +1,7 @@
 package io.curie.records;
 
+import io.curie.protocol.ByteWriter;
+import io.curie.protocol.ByteReader;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordBuffer;
 import io.curie.crdt.RecordKey;
@@ -16,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * instead of copying them.
  *
  * <p>The entry of a record that has a hidden {@linkplain PreparedRecords prepared} version is
- * marked, because a publication outdates it. That version has its own entry if it was written
- * recently.
+ * marked, because a publication outdates it. That version has its own entry, which holds only the
+ * join that leads to it until a write or the publication needs the result.
  */
 final class RecordCache {
   private static final int MAX_COPIED_BYTES = RecordBuffer.CAPACITY_BYTES;
@@ -26,6 +28,9 @@ final class RecordCache {
   private static final int OBJECT_OVERHEAD_BYTES = 8 << 10;
 
   private static final int IS_PREPARED = Integer.MIN_VALUE;
+
+  /** The tag of a prepared version's entry that is a {@link RecordJoin} into the current one. */
+  private static final int IS_JOIN = -1;
 
   /** No table's name starts with this byte, which is not valid in UTF-8. */
   private static final byte[] PREPARED_KEY_PREFIX = {(byte) 0xFF};
@@ -103,9 +108,19 @@ final class RecordCache {
     }
   }
 
-  /** Notes that the prepared version of {@code key} has changed, and the current one has not. */
-  void markPrepared(RecordKey key) {
-    removePrepared(key);
+  /** Notes that {@code join} has changed the prepared version of {@code key}. */
+  void markPrepared(RecordKey key, RecordJoin join) {
+    CrdtRecord previous = isPrepared(key) ? getPrepared(key, Objects.requireNonNull(get(key))) : null;
+    if (previous != null) {
+      putPrepared(key, join.applyTo(previous));
+    } else if (contains(key) && !isPrepared(key)) {
+      var writer = new ByteWriter(join.diff().length + 128);
+      join.encode(writer);
+      removePrepared(key);
+      encodedRecords.put(getPreparedKey(key).toBytes(), writer.toByteArray(), IS_JOIN);
+    } else {
+      removePrepared(key);
+    }
     DeltaChain chain = objects.get(key);
     if (chain == null) {
       encodedRecords.setTagBits(key.toBytes(), IS_PREPARED);
@@ -120,8 +135,30 @@ final class RecordCache {
     }
   }
 
-  @Nullable CrdtRecord getPrepared(RecordKey key) {
-    return get(getPreparedKey(key));
+  /** Replaces an entry that a publication has outdated by its prepared version, or removes it. */
+  void promoteIfPrepared(RecordKey key) {
+    if (!isPrepared(key)) {
+      return;
+    }
+    int weight = getWeight(key);
+    CrdtRecord outdated = Objects.requireNonNull(get(key));
+    CrdtRecord published = getPrepared(key, outdated);
+    remove(key);
+    removePrepared(key);
+    if (published != null) {
+      weight += Math.max(0, published.getSizeBytes() - outdated.getSizeBytes());
+      add(key, new DeltaChain(published, weight, 0, false));
+    }
+  }
+
+  /** Returns the prepared version of the record {@code current}, or null if it is not cached. */
+  @Nullable CrdtRecord getPrepared(RecordKey key, CrdtRecord current) {
+    RecordKey preparedKey = getPreparedKey(key);
+    if (encodedRecords.getTag(preparedKey.toBytes()) != IS_JOIN) {
+      return get(preparedKey);
+    }
+    byte[] join = Objects.requireNonNull(encodedRecords.get(preparedKey.toBytes()));
+    return RecordJoin.decode(new ByteReader(join)).applyTo(current);
   }
 
   void putPrepared(RecordKey key, CrdtRecord record) {

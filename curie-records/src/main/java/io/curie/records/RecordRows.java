@@ -22,9 +22,7 @@ record RecordRows(Store store, RecordCache cache, Generations generations, ByteW
    */
   CrdtRecord get(int partition, RecordKey key, boolean cachesPrepared) {
     Generation generation = generations.get(partition);
-    if (generation.phase() == Generation.Phase.PUBLISHED) {
-      cache.removeIfPrepared(key);
-    }
+    refreshEntry(generation, key);
     CrdtRecord record = cache.get(key);
     if (record == null) {
       byte[] row = store.get(StoreTable.RECORDS, RecordKeys.encode(partition, key));
@@ -36,6 +34,18 @@ record RecordRows(Store store, RecordCache cache, Generations generations, ByteW
       cache.add(key, chain);
     }
     return record;
+  }
+
+  /** Returns whether a {@link #get} needs no row. */
+  boolean isCached(int partition, RecordKey key) {
+    refreshEntry(generations.get(partition), key);
+    return cache.contains(key);
+  }
+
+  private void refreshEntry(Generation generation, RecordKey key) {
+    if (generation.phase() == Generation.Phase.PUBLISHED) {
+      cache.promoteIfPrepared(key);
+    }
   }
 
   DeltaChain decode(int partition, byte @Nullable [] row) {

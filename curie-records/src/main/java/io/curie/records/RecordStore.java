@@ -384,7 +384,7 @@ public final class RecordStore {
 
   private List<byte[]> listUncachedKeys(int partition, List<RecordKey> keys) {
     return keys.stream()
-        .filter(key -> !cache.contains(key))
+        .filter(key -> !rows.isCached(partition, key))
         .map(key -> RecordKeys.encode(partition, key))
         .toList();
   }

@@ -1,0 +1,74 @@
+package io.curie.records;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.Delta;
+import io.curie.crdt.Mutation;
+import io.curie.crdt.RecordKey;
+import io.curie.crdt.VersionVector;
+import io.curie.protocol.Update;
+import io.curie.storage.MemoryStorage;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A cached record gets joins and deltas until its generation ends. */
+final class PublishedCacheTest {
+  private static final RecordKey KEY = RecordKey.of(RecordWriter.TABLE, "case");
+
+  private final MemoryStorage storage = new MemoryStorage();
+  private final RecordStore records = new RecordStore(storage.openStore(Runnable::run), 8 << 20);
+  private final RecordWriter writer = new RecordWriter(1);
+  private int changeCount;
+
+  @ParameterizedTest(name = "changes={0} isPublished={1} textLength={2}")
+  @CsvSource({
+    "join, true, 10",
+    "join, false, 10",
+    "join join, true, 10",
+    "join delta, true, 10",
+    "delta join delta join delta, true, 10",
+    "join delta join, false, 10",
+    "join, true, 20000",
+    "join delta join, true, 20000"
+  })
+  void recordStaysCachedWithAllItsChanges(String changes, boolean isPublished, int textLength) {
+    CrdtRecord current = records.get(0, KEY);
+    current = records.apply(0, KEY, current, List.of(createDelta(current, textLength)));
+    CrdtRecord prepared = current;
+    for (String change : changes.split(" ", -1)) {
+      if (change.equals("join")) {
+        prepared = joinChange(prepared);
+      } else {
+        Delta delta = createDelta(current, 10);
+        current = records.apply(0, KEY, records.getForUpdate(0, KEY), List.of(delta));
+        prepared = prepared.apply(delta);
+      }
+    }
+    records.getStore().checkpoint(() -> {});
+    long startReadCount = storage.getReadRowCount();
+
+    if (isPublished) {
+      records.getPrepared().publish(0);
+    } else {
+      records.getPrepared().discard(0);
+    }
+
+    assertThat(records.get(0, KEY).toBytes()).isEqualTo((isPublished ? prepared : current).toBytes());
+    assertThat(storage.getReadRowCount()).isEqualTo(startReadCount);
+  }
+
+  private CrdtRecord joinChange(CrdtRecord prepared) {
+    CrdtRecord source = prepared.apply(createDelta(prepared, 10));
+    VersionVector known = prepared.getFrontier();
+    var join = new RecordJoin(known, source.diff(known).toBytes(), source.getFrontier());
+    records.getPrepared().join(0, changeCount, new KeyedJoin(KEY, join), JoinPlans.NONE, 0);
+    return join.applyTo(prepared);
+  }
+
+  private Delta createDelta(CrdtRecord record, int textLength) {
+    Update update = Update.builder().set("field" + ++changeCount, "x".repeat(textLength)).build();
+    return writer.evaluate(record, Mutation.of(update));
+  }
+}
