@@ -22,18 +22,20 @@ final class BackgroundCredit<R> {
    */
   static final int SHARD_WINDOW_ENTRY_COUNT = 8;
 
-  /** Replaces a grant that was lost with its message or in a restart. */
-  private static final int TIMEOUT_TICKS = 20;
+  /** A grant may be lost with its message or in a restart, so the leader asks for a late one. */
+  private static final int REQUEST_INTERVAL_TICKS = 20;
 
   record WaitingCommand<R>(byte[] command, @Nullable ProposalListener<R> listener) {}
 
-  private record AppendedEntry(long index, long tickCount) {}
-
   private final Queue<WaitingCommand<R>> waitingCommands = new ArrayDeque<>();
-  private final Queue<AppendedEntry> window = new ArrayDeque<>();
+
+  /** The log indexes of the entries that lack a grant. */
+  private final Queue<Long> window = new ArrayDeque<>();
   private final Map<Integer, Long> grantedIndexesByNode = new HashMap<>();
   private int windowEntryCount = 1;
-  private long tickCount;
+
+  /** The ticks for which the first entry of {@link #window} has been that. */
+  private int waitTickCount;
 
   void add(byte[] command, @Nullable ProposalListener<R> listener) {
     waitingCommands.add(new WaitingCommand<>(command, listener));
@@ -43,11 +45,12 @@ final class BackgroundCredit<R> {
   @Nullable WaitingCommand<R> poll(Leader leader, List<Integer> members, long index) {
     while (!window.isEmpty() && isGranted(window.element(), leader, members)) {
       window.remove();
+      waitTickCount = 0;
     }
     if (waitingCommands.isEmpty() || window.size() >= windowEntryCount) {
       return null;
     }
-    window.add(new AppendedEntry(index, tickCount));
+    window.add(index);
     return waitingCommands.remove();
   }
 
@@ -69,9 +72,10 @@ final class BackgroundCredit<R> {
     return activeGroupCount == 0 ? 1 : Math.max(1, (int) (shardEntryCount / activeGroupCount));
   }
 
-  void tick(int newWindowEntryCount) {
-    tickCount++;
+  /** Returns whether to send a {@link GroupMessage.CreditRequest} to each member. */
+  boolean tick(int newWindowEntryCount) {
     windowEntryCount = newWindowEntryCount;
+    return !window.isEmpty() && ++waitTickCount % REQUEST_INTERVAL_TICKS == 0;
   }
 
   /** Drops the waiting commands, because the leadership has ended. */
@@ -85,10 +89,10 @@ final class BackgroundCredit<R> {
   }
 
   /** A member that is down or far behind serves no requests, and must not stop the others. */
-  private boolean isGranted(AppendedEntry entry, Leader leader, List<Integer> members) {
+  private boolean isGranted(long index, Leader leader, List<Integer> members) {
     for (int node : members) {
-      if (grantedIndexesByNode.getOrDefault(node, 0L) < entry.index && leader.isCaughtUp(node)) {
-        return tickCount - entry.tickCount > TIMEOUT_TICKS;
+      if (grantedIndexesByNode.getOrDefault(node, 0L) < index && leader.isCaughtUp(node)) {
+        return false;
       }
     }
     return true;

@@ -20,6 +20,10 @@ final class CreditGrantor {
     this.grantSender = grantSender;
   }
 
+  boolean hasQueuedGrant() {
+    return queuedGrantCount > 0;
+  }
+
   void chargeEntry(long index, WorkClass workClass, long durationNanos) {
     // More than a window is a backlog, for which the leader does not wait.
     if (!workClass.isBackground() || queuedGrantCount > BackgroundCredit.SHARD_WINDOW_ENTRY_COUNT) {

@@ -91,6 +91,10 @@ final class EntryApplier<R> {
     }
   }
 
+  boolean hasQueuedGrant() {
+    return grantor.hasQueuedGrant();
+  }
+
   boolean isInsideEntry() {
     return replica.hasState() && unfinishedClass != null;
   }

@@ -215,6 +215,12 @@ public final class GroupHost {
           replica.recordGrant(source.node(), index);
         }
       }
+      case GroupMessage.CreditRequest(int groupId) -> {
+        GroupReplica<?> replica = replicasById.get(groupId);
+        if (replica != null) {
+          replica.repeatGrant();
+        }
+      }
       case SnapshotReply reply -> {
         GroupReplica<?> replica = replicasById.get(reply.id().groupId());
         if (replica != null) {

@@ -127,4 +127,8 @@ public sealed interface GroupMessage extends Message {
   /** Tells a leader that the sender has charged the background entries up to {@code index}. */
   @Tag(4)
   record CreditGrant(int groupId, long index) implements GroupMessage {}
+
+  /** Asks a member to repeat its {@link CreditGrant}, which may have been lost. */
+  @Tag(16)
+  record CreditRequest(int groupId) implements GroupMessage {}
 }

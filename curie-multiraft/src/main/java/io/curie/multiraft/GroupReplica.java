@@ -121,7 +121,9 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
     confirmedBarriers.tick();
     electionWaiters.tick();
     updateLeadership();
-    credit.tick(windowEntryCount);
+    if (credit.tick(windowEntryCount)) {
+      peers.listServingMembers(getLatestMembership()).forEach(this::requestGrant);
+    }
     appendBackgroundCommands();
   }
 
@@ -548,6 +550,21 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
         return;
       }
       appendCommand(leadership, next.command(), next.listener());
+    }
+  }
+
+  void repeatGrant() {
+    // A store that stays behind runs no background step, and must not stop the other members.
+    if (!applier.hasQueuedGrant() || log.isStoreBehind()) {
+      sendGrant(getAppliedIndex());
+    }
+  }
+
+  private void requestGrant(int node) {
+    if (node == environment.address().node()) {
+      repeatGrant();
+    } else {
+      environment.network().send(environment.address().withNode(node), new GroupMessage.CreditRequest(id));
     }
   }
 

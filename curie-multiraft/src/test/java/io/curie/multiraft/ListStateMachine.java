@@ -1,5 +1,6 @@
 package io.curie.multiraft;
 
+import io.curie.runtime.work.WorkClass;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.storage.Store;
@@ -22,6 +23,7 @@ final class ListStateMachine implements StateMachine<Integer> {
   private int rowCount;
   int installCount;
   long readTag;
+  WorkClass workClass = WorkClass.LOG_APPLY;
 
   /** Receives the completion of each command's load. */
   Executor loadExecutor = Runnable::run;
@@ -55,6 +57,11 @@ final class ListStateMachine implements StateMachine<Integer> {
   @Override
   public void load(byte[] command, Runnable onLoaded) {
     loadExecutor.execute(onLoaded);
+  }
+
+  @Override
+  public WorkClass getWorkClass(byte[] command) {
+    return workClass;
   }
 
   @Override

@@ -38,6 +38,7 @@ final class TestNode implements Clock, Network {
   int minSyncMicros = 100;
   int maxSyncMicros = 3_000;
   long checkpointBytes = 16 << 10;
+  boolean isBackgroundPaused;
   long retainedLogBytes = 8 << 10;
   long checkpointDelayMicros;
 
@@ -80,12 +81,13 @@ final class TestNode implements Clock, Network {
           stateMachines.put(group.getId(), machine);
           return machine;
         };
+    var work = new WorkScheduler(this, scheduler, () -> isBackgroundPaused);
     host =
         new GroupHost(
             environment,
             createLog(disk),
             store,
-            new WorkScheduler(this, scheduler, () -> false),
+            work,
             factory,
             () -> expiredReadTag);
     runNow(() -> host.start(endpoint, millis -> copyMillis > millis));
