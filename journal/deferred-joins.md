@@ -34,6 +34,24 @@ A leader reports a round as staged only once its own queue is empty, so the drai
 | Joined when applied | 14.4, 14.3 s | Every other one 31 to 54 ms | 42, 31 ms |
 | Deferred | 4.9, 5.0 s | 3.1 to 4.8 ms | 11, 11 ms |
 
+## The spike at the admission
+
+With deferred joins, the windows after the admission still had a p99 of up to 28 ms. Two changes, together with the [merges on reader threads](leaf-merges.md), lowered that to 14 ms, the whole heal's p99
+from 11.2 to 8.6 ms, and the heal to 4.5 s, with seed 1. They were not measured one by one.
+
+- **The write-back is deferred too.** An entry only checks that it is not the last step, and adds its keys to a count that background slices work off. The last step runs with its entry, since it changes the phase.
+- **Cached records stay cached.** The admission used to drop every changed record from the cache, so a shard's reads tripled. A join into a cached record now caches its bytes, and the first access after the
+  admission applies them. Joining at once, as a prototype did, would decode every cached record, also those that nobody reads. A record that was first cached after its join is read again, but on a loader thread.
+
+**No load moves for a short delay.** With 12 partitions, every leadership that was lost during a heal was a planned transfer, after one second of delay. During a catch-up and for 5 s after it,
+a shard must now be [slow](load-balance.md) for 5 s. A silent shard loses its load as quickly as before.
+
+## Late credit
+
+A leader used to assume a grant after one second, in case it was lost. Once grants queue for longer than that, each group appends an entry a second, whatever the share: with 512 partitions
+per shard, 535 grants expired in one heal of 32b119a3. Deferred joins only lengthen that queue. The leader now asks for a late grant each second, and a member repeats its grant only if it has none queued.
+A member whose store is behind answers too, so that one stuck disk cannot stop the others. `BackgroundCreditTest` has a late and a lost grant.
+
 ## Rejected
 
 - **Deferring every join, and listing a key unless its plan has no effect.** A prototype on 32b119a3 did that. A plan without effect can be outdated by a third site's delta that the

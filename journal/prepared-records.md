@@ -15,7 +15,7 @@ No budget could fix that: a key that enters a term has no posting to check. The 
 | Hold queries until the rows are applied | Not built. Minutes without dashboards. |
 | Store each joined record in `staging`, and copy it back | Not built. It writes a 2 KB record twice for a 0.4 KB row. |
 | Keep the diff in `staging`, tag the postings, and join again on each read until the write-back | Prototyped, and exact. But scans, pins, index builds, the scrub and overflow postings each need an overlay, and a read costs two lookups. |
-| Prepare outside the log, at each replica's pace | Not built. It needs its own progress record, and a replica that is behind must pass queries on. |
+| Prepare outside the log, at each replica's pace | Not built. It needs its own progress record, and a replica that is behind must pass queries on. A [bounded queue](deferred-joins.md) later needed neither. |
 | Append the join to the record's own row when the log stages it, hidden by a generation number | Chosen. One decoder decides visibility, so every reader of a store or snapshot is right without knowing about heals. |
 
 ## What made it small

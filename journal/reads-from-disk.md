@@ -74,7 +74,7 @@ Each shard has eight loading threads.
 | The first and last block of a query's ranges | That query |
 | The record and idempotency record of a write, during its commit | That log entry, and the later ones of its partition |
 | The records of remote changes, when they are staged; those of a backlog, when they are admitted | The admission, and the later entries |
-| The blocks of an index flush, of a term scan, or of a leaf with many changes | That step |
+| The blocks of an index flush or of a term scan. Other leaves are [merged on another thread](leaf-merges.md). | That step |
 | The next 64 blocks that must leave an index's log | Nothing |
 
 ## Reads whose keys are not known in advance
