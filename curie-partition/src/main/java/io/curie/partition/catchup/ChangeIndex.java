@@ -1,5 +1,8 @@
 package io.curie.partition.catchup;
 
+import io.curie.partition.catchup.CatchUpMessage.RowChunk;
+import java.util.ArrayList;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.curie.crdt.RecordKey;
@@ -23,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Replicas truncate their backlogs at different points, so their indexes differ; each is
  * complete. Row in {@link StoreTable#CHANGES}: partition, escaped key, source of the change; the
- * value is a vector that covers the change. One row per source makes every write blind.
+ * value is a vector that covers the change. One row per source makes every write blind. The keys
+ * of a large round of a catch-up form a {@link KeyRun} instead.
  */
 public final class ChangeIndex {
   /** The backlog for connected sites, as a multiple of the bound for sites that are cut off. */
@@ -37,6 +41,9 @@ public final class ChangeIndex {
    */
   private static final int MAX_SKIPPED_ROW_COUNT = 1024;
 
+  /** Each run adds a cursor to the listing of a catch-up's keys. */
+  private static final int MAX_RUN_COUNT = 16;
+
   /** The stored fields. */
   @Encoded
   public record Saved(
@@ -44,12 +51,14 @@ public final class ChangeIndex {
       VersionVector indexedSequences,
       VersionVector newestChange,
       byte[] keySketch,
-      boolean isDropped) {}
+      boolean isDropped,
+      List<KeyRun> runs) {}
 
   private final Store store;
   private final int partition;
   private final Tuning tuning;
   private final DeltaLog deltas;
+  private final List<KeyRun> runs = new ArrayList<>();
 
   /** A receiver that has not applied these sequences needs a full sync. */
   private VersionVector horizon = VersionVector.EMPTY;
@@ -78,11 +87,12 @@ public final class ChangeIndex {
       newestChange = saved.newestChange();
       keySketch = new KeySketch(saved.keySketch());
       isDropped = saved.isDropped();
+      runs.addAll(saved.runs());
     }
   }
 
   public Saved save() {
-    return new Saved(horizon, indexedSequences, newestChange, keySketch.toBytes(), isDropped);
+    return new Saved(horizon, indexedSequences, newestChange, keySketch.toBytes(), isDropped, listRuns());
   }
 
   /** Returns the estimated number of keys as a fraction of the bound. */
@@ -137,12 +147,30 @@ public final class ChangeIndex {
     deltas.truncate(sequences);
   }
 
+  /** Returns the runs that a snapshot of the store has, if it is opened now. */
+  List<KeyRun> listRuns() {
+    return List.copyOf(runs);
+  }
+
+  /** Opens the keys after {@code after} with a change that {@code sequences} does not cover. */
+  static KeyCursor openKeys(
+      StoreReader reader, int partition, List<KeyRun> runs, @Nullable RecordKey after, VersionVector sequences) {
+    List<KeyCursor> cursors = new ArrayList<>();
+    cursors.add(openRows(reader, partition, after, sequences));
+    for (KeyRun run : runs) {
+      if (!sequences.covers(run.sequences())) {
+        cursors.add(run.openKeys(reader, partition, after));
+      }
+    }
+    return KeyCursor.merge(cursors);
+  }
+
   /**
-   * Opens the keys after {@code after} with a change that {@code sequences} does not cover. After
+   * Like {@link #openKeys}, without the runs. After
    * {@link #MAX_SKIPPED_ROW_COUNT} covered rows, it returns the next key in any case; that row of
    * the catch-up changes nothing, and advances its position.
    */
-  static KeyCursor openKeys(
+  private static KeyCursor openRows(
       StoreReader reader, int partition, @Nullable RecordKey after, VersionVector sequences) {
     byte[] prefix = StoreKeys.getPartitionPrefix(partition);
     byte[] start =
@@ -150,7 +178,7 @@ public final class ChangeIndex {
             ? prefix
             : requireNonNull(StoreKeys.getPrefixEnd(startRow(partition, after).toByteArray()));
     StoreCursor rows =
-        reader.openCursor(StoreTable.CHANGES, start, StoreKeys.getPrefixEnd(prefix), false);
+        reader.openCursor(StoreTable.CHANGES, start, KeyRun.encodePrefix(partition), false);
     return new KeyCursor(
         () -> {
           for (int skippedCount = 0; rows.next(); skippedCount++) {
@@ -193,6 +221,23 @@ public final class ChangeIndex {
     }
   }
 
+  /** Like {@link #recordJoin}, for the ascending {@code keys} of {@code chunk}. */
+  void recordChunk(RowChunk chunk, List<RecordKey> keys, VersionVector sequences) {
+    if (keys.isEmpty() || horizon.covers(sequences)) {
+      return;
+    }
+    if (runs.isEmpty() || !runs.getLast().accepts(chunk.pinId(), keys.getFirst())) {
+      if (chunk.end().isEnd() || runs.size() == MAX_RUN_COUNT) {
+        keys.forEach(key -> recordJoin(key, chunk.catchUpId(), sequences));
+        return;
+      }
+      runs.add(new KeyRun(runs.size(), chunk.pinId(), VersionVector.EMPTY, null));
+    }
+    runs.add(runs.removeLast().appendKeys(store, partition, keys, sequences));
+    newestChange = newestChange.max(sequences);
+    keys.forEach(keySketch::add);
+  }
+
   /** Records that the catch-up whose joins were recorded is aborted. */
   void abandonJoins() {
     newestChange = newestChange.min(deltas.getAppliedSequences());
@@ -206,6 +251,7 @@ public final class ChangeIndex {
       store.deletePrefix(StoreTable.CHANGES, StoreKeys.getPartitionPrefix(partition));
       newestChange = VersionVector.EMPTY;
       keySketch = new KeySketch();
+      runs.clear();
     }
   }
 

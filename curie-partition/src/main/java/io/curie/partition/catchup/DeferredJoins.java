@@ -49,10 +49,6 @@ final class DeferredJoins {
     return joinsByKey.isEmpty();
   }
 
-  boolean contains(RecordKey key) {
-    return joinsByKey.containsKey(key);
-  }
-
   boolean isFull() {
     return heapBytes >= maxBytes;
   }

@@ -38,6 +38,7 @@ public final class PinnedState {
   private final DeltaLogView deltas;
   private final VersionVector horizon;
   private final VersionVector sequences;
+  private final List<KeyRun> runs;
   private final StoreSnapshot snapshot;
 
   /** One until {@link #close}, and one for each running read. */
@@ -50,6 +51,7 @@ public final class PinnedState {
     changes.indexWholeBacklog();
     sequences = deltas.getAppliedSequences();
     horizon = changes.getHorizon().min(sequences);
+    runs = changes.listRuns();
     snapshot = store.openSnapshot();
   }
 
@@ -128,7 +130,7 @@ public final class PinnedState {
       return () ->
           KeyCursor.of((after == null ? keys : keys.tailSet(after, false)).iterator(), () -> {});
     }
-    return () -> ChangeIndex.openKeys(snapshot, partition, after, known);
+    return () -> ChangeIndex.openKeys(snapshot, partition, runs, after, known);
   }
 
   private void releaseReference() {

@@ -181,7 +181,7 @@ public final class StagedRows implements StagedRowsView {
     return () -> {
       BooleanSupplier hasBudget = createPartBudget();
       for (StagedJoin staged; (staged = deferredJoins.pollOldest(lastBatchNumber)) != null; ) {
-        runDeferredJoin(staged);
+        runJoin(staged);
         if (!hasTime.getAsBoolean() || !hasBudget.getAsBoolean()) {
           return deferredJoins.isEmpty();
         }
@@ -311,13 +311,12 @@ public final class StagedRows implements StagedRowsView {
     List<KeyedJoin> joins = listJoins(chunk, transfer.getSequences());
     Predicate<RecordKey> isChanged = recentChanges.pollChangesSince(planned.planTime());
     prepare(joins, planned.plans().without(index -> isChanged.test(joins.get(index).key())));
-    for (KeyedJoin join : joins) {
-      if (!deferredJoins.contains(join.key())) {
-        recordJoin(join.key());
-      }
-      if (transfer.isFullSyncRound()) {
-        sweep.addReceivedKey(join.key());
-      }
+    List<RecordKey> keys = joins.stream().map(KeyedJoin::key).toList();
+    if (!transfer.isFullSync()) {
+      changes.recordChunk(chunk, keys, getSuppliedSequences());
+    }
+    if (transfer.isFullSyncRound()) {
+      keys.forEach(sweep::addReceivedKey);
     }
     if (transfer.isFullSyncRound() && transfer.isComplete()) {
       sweep.start(transfer.getFullSyncSequences());
@@ -397,7 +396,7 @@ public final class StagedRows implements StagedRowsView {
   public void prepareChange(RecordKey key) {
     StagedJoin staged = deferredJoins.pollJoin(key);
     if (staged != null) {
-      runDeferredJoin(staged);
+      runJoin(staged);
     }
     if (catchUpId != 0 && !transfer.isComplete()) {
       recentChanges.recordChange(key, getLogicalTime());
@@ -409,7 +408,9 @@ public final class StagedRows implements StagedRowsView {
     if (isPrepared(key, dot)) {
       // The key may have no row, if the source has deleted the record since.
       listener.onPrepared(key);
-      recordJoin(key);
+      if (!transfer.isFullSync()) {
+        changes.recordJoin(key, catchUpId, getSuppliedSequences());
+      }
     }
   }
 
@@ -580,16 +581,8 @@ public final class StagedRows implements StagedRowsView {
     return result.isChanged();
   }
 
-  private void runDeferredJoin(StagedJoin staged) {
-    runJoin(staged);
-    recordJoin(staged.join().key());
-  }
-
-  private void recordJoin(RecordKey key) {
-    if (!transfer.isFullSync()) {
-      changes.recordJoin(
-          key, catchUpId, transfer.getSuppliedSequences(deltas.getAppliedSequences()));
-    }
+  private VersionVector getSuppliedSequences() {
+    return transfer.getSuppliedSequences(deltas.getAppliedSequences());
   }
 
   private void loadFields(Saved saved) {

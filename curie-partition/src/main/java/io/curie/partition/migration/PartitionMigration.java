@@ -39,4 +39,9 @@ public final class PartitionMigration {
   public static void convertCatchUp(ByteReader source, ByteWriter target) {
     target.writeRaw(source.readRaw(source.remaining())).writeVarInt(0).writeVarInt(0);
   }
+
+  /** Converts the part {@code changes}, which gains an empty list of runs. */
+  public static void convertChanges(ByteReader source, ByteWriter target) {
+    target.writeRaw(source.readRaw(source.remaining())).writeVarInt(0);
+  }
 }
