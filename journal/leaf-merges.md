@@ -32,3 +32,5 @@ The shard's time per row halved. The total CPU time and the store writes, 0.26 p
 
 **Wrong guess:** that the rewrites were nearly all of the cost. Of the shard's remaining time, about 45% is spent in the methods that find and touch the leaf, presumably on cache misses, 15% on sorting a leaf's
 recent changes, and 7% on the installs. The leaf has since stored the length of its sorted changes, to save one of those misses; that was not measured by itself.
+
+`PurgeTest` once failed after this change, because a compaction deleted a file that it had just listed. We infer that the release of a merge's snapshot started that compaction. The test now lists the files again.

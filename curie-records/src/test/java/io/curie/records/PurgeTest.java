@@ -1,5 +1,6 @@
 package io.curie.records;
 
+import java.nio.file.NoSuchFileException;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -164,6 +165,8 @@ final class PurgeTest {
           names.add(file.getFileName().toString());
         }
       }
+    } catch (NoSuchFileException e) {
+      return findFiles(terms); // A compaction of the open store has replaced a file.
     }
     return names;
   }
