@@ -13,7 +13,8 @@ One measurement and one number per shard:
 - **Delay** (`DelayProbe`). A probe starts when a 50 ms tick is due. It ends when the thread has run the tick, the log has synced what it held, and
   the replicas have applied what was committed. Reports carry the median of 250 ms. It needs no requests, and no part depends on another node.
 - **Weight** (`WeightController`), from 0 to 100%, which the coordinator announces. A shard leads that part of the partitions that prefer it, and is chosen
-  for that part of its reads. Below 100% register reads avoid it, and below 25% it gives up the coordinator's role. At 0 it sets no pace for background entries.
+  for that part of its reads. Below 100% register reads avoid it, and below 10% it gives up the coordinator's role. At 0 it sets no pace for background entries.
+  That threshold was 25%, but the first reduction for a second of 22 ms syncs ends between 18% and 44%. A briefly slow coordinator lost its role in 5 of 24 seeds, and now does in none.
 - **Clients** need no new field: the Java client sends requests without a key to the leader of a random partition. `/readyz` fails at 0 if the shard is slow.
 
 | State | Weight |

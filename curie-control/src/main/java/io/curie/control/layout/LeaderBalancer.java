@@ -25,7 +25,7 @@ public final class LeaderBalancer {
   private static final int MAX_SHED_COUNT = 32;
 
   /** The first reduction of a slightly slow shard stays above this, and moves only partitions. */
-  private static final int MIN_COORDINATOR_WEIGHT_PERCENT = 25;
+  private static final int MIN_COORDINATOR_WEIGHT_PERCENT = 10;
 
   private static final Duration HANDOFF_INTERVAL = Duration.ofMillis(20);
   private static final int MAX_HANDOFF_ATTEMPTS = 100;
