@@ -142,11 +142,12 @@ final class TermHistoryTest {
     writeRandomValues(20);
     history.save();
     writeRandomValues(20);
+    long mergeSnapshotCount = store.getOpenedSnapshotCount();
 
     try (IndexPage page = query.startPage(null, 5)) {
       assertThat(page.getHits()).hasSize(5);
     }
-    assertThat(store.getOpenedSnapshotCount()).isZero();
+    assertThat(store.getOpenedSnapshotCount()).isEqualTo(mergeSnapshotCount);
   }
 
   @Test
