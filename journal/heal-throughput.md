@@ -5,7 +5,7 @@
 On [5 x 3 machines](catch-up-rounds.md#on-separate-machines), 2.25 million rows took 117 s with writes stopped, against a target of 60. At the peak write rate
 the first round alone took 522 s, against 120 s for the whole heal. Every replica read, decoded, joined and indexed each row on the shard's thread, while three of eight cores were idle.
 
-This entry describes 32b119a3 and earlier builds. [deferred-joins.md](deferred-joins.md) and [leaf-merges.md](leaf-merges.md) continue it.
+This entry describes 32b119a3 and earlier builds. [deferred-joins.md](deferred-joins.md), [leaf-merges.md](leaf-merges.md) and [heal-budget.md](heal-budget.md) continue it.
 
 ## Roofline
 

@@ -31,6 +31,7 @@ final class BackgroundCredit<R> {
 
   /** The log indexes of the entries that lack a grant. */
   private final Queue<Long> window = new ArrayDeque<>();
+
   private final Map<Integer, Long> grantedIndexesByNode = new HashMap<>();
   private int windowEntryCount = 1;
 

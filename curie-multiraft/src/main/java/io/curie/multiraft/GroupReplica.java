@@ -564,7 +564,9 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
     if (node == environment.address().node()) {
       repeatGrant();
     } else {
-      environment.network().send(environment.address().withNode(node), new GroupMessage.CreditRequest(id));
+      environment
+          .network()
+          .send(environment.address().withNode(node), new GroupMessage.CreditRequest(id));
     }
   }
 

@@ -1,8 +1,8 @@
 package io.curie.multiraft;
 
-import io.curie.runtime.work.WorkClass;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import io.curie.runtime.work.WorkClass;
 import io.curie.storage.Store;
 import io.curie.storage.StoreTable;
 import java.util.ArrayList;

@@ -82,14 +82,7 @@ final class TestNode implements Clock, Network {
           return machine;
         };
     var work = new WorkScheduler(this, scheduler, () -> isBackgroundPaused);
-    host =
-        new GroupHost(
-            environment,
-            createLog(disk),
-            store,
-            work,
-            factory,
-            () -> expiredReadTag);
+    host = new GroupHost(environment, createLog(disk), store, work, factory, () -> expiredReadTag);
     runNow(() -> host.start(endpoint, millis -> copyMillis > millis));
   }
 

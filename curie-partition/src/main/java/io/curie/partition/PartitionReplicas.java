@@ -1,6 +1,5 @@
 package io.curie.partition;
 
-import io.curie.partition.catchup.SweepPacer;
 import com.google.common.collect.Maps;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
@@ -9,6 +8,7 @@ import io.curie.multiraft.StateMachine;
 import io.curie.multiraft.StoppedReplica;
 import io.curie.partition.catchup.BackupPage;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
+import io.curie.partition.catchup.SweepPacer;
 import io.curie.partition.purge.Purger;
 import io.curie.partition.scrub.ReplicaScrub;
 import io.curie.partition.scrub.ScrubDigest;

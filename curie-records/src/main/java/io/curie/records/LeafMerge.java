@@ -39,7 +39,9 @@ final class LeafMerge {
   void computeBlocks(byte @Nullable [] row, int maxBlockBytes) {
     byte[] block = source.getBlockBytes() == 0 ? new byte[0] : PostingView.requireBlock(row);
     byte[] postings =
-        new BlockWriter(2 * maxBlockBytes).appendAll(source.readPostings(block, tagStates)).toBytes();
+        new BlockWriter(2 * maxBlockBytes)
+            .appendAll(source.readPostings(block, tagStates))
+            .toBytes();
     blocks = LeafBlock.splitPostings(lowerBound, postings, maxBlockBytes, logPosition);
   }
 

@@ -1,25 +1,25 @@
 package io.curie.records;
 
-import org.jspecify.annotations.Nullable;
-import io.curie.storage.KeySnapshot;
-import java.util.function.IntFunction;
-import java.util.function.Supplier;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
-import java.util.TreeMap;
-import java.util.NavigableSet;
-import java.util.NavigableMap;
 import static io.curie.storage.StoreKeys.concatenate;
 
 import io.curie.crdt.TermRange;
+import io.curie.storage.KeySnapshot;
 import io.curie.storage.Store;
 import io.curie.storage.StoreCursor;
 import io.curie.storage.StoreTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The sorted postings of one index, as a buffer tree of height two (Arge, "The Buffer Tree"). The
@@ -277,7 +277,9 @@ final class PostingTree {
   /** Makes the leaves due whose oldest changes must soon leave the log. */
   private void expireChanges() {
     long endPosition = log.getEndPosition() - maxLogBytes + maxLogBytes / LOG_PART_COUNT;
-    for (int count = 0; count < MAX_EXPIRED_LEAVES_PER_CHANGE && expiredPosition < endPosition; count++) {
+    for (int count = 0;
+        count < MAX_EXPIRED_LEAVES_PER_CHANGE && expiredPosition < endPosition;
+        count++) {
       Long position = changedLeaves.ceilingKey(expiredPosition);
       expiredPosition = position == null ? log.getEndPosition() : position;
       if (expiredPosition < endPosition) {
@@ -291,7 +293,9 @@ final class PostingTree {
     long urgentPosition = log.getEndPosition() - maxLogBytes + maxLogBytes / LOG_PART_COUNT / 2;
     if (isBatchRunning
         || duePositions.isEmpty()
-        || !(isUrgent || duePositions.size() >= BATCH_LEAF_COUNT || duePositions.first() < urgentPosition)) {
+        || !(isUrgent
+            || duePositions.size() >= BATCH_LEAF_COUNT
+            || duePositions.first() < urgentPosition)) {
       return;
     }
     List<byte[]> lowerBounds = new ArrayList<>();
@@ -438,7 +442,9 @@ final class PostingTree {
 
   private void replaceLeaf(int leafIndex, byte[] postings) {
     byte[] lowerBound = leaves.getLowerBound(leafIndex);
-    replaceLeaf(leafIndex, LeafBlock.splitPostings(lowerBound, postings, maxBlockBytes, log.getEndPosition()));
+    replaceLeaf(
+        leafIndex,
+        LeafBlock.splitPostings(lowerBound, postings, maxBlockBytes, log.getEndPosition()));
   }
 
   private void replaceLeaf(int leafIndex, List<LeafBlock> blocks) {
@@ -461,6 +467,9 @@ final class PostingTree {
     byte[] blockKey = view.encodeBlockKey(block.lowerBound());
     blockCache.remove(blockKey);
     store.put(StoreTable.POSTING_BLOCKS, blockKey, block.block());
-    store.put(StoreTable.POSTINGS, concatenate(headerPrefix, block.lowerBound()), block.leaf().encodeHeader());
+    store.put(
+        StoreTable.POSTINGS,
+        concatenate(headerPrefix, block.lowerBound()),
+        block.leaf().encodeHeader());
   }
 }

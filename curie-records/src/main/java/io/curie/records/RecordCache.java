@@ -1,10 +1,10 @@
 package io.curie.records;
 
-import io.curie.protocol.ByteWriter;
-import io.curie.protocol.ByteReader;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordBuffer;
 import io.curie.crdt.RecordKey;
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
 import io.curie.storage.StoreKeys;
 import io.curie.storage.ValueCache;
 import java.util.LinkedHashMap;
@@ -110,7 +110,8 @@ final class RecordCache {
 
   /** Notes that {@code join} has changed the prepared version of {@code key}. */
   void markPrepared(RecordKey key, RecordJoin join) {
-    CrdtRecord previous = isPrepared(key) ? getPrepared(key, Objects.requireNonNull(get(key))) : null;
+    CrdtRecord previous =
+        isPrepared(key) ? getPrepared(key, Objects.requireNonNull(get(key))) : null;
     if (previous != null) {
       putPrepared(key, join.applyTo(previous));
     } else if (contains(key) && !isPrepared(key)) {

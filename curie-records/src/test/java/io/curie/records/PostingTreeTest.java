@@ -1,7 +1,5 @@
 package io.curie.records;
 
-import java.util.Queue;
-import java.util.ArrayDeque;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,10 +7,12 @@ import io.curie.crdt.TermRange;
 import io.curie.storage.MemoryStorage;
 import io.curie.storage.Store;
 import io.curie.storage.ValueCache;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Queue;
 import java.util.Random;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
@@ -34,8 +34,15 @@ final class PostingTreeTest {
 
   @ParameterizedTest(name = "blockBytes={0} logBytes={1} maxTermLength={2} changesPerMerge={3}")
   @CsvSource({
-    "64, 500, 3, 0", "256, 100000, 3, 0", "256, 20000, 600, 0", "4096, 40000, 12, 0",
-    "64, 500, 3, 3", "256, 100000, 3, 40", "256, 8000, 3, 2000", "256, 20000, 600, 5", "4096, 40000, 12, 200"
+    "64, 500, 3, 0",
+    "256, 100000, 3, 0",
+    "256, 20000, 600, 0",
+    "4096, 40000, 12, 0",
+    "64, 500, 3, 3",
+    "256, 100000, 3, 40",
+    "256, 8000, 3, 2000",
+    "256, 20000, 600, 5",
+    "4096, 40000, 12, 200"
   })
   void treeEqualsModel(int blockBytes, int logBytes, int termLength, int changesPerMerge) {
     maxTermLength = termLength;
@@ -80,7 +87,6 @@ final class PostingTreeTest {
     for (int step = 0; step < 40_000; step++) {
       applyRandomChange(100);
     }
-
 
     assertThat(countReadsAfterCheckpoint()).isZero();
   }

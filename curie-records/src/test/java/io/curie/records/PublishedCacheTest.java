@@ -55,7 +55,8 @@ final class PublishedCacheTest {
       records.getPrepared().discard(0);
     }
 
-    assertThat(records.get(0, KEY).toBytes()).isEqualTo((isPublished ? prepared : current).toBytes());
+    assertThat(records.get(0, KEY).toBytes())
+        .isEqualTo((isPublished ? prepared : current).toBytes());
     assertThat(storage.getReadRowCount()).isEqualTo(startReadCount);
   }
 

@@ -1,6 +1,5 @@
 package io.curie.records;
 
-import java.nio.file.NoSuchFileException;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +13,7 @@ import io.curie.storage.StoreCursor;
 import io.curie.storage.StoreTable;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;

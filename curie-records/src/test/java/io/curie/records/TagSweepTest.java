@@ -1,6 +1,5 @@
 package io.curie.records;
 
-import org.junit.jupiter.api.BeforeEach;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.crdt.CrdtRecord;
@@ -13,6 +12,7 @@ import io.curie.protocol.Update;
 import io.curie.storage.MemoryStorage;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 final class TagSweepTest {
@@ -28,7 +28,8 @@ final class TagSweepTest {
     RecordWriter.buildIndexes(
         records, new IndexDefinition("cases", "by_id", List.of(FieldPath.parse("id"))));
     records.getTagSweep().enable(pacer);
-    IntStream.rangeClosed(1, KEY_COUNT).forEach(id -> prepared.join(0, 1, createJoin(id), JoinPlans.NONE, 0));
+    IntStream.rangeClosed(1, KEY_COUNT)
+        .forEach(id -> prepared.join(0, 1, createJoin(id), JoinPlans.NONE, 0));
     prepared.publish(0);
   }
 

@@ -10,18 +10,19 @@ import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.protocol.Where;
 import io.curie.runtime.Tuning;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Site 0 takes writes that cannot leave it, and the slow site 1 needs seconds to merge them. */
 final class StalledEpochTest {
   private static final int PARTITION_COUNT = 8;
   private static final int WRITE_COUNT = 10_000;
   private static final Tuning SMALL_BACKLOG =
-      new Tuning(4 << 20, 8 << 20, 64, 1 << 20, 4 << 20, 64 << 10, 2000, 1 << 30, Duration.ofDays(1));
+      new Tuning(
+          4 << 20, 8 << 20, 64, 1 << 20, 4 << 20, 64 << 10, 2000, 1 << 30, Duration.ofDays(1));
 
   private ScriptedCluster sites;
 
@@ -58,7 +59,8 @@ final class StalledEpochTest {
     sites.runSeconds(4);
     int partition =
         IntStream.range(0, PARTITION_COUNT)
-            .filter(each -> sites.call(0, createWrite(sites.findKey(each))) instanceof Response.Written)
+            .filter(
+                each -> sites.call(0, createWrite(sites.findKey(each))) instanceof Response.Written)
             .findFirst()
             .orElseThrow();
     IntStream.iterate(0, id -> id + 1)
@@ -75,7 +77,8 @@ final class StalledEpochTest {
   }
 
   private static Request createWrite(String key) {
-    return new Request.UpdateRecord(TABLE, key, Update.builder().set("status", "open").build(), null);
+    return new Request.UpdateRecord(
+        TABLE, key, Update.builder().set("status", "open").build(), null);
   }
 
   /** Queries site 1 until it shows the writes. Throws no assertion error if they never arrive. */

@@ -104,9 +104,9 @@ final class WeightController {
 
     boolean hasStayedSlow(boolean isCatchingUp) {
       int burstRoundCount =
-          Math.max(replicaCount / REPLICAS_PER_SLOW_ROUND, isCatchingUp ? CATCH_UP_SLOW_ROUND_COUNT : 0);
-      return consecutiveSlowRoundCount
-          >= Math.max(SLOW_ROUND_COUNT, isSlow ? 0 : burstRoundCount);
+          Math.max(
+              replicaCount / REPLICAS_PER_SLOW_ROUND, isCatchingUp ? CATCH_UP_SLOW_ROUND_COUNT : 0);
+      return consecutiveSlowRoundCount >= Math.max(SLOW_ROUND_COUNT, isSlow ? 0 : burstRoundCount);
     }
 
     void recordNormalRound() {

@@ -1,12 +1,10 @@
 package io.curie.partition.catchup;
 
-import io.curie.partition.catchup.CatchUpMessage.RowChunk;
-import java.util.ArrayList;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
+import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.stream.DeltaLog;
 import io.curie.partition.stream.KeySketch;
 import io.curie.protocol.ByteReader;
@@ -18,6 +16,8 @@ import io.curie.storage.StoreCursor;
 import io.curie.storage.StoreKeys;
 import io.curie.storage.StoreReader;
 import io.curie.storage.StoreTable;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Replicas truncate their backlogs at different points, so their indexes differ; each is
  * complete. Row in {@link StoreTable#CHANGES}: partition, escaped key, source of the change; the
- * value is a vector that covers the change. One row per source makes every write blind. The keys
- * of a large round of a catch-up form a {@link KeyRun} instead.
+ * value is a vector that covers the change. One row per source makes every write blind. The keys of
+ * a large round of a catch-up form a {@link KeyRun} instead.
  */
 public final class ChangeIndex {
   /** The backlog for connected sites, as a multiple of the bound for sites that are cut off. */
@@ -92,7 +92,8 @@ public final class ChangeIndex {
   }
 
   public Saved save() {
-    return new Saved(horizon, indexedSequences, newestChange, keySketch.toBytes(), isDropped, listRuns());
+    return new Saved(
+        horizon, indexedSequences, newestChange, keySketch.toBytes(), isDropped, listRuns());
   }
 
   /** Returns the estimated number of keys as a fraction of the bound. */
@@ -154,7 +155,11 @@ public final class ChangeIndex {
 
   /** Opens the keys after {@code after} with a change that {@code sequences} does not cover. */
   static KeyCursor openKeys(
-      StoreReader reader, int partition, List<KeyRun> runs, @Nullable RecordKey after, VersionVector sequences) {
+      StoreReader reader,
+      int partition,
+      List<KeyRun> runs,
+      @Nullable RecordKey after,
+      VersionVector sequences) {
     List<KeyCursor> cursors = new ArrayList<>();
     cursors.add(openRows(reader, partition, after, sequences));
     for (KeyRun run : runs) {
@@ -166,9 +171,9 @@ public final class ChangeIndex {
   }
 
   /**
-   * Like {@link #openKeys}, without the runs. After
-   * {@link #MAX_SKIPPED_ROW_COUNT} covered rows, it returns the next key in any case; that row of
-   * the catch-up changes nothing, and advances its position.
+   * Like {@link #openKeys}, without the runs. After {@link #MAX_SKIPPED_ROW_COUNT} covered rows, it
+   * returns the next key in any case; that row of the catch-up changes nothing, and advances its
+   * position.
    */
   private static KeyCursor openRows(
       StoreReader reader, int partition, @Nullable RecordKey after, VersionVector sequences) {

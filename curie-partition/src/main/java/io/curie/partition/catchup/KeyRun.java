@@ -19,8 +19,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The ascending keys of one round of a catch-up, as a part of the {@link ChangeIndex}. Each chunk is
- * one row of {@link StoreTable#CHANGES}.
+ * The ascending keys of one round of a catch-up, as a part of the {@link ChangeIndex}. Each chunk
+ * is one row of {@link StoreTable#CHANGES}.
  *
  * <pre>
  * int16(partition) 0xFF byte(number) last key  ->  list(key)
@@ -63,7 +63,8 @@ record KeyRun(int number, @Fixed long pinId, VersionVector sequences, @Nullable 
             .map(_ -> new ByteReader(rows.getValue()).readList(RecordKey::decode).iterator())
             .iterator();
     return KeyCursor.of(
-        Iterators.filter(Iterators.concat(chunks), key -> after == null || key.compareTo(after) > 0),
+        Iterators.filter(
+            Iterators.concat(chunks), key -> after == null || key.compareTo(after) > 0),
         rows::close);
   }
 

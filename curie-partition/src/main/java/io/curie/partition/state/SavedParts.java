@@ -34,7 +34,11 @@ record SavedParts(Map<String, byte[]> partsByName) {
       new StoredFormat<>("deltas", 3, DeltaLogSavedCodec::encode, DeltaLogSavedCodec::decode);
   static final StoredFormat<ChangeIndex.Saved> CHANGES =
       new StoredFormat<>(
-          "changes", 4, ChangeIndexSavedCodec::encode, ChangeIndexSavedCodec::decode, Map.of(3, PartitionMigration::convertChanges));
+          "changes",
+          4,
+          ChangeIndexSavedCodec::encode,
+          ChangeIndexSavedCodec::decode,
+          Map.of(3, PartitionMigration::convertChanges));
   static final StoredFormat<StagedRows.Saved> CATCH_UP =
       new StoredFormat<>(
           "catch_up",

@@ -1,21 +1,21 @@
 package io.curie.partition.catchup;
 
-import java.util.stream.IntStream;
-import io.curie.partition.catchup.CatchUpMessage.Position;
-import io.curie.partition.catchup.CatchUpMessage.RowChunk;
-import com.google.common.collect.Lists;
-import java.util.Random;
-import java.util.TreeSet;
-import java.util.NavigableSet;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
+import io.curie.partition.catchup.CatchUpMessage.Position;
+import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.stream.DeltaLog;
 import io.curie.runtime.Tuning;
 import io.curie.storage.MemoryStorage;
 import io.curie.storage.Store;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Random;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class ChangeIndexScanTest {
@@ -53,13 +53,19 @@ final class ChangeIndexScanTest {
     NavigableSet<RecordKey> expected = new TreeSet<>();
     for (int round = 1; round <= 30; round++) {
       List<RecordKey> keys =
-          random.ints(random.nextInt(300), 0, 20_000).sorted().distinct().mapToObj(ChangeIndexScanTest::createKey).toList();
+          random
+              .ints(random.nextInt(300), 0, 20_000)
+              .sorted()
+              .distinct()
+              .mapToObj(ChangeIndexScanTest::createKey)
+              .toList();
       recordRound(round, keys);
       expected.addAll(round > coveredRound ? keys : List.of());
 
       RecordKey after = createKey(random.nextInt(20_000));
       assertThat(listKeys(null, coveredRound)).isEqualTo(List.copyOf(expected));
-      assertThat(listKeys(after, coveredRound)).isEqualTo(List.copyOf(expected.tailSet(after, false)));
+      assertThat(listKeys(after, coveredRound))
+          .isEqualTo(List.copyOf(expected.tailSet(after, false)));
     }
     assertThat(index.listRuns()).hasSize(16);
   }
@@ -75,7 +81,8 @@ final class ChangeIndexScanTest {
   }
 
   private List<RecordKey> listKeys(RecordKey after, int coveredRound) {
-    try (KeyCursor keys = ChangeIndex.openKeys(store, 0, index.listRuns(), after, createSequences(coveredRound))) {
+    try (KeyCursor keys =
+        ChangeIndex.openKeys(store, 0, index.listRuns(), after, createSequences(coveredRound))) {
       return keys.listNext(Integer.MAX_VALUE);
     }
   }
