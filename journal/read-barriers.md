@@ -69,10 +69,16 @@ The first `SharedRounds` also let a group wait for a silent peer although it had
 
 One site of 3 nodes with one shard each ran the `registry` workload with TLS, 20,000 records and 200 requests in flight. Figures are per operation, as before / after.
 
-| Partitions | Barrier messages | Status rows | Bytes sent to peers | KB allocated |
-| --- | --- | --- | --- | --- |
-| 12 | 1.06 / 0.14 | 0 / 0.18 | 172 / 167 | 31.3 / 31.9 |
-| 256 | 25.2 / 0.14 | 0 / 1.46 | 509 / 229 | 40.8 / 35.5 |
+| Partitions | Barrier messages | Status rows | KB allocated | Shard CPU, µs | Operations/s |
+| --- | --- | --- | --- | --- | --- |
+| 12 | 1.06 / 0.14 | 0 / 0.18 | 31.3 / 31.9 | 86 / 93 | 8,500 / 6,600 |
+| 12 | 1.17 / 0.16 | 0 / 0.18 | 31.6 / 31.3 | 82 / 88 | 12,700 / 10,200 |
+| 256 | 25.2 / 0.14 | 0 / 1.46 | 40.8 / 35.5 | 139 / 121 | 6,700 / 6,900 |
+| 256 | 30.5 / 0.19 | 0 / 1.75 | 40.0 / 34.1 | 118 / 121 | 13,600 / 7,800 |
+| 256 | 31.6 / 0.18 | 0 / 1.29 | 40.0 / 34.0 | 110 / 105 | 15,500 / 13,400 |
+
+With 256 partitions, the bytes sent to peers fell from 509 to 229. **These runs show no gain in CPU, and the rate was lower in four of five pairs.** They took 15 s each, on four cores of a host with
+a load average near 50, while the compiler still used 13% to 29% of the CPU. The first pair of each size also shared those cores with other jobs. So they neither prove nor exclude a loss; repeat them on an idle machine.
 
 ## What remains
 
