@@ -19,7 +19,7 @@ Applying the entry only queues its joins. Each replica runs them in background s
 | A key's join runs before any change to that key | Its plan and its causal context are those of its log position | The same |
 | The queue drains before an admission, an abort, a new round and a step of a sweep | They publish, count or plan from the hidden versions. The drain runs in parts of bounded size. | The same |
 | Checkpoints and snapshots hold the queue, without the plans | A drain would stall each checkpoint | The same |
-| The queue drains before a step of the scrub | A row with only a hidden version counts toward the end of the compared range | `ScrubDuringHealTest` |
+| The queue drains before a step of the scrub | A row with only a hidden version counts toward the end of the compared range | None that fails without it. `ScrubDuringHealTest` also passes without the drain, probably because the step's credit waits for the joins. |
 | A salvage runs a key's join before it reads the hidden version | It must know what the catch-up removes | `SalvagedRemovalsTest` |
 | Credit follows the joins | It paces the leader by the slowest replica | `WorkSchedulerTest` |
 
