@@ -79,6 +79,7 @@ One site of 3 nodes with one shard each ran the `registry` workload with TLS, 20
 
 With 256 partitions, the bytes sent to peers fell from 509 to 229. **These runs show no gain in CPU, and the rate was lower in four of five pairs.** They took 15 s each, on four cores of a host with
 a load average near 50, while the compiler still used 13% to 29% of the CPU. The first pair of each size also shared those cores with other jobs. So they neither prove nor exclude a loss; repeat them on an idle machine.
+Both versions then ran at the same time on those cores, with 256 partitions and 5,000 records. Two windows of 12 s gave 363 / 321 and 265 / 246 µs, at 1,260 / 1,530 and 1,970 / 2,030 operations/s. Their code was far from compiled.
 
 ## What remains
 
