@@ -36,7 +36,7 @@ public final class BenchOptions {
   @Option(
       names = "--table",
       paramLabel = "NAME",
-      description = "An empty table (default: a new one).")
+      description = "An empty table, or the one to reuse (default: a new one).")
   @Nullable String table;
 
   @Option(

@@ -47,6 +47,13 @@ public final class Benchmark {
       throw new IllegalArgumentException(
           "--process-count needs --table, and --workload registry or heal");
     }
+    if (options.workloadOptions.reusesTable()
+        && (!(workload instanceof RegistryWorkload)
+            || options.table == null
+            || options.hasSeveralProcesses())) {
+      throw new IllegalArgumentException(
+          "--reuse-table needs --table, --workload registry and one process");
+    }
     seed = Objects.requireNonNullElse(options.seed, ThreadLocalRandom.current().nextLong(1L << 48));
     table =
         Objects.requireNonNullElse(
@@ -70,6 +77,7 @@ public final class Benchmark {
     var settings =
         new Run.Settings(
             table,
+            options.workloadOptions.reusesTable(),
             seed,
             options.sessionsPerSite,
             options.bulksInFlight,

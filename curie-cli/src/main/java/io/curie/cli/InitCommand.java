@@ -1,5 +1,7 @@
 package io.curie.cli;
 
+import static java.util.Objects.requireNonNullElse;
+import org.jspecify.annotations.Nullable;
 import io.curie.cli.api.ClusterFile;
 import io.curie.runtime.ClusterConfig;
 import io.curie.server.ClusterInitializer;
@@ -21,6 +23,16 @@ import picocli.CommandLine.Option;
       "Example: curie init -d registry --site east=e1,e2,e3 --site west=w1,w2,w3"
     })
 final class InitCommand extends BaseCommand {
+  private static final int MIN_DEFAULT_SHARD_COUNT = 2;
+
+  /** A node's sockets grow with the square of the shard count. */
+  private static final int MAX_DEFAULT_SHARD_COUNT = 12;
+
+  private static final int MAX_DEFAULT_PARTITION_COUNT = 4096;
+
+  /** Lets each shard of a site of 40 nodes lead three partitions. */
+  private static final int PARTITIONS_PER_SHARD = 128;
+
   @Option(
       names = {"-d", "--directory"},
       paramLabel = "D",
@@ -38,22 +50,31 @@ final class InitCommand extends BaseCommand {
   @Option(
       names = "--partitions",
       paramLabel = "N",
-      defaultValue = "1024",
-      description = "Partition count; it cannot change later (default: ${DEFAULT-VALUE}).")
-  private int partitionCount;
+      description = "Partition count; it cannot change later (default: 128 for each shard).")
+  private @Nullable Integer requestedPartitionCount;
 
   @Option(
       names = "--shards",
       paramLabel = "N",
-      defaultValue = "4",
-      description = "Shard threads per node; it cannot change later (default: ${DEFAULT-VALUE}).")
-  private int shardCount;
+      description =
+          "Shard threads per node; it cannot change later (default: 3/4 of --cores, from 2 to 12).")
+  private @Nullable Integer requestedShardCount;
+
+  @Option(
+      names = "--cores",
+      paramLabel = "N",
+      description = "Cores of each node (default: those of this machine).")
+  private int coreCount = Runtime.getRuntime().availableProcessors();
 
   @Option(names = "--no-tls", description = "Use plain text, which is allowed on loopback only.")
   private boolean noTls;
 
   @Override
   void run() throws IOException {
+    int shardCount = requireNonNullElse(requestedShardCount, getDefaultShardCount());
+    int partitionCount =
+        requireNonNullElse(
+            requestedPartitionCount, Math.clamp((long) PARTITIONS_PER_SHARD * shardCount, 1, MAX_DEFAULT_PARTITION_COUNT));
     List<ClusterConfig.Site> sites =
         siteSpecifications.stream().map(text -> parseSite(text, noTls)).toList();
     ClusterInitializer.Result result =
@@ -72,9 +93,19 @@ final class InitCommand extends BaseCommand {
     cluster.write(directory);
     printRemark(
         """
+        Each node runs %d shards, and the cluster has %d partitions. Neither can change in place.
         Copy each node's directory to its machine, and run there: curie server --config DIR/curie.yaml
         Keep %s private: it holds the administrator's token and the cluster's keys."""
-            .formatted(directory));
+            .formatted(shardCount, partitionCount, directory));
+  }
+
+  private int getDefaultShardCount() {
+    if (coreCount < 1) {
+      throw new IllegalArgumentException("--cores is " + coreCount + "; the minimum is 1");
+    }
+    // Loads, compactions, the log and the collector take about a quarter of a node's CPU time.
+    int shardCount = Math.clamp(3L * coreCount / 4, MIN_DEFAULT_SHARD_COUNT, MAX_DEFAULT_SHARD_COUNT);
+    return Math.min(shardCount, requireNonNullElse(requestedPartitionCount, shardCount));
   }
 
   static ClusterConfig.Site parseSite(String text, boolean noTls) {

@@ -52,6 +52,23 @@ final class BenchCommandTest extends TlsClusterFixture {
   }
 
   @Test
+  void reusesATableWithConflicts() throws IOException {
+    String options =
+        "--workload registry --table reused --records 300 --warmup 0 --duration 1 --rate 300";
+    runBenchmark(options + " --split 1");
+
+    List<JsonNode> phases = runBenchmark(options + " --split 0 --reuse-table --checked-records 200");
+
+    assertThat(phases)
+        .extracting(phase -> phase.path("name").asText())
+        .containsExactly("sample", "steady", "verify");
+    assertThat(phases.getFirst().path("operation_count").asLong()).isBetween(80L, 230L);
+    execute("bench --workload registry --table reused --records 9000 --reuse-table")
+        .assertFailure(2, "table reused has fewer cases than --records 9000");
+    execute("bench --workload registry --reuse-table").assertFailure(2, "needs --table");
+  }
+
+  @Test
   void mergesTheResultsOfSeveralProcesses() throws IOException {
     String options =
         "--workload registry --table joint --records 301 --warmup 0 --duration 1 --split 1 --rate 300 --process-count 2";

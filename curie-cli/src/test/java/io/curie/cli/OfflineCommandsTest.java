@@ -33,7 +33,7 @@ final class OfflineCommandsTest {
       textBlock =
           """
           # command (D is a stopped cluster)        | exit code | message
-          dev up -d D/new --nodes 2                 | 2 | nodes is 2; the minimum is 3
+          dev up -d D/new --nodes 2                 | 2 | nodes is 2; it must be 1, or at least 3
           dev up -d D/new --link-mbit 0             | 2 | link-mbit is 0.0
           dev up -d D --sites 3                     | 2 | holds a cluster with --sites 2
           dev heal -d D/new                         | 1 | holds no local cluster
@@ -135,6 +135,25 @@ final class OfflineCommandsTest {
         .containsExactly("https://e1:7100", "https://e2:9000", "https://[::1]:7100");
     assertThat(Files.getPosixFilePermissions(directory.resolve("cluster.json")))
         .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "--cores 1, 2, 256",
+    "--cores 8, 6, 768",
+    "--cores 64, 12, 1536",
+    "--cores 8 --shards 8, 8, 1024",
+    "--cores 8 --partitions 30, 6, 30",
+    "--cores 8 --partitions 4, 4, 4"
+  })
+  void initDerivesShardsFromCoresAndPartitionsFromShards(
+      String options, int expectedShardCount, int expectedPartitionCount) throws IOException {
+    CommandResult.execute("init -d %s --site east=e1,e2,e3 %s".formatted(directory, options))
+        .assertSuccess();
+
+    ClusterConfig cluster = NodeConfig.read(directory.resolve("east/node0/curie.yaml")).cluster();
+    assertThat(cluster.shardCount()).isEqualTo(expectedShardCount);
+    assertThat(cluster.partitionCount()).isEqualTo(expectedPartitionCount);
   }
 
   @Test

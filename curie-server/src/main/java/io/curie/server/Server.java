@@ -40,6 +40,9 @@ import org.slf4j.LoggerFactory;
 
 /** One running node: it opens the files, threads and sockets, and connects them to the shards. */
 public final class Server implements AutoCloseable {
+  /** The system property by which {@code curie dev} allows a site of one node on loopback. */
+  public static final String DEVELOPMENT_PROPERTY = "curie.development";
+
   private static final Logger LOG = LoggerFactory.getLogger(Server.class);
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(20);
@@ -76,12 +79,7 @@ public final class Server implements AutoCloseable {
    * quarantined directories then stand in for the files of their shards.
    */
   static Server start(NodeConfig config, List<String> salvageNames) throws IOException {
-    int founderCount = config.cluster().sites().get(config.site()).nodes().size();
-    if (founderCount < Placement.REPLICA_COUNT) {
-      throw new ConfigurationException(
-          "cluster.sites[%d].nodes: lists %d, but a site needs at least %d nodes"
-              .formatted(config.site(), founderCount, Placement.REPLICA_COUNT));
-    }
+    checkSiteSize(config);
     var server = new Server(config, salvageNames);
     try {
       server.open();
@@ -108,6 +106,21 @@ public final class Server implements AutoCloseable {
         };
     Runtime.getRuntime().addShutdownHook(new Thread(stop, "shutdown"));
     stopped.await();
+  }
+
+  private static void checkSiteSize(NodeConfig config) {
+    int founderCount = config.cluster().sites().get(config.site()).nodes().size();
+    boolean isDevelopmentSite =
+        founderCount == 1
+            && Boolean.getBoolean(DEVELOPMENT_PROPERTY)
+            && config
+                .getListenEndpoint("node.client_endpoint", config.node().clientEndpoint())
+                .isLoopback();
+    if (founderCount < Placement.REPLICA_COUNT && !isDevelopmentSite) {
+      throw new ConfigurationException(
+          "cluster.sites[%d].nodes: lists %d, but a site needs at least %d nodes"
+              .formatted(config.site(), founderCount, Placement.REPLICA_COUNT));
+    }
   }
 
   private void open() throws IOException {

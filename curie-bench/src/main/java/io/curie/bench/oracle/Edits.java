@@ -26,10 +26,10 @@ record Edits(List<Slot> slots, long[] operands) {
 
   record Slot(FieldPath path, Action action) {}
 
-  static Edits summarize(Update update) {
+  static Edits summarize(List<FieldEdit> edits) {
     List<Slot> slots = new ArrayList<>();
     LongStream.Builder operands = LongStream.builder();
-    for (FieldEdit edit : update.edits()) {
+    for (FieldEdit edit : edits) {
       switch (edit) {
         case FieldEdit.SetValue(FieldPath path, Value value) -> {
           slots.add(new Slot(path, Action.SET));

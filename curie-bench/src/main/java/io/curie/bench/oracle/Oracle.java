@@ -1,5 +1,6 @@
 package io.curie.bench.oracle;
 
+import io.curie.protocol.FieldEdit;
 import io.curie.bench.measure.Clock;
 import io.curie.protocol.Condition;
 import io.curie.protocol.FieldPath;
@@ -24,7 +25,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether an answer is possible, given the writes sent to one initially empty table.
+ * Decides whether an answer is possible, given the writes sent to one table and its initial records.
  * Thread-safe.
  *
  * <p>It is sound: it uses only real-time order, {@link Visibility} and the merge rules, and accepts
@@ -68,6 +69,16 @@ public final class Oracle {
   }
 
   /**
+   * Registers a record that precedes all writes, as if one write had just made {@code edits}. These
+   * may set a field several times, for the values of a conflict.
+   */
+  public void addExistingRecord(String key, List<FieldEdit> edits, View view) {
+    var write = new Write(view);
+    write.acknowledge(Clock.getNanos(), visibility.getUnreachableSinceNanos(view.site()));
+    models.put(key, new RecordModel(write, shareSlots(Edits.summarize(edits))));
+  }
+
+  /**
    * Registers a write before it is sent.
    *
    * @param view opened for the write or, if it has a context, for the read that returned that
@@ -79,7 +90,7 @@ public final class Oracle {
     }
     long settledNanos = visibility.getSettled().beforeNanos();
     if (request instanceof Request.UpdateRecord update) {
-      Edits edits = Edits.summarize(update.update());
+      Edits edits = Edits.summarize(update.update().edits());
       RecordModel model = models.get(request.key());
       if (model == null) {
         model = models.putIfAbsent(request.key(), new RecordModel(write, shareSlots(edits)));

@@ -1,5 +1,6 @@
 package io.curie.bench.run;
 
+import io.curie.protocol.FieldEdit;
 import io.curie.bench.driver.Driver;
 import io.curie.bench.measure.Clock;
 import io.curie.bench.measure.CpuAccount;
@@ -41,11 +42,11 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One execution of a workload on one new table. Only the workload's thread may change phases. */
+/** One execution of a workload on one table. Only the workload's thread may change phases. */
 public final class Run implements AutoCloseable {
   private static final int MAX_PRINTED_FAULTS = 20;
-  private static final int KEYS_PER_FINAL_READ = 500;
-  private static final int CONCURRENT_FINAL_READS = 4;
+  private static final int KEYS_PER_MULTI_GET = 500;
+  private static final int CONCURRENT_MULTI_GET_COUNT = 4;
 
   /**
    * The parameters that all workloads share.
@@ -56,6 +57,7 @@ public final class Run implements AutoCloseable {
    */
   public record Settings(
       String table,
+      boolean reusesTable,
       long seed,
       int sessionsPerSite,
       int bulksInFlight,
@@ -71,6 +73,7 @@ public final class Run implements AutoCloseable {
 
   private final Testbed testbed;
   private final Settings settings;
+  private final String probeTable;
   private final Consumer<String> progress;
   private final Consumer<PhaseResult> resultListener;
   private final SplittableRandom random;
@@ -102,6 +105,9 @@ public final class Run implements AutoCloseable {
       throws IOException {
     this.testbed = testbed;
     this.settings = settings;
+    // The probes of an earlier run carry the times of another clock.
+    probeTable =
+        settings.table() + "_probe" + (settings.reusesTable() ? Long.toString(System.currentTimeMillis(), Character.MAX_RADIX) : "");
     this.progress = progress;
     this.resultListener = resultListener;
     random = new SplittableRandom(settings.seed() + settings.process().index());
@@ -114,7 +120,7 @@ public final class Run implements AutoCloseable {
     }
     probe =
         new VisibilityProbe(
-            getProbeTable(), settings.process(), setupConnections, visibility, this::getPhase);
+            probeTable, settings.process(), setupConnections, visibility, this::getPhase);
     convergence = new Convergence(settings, setupConnections, visibility, probe);
     processGroup = new ProcessGroup(settings, setupConnections.getFirst());
   }
@@ -133,7 +139,7 @@ public final class Run implements AutoCloseable {
   }
 
   private void declareTables() throws IOException {
-    for (String table : List.of(getTable(), getProbeTable())) {
+    for (String table : settings.reusesTable() ? List.of(probeTable) : List.of(getTable(), probeTable)) {
       var hasRecords = new AtomicBoolean();
       Parallel.runForEachIndex(
           setupConnections,
@@ -157,6 +163,22 @@ public final class Run implements AutoCloseable {
   /** See {@link Oracle#restrictKeys}. */
   public void restrictCheckedKeys(Predicate<String> isExclusive) {
     oracle.restrictKeys(isExclusive);
+  }
+
+  /** See {@link Oracle#addExistingRecord}. The sites must have converged before its read. */
+  public void addExistingRecord(String key, List<FieldEdit> edits) {
+    oracle.addExistingRecord(key, edits, visibility.openView(getHomeSite()));
+  }
+
+  /** Returns pages of those records of {@code keys} that exist, without measuring or checking. */
+  public Stream<List<RecordData>> readRecords(Stream<String> keys) {
+    Driver.Connection connection = setupConnections.get(getHomeSite());
+    return keys.gather(Gatherers.windowFixed(KEYS_PER_MULTI_GET))
+        .map(window -> new Request.MultiGet(getTable(), window, null))
+        .gather(Gatherers.mapConcurrent(CONCURRENT_MULTI_GET_COUNT, connection::call))
+        .map(
+            response ->
+                ((Response.Records) response).records().stream().filter(Objects::nonNull).toList());
   }
 
   public String getTable() {
@@ -478,32 +500,18 @@ public final class Run implements AutoCloseable {
     return oracle;
   }
 
-  private String getProbeTable() {
-    return settings.table() + "_probe";
-  }
-
   private int getHomeSite() {
     return settings.process().index() % getSiteCount();
   }
 
-  /** One of several processes reads only its own keys, so that the table is read once in all. */
+  /** A process that checks only some of the keys reads only those. */
   private void checkFinalRecords() {
-    Driver.Connection connection = setupConnections.get(getHomeSite());
-    if (settings.process().isAlone()) {
-      checkScan(connection, (_, _) -> {});
-      return;
+    if (settings.process().isAlone() && !settings.reusesTable()) {
+      checkScan(setupConnections.get(getHomeSite()), (_, _) -> {});
+    } else {
+      oracle.checkScan(
+          readRecords(oracle.streamWrittenKeys()), visibility.openView(getHomeSite()), (_, _) -> {});
     }
-    Stream<List<RecordData>> pages =
-        oracle
-            .streamWrittenKeys()
-            .gather(Gatherers.windowFixed(KEYS_PER_FINAL_READ))
-            .map(keys -> new Request.MultiGet(getTable(), keys, null))
-            .gather(Gatherers.mapConcurrent(CONCURRENT_FINAL_READS, connection::call))
-            .map(
-                response ->
-                    ((Response.Records) response)
-                        .records().stream().filter(Objects::nonNull).toList());
-    oracle.checkScan(pages, visibility.openView(getHomeSite()), (_, _) -> {});
   }
 
   private void checkScan(

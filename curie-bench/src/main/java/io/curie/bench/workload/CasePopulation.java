@@ -1,5 +1,6 @@
 package io.curie.bench.workload;
 
+import java.util.stream.IntStream;
 import io.curie.bench.run.ProcessSlot;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
@@ -51,6 +52,19 @@ final class CasePopulation {
       activeCases.set(index, drawExclusiveId(random));
     }
     ranks = new Zipf(activeCount, KEY_EXPONENT);
+  }
+
+  /** Adds the cases below {@code idLimit}, which exist already. Their statuses are guesses. */
+  void addExistingCases(int idLimit, RandomGenerator random) {
+    ownedCount.set(idLimit);
+    for (int id = 0; id < idLimit; id++) {
+      drawInitialStatus(id, random);
+    }
+  }
+
+  /** Returns the cases that now have the first {@code count} ranks. */
+  IntStream streamBusiestCases(int count) {
+    return IntStream.range(0, Math.min(count, activeCases.length())).map(activeCases::get);
   }
 
   int allocateCase() {

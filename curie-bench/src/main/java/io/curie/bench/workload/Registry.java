@@ -1,5 +1,6 @@
 package io.curie.bench.workload;
 
+import io.curie.protocol.RecordBody;
 import io.curie.bench.run.Load;
 import io.curie.bench.run.Run;
 import io.curie.protocol.Condition;
@@ -115,6 +116,30 @@ public final class Registry {
     return KEY_PREFIX + id;
   }
 
+  CasePopulation getPopulation() {
+    return population;
+  }
+
+  /** Returns edits that produce {@code body}, with one for each value of a conflict. */
+  static List<FieldEdit> listEdits(RecordBody body) {
+    List<FieldEdit> edits = new ArrayList<>();
+    for (Map.Entry<String, Value> member : body.fields().members().entrySet()) {
+      FieldPath path = FieldPath.of(member.getKey());
+      Value value = member.getValue();
+      List<RecordBody.Candidate> candidates = body.conflicts().get(path);
+      if (path.equals(SYMPTOMS)) {
+        edits.add(new FieldEdit.EditElements(path, value.asList(), List.of()));
+      } else if (path.equals(CONTACT_COUNT)) {
+        edits.add(new FieldEdit.Increment(path, value.asLong()));
+      } else if (candidates == null) {
+        edits.add(new FieldEdit.SetValue(path, value));
+      } else {
+        candidates.forEach(candidate -> edits.add(new FieldEdit.SetValue(path, candidate.value())));
+      }
+    }
+    return edits;
+  }
+
   /** Returns whether only this process writes {@code key}. */
   boolean isExclusiveKey(String key) {
     return Cohort.isMember(key) ? isFirstProcess : population.isExclusive(parseId(key));
@@ -134,7 +159,7 @@ public final class Registry {
         : get.key() + " is absent, or lacks a field";
   }
 
-  private static int parseId(String key) {
+  static int parseId(String key) {
     return Integer.parseInt(key, KEY_PREFIX.length(), key.length(), 10);
   }
 

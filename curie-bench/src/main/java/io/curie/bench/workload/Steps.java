@@ -39,10 +39,14 @@ final class Steps {
 
   private Steps() {}
 
-  /** Loads the registry's indexes and cases. */
+  /** Loads the registry's indexes and cases, unless an earlier run has. */
   static Registry loadRegistry(Run run, WorkloadOptions options)
       throws IOException, InterruptedException {
     var registry = new Registry(run.getTable(), run.getSeed(), options);
+    if (options.reusesTable) {
+      ReusedTable.readSample(run, registry.getPopulation(), options);
+      return registry;
+    }
     ProcessSlot process = run.getProcess();
     if (!process.isAlone()) {
       run.restrictCheckedKeys(registry::isExclusiveKey);

@@ -27,6 +27,18 @@ public final class WorkloadOptions {
   int recordCount = 200_000;
 
   @Option(
+      names = "--reuse-table",
+      description = "registry: use the --table that an earlier run loaded with the same --records.")
+  boolean reusesTable;
+
+  @Option(
+      names = "--checked-records",
+      paramLabel = "N",
+      description =
+          "With --reuse-table, check the answers about this many cases (default: ${DEFAULT-VALUE}).")
+  int checkedRecordCount = 200_000;
+
+  @Option(
       names = "--record-bytes",
       paramLabel = "N",
       description = "Size of a case, at least 848 (default: ${DEFAULT-VALUE}).")
@@ -153,6 +165,10 @@ public final class WorkloadOptions {
     return rate > 0 ? Pacing.createOpenLoop(rate) : Pacing.createClosedLoop(concurrency);
   }
 
+  public boolean reusesTable() {
+    return reusesTable;
+  }
+
   public int getRecordCount() {
     return recordCount;
   }
@@ -175,6 +191,7 @@ public final class WorkloadOptions {
     checkRange("--rate", rate, 0, 1e9);
     checkRange("--concurrency", concurrency, 1, 1e6);
     checkRange("--records", recordCount, 1, 1e9);
+    checkRange("--checked-records", checkedRecordCount, 1, 1e9);
     checkRange("--record-bytes", recordBytes, 848, 4e6);
     checkRange("--warmup", warmupSeconds, 0, 1e6);
     checkRange("--duration", durationSeconds, 1, 1e6);

@@ -1,5 +1,6 @@
 package io.curie.bench.oracle;
 
+import io.curie.protocol.FieldEdit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.bench.measure.Clock;
@@ -44,6 +45,19 @@ final class OracleTest {
     assertThat(isPossible(0, Map.of())).isFalse();
     assertThat(isPossible(0, Map.of("status", "invented"))).isFalse();
     assertThat(isPossible(0, Map.of("status", "closed", "invented", 1))).isFalse();
+  }
+
+  @Test
+  void anExistingRecordKeepsItsConflictUntilAWrite() {
+    oracle.addExistingRecord(KEY, Stream.of("open", "closed").<FieldEdit>map(status -> new FieldEdit.SetValue(FieldPath.of("status"), Value.of(status))).toList(), openView(0));
+    converge();
+    assertThat(isPossible(1, Map.of("status", "open"), "open", "closed")).isTrue();
+    assertThat(isPossible(1, Map.of("status", "open"))).isFalse();
+    assertThat(isPossible(1, Map.of())).isFalse();
+
+    write(1, setStatus("confirmed"));
+    assertThat(isPossible(1, Map.of("status", "confirmed"))).isTrue();
+    assertThat(isPossible(1, Map.of("status", "open"), "open", "closed")).isFalse();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.curie.cli.dev;
 
+import io.curie.control.layout.Placement;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -14,12 +15,14 @@ public record ClusterShape(
   /** Selects a free port range. */
   public static final int ANY_PORT = 0;
 
-  private static final int MIN_NODE_COUNT = 3;
   private static final int PARTITIONS_PER_SHARD = 4;
 
   public ClusterShape {
     checkMinimum("sites", siteCount, 1);
-    checkMinimum("nodes", nodeCount, MIN_NODE_COUNT);
+    if (nodeCount != 1 && nodeCount < Placement.REPLICA_COUNT) {
+      throw new IllegalArgumentException(
+          "nodes is %d; it must be 1, or at least %d".formatted(nodeCount, Placement.REPLICA_COUNT));
+    }
     checkMinimum("shards", shardCount, 1);
     checkMinimum("partitions", partitionCount, 1);
     checkMinimum("base-port", basePort, ANY_PORT);

@@ -1,5 +1,6 @@
 package io.curie.cli.dev;
 
+import io.curie.server.Server;
 import io.curie.cli.api.Json;
 import io.curie.cli.proxy.ProxyProcess;
 import io.curie.server.NodeConfig;
@@ -96,6 +97,7 @@ record Launcher(DevDirectory directory) {
     List<String> options = new ArrayList<>(NODE_JVM_OPTIONS);
     options.add("-Xmx" + state.options().heapMebibytes() + "m");
     options.add("-Xms64m");
+    options.add("-D" + Server.DEVELOPMENT_PROPERTY + "=true");
     // Otherwise every node sizes its collector and compiler pools for the whole machine.
     options.add("-XX:ActiveProcessorCount=" + (state.shape().shardCount() + 1));
     if (extraOptions.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {

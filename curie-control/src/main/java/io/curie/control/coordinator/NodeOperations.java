@@ -123,6 +123,10 @@ final class NodeOperations {
   }
 
   private Consumer<LayoutEditor> planAddition() {
+    if (layout.nodes().size() == 1) {
+      throw new CurieException(
+          ErrorCode.INVALID_REQUEST, "a development site of one node cannot get more nodes");
+    }
     Node node = parseNode();
     for (Node existing : layout.nodes()) {
       boolean collides =

@@ -30,10 +30,13 @@ public final class Placement {
 
   private Placement() {}
 
-  /** Returns version 1 of the layout of {@code actor}. The result is the same on every node. */
+  /**
+   * Returns version 1 of the layout of {@code actor}. The result is the same on every node. A
+   * development site of one node has one replica of each group.
+   */
   public static SiteLayout createLayout(ClusterConfig cluster, int actor) {
     List<Node> nodes = cluster.sites().get(Actor.getSite(actor)).nodes();
-    if (nodes.size() < REPLICA_COUNT) {
+    if (nodes.size() != 1 && nodes.size() < REPLICA_COUNT) {
       throw new IllegalArgumentException(
           "nodeCount=%d is less than the replica count %d".formatted(nodes.size(), REPLICA_COUNT));
     }
@@ -117,6 +120,9 @@ public final class Placement {
   /** Returns each partition's nodes, rotated so that the rows take turns in leading each shard. */
   private static List<List<Integer>> assignSlots(ClusterConfig cluster, List<Node> nodes) {
     int partitionCount = cluster.partitionCount();
+    if (nodes.size() == 1) {
+      return Collections.nCopies(partitionCount, List.of(nodes.getFirst().id()));
+    }
     int[] slotCounts = countSlots(nodes, partitionCount);
     List<Integer> slots = new ArrayList<>();
     for (Node node : sortByZone(nodes)) {

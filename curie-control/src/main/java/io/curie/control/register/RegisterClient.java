@@ -206,6 +206,8 @@ public final class RegisterClient {
     round = started;
     // A new epoch goes to every member, which spares other shards a write-back.
     sendRequests(started, started.newest == null ? preferredMembers : -1);
+    // The local reply is a majority of a register with one member.
+    evaluateRound(started);
   }
 
   private void sendRequests(Round current, int memberBits) {

@@ -1,0 +1,77 @@
+package io.curie.bench.workload;
+
+import io.curie.bench.measure.Phase;
+import io.curie.bench.run.Run;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/**
+ * Continues on the registry that earlier runs left. It reads a sample of the cases, from which the
+ * oracle then checks every answer about them, so its time and memory follow the sample's size.
+ */
+final class ReusedTable {
+  private static final int CHECKED_BUSIEST_CASE_COUNT = 4096;
+
+  /** Runs delete a small share of the cases, so this many absent ones mark the end of the ids. */
+  private static final int PROBED_CASE_COUNT = 256;
+
+  private ReusedTable() {}
+
+  /** Runs the phase that replaces the load. */
+  static void readSample(Run run, CasePopulation population, WorkloadOptions options)
+      throws IOException, InterruptedException {
+    Phase phase = run.beginPhase("sample", false);
+    run.getConvergence().awaitAllSites();
+    if (!hasCaseNear(run, Math.max(0, options.recordCount - PROBED_CASE_COUNT))) {
+      throw new IllegalArgumentException(
+          "table %s has fewer cases than --records %d".formatted(run.getTable(), options.recordCount));
+    }
+    Registry.defineIndexes(run);
+    var random = new SplittableRandom(run.getSeed());
+    int idLimit = findIdLimit(run, options.recordCount);
+    population.addExistingCases(idLimit, random);
+
+    var checkedIds = new BitSet();
+    population.streamBusiestCases(CHECKED_BUSIEST_CASE_COUNT).forEach(checkedIds::set);
+    int stride = Math.ceilDiv(idLimit, options.checkedRecordCount);
+    // The sample includes ids that this run will create. Reading them proves that they are absent.
+    for (long id = random.nextInt(stride); id < Math.min(2L * idLimit, Integer.MAX_VALUE); id += stride) {
+      checkedIds.set((int) id);
+    }
+    run.restrictCheckedKeys(key -> !Cohort.isMember(key) && checkedIds.get(Registry.parseId(key)));
+    run.readRecords(checkedIds.stream().mapToObj(Registry::getKey))
+        .flatMap(List::stream)
+        .forEach(
+            record -> {
+              run.addExistingRecord(record.key(), Registry.listEdits(record.decodeBody()));
+              phase.addOperations(1);
+            });
+    run.getConvergence().awaitAllSites();
+    Steps.recordDiskBytes(run);
+    run.endPhase();
+  }
+
+  /** Returns the first id from {@code minimumId} on that no earlier run has used. */
+  private static int findIdLimit(Run run, int minimumId) {
+    int low = minimumId;
+    int high = Integer.MAX_VALUE - PROBED_CASE_COUNT;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (hasCaseNear(run, middle)) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private static boolean hasCaseNear(Run run, int firstId) {
+    return run.readRecords(
+            IntStream.range(firstId, firstId + PROBED_CASE_COUNT).mapToObj(Registry::getKey))
+        .anyMatch(page -> !page.isEmpty());
+  }
+}
