@@ -3,7 +3,6 @@ package io.curie.records;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.IndexTerms;
 import io.curie.crdt.TermRange;
-import io.curie.storage.ReadAhead;
 import io.curie.storage.Store;
 import io.curie.storage.StoreCursor;
 import io.curie.storage.StoreKeys;
@@ -20,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 final class IndexWriter {
   private final IndexLayout layout;
   private final Store store;
-  private final ReadAhead readAhead;
   private final PostingTree tree;
   private final TermLog termLog;
   private final List<IndexPrefix> loggedPrefixes = new ArrayList<>();
@@ -37,7 +35,6 @@ final class IndexWriter {
     this.termLog = termLog;
     this.layout = layout;
     this.store = store;
-    readAhead = new ReadAhead(store, StoreTable.RECORDS);
     this.tree = tree;
     this.buildPosition = buildPosition;
   }
@@ -75,7 +72,7 @@ final class IndexWriter {
     if (buildPosition == null) {
       return;
     }
-    readAhead.advanceTo(buildPosition);
+    store.readAhead(StoreTable.RECORDS, buildPosition);
     StepBudget budget = StepBudget.createForWrites(store);
     try (StoreCursor cursor = store.openCursor(StoreTable.RECORDS, buildPosition, null, false)) {
       while (!budget.isExhausted()) {

@@ -1,5 +1,6 @@
 package io.curie.records;
 
+import java.util.ArrayList;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Delta;
 import io.curie.crdt.RecordBuffer;
@@ -7,7 +8,6 @@ import io.curie.crdt.RecordKey;
 import io.curie.records.migration.IndexMigration;
 import io.curie.runtime.memory.CacheBudget;
 import io.curie.storage.NonBlockingReader;
-import io.curie.storage.ReadAhead;
 import io.curie.storage.Store;
 import io.curie.storage.StoreCursor;
 import io.curie.storage.StoreKeys;
@@ -30,7 +30,6 @@ public final class RecordStore {
   private static final int CLEAR_STEP_LEAF_COUNT = 8;
 
   private final Store store;
-  private final ReadAhead clearingReadAhead;
   private final RecordCache cache;
   private final Generations generations;
   private final RecordRows rows;
@@ -49,7 +48,6 @@ public final class RecordStore {
 
   public RecordStore(Store store, CacheBudget memory) {
     this.store = store;
-    clearingReadAhead = new ReadAhead(store, StoreTable.RECORDS);
     var values =
         new ValueCache(memory.getEncodedBytes(), memory.nativeBytes(), EXPECTED_CACHE_ENTRY_BYTES);
     cache = new RecordCache(values, memory.getObjectBytes());
@@ -100,18 +98,14 @@ public final class RecordStore {
     return tagSweep;
   }
 
-  /** Returns false if {@link #load} would do nothing. */
-  public boolean isReadSlow() {
-    return store.isReadSlow(StoreTable.RECORDS);
+  /** Returns whether a {@link #get} of {@code key} would read no file. */
+  public boolean isInMemory(int partition, RecordKey key) {
+    return cache.contains(key) || store.isInMemory(StoreTable.RECORDS, RecordKeys.encode(partition, key));
   }
 
   /** Prepares a {@link #get} of each of {@code keys}; see {@link Store#load}. */
   public void load(int partition, List<RecordKey> keys, Runnable onLoaded) {
-    if (isReadSlow()) {
-      store.load(StoreTable.RECORDS, listUncachedKeys(partition, keys), onLoaded);
-    } else {
-      onLoaded.run();
-    }
+    store.load(StoreTable.RECORDS, listUncachedKeys(partition, keys), onLoaded);
   }
 
   /** Like {@link #load(int, List, Runnable)}, for background work; see {@link Store#prefetch}. */
@@ -372,7 +366,7 @@ public final class RecordStore {
         budget.chargeRow(record.getSizeBytes());
       }
     }
-    clearingReadAhead.advanceTo(clearedEnd);
+    store.readAhead(StoreTable.RECORDS, clearedEnd);
     // The next step skips a deleted range in one seek; it would rescan single deletions.
     store.deleteRange(StoreTable.RECORDS, prefix, clearedEnd);
     if (budget.isExhausted() || !getIndexes().resolveTags(partition, CLEAR_STEP_LEAF_COUNT)) {
@@ -383,9 +377,12 @@ public final class RecordStore {
   }
 
   private List<byte[]> listUncachedKeys(int partition, List<RecordKey> keys) {
-    return keys.stream()
-        .filter(key -> !rows.isCached(partition, key))
-        .map(key -> RecordKeys.encode(partition, key))
-        .toList();
+    List<byte[]> storeKeys = new ArrayList<>();
+    for (RecordKey key : keys) {
+      if (!cache.contains(key)) {
+        storeKeys.add(RecordKeys.encode(partition, key));
+      }
+    }
+    return storeKeys;
   }
 }

@@ -96,7 +96,7 @@ final class RecordStoreTest {
 
     assertThat(restarted.get(writer.getPartition(KEY), KEY).getDigest()).isEqualTo(expectedDigest);
     assertThat(restarted.get(writer.getPartition(absentKey), absentKey).isEmpty()).isTrue();
-    var reader = NonBlockingReader.forRequest(store);
+    var reader = new NonBlockingReader(store);
     IndexCount count =
         repeatUntilLoaded(
             reader,
@@ -136,7 +136,7 @@ final class RecordStoreTest {
     store.put(StoreTable.RECORDS, RecordKeys.encode(writer.getPartition(key), key), record);
     store.delete(StoreTable.RECORDS, RecordKeys.encode(writer.getPartition(KEY), KEY));
 
-    var reader = NonBlockingReader.forBackgroundWork(store);
+    var reader = new NonBlockingReader(store);
     IndexCheck check =
         records.getIndexes().startLiveCheck(INDEX, writer.getAllPartitions(), reader);
     while (!repeatUntilLoaded(reader, check::step)) {
@@ -156,6 +156,7 @@ final class RecordStoreTest {
           Update.builder().set("status", "open").set("number", number));
     }
     store.checkpoint(() -> {});
+    storage.setReadSlow(true);
     long expectedRowCount = storage.getReadRowCount();
     long writeCount = store.getWriteCount();
     Queue<Runnable> steps = new ArrayDeque<>();

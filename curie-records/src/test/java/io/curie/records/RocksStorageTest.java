@@ -1,5 +1,7 @@
 package io.curie.records;
 
+import io.curie.storage.StoreStatistics;
+import java.util.concurrent.CompletableFuture;
 import static io.curie.records.RecordWriter.TABLE;
 import static io.curie.storage.StoreTable.RECORDS;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -187,6 +189,33 @@ final class RocksStorageTest {
                       .forEach(snapshot.getAll(RECORDS, listKeys(450, 550))::apply))
           .isInstanceOf(StoreCorruptedException.class);
     }
+    assertThatThrownBy(
+            () -> tasks.awaitCallback(onLoaded -> store.load(RECORDS, listKeys(450, 550), onLoaded)))
+        .isInstanceOf(StoreCorruptedException.class);
+  }
+
+  @Test
+  void loadRetainsAbsentEmptySmallAndLargeValues() {
+    List<byte[]> keys = listKeys(0, 21);
+    for (int index = 0; index < 20; index++) {
+      store.put(RECORDS, keys.get(index), Arrays.copyOf(keys.get(index), 2000 * index));
+    }
+    tasks.awaitCallback(store::checkpoint);
+
+    tasks.awaitCallback(onLoaded -> store.load(RECORDS, keys, onLoaded));
+
+    for (int index = 0; index < 20; index++) {
+      assertThat(store.get(RECORDS, keys.get(index)))
+          .isEqualTo(Arrays.copyOf(keys.get(index), 2000 * index));
+    }
+    assertThat(store.get(RECORDS, keys.getLast())).isNull();
+    var result = new CompletableFuture<StoreStatistics>();
+    store.readStatistics(result::complete);
+    tasks.awaitCallback(onRead -> { var _ = result.thenRun(onRead); });
+    StoreStatistics statistics = result.resultNow();
+    assertThat(statistics.loads().blockingRecordReadCount()).isZero();
+    assertThat(statistics.files().level0FileCount()).isOne();
+    assertThat(statistics.files().blockCacheMissCount()).isPositive();
   }
 
   @Test

@@ -68,6 +68,7 @@ public final class Shard {
   private final MajorityMonitor majorityMonitor;
 
   public Shard(Environment host, WriteAheadLog log, Store store, CacheBudget caches) {
+    store.setLoadScheduler(host.scheduler()::defer);
     records = new RecordStore(store, caches);
     this.host = host;
     address = host.address();

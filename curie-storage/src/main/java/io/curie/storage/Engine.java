@@ -22,16 +22,19 @@ interface Engine extends StoreReader, AutoCloseable {
   /** States whether a caller waits for {@link #write}, which is assumed until the first call. */
   default void setWriteAwaited(boolean isAwaited) {}
 
-  /** Returns whether reads of {@code table} often wait for the disk. */
-  default boolean isReadSlow(StoreTable table) {
+  /** Returns whether a {@link #get} of {@code key} is known to read no file. */
+  default boolean isInMemory(StoreTable table, byte[] key) {
     return false;
   }
 
   /**
-   * Reads {@code keys} on a thread that serves no bulk read, and passes the values of a prefix of
-   * them to {@code onLoaded}. An overloaded engine passes none, during this call.
+   * Reads up to {@link RowLoader#MAX_BATCH_KEY_COUNT} keys, and returns the values of a prefix of
+   * them that has a bounded size. Thread-safe.
    */
-  void load(StoreTable table, List<byte[]> keys, Consumer<List<byte @Nullable []>> onLoaded);
+  List<byte @Nullable []> multiGet(List<RowKey> keys);
+
+  /** Like {@link #readInBackground}, on a thread that serves no background work. */
+  <T> void readForRequest(Supplier<T> read, Consumer<T> onRead);
 
   /** See {@link Store#readInBackground}. {@code read} may also read this engine. */
   <T> void readInBackground(Supplier<T> read, Consumer<T> onRead);
@@ -48,6 +51,11 @@ interface Engine extends StoreReader, AutoCloseable {
   boolean isOutOfSpace();
 
   long getDiskBytes();
+
+  /** Thread-safe. */
+  default StoreStatistics.Files getStatistics() {
+    return new StoreStatistics.Files(0, 0, 0, 0);
+  }
 
   @Override
   void close();

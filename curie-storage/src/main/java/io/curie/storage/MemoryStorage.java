@@ -60,7 +60,7 @@ public final class MemoryStorage {
     }
   }
 
-  /** Simulates data beyond the memory; see {@link Store#isReadSlow}. */
+  /** Simulates data beyond the memory; see {@link Store#isInMemory}. */
   public void setReadSlow(boolean isReadSlow) {
     this.isReadSlow = isReadSlow;
   }
@@ -134,16 +134,22 @@ public final class MemoryStorage {
     }
 
     @Override
-    public boolean isReadSlow(StoreTable table) {
-      return isReadSlow;
+    public boolean isInMemory(StoreTable table, byte[] key) {
+      return !isReadSlow;
     }
 
     @Override
-    public void load(
-        StoreTable table, List<byte[]> keys, Consumer<List<byte @Nullable []>> onLoaded) {
+    public List<byte @Nullable []> multiGet(List<RowKey> keys) {
       List<byte @Nullable []> values = new ArrayList<>();
-      keys.forEach(key -> values.add(tables.get(table, key)));
-      executeUnlessCrashed(() -> onLoaded.accept(values));
+      keys.forEach(key -> values.add(tables.get(key.table(), key.key())));
+      return values;
+    }
+
+    /** Reads at once, so that writes and checkpoints can precede the result. */
+    @Override
+    public <T> void readForRequest(Supplier<T> read, Consumer<T> onRead) {
+      T result = read.get();
+      executeUnlessCrashed(() -> onRead.accept(result));
     }
 
     @Override

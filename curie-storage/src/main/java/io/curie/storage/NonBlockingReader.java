@@ -25,27 +25,15 @@ public final class NonBlockingReader implements StoreReader {
 
   private record LoadedKey(StoreTable table, ByteBuffer key) {}
 
-  private record LoadedRange(StoreTable table, KeyRange keys) {}
+  private record TableRange(StoreTable table, KeyRange keys) {}
 
   private final Store store;
-  private final Predicate<StoreTable> isPointReadSlow;
   private final Set<LoadedKey> loadedKeys = new HashSet<>();
-  private final List<LoadedRange> loadedRanges = new ArrayList<>();
+  private final List<TableRange> loadedRanges = new ArrayList<>();
   private int abortCount;
 
-  private NonBlockingReader(Store store, Predicate<StoreTable> isPointReadSlow) {
+  public NonBlockingReader(Store store) {
     this.store = store;
-    this.isPointReadSlow = isPointReadSlow;
-  }
-
-  /** Returns a reader that loads single keys only while {@link Store#isReadSlow}. */
-  public static NonBlockingReader forRequest(Store store) {
-    return new NonBlockingReader(store, store::isReadSlow);
-  }
-
-  /** Returns a reader of rows that are probably cold, whatever requests read. */
-  public static NonBlockingReader forBackgroundWork(Store store) {
-    return new NonBlockingReader(store, _ -> true);
   }
 
   /**
@@ -74,23 +62,15 @@ public final class NonBlockingReader implements StoreReader {
 
   /** Aborts the step unless all of {@code keys} are loaded, so that they load concurrently. */
   public void requireLoaded(StoreTable table, List<byte[]> keys) {
-    if (!isReadSlow(table)) {
-      return;
-    }
     List<byte[]> missingKeys = new ArrayList<>();
     for (byte[] key : keys) {
-      if (loadedKeys.add(new LoadedKey(table, ByteBuffer.wrap(key)))) {
+      if (!store.isInMemory(table, key) && loadedKeys.add(new LoadedKey(table, ByteBuffer.wrap(key)))) {
         missingKeys.add(key);
       }
     }
     if (!missingKeys.isEmpty()) {
       throw new UnloadedRowsException(retry -> store.load(table, missingKeys, retry));
     }
-  }
-
-  /** Returns false if {@link #requireLoaded} would do nothing. */
-  public boolean isReadSlow(StoreTable table) {
-    return isPointReadSlow.test(table);
   }
 
   @Override
@@ -114,10 +94,8 @@ public final class NonBlockingReader implements StoreReader {
         table,
         range,
         FIRST_RANGE_BYTES << Math.min(loadedRanges.size(), MAX_DOUBLING_COUNT),
-        end -> {
-          boolean hasNoRows = Arrays.equals(end, range.from());
-          loadedRanges.add(
-              new LoadedRange(table, hasNoRows ? range : new KeyRange(range.from(), end)));
+        bounds -> {
+          loadedRanges.add(new TableRange(table, bounds));
           onLoaded.run();
         });
   }

@@ -1,5 +1,8 @@
 package io.curie.storage;
 
+import org.rocksdb.TickerType;
+import org.rocksdb.Statistics;
+import com.google.common.collect.Lists;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
@@ -50,9 +53,6 @@ final class RocksEngine implements Engine {
 
   private static final int READER_THREAD_COUNT = 4;
 
-  /** Bounds the heap of one load. Further values only reach the block cache. */
-  private static final int MAX_LOADED_BYTES = 128 << 10;
-
   /** Bounds the memory of one multi-get. Larger values are read one at a time. */
   private static final int MAX_MULTI_GET_BYTES = 512 << 10;
 
@@ -62,13 +62,16 @@ final class RocksEngine implements Engine {
   private final List<ColumnFamilyHandle> families;
 
   private final WritePacer pacer;
+  private final Statistics statistics;
   private final Executor storeExecutor;
   private final ExecutorService checkpointExecutor = createExecutor("curie-checkpoint");
   private final ExecutorService compactionExecutor = createExecutor("curie-compaction");
   private final ExecutorService readExecutor =
       Executors.newFixedThreadPool(
           READER_THREAD_COUNT, Thread.ofPlatform().name("curie-reader").daemon().factory());
-  private final Prefetcher prefetcher = new Prefetcher();
+  private final ExecutorService loadExecutor =
+      Executors.newFixedThreadPool(
+          RowLoader.MAX_RUNNING_BATCH_COUNT, Thread.ofPlatform().name("curie-loader").daemon().factory());
   private final ReadOptions liveOptions = new ReadOptions();
 
   /** Reused, because the page faults of a new batch cost more than filling it. */
@@ -83,10 +86,12 @@ final class RocksEngine implements Engine {
       RocksDB database,
       List<ColumnFamilyHandle> families,
       WritePacer pacer,
+      Statistics statistics,
       Executor storeExecutor) {
     this.database = database;
     this.families = families;
     this.pacer = pacer;
+    this.statistics = statistics;
     this.storeExecutor = storeExecutor;
   }
 
@@ -98,13 +103,14 @@ final class RocksEngine implements Engine {
       Path directory,
       DBOptions options,
       WritePacer pacer,
+      Statistics statistics,
       List<ColumnFamilyDescriptor> descriptors,
       Executor storeExecutor) {
     try {
       RocksManifest.prepareDirectory(directory);
       List<ColumnFamilyHandle> families = new ArrayList<>();
       RocksDB database = RocksDB.open(options, directory.toString(), descriptors, families);
-      var engine = new RocksEngine(database, families, pacer, storeExecutor);
+      var engine = new RocksEngine(database, families, pacer, statistics, storeExecutor);
       try {
         engine.checkFormatVersion(directory);
       } catch (RocksDBException | StoreException e) {
@@ -121,37 +127,21 @@ final class RocksEngine implements Engine {
 
   @Override
   public byte @Nullable [] get(StoreTable table, byte[] key) {
-    return prefetcher.readNow(table, () -> getWithOptions(liveOptions, table, key));
+    return getWithOptions(liveOptions, table, key);
   }
 
   @Override
-  public boolean isReadSlow(StoreTable table) {
-    return prefetcher.isEnabled(table);
-  }
-
-  @Override
-  public void load(
-      StoreTable table, List<byte[]> keys, Consumer<List<byte @Nullable []>> onLoaded) {
-    List<byte @Nullable []> values = new ArrayList<>(keys.size());
-    RocksTask read =
-        () -> {
-          long byteCount = 0;
-          for (byte[] key : keys) {
-            byte[] value =
-                prefetcher.readAndSample(table, () -> getWithOptions(liveOptions, table, key));
-            byteCount += value == null ? 0 : value.length;
-            if (byteCount <= MAX_LOADED_BYTES) {
-              values.add(value);
-            }
-          }
-        };
-    Executor executor =
-        task -> {
-          if (!prefetcher.trySubmit(task)) {
-            onLoaded.accept(values);
-          }
-        };
-    runInBackground(executor, "load keys", read, () -> onLoaded.accept(values));
+  public List<byte @Nullable []> multiGet(List<RowKey> keys) {
+    checkOpen(liveOptions);
+    try {
+      return RocksMultiGet.readValues(
+          database,
+          liveOptions,
+          Lists.transform(keys, key -> getFamily(key.table())),
+          Lists.transform(keys, RowKey::key));
+    } catch (RocksDBException e) {
+      throw RocksErrors.translate("load keys", e);
+    }
   }
 
   @Override
@@ -162,9 +152,18 @@ final class RocksEngine implements Engine {
 
   @Override
   public <T> void readInBackground(Supplier<T> read, Consumer<T> onRead) {
+    readOn(readExecutor, read, onRead);
+  }
+
+  @Override
+  public <T> void readForRequest(Supplier<T> read, Consumer<T> onRead) {
+    readOn(loadExecutor, read, onRead);
+  }
+
+  private <T> void readOn(Executor executor, Supplier<T> read, Consumer<T> onRead) {
     var result = new CompletableFuture<T>();
     runInBackground(
-        readExecutor,
+        executor,
         "read in the background",
         () -> result.complete(read.get()),
         () -> onRead.accept(result.resultNow()));
@@ -252,6 +251,25 @@ final class RocksEngine implements Engine {
   }
 
   @Override
+  public StoreStatistics.Files getStatistics() {
+    checkOpen(liveOptions);
+    try {
+      long level0FileCount = 0;
+      for (ColumnFamilyHandle family : families) {
+        String fileCount = database.getProperty(family, "rocksdb.num-files-at-level0");
+        level0FileCount = Math.max(level0FileCount, Long.parseLong(fileCount));
+      }
+      return new StoreStatistics.Files(
+          readCompactionBacklogBytes(),
+          level0FileCount,
+          statistics.getTickerCount(TickerType.BLOCK_CACHE_HIT),
+          statistics.getTickerCount(TickerType.BLOCK_CACHE_MISS));
+    } catch (RocksDBException e) {
+      throw RocksErrors.translate("read the statistics of the store", e);
+    }
+  }
+
+  @Override
   public void close() {
     if (isClosed) {
       return;
@@ -259,11 +277,10 @@ final class RocksEngine implements Engine {
     isClosed = true;
     pacer.setCheckpointAwaited(true);
     database.cancelAllBackgroundWork(false);
-    for (ExecutorService executor : List.of(checkpointExecutor, compactionExecutor, readExecutor)) {
+    for (ExecutorService executor : List.of(checkpointExecutor, compactionExecutor, readExecutor, loadExecutor)) {
       executor.shutdownNow();
       executor.close();
     }
-    prefetcher.close();
     openCursors.forEach(RocksCursor::close);
     openSnapshots.forEach(RocksSnapshot::close);
     liveOptions.close();
@@ -331,8 +348,11 @@ final class RocksEngine implements Engine {
     // Applying the batch twice only repeats suffixes, so it does not matter which step failed.
     retryWhileOutOfSpace(() -> writeDurably(checkpointBatch), () -> isOutOfSpace = true);
     isOutOfSpace = false;
-    pacer.recordBacklog(
-        database.getAggregatedLongProperty("rocksdb.estimate-pending-compaction-bytes"));
+    pacer.recordBacklog(readCompactionBacklogBytes());
+  }
+
+  private long readCompactionBacklogBytes() throws RocksDBException {
+    return database.getAggregatedLongProperty("rocksdb.estimate-pending-compaction-bytes");
   }
 
   private void appendTable(

@@ -1,5 +1,8 @@
 package io.curie.storage;
 
+import java.util.EnumSet;
+import org.rocksdb.HistogramType;
+import org.rocksdb.Statistics;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -114,7 +117,9 @@ public final class RocksStorage implements AutoCloseable {
     WritePacer pacer = new WritePacer(System.nanoTime());
     register(pacer.getLimiter());
     DBOptions options = register(new DBOptions(databaseOptions)).setRateLimiter(pacer.getLimiter());
-    return new Store(RocksEngine.open(directory, options, pacer, families, executor));
+    Statistics statistics = register(new Statistics(EnumSet.allOf(HistogramType.class)));
+    options.setStatistics(statistics);
+    return new Store(RocksEngine.open(directory, options, pacer, statistics, families, executor));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.curie.storage;
 
+import java.util.concurrent.Executor;
 import com.google.common.collect.Lists;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -29,9 +30,6 @@ import org.jspecify.annotations.Nullable;
  * MemoryStorage} open stores.
  */
 public final class Store implements StoreReader, AutoCloseable {
-  /** Amortizes the hand-off to another thread, while a batch still uses several threads. */
-  private static final int KEYS_PER_PREFETCH_TASK = 32;
-
   private static final int MIN_MERGED_BUFFER_COUNT = 4;
 
   /** Bounds the time of one merge of frozen buffers, which runs on the store's thread. */
@@ -41,7 +39,7 @@ public final class Store implements StoreReader, AutoCloseable {
   final SequencedSet<SequenceLog> logsWithLoadedChunk = new LinkedHashSet<>();
 
   private final Engine engine;
-  private final LoadedValues loadedValues;
+  private final RowLoader loader;
 
   /** Oldest first. The last one is {@link #activeBuffer}; the others are frozen. */
   private final List<WriteBuffer> buffers = new ArrayList<>();
@@ -67,9 +65,9 @@ public final class Store implements StoreReader, AutoCloseable {
 
   Store(Engine engine) {
     this.engine = engine;
-    loadedValues = new LoadedValues(engine);
+    loader = new RowLoader(engine);
     buffers.add(activeBuffer);
-    reader = new OverlayReader(List.copyOf(buffers), loadedValues);
+    reader = new OverlayReader(List.copyOf(buffers), loader);
   }
 
   @Override
@@ -83,26 +81,25 @@ public final class Store implements StoreReader, AutoCloseable {
     return reader.openCursor(table, from, toExclusive, reverse);
   }
 
-  /** Returns whether reads of {@code table} wait for the disk often enough to {@link #load}. */
-  public boolean isReadSlow(StoreTable table) {
-    return engine.isReadSlow(table);
+  /** Returns whether a {@link #get} of {@code key} would read no file. */
+  public boolean isInMemory(StoreTable table, byte[] key) {
+    return loader.isInMemory(table, key) || !BufferedWrite.find(buffers, table, key).isSuffix();
   }
 
   /**
-   * Reads {@code keys} concurrently on other threads, for a request that waits, and then runs
-   * {@code onLoaded} on the store's thread, possibly during this call. A {@link #get} of them then
-   * usually reads only memory. No result depends on it.
+   * Reads those of {@code keys} that are not in memory on other threads, for a request that waits,
+   * and then runs {@code onLoaded} on the store's thread; during this call if there are none. A
+   * {@link #get} of them then usually reads only memory. No result depends on it.
    */
   public void load(StoreTable table, List<byte[]> keys, Runnable onLoaded) {
-    List<byte[]> missingKeys =
-        keys.stream().filter(key -> !loadedValues.contains(table, key)).toList();
-    int keysPerTask =
-        Math.clamp(missingKeys.size() / Prefetcher.THREAD_COUNT, 1, KEYS_PER_PREFETCH_TASK);
-    runInParts(
-        missingKeys,
-        keysPerTask,
-        (part, onPart) -> loadedValues.load(table, part, onPart),
-        onLoaded);
+    List<byte[]> missingKeys = new ArrayList<>(keys);
+    missingKeys.removeIf(key -> isInMemory(table, key));
+    loader.load(table, missingKeys, onLoaded);
+  }
+
+  /** Makes the calls of {@link #load} share multi-gets until {@code scheduler} runs its task. */
+  public void setLoadScheduler(Executor scheduler) {
+    loader.setBatchScheduler(scheduler);
   }
 
   /**
@@ -114,22 +111,9 @@ public final class Store implements StoreReader, AutoCloseable {
     engine.readInBackground(read, onRead);
   }
 
-  /**
-   * Like {@link #load}, for background work. It only fills the engine's cache, which also serves
-   * snapshots.
-   */
+  /** Like {@link #load}, for background work, which bounds its own keys in progress. */
   public void prefetch(StoreTable table, List<byte[]> keys, Runnable onLoaded) {
-    runInParts(
-        keys,
-        KEYS_PER_PREFETCH_TASK,
-        (part, onPart) ->
-            readInBackground(
-                () -> {
-                  part.forEach(key -> engine.get(table, key));
-                  return onPart;
-                },
-                Runnable::run),
-        onLoaded);
+    loader.prefetch(table, keys, onLoaded);
   }
 
   /**
@@ -145,20 +129,14 @@ public final class Store implements StoreReader, AutoCloseable {
     loadRange(table, new KeyRange(from, toExclusive), maxBytes, _ -> onLoaded.run());
   }
 
-  /** Like {@link #prefetchRange}. {@code onLoaded} gets the first key that was not loaded. */
-  void loadRange(StoreTable table, KeyRange range, long maxBytes, Consumer<byte[]> onLoaded) {
-    readInBackground(
-        () -> {
-          try (StoreCursor cursor = range.openCursor(engine, table, false)) {
-            byte[] end = range.from();
-            for (long byteCount = 0; byteCount < maxBytes && cursor.next(); ) {
-              end = StoreKeys.getSuccessor(cursor.getKey());
-              byteCount += end.length + cursor.getValue().length;
-            }
-            return end;
-          }
-        },
-        onLoaded);
+  /** Like {@link #prefetchRange}. {@code onLoaded} gets the part that was loaded. */
+  void loadRange(StoreTable table, KeyRange range, long maxBytes, Consumer<KeyRange> onLoaded) {
+    loader.loadRange(table, range, maxBytes, onLoaded);
+  }
+
+  /** Loads the next rows of an ascending scan that continues at {@code position}. */
+  public void readAhead(StoreTable table, byte[] position) {
+    loader.readAhead(table, position);
   }
 
   public void put(StoreTable table, byte[] key, byte[] value) {
@@ -298,7 +276,7 @@ public final class Store implements StoreReader, AutoCloseable {
     var buffer = new WriteBuffer();
     rows.forEach(row -> buffer.getTable(table).put(row.getKey(), row.getValue(), false));
     engine.writeAndWait(List.of(buffer));
-    loadedValues.invalidate();
+    loader.invalidate();
   }
 
   private void checkNotWriting() {
@@ -342,6 +320,12 @@ public final class Store implements StoreReader, AutoCloseable {
     return engine.isOutOfSpace();
   }
 
+  /** Reads the statistics on another thread, because that takes the engine's lock. */
+  public void readStatistics(Consumer<StoreStatistics> onRead) {
+    readInBackground(
+        engine::getStatistics, files -> onRead.accept(new StoreStatistics(files, loader.getStatistics())));
+  }
+
   /** Returns the size of the data files. */
   public long getDiskBytes() {
     return engine.getDiskBytes();
@@ -381,21 +365,6 @@ public final class Store implements StoreReader, AutoCloseable {
     engine.close();
   }
 
-  /** Starts {@code task} for each part of {@code keys}, and runs {@code onDone} after the last. */
-  private static void runInParts(
-      List<byte[]> keys, int partSize, BiConsumer<List<byte[]>, Runnable> task, Runnable onDone) {
-    List<List<byte[]>> parts = Lists.partition(List.copyOf(keys), partSize);
-    var remainingCount = new AtomicInteger(parts.size() + 1);
-    Runnable countDown =
-        () -> {
-          if (remainingCount.decrementAndGet() == 0) {
-            onDone.run();
-          }
-        };
-    parts.forEach(part -> task.accept(part, countDown));
-    countDown.run();
-  }
-
   /** Opens a snapshot of everything but the active buffer. */
   private StoreSnapshot openFrozenData() {
     StoreSnapshot base = engine.openSnapshot();
@@ -417,7 +386,7 @@ public final class Store implements StoreReader, AutoCloseable {
       frozenBytes += activeBytes;
       activeBuffer = new WriteBuffer();
       buffers.add(activeBuffer);
-      reader = new OverlayReader(List.copyOf(buffers), loadedValues);
+      reader = new OverlayReader(List.copyOf(buffers), loader);
     }
   }
 
@@ -444,7 +413,7 @@ public final class Store implements StoreReader, AutoCloseable {
       buffers.add(start, merged);
       frozenBytes += merged.getSizeBytes() - totalBytes;
       updateRetainedBytes();
-      reader = new OverlayReader(List.copyOf(buffers), loadedValues);
+      reader = new OverlayReader(List.copyOf(buffers), loader);
     }
   }
 
@@ -466,8 +435,8 @@ public final class Store implements StoreReader, AutoCloseable {
     buffers.subList(0, written.size()).clear();
     requestedBufferCount -= written.size();
     updateRetainedBytes();
-    loadedValues.invalidate();
-    reader = new OverlayReader(List.copyOf(buffers), loadedValues);
+    loader.invalidate();
+    reader = new OverlayReader(List.copyOf(buffers), loader);
     callbacks.forEach(Runnable::run);
     isWriting = false;
     startWrite();

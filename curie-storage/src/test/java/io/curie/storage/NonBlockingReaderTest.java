@@ -20,7 +20,7 @@ final class NonBlockingReaderTest {
   private final Queue<Runnable> diskTasks = new ArrayDeque<>();
   private final MemoryStorage storage = new MemoryStorage();
   private final Store store = storage.openStore(diskTasks::add);
-  private final NonBlockingReader reader = NonBlockingReader.forRequest(store);
+  private final NonBlockingReader reader = new NonBlockingReader(store);
   private final List<Object> results = new ArrayList<>();
 
   @BeforeEach
@@ -68,8 +68,9 @@ final class NonBlockingReaderTest {
 
     startRead(this::listKeys);
 
-    // 2, 4, 8 and 10 rows, and the empty rest.
-    assertThat(runDiskTasks()).isEqualTo(5);
+    // 2, 4, 8 and 10 rows.
+    assertThat(runDiskTasks()).isEqualTo(4);
+    assertThat(storage.getReadRowCount()).isZero();
     assertThat(results).containsExactly(IntStream.rangeClosed(0, ROW_COUNT).boxed().toList());
   }
 

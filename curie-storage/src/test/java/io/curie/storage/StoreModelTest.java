@@ -27,7 +27,9 @@ final class StoreModelTest {
   @Test
   void memoryStoreMatchesModel() {
     for (int seed = 0; seed < 100; seed++) {
-      new Run(seed, new MemoryStorage()::openStore).execute(1500);
+      var storage = new MemoryStorage();
+      storage.setReadSlow(true);
+      new Run(seed, storage::openStore).execute(1500);
     }
   }
 
@@ -71,10 +73,15 @@ final class StoreModelTest {
           writeRandomly();
         } else if (choice < 360) {
           verifyReads(store, model);
-          store.load(
-              TABLES.get(choice % TABLES.size()), List.of(createKey(), createKey()), () -> {});
+          StoreTable table = TABLES.get(choice % TABLES.size());
+          List<byte[]> keys = List.of(createKey(), createKey());
+          store.load(table, keys, () -> {});
+          store.prefetchRange(
+              table, keys.getFirst(), choice % 5 == 0 ? null : keys.getLast(), choice - 239, () -> {});
           snapshots.forEach(snapshot -> verifyReads(snapshot.getKey(), snapshot.getValue()));
           rotateKeySnapshot();
+          tasks.runNextTask();
+          tasks.runNextTask();
         } else if (choice < 376) {
           tasks.runNextTask();
         } else if (choice < 388) {

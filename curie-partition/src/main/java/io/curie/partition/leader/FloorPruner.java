@@ -67,7 +67,7 @@ final class FloorPruner implements ProposalListener<Optional<ApplyResult>> {
       FloorArchive archive) {
     work = services.work();
     records = services.records();
-    reader = NonBlockingReader.forBackgroundWork(records.getStore());
+    reader = new NonBlockingReader(records.getStore());
     this.group = group;
     partition = group.getId();
     this.state = state;

@@ -59,7 +59,7 @@ public final class Scrubber {
     this.intactReplicas = intactReplicas;
     this.groups = groups;
     this.indexes = indexes;
-    reader = NonBlockingReader.forBackgroundWork(indexes.getStore());
+    reader = new NonBlockingReader(indexes.getStore());
     this.indexRebuilder = indexRebuilder;
     indexSchedule = new ScrubSchedule(environment);
   }

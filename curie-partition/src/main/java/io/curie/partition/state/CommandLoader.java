@@ -20,8 +20,8 @@ final class CommandLoader {
   /** Bounds the step that loads an admission, for each actor. */
   private static final int MAX_ADMITTED_KEY_COUNT = 8192;
 
-  /** Decoding a larger write for its id takes longer than reading its outcome from the disk. */
-  private static final int MAX_DECODED_WRITE_BYTES = 64 << 10;
+  /** Decoding a larger write for its id takes longer than reading its outcome on average. */
+  private static final int MAX_DECODED_WRITE_BYTES = 1 << 10;
 
   private final RecordStore records;
   private final int partition;
@@ -40,19 +40,11 @@ final class CommandLoader {
 
   /** Runs {@code onLoaded} when the encoded {@code command} need not wait for the disk. */
   void load(byte[] command, Runnable onLoaded) {
-    Store store = records.getStore();
-    if (!records.isReadSlow() && !store.isReadSlow(StoreTable.IDEMPOTENCY)) {
-      onLoaded.run();
-      return;
-    }
-    if (command.length > MAX_DECODED_WRITE_BYTES && Command.Write.isEncodedIn(command)) {
-      records.load(partition, List.of(Command.Write.readKey(command)), onLoaded);
+    if (Command.Write.isEncodedIn(command)) {
+      loadWrite(command, onLoaded);
       return;
     }
     switch (Command.fromBytes(command)) {
-      case Command.Write(WriteCommand write, _) ->
-          records.load(
-              partition, List.of(write.key()), () -> idempotency.loadOutcome(write.id(), onLoaded));
       case Command.StageDeltas(DeltaRun run, _) -> {
         loadAhead(run);
         onLoaded.run();
@@ -66,6 +58,19 @@ final class CommandLoader {
     }
   }
 
+  /** The outcome is loaded only with a record, so a write to a cached one is not decoded here. */
+  private void loadWrite(byte[] command, Runnable onLoaded) {
+    RecordKey key = Command.Write.readKey(command);
+    if (records.isInMemory(partition, key)) {
+      onLoaded.run();
+      return;
+    }
+    if (command.length <= MAX_DECODED_WRITE_BYTES) {
+      idempotency.loadOutcome(((Command.Write) Command.fromBytes(command)).write().id());
+    }
+    records.load(partition, List.of(key), onLoaded);
+  }
+
   /** Staging reads no record, so only the admission waits for this. */
   private void loadAhead(DeltaRun run) {
     int actor = run.actor();
@@ -75,9 +80,15 @@ final class CommandLoader {
             ? deltas.getStagedSequence(actor) - deltas.getAppliedSequences().get(actor)
             : 0;
     if (stagedCount < MAX_LOADED_DELTA_COUNT) {
-      List<RecordKey> keys =
-          run.entries().stream().map(entry -> StreamEntry.readKey(new ByteReader(entry))).toList();
-      records.load(partition, keys, () -> {});
+      List<RecordKey> missingKeys =
+          run.entries().stream().map(entry -> StreamEntry.readKey(new ByteReader(entry))).filter(key -> !records.isInMemory(partition, key)).toList();
+      long loadedSequence =
+          Math.max(loadedSequences.get(actor), deltas.getAppliedSequences().get(actor));
+      if (missingKeys.isEmpty() && run.firstSequence() == loadedSequence + 1) {
+        // The admission need not list these keys again.
+        loadedSequences = loadedSequences.with(actor, loadedSequence + run.entries().size());
+      }
+      records.load(partition, missingKeys, () -> {});
     }
   }
 

@@ -140,22 +140,16 @@ final class IdempotencyTable {
     return isReused ? KEY_REUSED : outcomes.find(id.slot());
   }
 
-  /** Prepares a {@link #findOutcome}; see {@link Store#load}. */
-  void loadOutcome(WriteId id, Runnable onLoaded) {
-    WriteId version2Id = id.version2Id();
-    loadGroup(id.group(), version2Id == null ? onLoaded : () -> loadOutcome(version2Id, onLoaded));
-  }
-
-  private void loadGroup(WriteId.Group group, Runnable onLoaded) {
-    if (openGroups.containsKey(group) || !store.isReadSlow(StoreTable.IDEMPOTENCY)) {
-      onLoaded.run();
-      return;
+  /** Starts to load the rows that {@link #findOutcome} will read; see {@link Store#load}. */
+  void loadOutcome(WriteId id) {
+    WriteId.Group group = id.group();
+    if (!openGroups.containsKey(group)) {
+      byte[] rowKey = getRowKey(generation, group);
+      store.load(
+          StoreTable.IDEMPOTENCY,
+          hasPreviousRecords ? List.of(rowKey, getRowKey(generation - 1, group)) : List.of(rowKey),
+          () -> {});
     }
-    byte[] rowKey = getRowKey(generation, group);
-    store.load(
-        StoreTable.IDEMPOTENCY,
-        hasPreviousRecords ? List.of(rowKey, getRowKey(generation - 1, group)) : List.of(rowKey),
-        onLoaded);
   }
 
   void rotate() {

@@ -1,5 +1,6 @@
 package io.curie.server.monitoring;
 
+import io.curie.storage.Store;
 import io.curie.server.net.ShardLoop;
 import io.curie.shard.ShardStatistics;
 import io.curie.storage.wal.FileDisk;
@@ -24,9 +25,10 @@ public final class ShardMetrics {
   };
 
   /** Each shard publishes its statistics, so that a scrape does not wait for a busy one. */
-  private static final Duration SAMPLE_PERIOD = Duration.ofMillis(500);
+  static final Duration SAMPLE_PERIOD = Duration.ofMillis(500);
 
   private final PrometheusRegistry registry;
+  private final StoreMetrics storeMetrics;
   private final Histogram iterationDurations;
   private final Histogram queueDelays;
   private final Histogram syncDurations;
@@ -34,6 +36,7 @@ public final class ShardMetrics {
 
   public ShardMetrics(PrometheusRegistry registry) {
     this.registry = registry;
+    storeMetrics = new StoreMetrics(registry);
     iterationDurations =
         addHistogram(
             "curie_shard_iteration_seconds", "Duration of a loop iteration, without its wait");
@@ -80,11 +83,12 @@ public final class ShardMetrics {
 
   /** Starts to observe the shard {@code shardIndex}. Call on its {@code loop}. */
   public void addShard(
-      int shardIndex, ShardLoop loop, FileDisk logDisk, Supplier<ShardStatistics> statistics) {
+      int shardIndex, ShardLoop loop, FileDisk logDisk, Store store, Supplier<ShardStatistics> statistics) {
     String shard = Integer.toString(shardIndex);
     loop.setObservers(
         createObserver(iterationDurations, shard), createObserver(queueDelays, shard));
     logDisk.setSyncObserver(createObserver(syncDurations, shard));
+    storeMetrics.observeStore(shard, store, loop.getScheduler());
     Runnable sample = () -> statisticsByShard.put(shard, statistics.get());
     sample.run();
     loop.getScheduler().repeat(SAMPLE_PERIOD, sample);

@@ -110,10 +110,11 @@ public final class ChangeExecutor {
           callback.accept(new ReplicaReply.Failed(CURSOR_EXPIRED));
           return;
         }
-        if (records.isReadSlow()) {
-          records.load(
-              partitions.get(index),
-              keys.stream().filter(this::isInTable).toList(),
+        int partition = partitions.get(index);
+        List<RecordKey> missingKeys =
+            keys.stream().filter(key -> isInTable(key) && !records.isInMemory(partition, key)).toList();
+        if (!missingKeys.isEmpty()) {
+          records.load(partition, missingKeys,
               () -> resumeAfterLoad(keys));
           return;
         }

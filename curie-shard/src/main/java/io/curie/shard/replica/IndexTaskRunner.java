@@ -122,7 +122,7 @@ final class IndexTaskRunner {
     final BooleanSupplier isCancelled;
     final Consumer<ReplicaReply> onFailure;
     final Consumer<Result<T>> onComplete;
-    final NonBlockingReader reader = NonBlockingReader.forRequest(store);
+    final NonBlockingReader reader = new NonBlockingReader(store);
     final Reservation reservation = taskMemory.createBoundedReservation();
     final MemoryPool.Account snapshotAccount = snapshotMemory.openAccount();
     long snapshotBytes;

@@ -1,5 +1,7 @@
 package io.curie.shard.replica;
 
+import io.curie.storage.StoreReader;
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.curie.crdt.ConflictFilter;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Projection;
@@ -106,16 +108,15 @@ public final class QueryExecutor {
 
   private void readAllRecords(
       ReadPage request, String table, Replicas replicas, Consumer<ReplicaReply> callback) {
-    // A small table has only first batches, which would cost two hand-offs for each partition.
+    // Once a partition has fit in one batch, a hand-off would cost more than each further one.
+    var isTableSmall = new AtomicBoolean();
     KeyLister lister =
-        (reader, id, after, limit) ->
-            replicas
-                .get(id)
-                .scanRecords(
-                    after == null && !records.isReadSlow() ? records.getStore() : reader,
-                    table,
-                    after,
-                    limit);
+        (reader, id, after, limit) -> {
+          StoreReader source = isTableSmall.get() ? records.getStore() : reader;
+          RecordBatch batch = replicas.get(id).scanRecords(source, table, after, limit);
+          isTableSmall.set(after == null && batch.isLast());
+          return batch;
+        };
     new ScanSlice(request, replicas, lister, CrdtRecord::isPresent, callback).readStep();
   }
 
@@ -182,7 +183,7 @@ public final class QueryExecutor {
   private final class ScanSlice extends Slice {
     final Replicas replicas;
     final KeyLister lister;
-    final NonBlockingReader reader = NonBlockingReader.forRequest(records.getStore());
+    final NonBlockingReader reader = new NonBlockingReader(records.getStore());
     final Predicate<CrdtRecord> filter;
     final Consumer<ReplicaReply> callback;
     int partition;
@@ -326,7 +327,7 @@ public final class QueryExecutor {
       }
       // After a delay the records may have changed, and the replicas may be gone. A get also waits
       // for the disk without blocking the shard.
-      if (uncertainHits.isEmpty() || !(needsBarrier || isDelayed || records.isReadSlow())) {
+      if (uncertainHits.isEmpty() || (!needsBarrier && !isDelayed && areInMemory(hits, uncertainHits))) {
         callback.accept(collectRows(query, page, uncertainHits, replicas));
       } else {
         readBatcher.readKeys(
@@ -337,6 +338,12 @@ public final class QueryExecutor {
             callback,
             current -> collectRows(query, page, uncertainHits, current));
       }
+    }
+
+    private boolean areInMemory(List<IndexHit> hits, BitSet indexes) {
+      return indexes.stream()
+          .mapToObj(hits::get)
+          .allMatch(hit -> records.isInMemory(hit.partition(), hit.key()));
     }
 
     /** Adds the hits that still match, until this slice is full. */
