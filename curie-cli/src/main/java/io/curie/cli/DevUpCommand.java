@@ -21,7 +21,10 @@ final class DevUpCommand extends DirectoryCommand {
   @Option(names = "--sites", paramLabel = "N", description = "Default: 5.")
   private @Nullable Integer siteCount;
 
-  @Option(names = "--nodes", paramLabel = "N", description = "Nodes per site; a site of 1 keeps one replica. Default: 3.")
+  @Option(
+      names = "--nodes",
+      paramLabel = "N",
+      description = "Nodes per site; a site of 1 keeps one replica. Default: 3.")
   private @Nullable Integer nodeCount;
 
   @Option(names = "--round-trip-ms", paramLabel = "MS", description = "Between sites. Default: 80.")

@@ -1,7 +1,7 @@
 package io.curie.cli;
 
 import static java.util.Objects.requireNonNullElse;
-import org.jspecify.annotations.Nullable;
+
 import io.curie.cli.api.ClusterFile;
 import io.curie.runtime.ClusterConfig;
 import io.curie.server.ClusterInitializer;
@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -74,7 +75,8 @@ final class InitCommand extends BaseCommand {
     int shardCount = requireNonNullElse(requestedShardCount, getDefaultShardCount());
     int partitionCount =
         requireNonNullElse(
-            requestedPartitionCount, Math.clamp((long) PARTITIONS_PER_SHARD * shardCount, 1, MAX_DEFAULT_PARTITION_COUNT));
+            requestedPartitionCount,
+            Math.clamp((long) PARTITIONS_PER_SHARD * shardCount, 1, MAX_DEFAULT_PARTITION_COUNT));
     List<ClusterConfig.Site> sites =
         siteSpecifications.stream().map(text -> parseSite(text, noTls)).toList();
     ClusterInitializer.Result result =
@@ -104,7 +106,8 @@ final class InitCommand extends BaseCommand {
       throw new IllegalArgumentException("--cores is " + coreCount + "; the minimum is 1");
     }
     // Loads, compactions, the log and the collector take about a quarter of a node's CPU time.
-    int shardCount = Math.clamp(3L * coreCount / 4, MIN_DEFAULT_SHARD_COUNT, MAX_DEFAULT_SHARD_COUNT);
+    int shardCount =
+        Math.clamp(3L * coreCount / 4, MIN_DEFAULT_SHARD_COUNT, MAX_DEFAULT_SHARD_COUNT);
     return Math.min(shardCount, requireNonNullElse(requestedPartitionCount, shardCount));
   }
 

@@ -4,6 +4,7 @@ import io.curie.cli.api.ApiClient;
 import io.curie.cli.api.ClusterFile;
 import io.curie.cli.api.Json;
 import io.curie.cli.api.RetiredSites;
+import io.curie.cli.verify.ProgressPoller;
 import io.curie.cli.verify.Report;
 import io.curie.cli.verify.Verifier;
 import java.io.IOException;
@@ -52,9 +53,13 @@ final class VerifyCommand extends BaseCommand {
   @Override
   void run() throws IOException {
     var method = scansAllRecords ? Verifier.Method.CLIENT_SCAN : Verifier.Method.NODE_DIGESTS;
-    Report report =
-        new Verifier(listSites(), tables, method)
-            .verifyUntilConsistent(Duration.ofSeconds(waitSeconds));
+    List<Verifier.Site> sites = listSites();
+    Report report;
+    try (var _ = new ProgressPoller(sites, this::printRemark)) {
+      report =
+          new Verifier(sites, tables, method)
+              .verifyUntilConsistent(Duration.ofSeconds(waitSeconds));
+    }
     report.warnings().forEach(warning -> printRemark("curie: warning: " + warning));
     if (json) {
       printResult(Json.toTree(report));

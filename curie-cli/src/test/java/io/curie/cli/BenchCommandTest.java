@@ -57,7 +57,8 @@ final class BenchCommandTest extends TlsClusterFixture {
         "--workload registry --table reused --records 300 --warmup 0 --duration 1 --rate 300";
     runBenchmark(options + " --split 1");
 
-    List<JsonNode> phases = runBenchmark(options + " --split 0 --reuse-table --checked-records 200");
+    List<JsonNode> phases =
+        runBenchmark(options + " --split 0 --reuse-table --checked-records 200");
 
     assertThat(phases)
         .extracting(phase -> phase.path("name").asText())

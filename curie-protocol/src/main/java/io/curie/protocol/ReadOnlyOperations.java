@@ -18,6 +18,7 @@ public final class ReadOnlyOperations {
           AdminOperation.ERASURE_FILTER,
           AdminOperation.ERASURE_STATUS,
           AdminOperation.VERIFY,
+          AdminOperation.VERIFY_PROGRESS,
           AdminOperation.CREDENTIAL_LIST);
 
   private ReadOnlyOperations() {}

@@ -57,6 +57,25 @@ public final class IndexCheck implements IndexTask {
     budget = createBudget(view);
   }
 
+  /** Returns the checksum of the postings that {@code record}, of the index's table, implies. */
+  public long hashRecord(int recordPartition, RecordKey key, CrdtRecord record) {
+    long sum = 0;
+    for (Posting posting : layout.listPostings(RecordKeys.encode(recordPartition, key), record)) {
+      sum += hash(posting);
+    }
+    return sum;
+  }
+
+  /**
+   * Spares the first pass its scan of the records. It must precede the first step.
+   *
+   * @param recordChecksum the sum of {@link #hashRecord} over the records at this check's start
+   */
+  public void setRecordChecksum(long recordChecksum) {
+    checksum = recordChecksum;
+    partition = -1;
+  }
+
   @Override
   public boolean step() {
 

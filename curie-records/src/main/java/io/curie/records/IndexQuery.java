@@ -64,11 +64,11 @@ public final class IndexQuery {
 
   /** Makes the first step use {@code store}. The blocks at the ranges' ends load together. */
   public void setReader(NonBlockingReader store) {
-      List<byte[]> blockKeys = new ArrayList<>();
-      getTermQuery().getRanges().stream()
-          .limit(MAX_PRELOADED_RANGE_COUNT)
-          .forEach(range -> tree.collectUncachedBlocks(range, blockKeys));
-      store.requireLoaded(StoreTable.POSTING_BLOCKS, blockKeys);
+    List<byte[]> blockKeys = new ArrayList<>();
+    getTermQuery().getRanges().stream()
+        .limit(MAX_PRELOADED_RANGE_COUNT)
+        .forEach(range -> tree.collectUncachedBlocks(range, blockKeys));
+    store.requireLoaded(StoreTable.POSTING_BLOCKS, blockKeys);
     reader.setView(tree.getView().withStore(store));
   }
 

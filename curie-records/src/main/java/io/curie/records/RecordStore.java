@@ -1,6 +1,5 @@
 package io.curie.records;
 
-import java.util.ArrayList;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Delta;
 import io.curie.crdt.RecordBuffer;
@@ -14,6 +13,7 @@ import io.curie.storage.StoreKeys;
 import io.curie.storage.StoreReader;
 import io.curie.storage.StoreTable;
 import io.curie.storage.ValueCache;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -100,7 +100,8 @@ public final class RecordStore {
 
   /** Returns whether a {@link #get} of {@code key} would read no file. */
   public boolean isInMemory(int partition, RecordKey key) {
-    return cache.contains(key) || store.isInMemory(StoreTable.RECORDS, RecordKeys.encode(partition, key));
+    return cache.contains(key)
+        || store.isInMemory(StoreTable.RECORDS, RecordKeys.encode(partition, key));
   }
 
   /** Prepares a {@link #get} of each of {@code keys}; see {@link Store#load}. */

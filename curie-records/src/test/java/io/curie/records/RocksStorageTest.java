@@ -1,7 +1,5 @@
 package io.curie.records;
 
-import io.curie.storage.StoreStatistics;
-import java.util.concurrent.CompletableFuture;
 import static io.curie.records.RecordWriter.TABLE;
 import static io.curie.storage.StoreTable.RECORDS;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -20,6 +18,7 @@ import io.curie.storage.StoreCursor;
 import io.curie.storage.StoreException;
 import io.curie.storage.StoreKeys;
 import io.curie.storage.StoreSnapshot;
+import io.curie.storage.StoreStatistics;
 import io.curie.storage.StoreTable;
 import io.curie.testing.TaskQueue;
 import java.io.IOException;
@@ -31,6 +30,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -190,7 +190,8 @@ final class RocksStorageTest {
           .isInstanceOf(StoreCorruptedException.class);
     }
     assertThatThrownBy(
-            () -> tasks.awaitCallback(onLoaded -> store.load(RECORDS, listKeys(450, 550), onLoaded)))
+            () ->
+                tasks.awaitCallback(onLoaded -> store.load(RECORDS, listKeys(450, 550), onLoaded)))
         .isInstanceOf(StoreCorruptedException.class);
   }
 
@@ -211,7 +212,10 @@ final class RocksStorageTest {
     assertThat(store.get(RECORDS, keys.getLast())).isNull();
     var result = new CompletableFuture<StoreStatistics>();
     store.readStatistics(result::complete);
-    tasks.awaitCallback(onRead -> { var _ = result.thenRun(onRead); });
+    tasks.awaitCallback(
+        onRead -> {
+          var _ = result.thenRun(onRead);
+        });
     StoreStatistics statistics = result.resultNow();
     assertThat(statistics.loads().blockingRecordReadCount()).isZero();
     assertThat(statistics.files().level0FileCount()).isOne();

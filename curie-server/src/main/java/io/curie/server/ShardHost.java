@@ -68,7 +68,11 @@ final class ShardHost implements Backend {
     shard.start(
         config.node().peerEndpoint() + "\n" + storage.fileIdentity(), storage.isCopiedAfter());
     shardMetrics.addShard(
-        network.getAddress().shard(), loop, storage.logDisk(), storage.store(), shard::getStatistics);
+        network.getAddress().shard(),
+        loop,
+        storage.logDisk(),
+        storage.store(),
+        shard::getStatistics);
     var limits = new ConnectionLimits(loop, memory, CLIENT_TRANSFER_TIMEOUT);
     AuditBuffer audit = auditLog == null ? null : auditLog.createBuffer(loop.getScheduler());
     gateway = new Gateway(loop, this, config.adminTokenSha256(), audit, metrics, limits);

@@ -59,7 +59,8 @@ record ReplicaServer(
       case ReplicaRequest.SyncCatalog sync -> catalog.syncCatalog(sync, callback);
       case ReplicaRequest.ReadCatalogCopy read -> callback.accept(catalog.readCopy(read));
       case ReplicaRequest.StoreCatalogCopy store -> catalog.storeCopy(store, callback);
-      case ReplicaRequest.VerifyShard verify -> verifier.verifyShard(verify, callback);
+      case ReplicaRequest.VerifyShard verify -> verifier.verifyShard(verify, isCancelled, callback);
+      case ReplicaRequest.ReadVerificationProgress _ -> callback.accept(verifier.getProgress());
       case ReplicaRequest.ReadBackupPage read -> maintenance.readBackupPage(read, callback);
       case ReplicaRequest.StageRestoredChunk stage -> maintenance.stageChunk(stage, callback);
       case ReplicaRequest.UploadChunkPart part -> maintenance.uploads().addPart(part, callback);

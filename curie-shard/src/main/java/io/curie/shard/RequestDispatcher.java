@@ -175,7 +175,8 @@ final class RequestDispatcher {
     switch (operation.getService()) {
       case MAINTENANCE -> maintenance.execute(operation, arguments, callback);
       case CREDENTIALS -> credentials.execute(operation, arguments, callback);
-      case VERIFICATION -> SiteVerification.start(siteClient, arguments, callback);
+      case VERIFICATION ->
+          SiteVerification.execute(siteClient.forClient(callback), operation, arguments, callback);
       case TABLE_DROPS -> drops.dropTable(catalogService, arguments, callback);
       case COORDINATOR -> throw new IllegalArgumentException("the router serves " + operation);
     }

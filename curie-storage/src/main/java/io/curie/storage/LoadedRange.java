@@ -44,7 +44,8 @@ record LoadedRange(
 
       @Override
       public boolean next() {
-        if (nextIndex < keys.size() && StoreKeys.isBelow(keys.get(nextIndex), range.toExclusive())) {
+        if (nextIndex < keys.size()
+            && StoreKeys.isBelow(keys.get(nextIndex), range.toExclusive())) {
           nextIndex++;
           return true;
         }

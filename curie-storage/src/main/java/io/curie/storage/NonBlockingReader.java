@@ -2,12 +2,10 @@ package io.curie.storage;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +62,8 @@ public final class NonBlockingReader implements StoreReader {
   public void requireLoaded(StoreTable table, List<byte[]> keys) {
     List<byte[]> missingKeys = new ArrayList<>();
     for (byte[] key : keys) {
-      if (!store.isInMemory(table, key) && loadedKeys.add(new LoadedKey(table, ByteBuffer.wrap(key)))) {
+      if (!store.isInMemory(table, key)
+          && loadedKeys.add(new LoadedKey(table, ByteBuffer.wrap(key)))) {
         missingKeys.add(key);
       }
     }

@@ -1,10 +1,8 @@
 package io.curie.storage;
 
-import org.rocksdb.TickerType;
-import org.rocksdb.Statistics;
-import com.google.common.collect.Lists;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -33,6 +31,8 @@ import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Snapshot;
+import org.rocksdb.Statistics;
+import org.rocksdb.TickerType;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
@@ -71,7 +71,8 @@ final class RocksEngine implements Engine {
           READER_THREAD_COUNT, Thread.ofPlatform().name("curie-reader").daemon().factory());
   private final ExecutorService loadExecutor =
       Executors.newFixedThreadPool(
-          RowLoader.MAX_RUNNING_BATCH_COUNT, Thread.ofPlatform().name("curie-loader").daemon().factory());
+          RowLoader.MAX_RUNNING_BATCH_COUNT,
+          Thread.ofPlatform().name("curie-loader").daemon().factory());
   private final ReadOptions liveOptions = new ReadOptions();
 
   /** Reused, because the page faults of a new batch cost more than filling it. */
@@ -277,7 +278,8 @@ final class RocksEngine implements Engine {
     isClosed = true;
     pacer.setCheckpointAwaited(true);
     database.cancelAllBackgroundWork(false);
-    for (ExecutorService executor : List.of(checkpointExecutor, compactionExecutor, readExecutor, loadExecutor)) {
+    for (ExecutorService executor :
+        List.of(checkpointExecutor, compactionExecutor, readExecutor, loadExecutor)) {
       executor.shutdownNow();
       executor.close();
     }

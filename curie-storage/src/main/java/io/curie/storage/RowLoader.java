@@ -145,7 +145,9 @@ final class RowLoader implements StoreReader {
     }
   }
 
-  /** Loads the first {@code maxBytes} of {@code range}, and passes that part to {@code onLoaded}. */
+  /**
+   * Loads the first {@code maxBytes} of {@code range}, and passes that part to {@code onLoaded}.
+   */
   void loadRange(StoreTable table, KeyRange range, long maxBytes, Consumer<KeyRange> onLoaded) {
     int startGeneration = generation;
     engine.readInBackground(
@@ -158,13 +160,16 @@ final class RowLoader implements StoreReader {
         });
   }
 
-  /** See {@link Store#readAhead}. It keeps the range of {@code position} and the next one loaded. */
+  /**
+   * See {@link Store#readAhead}. It keeps the range of {@code position} and the next one loaded.
+   */
   void readAhead(StoreTable table, byte[] position) {
     LoadedRange current = findRange(table, position);
     byte[] nextStart = current == null ? position : current.bounds().toExclusive();
     if (!isReadingAhead && nextStart != null && findRange(table, nextStart) == null) {
       isReadingAhead = true;
-      loadRange(table, new KeyRange(nextStart, null), READ_AHEAD_BYTES, _ -> isReadingAhead = false);
+      loadRange(
+          table, new KeyRange(nextStart, null), READ_AHEAD_BYTES, _ -> isReadingAhead = false);
     }
   }
 

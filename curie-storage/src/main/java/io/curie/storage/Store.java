@@ -12,8 +12,7 @@ import java.util.NavigableMap;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiConsumer;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -323,7 +322,8 @@ public final class Store implements StoreReader, AutoCloseable {
   /** Reads the statistics on another thread, because that takes the engine's lock. */
   public void readStatistics(Consumer<StoreStatistics> onRead) {
     readInBackground(
-        engine::getStatistics, files -> onRead.accept(new StoreStatistics(files, loader.getStatistics())));
+        engine::getStatistics,
+        files -> onRead.accept(new StoreStatistics(files, loader.getStatistics())));
   }
 
   /** Returns the size of the data files. */

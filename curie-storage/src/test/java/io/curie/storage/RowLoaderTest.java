@@ -91,7 +91,8 @@ final class RowLoaderTest {
   void prefetchContinuesOnceAfterAllOfItsTasks() {
     List<Integer> remainingTaskCounts = new ArrayList<>();
 
-    store.prefetch(RECORDS, listKeys(0, ROW_COUNT), () -> remainingTaskCounts.add(diskTasks.size()));
+    store.prefetch(
+        RECORDS, listKeys(0, ROW_COUNT), () -> remainingTaskCounts.add(diskTasks.size()));
 
     assertThat(runDiskTasks()).isGreaterThan(1);
     assertThat(remainingTaskCounts).containsExactly(0);

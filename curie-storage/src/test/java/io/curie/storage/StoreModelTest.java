@@ -77,7 +77,11 @@ final class StoreModelTest {
           List<byte[]> keys = List.of(createKey(), createKey());
           store.load(table, keys, () -> {});
           store.prefetchRange(
-              table, keys.getFirst(), choice % 5 == 0 ? null : keys.getLast(), choice - 239, () -> {});
+              table,
+              keys.getFirst(),
+              choice % 5 == 0 ? null : keys.getLast(),
+              choice - 239,
+              () -> {});
           snapshots.forEach(snapshot -> verifyReads(snapshot.getKey(), snapshot.getValue()));
           rotateKeySnapshot();
           tasks.runNextTask();

@@ -2,7 +2,6 @@ package io.curie.bench.oracle;
 
 import io.curie.protocol.FieldEdit;
 import io.curie.protocol.FieldPath;
-import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,8 +1,8 @@
 package io.curie.bench.oracle;
 
-import io.curie.protocol.FieldEdit;
 import io.curie.bench.measure.Clock;
 import io.curie.protocol.Condition;
+import io.curie.protocol.FieldEdit;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Order;
 import io.curie.protocol.RecordBody;
@@ -25,8 +25,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether an answer is possible, given the writes sent to one table and its initial records.
- * Thread-safe.
+ * Decides whether an answer is possible, given the writes sent to one table and its initial
+ * records. Thread-safe.
  *
  * <p>It is sound: it uses only real-time order, {@link Visibility} and the merge rules, and accepts
  * every outcome of concurrent writes and of writes whose outcome is unknown.

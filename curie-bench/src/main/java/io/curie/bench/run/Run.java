@@ -1,6 +1,5 @@
 package io.curie.bench.run;
 
-import io.curie.protocol.FieldEdit;
 import io.curie.bench.driver.Driver;
 import io.curie.bench.measure.Clock;
 import io.curie.bench.measure.CpuAccount;
@@ -11,6 +10,7 @@ import io.curie.bench.oracle.Oracle;
 import io.curie.bench.oracle.View;
 import io.curie.bench.oracle.Visibility;
 import io.curie.protocol.ErrorCode;
+import io.curie.protocol.FieldEdit;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
@@ -107,7 +107,11 @@ public final class Run implements AutoCloseable {
     this.settings = settings;
     // The probes of an earlier run carry the times of another clock.
     probeTable =
-        settings.table() + "_probe" + (settings.reusesTable() ? Long.toString(System.currentTimeMillis(), Character.MAX_RADIX) : "");
+        settings.table()
+            + "_probe"
+            + (settings.reusesTable()
+                ? Long.toString(System.currentTimeMillis(), Character.MAX_RADIX)
+                : "");
     this.progress = progress;
     this.resultListener = resultListener;
     random = new SplittableRandom(settings.seed() + settings.process().index());
@@ -139,7 +143,8 @@ public final class Run implements AutoCloseable {
   }
 
   private void declareTables() throws IOException {
-    for (String table : settings.reusesTable() ? List.of(probeTable) : List.of(getTable(), probeTable)) {
+    for (String table :
+        settings.reusesTable() ? List.of(probeTable) : List.of(getTable(), probeTable)) {
       var hasRecords = new AtomicBoolean();
       Parallel.runForEachIndex(
           setupConnections,
@@ -510,7 +515,9 @@ public final class Run implements AutoCloseable {
       checkScan(setupConnections.get(getHomeSite()), (_, _) -> {});
     } else {
       oracle.checkScan(
-          readRecords(oracle.streamWrittenKeys()), visibility.openView(getHomeSite()), (_, _) -> {});
+          readRecords(oracle.streamWrittenKeys()),
+          visibility.openView(getHomeSite()),
+          (_, _) -> {});
     }
   }
 

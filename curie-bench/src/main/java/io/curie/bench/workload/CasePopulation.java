@@ -1,11 +1,11 @@
 package io.curie.bench.workload;
 
-import java.util.stream.IntStream;
 import io.curie.bench.run.ProcessSlot;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
  * Which cases exist, their statuses, and which are active. Thread-safe. It only steers the choice

@@ -1,12 +1,12 @@
 package io.curie.bench.workload;
 
-import io.curie.protocol.RecordBody;
 import io.curie.bench.run.Load;
 import io.curie.bench.run.Run;
 import io.curie.protocol.Condition;
 import io.curie.protocol.FieldEdit;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Order;
+import io.curie.protocol.RecordBody;
 import io.curie.protocol.Request;
 import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;

@@ -27,7 +27,8 @@ final class ReusedTable {
     run.getConvergence().awaitAllSites();
     if (!hasCaseNear(run, Math.max(0, options.recordCount - PROBED_CASE_COUNT))) {
       throw new IllegalArgumentException(
-          "table %s has fewer cases than --records %d".formatted(run.getTable(), options.recordCount));
+          "table %s has fewer cases than --records %d"
+              .formatted(run.getTable(), options.recordCount));
     }
     Registry.defineIndexes(run);
     var random = new SplittableRandom(run.getSeed());
@@ -38,7 +39,9 @@ final class ReusedTable {
     population.streamBusiestCases(CHECKED_BUSIEST_CASE_COUNT).forEach(checkedIds::set);
     int stride = Math.ceilDiv(idLimit, options.checkedRecordCount);
     // The sample includes ids that this run will create. Reading them proves that they are absent.
-    for (long id = random.nextInt(stride); id < Math.min(2L * idLimit, Integer.MAX_VALUE); id += stride) {
+    for (long id = random.nextInt(stride);
+        id < Math.min(2L * idLimit, Integer.MAX_VALUE);
+        id += stride) {
       checkedIds.set((int) id);
     }
     run.restrictCheckedKeys(key -> !Cohort.isMember(key) && checkedIds.get(Registry.parseId(key)));

@@ -1,10 +1,10 @@
 package io.curie.bench.oracle;
 
-import io.curie.protocol.FieldEdit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.bench.measure.Clock;
 import io.curie.protocol.ErrorCode;
+import io.curie.protocol.FieldEdit;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Order;
 import io.curie.protocol.RecordBodyWriter;
@@ -49,7 +49,13 @@ final class OracleTest {
 
   @Test
   void anExistingRecordKeepsItsConflictUntilAWrite() {
-    oracle.addExistingRecord(KEY, Stream.of("open", "closed").<FieldEdit>map(status -> new FieldEdit.SetValue(FieldPath.of("status"), Value.of(status))).toList(), openView(0));
+    oracle.addExistingRecord(
+        KEY,
+        Stream.of("open", "closed")
+            .<FieldEdit>map(
+                status -> new FieldEdit.SetValue(FieldPath.of("status"), Value.of(status)))
+            .toList(),
+        openView(0));
     converge();
     assertThat(isPossible(1, Map.of("status", "open"), "open", "closed")).isTrue();
     assertThat(isPossible(1, Map.of("status", "open"))).isFalse();

@@ -21,7 +21,8 @@ public record ClusterShape(
     checkMinimum("sites", siteCount, 1);
     if (nodeCount != 1 && nodeCount < Placement.REPLICA_COUNT) {
       throw new IllegalArgumentException(
-          "nodes is %d; it must be 1, or at least %d".formatted(nodeCount, Placement.REPLICA_COUNT));
+          "nodes is %d; it must be 1, or at least %d"
+              .formatted(nodeCount, Placement.REPLICA_COUNT));
     }
     checkMinimum("shards", shardCount, 1);
     checkMinimum("partitions", partitionCount, 1);

@@ -1,9 +1,9 @@
 package io.curie.cli.dev;
 
-import io.curie.server.Server;
 import io.curie.cli.api.Json;
 import io.curie.cli.proxy.ProxyProcess;
 import io.curie.server.NodeConfig;
+import io.curie.server.Server;
 import io.curie.server.ServerCommand;
 import io.curie.support.Polling;
 import java.io.File;

@@ -7,6 +7,7 @@ import io.curie.storage.StoreReader;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,34 +24,31 @@ public record RangeDigest(
   /** Hashes about {@code maxBytes} of the records that follow {@code after}; null is the start. */
   public static RangeDigest compute(
       StoreReader reader, int partition, @Nullable RecordKey after, int maxBytes) {
-    return compute(reader, partition, null, after, maxBytes);
+    try (var cursor = new RecordCursor(reader, partition, null, after)) {
+      return compute(cursor, maxBytes, (_, _) -> {});
+    }
   }
 
-  /** Hashes only the records of {@code selectedTable}, unless that is null. */
+  /** Hashes about {@code maxBytes} of the next records, and passes each to {@code visitor}. */
   public static RangeDigest compute(
-      StoreReader reader,
-      int partition,
-      @Nullable String selectedTable,
-      @Nullable RecordKey after,
-      int maxBytes) {
+      RecordCursor cursor, int maxBytes, BiConsumer<RecordKey, CrdtRecord> visitor) {
     Map<String, TableDigest> tables = new TreeMap<>();
     int tombstoneCount = 0;
     long sizeBytes = 0;
-    try (var cursor = new RecordCursor(reader, partition, selectedTable, after)) {
-      while (cursor.next()) {
-        RecordKey key = cursor.getKey();
-        CrdtRecord record = cursor.getRecord();
-        long digest = record.getDigestWithFlags() * (2L * key.hashCode() + 1);
-        if (digest != 0) {
-          String table = key.getTable();
-          tables.merge(
-              table, new TableDigest(table, digest, record.isPresent() ? 1 : 0), TableDigest::add);
-        }
-        tombstoneCount += record.isPresent() || record.isErased() ? 0 : 1;
-        sizeBytes += RECORD_OVERHEAD_BYTES + record.getSizeBytes();
-        if (sizeBytes >= maxBytes) {
-          return new RangeDigest(List.copyOf(tables.values()), tombstoneCount, key);
-        }
+    while (cursor.next()) {
+      RecordKey key = cursor.getKey();
+      CrdtRecord record = cursor.getRecord();
+      visitor.accept(key, record);
+      long digest = record.getDigestWithFlags() * (2L * key.hashCode() + 1);
+      if (digest != 0) {
+        String table = key.getTable();
+        tables.merge(
+            table, new TableDigest(table, digest, record.isPresent() ? 1 : 0), TableDigest::add);
+      }
+      tombstoneCount += record.isPresent() || record.isErased() ? 0 : 1;
+      sizeBytes += RECORD_OVERHEAD_BYTES + record.getSizeBytes();
+      if (sizeBytes >= maxBytes) {
+        return new RangeDigest(List.copyOf(tables.values()), tombstoneCount, key);
       }
     }
     return new RangeDigest(List.copyOf(tables.values()), tombstoneCount, null);

@@ -7,8 +7,6 @@ import io.curie.partition.stream.DeltaRun;
 import io.curie.partition.stream.StreamEntry;
 import io.curie.protocol.ByteReader;
 import io.curie.records.RecordStore;
-import io.curie.storage.Store;
-import io.curie.storage.StoreTable;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -81,7 +79,10 @@ final class CommandLoader {
             : 0;
     if (stagedCount < MAX_LOADED_DELTA_COUNT) {
       List<RecordKey> missingKeys =
-          run.entries().stream().map(entry -> StreamEntry.readKey(new ByteReader(entry))).filter(key -> !records.isInMemory(partition, key)).toList();
+          run.entries().stream()
+              .map(entry -> StreamEntry.readKey(new ByteReader(entry)))
+              .filter(key -> !records.isInMemory(partition, key))
+              .toList();
       long loadedSequence =
           Math.max(loadedSequences.get(actor), deltas.getAppliedSequences().get(actor));
       if (missingKeys.isEmpty() && run.firstSequence() == loadedSequence + 1) {

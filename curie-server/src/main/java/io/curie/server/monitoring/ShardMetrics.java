@@ -1,8 +1,8 @@
 package io.curie.server.monitoring;
 
-import io.curie.storage.Store;
 import io.curie.server.net.ShardLoop;
 import io.curie.shard.ShardStatistics;
+import io.curie.storage.Store;
 import io.curie.storage.wal.FileDisk;
 import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
@@ -83,7 +83,11 @@ public final class ShardMetrics {
 
   /** Starts to observe the shard {@code shardIndex}. Call on its {@code loop}. */
   public void addShard(
-      int shardIndex, ShardLoop loop, FileDisk logDisk, Store store, Supplier<ShardStatistics> statistics) {
+      int shardIndex,
+      ShardLoop loop,
+      FileDisk logDisk,
+      Store store,
+      Supplier<ShardStatistics> statistics) {
     String shard = Integer.toString(shardIndex);
     loop.setObservers(
         createObserver(iterationDurations, shard), createObserver(queueDelays, shard));

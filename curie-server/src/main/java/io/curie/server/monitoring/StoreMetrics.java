@@ -53,7 +53,8 @@ final class StoreMetrics {
     store.readStatistics(
         statistics -> {
           statisticsByShard.put(shard, statistics);
-          scheduler.schedule(ShardMetrics.SAMPLE_PERIOD, () -> observeStore(shard, store, scheduler));
+          scheduler.schedule(
+              ShardMetrics.SAMPLE_PERIOD, () -> observeStore(shard, store, scheduler));
         });
   }
 
@@ -65,7 +66,8 @@ final class StoreMetrics {
         .callback(
             counter ->
                 statisticsByShard.forEach(
-                    (shard, statistics) -> counter.call((double) value.applyAsLong(statistics), shard)))
+                    (shard, statistics) ->
+                        counter.call((double) value.applyAsLong(statistics), shard)))
         .register(registry);
   }
 

@@ -1,9 +1,9 @@
 package io.curie.shard.admin;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
-import io.curie.partition.Partition;
-import io.curie.partition.scrub.RangeDigest;
-import io.curie.partition.scrub.TableDigest;
 import io.curie.protocol.ErrorCode;
 import io.curie.records.IndexCheck;
 import io.curie.records.IndexDefinition;
@@ -11,39 +11,29 @@ import io.curie.records.IndexStore;
 import io.curie.runtime.work.WorkClass;
 import io.curie.runtime.work.WorkScheduler;
 import io.curie.shard.replica.ReadBatcher;
+import io.curie.shard.rpc.CallClient;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest;
 import io.curie.shard.rpc.VerificationReport;
 import io.curie.shard.rpc.VerificationReport.IndexMismatch;
-import io.curie.shard.rpc.VerificationReport.ReplicaDigest;
 import io.curie.storage.Store;
 import io.curie.storage.StoreSnapshot;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Queue;
-import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Hashes this shard's replicas and compares its indexes with a full scan, on a snapshot and another
- * thread.
+ * Hashes this shard's replicas and compares its indexes with them, on a snapshot and another
+ * thread. One scan of the records serves the hashes and all indexes.
  */
 public final class ShardVerifier {
-  private static final int STEP_BYTES = 128 << 10;
-
   private final WorkScheduler work;
   private final ReadBatcher readBatcher;
   private final Store store;
   private final IndexStore indexes;
-
-  /** Each does a bounded amount of work, and returns true when it has finished. */
-  private final Queue<BooleanSupplier> tasks = new ArrayDeque<>();
+  private @Nullable Verification running;
 
   public ShardVerifier(
       WorkScheduler work, ReadBatcher readBatcher, Store store, IndexStore indexes) {
@@ -53,123 +43,121 @@ public final class ShardVerifier {
     this.indexes = indexes;
   }
 
-  public void verifyShard(ReplicaRequest.VerifyShard request, Consumer<ReplicaReply> callback) {
+  public void verifyShard(
+      ReplicaRequest.VerifyShard request,
+      BooleanSupplier isCancelled,
+      Consumer<ReplicaReply> callback) {
     readBatcher.await(
         request.partitions(),
         callback,
         replicas -> {
-          if (tasks.isEmpty()) {
-            start(request, replicas, callback);
+          if (running == null) {
+            running = new Verification(request, replicas);
+            running.runTasks(isCancelled, callback);
           } else {
             callback.accept(new ReplicaReply.Failed(ErrorCode.OVERLOADED, "a verify is running"));
           }
         });
   }
 
-  private void start(
-      ReplicaRequest.VerifyShard request,
-      ReadBatcher.Replicas replicas,
-      Consumer<ReplicaReply> callback) {
-    BitSet partitions = request.partitions();
-    var report = new VerificationReport(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
-    StoreSnapshot snapshot = store.openSnapshot();
-    for (int partition : partitions.stream().toArray()) {
-      Partition replica = replicas.get(partition);
-      tasks.add(
-          new DigestTask(
-              snapshot,
-              partition,
-              request.tables(),
-              replica.getChangePosition(),
-              report.digests()));
-    }
-    Map<IndexDefinition, IndexCheck> checks = new LinkedHashMap<>();
-    for (IndexDefinition index : indexes.getDefinitions()) {
-      if (!request.tables().isEmpty() && !request.tables().contains(index.table())) {
-        continue;
-      }
-      if (indexes.isReady(index)) {
-        IndexCheck check = indexes.startCheck(index, partitions);
-        checks.put(index, check);
-        tasks.add(check::step);
-      } else {
-        report.buildingIndexes().add(index);
-      }
-    }
-    runTasks(
-        () -> {
-          snapshot.close();
-          checks.forEach(
-              (index, check) -> {
-                if (!check.isConsistent()) {
-                  report.mismatches().add(new IndexMismatch(index, check.getMismatchedKeys()));
-                }
-                check.close();
-              });
-          callback.accept(report);
-        });
+  public ReplicaReply.VerificationProgress getProgress() {
+    return running == null ? new ReplicaReply.VerificationProgress(0, 0) : running.getProgress();
   }
 
-  private void runTasks(Runnable onDone) {
-    if (tasks.isEmpty()) {
-      onDone.run();
-      return;
+  /** The check of one index, and the checksum of the records that have been scanned for it. */
+  private static final class CheckedIndex {
+    final IndexDefinition definition;
+    final IndexCheck check;
+    long recordChecksum;
+
+    CheckedIndex(IndexDefinition definition, IndexCheck check) {
+      this.definition = definition;
+      this.check = check;
     }
-    work.<Boolean>submitOffThread(
-        WorkClass.LONG_REQUEST,
-        store::readInBackground,
-        tasks.element()::getAsBoolean,
-        isFinished -> {
-          if (isFinished) {
-            tasks.remove();
-          }
-          runTasks(onDone);
-        });
   }
 
-  private static final class DigestTask implements BooleanSupplier {
-    final StoreSnapshot snapshot;
-    final int partition;
+  /** Its tasks are the scans, and then the checks. All their snapshots open in one event. */
+  private final class Verification {
+    final StoreSnapshot snapshot = store.openSnapshot();
+    final List<ReplicaScan> scans = new ArrayList<>();
+    final List<CheckedIndex> checkedIndexes = new ArrayList<>();
+    final List<IndexDefinition> buildingIndexes = new ArrayList<>();
+    final ListMultimap<String, CheckedIndex> indexesByTable;
+    int finishedTaskCount;
 
-    /** The selected tables that remain to be hashed; empty if all are selected. */
-    final Queue<String> selectedTables;
-
-    final long changePosition;
-    final List<ReplicaDigest> results;
-    final Map<String, TableDigest> tables = new TreeMap<>();
-    @Nullable RecordKey lastKey;
-    long tombstoneCount;
-
-    DigestTask(
-        StoreSnapshot snapshot,
-        int partition,
-        List<String> selectedTables,
-        long changePosition,
-        List<ReplicaDigest> results) {
-      this.snapshot = snapshot;
-      this.partition = partition;
-      this.selectedTables = new ArrayDeque<>(selectedTables);
-      this.changePosition = changePosition;
-      this.results = results;
+    Verification(ReplicaRequest.VerifyShard request, ReadBatcher.Replicas replicas) {
+      for (IndexDefinition index : indexes.getDefinitions()) {
+        if (!request.tables().isEmpty() && !request.tables().contains(index.table())) {
+          continue;
+        }
+        if (indexes.isReady(index)) {
+          checkedIndexes.add(
+              new CheckedIndex(index, indexes.startCheck(index, request.partitions())));
+        } else {
+          buildingIndexes.add(index);
+        }
+      }
+      indexesByTable = Multimaps.index(checkedIndexes, index -> index.definition.table());
+      for (int partition : request.partitions().stream().toArray()) {
+        scans.add(
+            new ReplicaScan(
+                snapshot,
+                partition,
+                request.tables(),
+                replicas.get(partition).getChangePosition(),
+                (key, record) -> addToChecksums(partition, key, record)));
+      }
     }
 
-    @Override
-    public boolean getAsBoolean() {
-      RangeDigest range =
-          RangeDigest.compute(snapshot, partition, selectedTables.peek(), lastKey, STEP_BYTES);
-      range.tables().forEach(digest -> tables.merge(digest.table(), digest, TableDigest::add));
-      tombstoneCount += range.tombstoneCount();
-      lastKey = range.lastKey();
-      if (lastKey == null) {
-        selectedTables.poll();
+    void addToChecksums(int partition, RecordKey key, CrdtRecord record) {
+      for (CheckedIndex index : indexesByTable.get(key.getTable())) {
+        index.recordChecksum += index.check.hashRecord(partition, key, record);
       }
-      if (lastKey != null || !selectedTables.isEmpty()) {
-        return false;
+    }
+
+    void runTasks(BooleanSupplier isCancelled, Consumer<ReplicaReply> callback) {
+      boolean isComplete = finishedTaskCount == scans.size() + checkedIndexes.size();
+      if (isComplete || isCancelled.getAsBoolean()) {
+        scans.forEach(ReplicaScan::close);
+        snapshot.close();
+        checkedIndexes.forEach(index -> index.check.close());
+        running = null;
+        callback.accept(
+            isComplete ? createReport() : new ReplicaReply.Failed(CallClient.CANCELLED));
+        return;
       }
-      results.add(
-          new ReplicaDigest(
-              partition, changePosition, List.copyOf(tables.values()), tombstoneCount));
-      return true;
+      work.<Boolean>submitOffThread(
+          WorkClass.LONG_REQUEST,
+          store::readInBackground,
+          this::runStep,
+          isFinished -> {
+            if (isFinished && ++finishedTaskCount == scans.size()) {
+              checkedIndexes.forEach(index -> index.check.setRecordChecksum(index.recordChecksum));
+            }
+            runTasks(isCancelled, callback);
+          });
+    }
+
+    boolean runStep() {
+      return finishedTaskCount < scans.size()
+          ? scans.get(finishedTaskCount).step()
+          : checkedIndexes.get(finishedTaskCount - scans.size()).check.step();
+    }
+
+    ReplicaReply.VerificationProgress getProgress() {
+      int scannedCount = Math.min(finishedTaskCount, scans.size());
+      return new ReplicaReply.VerificationProgress(
+          scans.size() - scannedCount, checkedIndexes.size() - (finishedTaskCount - scannedCount));
+    }
+
+    VerificationReport createReport() {
+      return new VerificationReport(
+          scans.stream().map(ReplicaScan::getDigest).toList(),
+          checkedIndexes.stream()
+              .filter(index -> !index.check.isConsistent())
+              .map(index -> new IndexMismatch(index.definition, index.check.getMismatchedKeys()))
+              .toList(),
+          buildingIndexes);
     }
   }
 }

@@ -3,11 +3,13 @@ package io.curie.shard.admin;
 import io.curie.control.api.AdminArguments;
 import io.curie.crdt.RecordKey;
 import io.curie.partition.scrub.TableDigest;
+import io.curie.protocol.AdminOperation;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Limits;
 import io.curie.protocol.Response;
 import io.curie.protocol.Value;
 import io.curie.runtime.Address;
+import io.curie.shard.rpc.CallClient;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest;
 import io.curie.shard.rpc.SiteClient;
@@ -16,6 +18,7 @@ import io.curie.shard.rpc.VerificationReport.IndexMismatch;
 import io.curie.shard.rpc.VerificationReport.ReplicaDigest;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -30,10 +33,40 @@ import java.util.function.Consumer;
  */
 public final class SiteVerification {
   private static final Duration TIMEOUT = Duration.ofHours(12);
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(2);
 
   private SiteVerification() {}
 
-  public static void start(
+  public static void execute(
+      SiteClient siteClient,
+      AdminOperation operation,
+      AdminArguments arguments,
+      Consumer<Response> callback) {
+    if (operation == AdminOperation.VERIFY) {
+      start(siteClient, arguments, callback);
+      return;
+    }
+    arguments.checkNames();
+    siteClient.broadcast(
+        _ -> new ReplicaRequest.ReadVerificationProgress(),
+        PROGRESS_TIMEOUT,
+        replies -> callback.accept(new Response.Admin(sumProgress(replies.values()))));
+  }
+
+  private static Value sumProgress(Collection<ReplicaReply> replies) {
+    long replicaCount = 0;
+    long indexCount = 0;
+    for (ReplicaReply reply : replies) {
+      if (reply instanceof ReplicaReply.VerificationProgress progress) {
+        replicaCount += progress.replicaCount();
+        indexCount += progress.indexCount();
+      }
+    }
+    return Value.from(
+        Map.of("remaining_replica_count", replicaCount, "remaining_index_count", indexCount));
+  }
+
+  private static void start(
       SiteClient siteClient, AdminArguments arguments, Consumer<Response> callback) {
     arguments.checkNames("tables");
     List<String> tables =
@@ -44,12 +77,17 @@ public final class SiteVerification {
     siteClient.broadcast(
         shard -> new ReplicaRequest.VerifyShard(siteClient.selector().getPartitions(shard), tables),
         TIMEOUT,
-        replies ->
+        replies -> {
+          if (replies.containsValue(new ReplicaReply.Failed(CallClient.CANCELLED))) {
+            callback.accept(CallClient.CANCELLED);
+          } else if (replies.values().stream().anyMatch(SiteVerification::isOverloaded)) {
             callback.accept(
-                replies.values().stream().anyMatch(SiteVerification::isOverloaded)
-                    ? new Response.Failure(
-                        ErrorCode.OVERLOADED, "a shard is overloaded, or runs another verify")
-                    : new Response.Admin(summarize(siteClient, replies))));
+                new Response.Failure(
+                    ErrorCode.OVERLOADED, "a shard is overloaded, or runs another verify"));
+          } else {
+            callback.accept(new Response.Admin(summarize(siteClient, replies)));
+          }
+        });
   }
 
   private static boolean isOverloaded(ReplicaReply reply) {

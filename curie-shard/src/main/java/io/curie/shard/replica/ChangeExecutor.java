@@ -112,10 +112,11 @@ public final class ChangeExecutor {
         }
         int partition = partitions.get(index);
         List<RecordKey> missingKeys =
-            keys.stream().filter(key -> isInTable(key) && !records.isInMemory(partition, key)).toList();
+            keys.stream()
+                .filter(key -> isInTable(key) && !records.isInMemory(partition, key))
+                .toList();
         if (!missingKeys.isEmpty()) {
-          records.load(partition, missingKeys,
-              () -> resumeAfterLoad(keys));
+          records.load(partition, missingKeys, () -> resumeAfterLoad(keys));
           return;
         }
         addChanges(keys);

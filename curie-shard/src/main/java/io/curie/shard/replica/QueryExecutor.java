@@ -1,7 +1,5 @@
 package io.curie.shard.replica;
 
-import io.curie.storage.StoreReader;
-import java.util.concurrent.atomic.AtomicBoolean;
 import io.curie.crdt.ConflictFilter;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Projection;
@@ -30,9 +28,11 @@ import io.curie.shard.rpc.ReplicaRequest.PartitionKey;
 import io.curie.shard.rpc.ReplicaRequest.ReadPage;
 import io.curie.shard.rpc.ReplyLimits;
 import io.curie.storage.NonBlockingReader;
+import io.curie.storage.StoreReader;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -327,7 +327,8 @@ public final class QueryExecutor {
       }
       // After a delay the records may have changed, and the replicas may be gone. A get also waits
       // for the disk without blocking the shard.
-      if (uncertainHits.isEmpty() || (!needsBarrier && !isDelayed && areInMemory(hits, uncertainHits))) {
+      if (uncertainHits.isEmpty()
+          || (!needsBarrier && !isDelayed && areInMemory(hits, uncertainHits))) {
         callback.accept(collectRows(query, page, uncertainHits, replicas));
       } else {
         readBatcher.readKeys(

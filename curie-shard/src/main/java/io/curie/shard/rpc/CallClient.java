@@ -165,9 +165,10 @@ public final class CallClient {
       Address destination,
       ReplicaRequest request,
       long deadlineNanos,
+      BooleanSupplier isCancelled,
       Consumer<ReplicaReply> callback) {
     startCall(
-        destination, request, deadlineNanos, /* isReroutable= */ false, NEVER_CANCELLED, callback);
+        destination, request, deadlineNanos, /* isReroutable= */ false, isCancelled, callback);
   }
 
   private void startCall(

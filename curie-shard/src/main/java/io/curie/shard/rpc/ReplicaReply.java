@@ -289,6 +289,10 @@ public interface ReplicaReply {
   @Tag(26)
   record Tips(List<BranchTip> tips) implements ReplicaReply {}
 
+  /** What the running verification of a shard has still to check. */
+  @Tag(60)
+  record VerificationProgress(int replicaCount, int indexCount) implements ReplicaReply {}
+
   /** The upload continues at {@code nextOffset}, which is its length once the chunk is staged. */
   @Tag(27)
   record PartReceived(int nextOffset, List<RecordKey> stagedKeys) implements ReplicaReply {}

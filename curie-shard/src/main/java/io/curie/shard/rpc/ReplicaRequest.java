@@ -141,6 +141,10 @@ public sealed interface ReplicaRequest {
   @Tag(9)
   record VerifyShard(BitSet partitions, List<String> tables) implements ReplicaRequest {}
 
+  /** Asks for a {@link ReplicaReply.VerificationProgress}. */
+  @Tag(60)
+  record ReadVerificationProgress() implements ReplicaRequest {}
+
   /** Reads the system table; {@link ReplicaReply.Definitions}. */
   @Tag(7)
   record ReadCatalog(@Fixed long knownDigest) implements ReplicaRequest {}

@@ -20,7 +20,8 @@ import java.util.function.Function;
 /**
  * The means of calling the shards of the local site, which the operations of a gateway share.
  *
- * @param isCancelled cancels the calls of each {@link Scatter}; see {@link #forClient}
+ * @param isCancelled cancels the calls of each {@link Scatter} and broadcast; see {@link
+ *     #forClient}
  */
 public record SiteClient(
     Environment environment,
@@ -100,11 +101,12 @@ public record SiteClient(
         shard,
         request,
         deadlineNanos,
+        isCancelled,
         reply -> {
           if (reply instanceof ReplicaReply.Unknown
               && !calls.isSuspected(shard)
               && !hasPassed(deadlineNanos)) {
-            calls.callFixedShard(shard, request, deadlineNanos, callback);
+            calls.callFixedShard(shard, request, deadlineNanos, isCancelled, callback);
           } else {
             callback.accept(reply);
           }
