@@ -2,7 +2,6 @@ package io.curie.storage;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -69,10 +68,11 @@ final class RocksEngine implements Engine {
   private final ExecutorService readExecutor =
       Executors.newFixedThreadPool(
           READER_THREAD_COUNT, Thread.ofPlatform().name("curie-reader").daemon().factory());
+
+  /** It reuses the thread that ran last, whose caches are warm. {@link RowLoader} bounds it. */
   private final ExecutorService loadExecutor =
-      Executors.newFixedThreadPool(
-          RowLoader.MAX_RUNNING_BATCH_COUNT,
-          Thread.ofPlatform().name("curie-loader").daemon().factory());
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("curie-loader").daemon().factory());
+
   private final ReadOptions liveOptions = new ReadOptions();
 
   /** Reused, because the page faults of a new batch cost more than filling it. */
@@ -133,16 +133,17 @@ final class RocksEngine implements Engine {
 
   @Override
   public List<byte @Nullable []> multiGet(List<RowKey> keys) {
-    checkOpen(liveOptions);
-    try {
-      return RocksMultiGet.readValues(
-          database,
-          liveOptions,
-          Lists.transform(keys, key -> getFamily(key.table())),
-          Lists.transform(keys, RowKey::key));
-    } catch (RocksDBException e) {
-      throw RocksErrors.translate("load keys", e);
+    // RocksDB's own multi-get costs more for unrelated keys; see journal/reads-from-disk.md.
+    List<byte @Nullable []> values = new ArrayList<>(keys.size());
+    long byteCount = 0;
+    for (RowKey key : keys) {
+      byte[] value = get(key.table(), key.key());
+      byteCount += value == null ? 0 : value.length;
+      if (byteCount <= MAX_MULTI_GET_BYTES) {
+        values.add(value);
+      }
     }
+    return values;
   }
 
   @Override

@@ -1,7 +1,5 @@
 package io.curie.storage;
 
-import java.util.concurrent.Executor;
-import com.google.common.collect.Lists;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
