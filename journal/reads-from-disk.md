@@ -24,7 +24,7 @@ about 1 GB beyond its heap and block cache; nodes stalled for 50 s, and the kern
 The hint had two faults. A request that came before its block still stopped the whole shard, and every row was read twice. `Store.load`
 now calls back, a read starts its barrier after that, and a group skips its turn while its next entry is loading.
 
-The staleness that had ruled this out disappears one level lower. `LoadedValues` keeps what *RocksDB* held, below the write buffers. A
+The staleness that had ruled this out disappears one level lower. The loader keeps what *RocksDB* held, below the write buffers. A
 write goes to a buffer and overrides that value as it would override RocksDB's. Only the end of a checkpoint removes a buffer, so one
 counter invalidates all loaded values and loads in progress. Filling the record cache instead would have needed an invalidation in
 every write path, those of hidden versions included. The simulator needed no new event: in 30% of its seeds, loads are disk operations.
@@ -44,12 +44,51 @@ Pages and counts gain most, since they had waited for other requests' records. T
 
 ## When to prefetch
 
-A hand-off costs more than a cached read, so it must be off for cached data.
+A hand-off costs more than a cached read, so up to 0.2.0 it was off for cached files. [Every miss](#loading-every-miss) is now loaded.
 
 | Signal | Result |
 | --- | --- |
 | An eighth of the reads take over 60 µs | Wrong. The duration includes preemption, so a saturated node with cached data switched it on, lost 18% of its CPU, and stayed saturated. |
-| **A quarter of the sampled reads raise the thread's count of disk reads** | Kept. One read in 32 is sampled, with `getrusage`; reading `/proc/thread-self/io` [cost 9% of a load](apply-cost.md). The quarter is an estimate of the break-even point, not a measured one. |
+| **A quarter of the sampled reads raise the thread's count of disk reads** | Used up to 0.2.0. One read in 32 was sampled, with `getrusage`; reading `/proc/thread-self/io` [cost 9% of a load](apply-cost.md). The quarter is an estimate of the break-even point, not a measured one. |
+
+## Loading every miss
+
+The signal above was wrong at a real node's size. With 25 million records and the files in the page cache, no read reached the disk, so loading stayed off, and `RocksEngine.get` took 35% of
+a shard's CPU time with uniform keys. Evicting the files made applying *faster*. A miss is dear because of filters, index searches, `pread` and decompression, not only because of the device.
+
+`RowLoader` now loads every row that is in neither a cache nor a write buffer. It replaces `Prefetcher`, `LoadedValues`, `ReadAhead` and the sampling.
+
+- The keys of one loop iteration form batches of up to 32. While a batch runs, another starts only for 4 or more keys, so batches grow with the load and with the disk's latency.
+- The rest of a large load goes to the end of the queue, so a get does not wait behind an admission.
+- It keeps the rows of loaded ranges too. Before, a scan's rows were read once to fill the block cache, and again on the shard.
+- A write to a cached record is no longer decoded to decide on a load, and an admission skips the deltas whose records were in memory when they were staged.
+
+One node with 2 shards, **5 million records**, 2 GiB of heap and 1 GiB of cache, with the files in the page cache, uniform keys and 79% writes. The 4 cores also ran the load generator and unrelated work.
+Each row is one phase of 20 s, 25 s after a restart, so trust the threads' times more than the latencies. 7,125/s is the peak's share of 2 shards.
+
+| Rate | Build | Shards' cores | Loaders' cores | Apply per write, µs | Write p50; p99; p99.9, ms | Read p50; p99, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| 7,125/s | Before | 1.10 | 0 | 101 | 1.2; 17; 55 | 0.4; 8 |
+| | RocksDB's multi-get, fixed thread pool | 0.86 | 0.56 | 58 | 1.4; 14; 28 | 0.7; 10 |
+| | **Point reads, last thread first** | 0.83 | 0.46 | 59 | 1.7; 17; 33 | 0.8; 11 |
+| 14,250/s | Before | 1.53 | 0 | 91 | 5.1; 673; 1,026 | 1.8; 444 |
+| | **Point reads, last thread first** | 1.04 | 0.63 | 51 | 5.6; 61; 86 | 3.2; 53 |
+
+At the higher rate, the shards read 28 records themselves while 233,000 rows were loaded. The gain is headroom on the shards: **it saves no CPU time**, and costs 0.14 to 0.19 cores more.
+The p99 at the lower rate did not improve on these crowded cores, where the loaders waited for a core about as long as they ran.
+
+RocksDB's multi-get was a wrong guess. A batch has 1.7 keys at the lower rate and 5 at the higher, and random keys share no block or file. The binding's list variant reports a damaged block as an absent key,
+and its buffer variant spent 14% of the loaders' time in JNI, half of it on status objects. That version is `RocksMultiGet`, in the parent of the commit "Load a batch with point reads, on the thread that ran last". The two changes of that commit were not measured separately.
+
+With cached data (2 sites of one node, 100,000 records, the registry's mix at 9,000/s), a node made 72 hand-offs a second, and its loaders took under 0.015 cores beside the shard's 0.31. No run compared that with the earlier build.
+
+### Not done
+
+- Runs with evicted files, and at 30 million records.
+- `CommandLoader` and `NonBlockingReader` remain, as clients that find the keys: the first knows the commands, and the second repeats steps whose keys are not known in advance.
+- The shard still applies a loaded row's deltas. A loader could decode the row, if the record cache refused a result whose key was written meanwhile.
+- The end of a checkpoint drops all loaded rows, so the shard reads a few of them again, from the block cache.
+- An index build does not wait for its read-ahead, and decodes on the shard.
 
 ## The periodic flush of indexes
 
@@ -66,13 +105,13 @@ Cassandra first loaded 4,200 records/s. Skipping its commit log and batching the
 
 ## What is loaded
 
-Each shard has eight loading threads. 
+Each shard runs up to eight batches at once.
 
 | Loaded | What waits |
 | --- | --- |
 | The records of a get, a multi-get or a page | That request |
 | The first and last block of a query's ranges | That query |
-| The record and idempotency record of a write, during its commit | That log entry, and the later ones of its partition |
+| The record of a write, during its commit; with it, the idempotency record of a write of up to 1 KiB | That log entry, and the later ones of its partition |
 | The records of remote changes, when they are staged; those of a backlog, when they are admitted | The admission, and the later entries |
 | The blocks of an index flush or of a term scan. Other leaves are [merged on another thread](leaf-merges.md). | That step |
 | The next 64 blocks that must leave an index's log | Nothing |
@@ -86,7 +125,7 @@ A query's inner blocks, scans, the lists of conflicts and floors, and the scrub'
 | Run the step on a snapshot, on another thread | Kept for verification and the later steps of queries, which had snapshots already. A snapshot copies an index's list of leaves and adds a layer to every read, which is too much for each page or scrub step. |
 | One prefetch for each caller | Not built. Each would repeat its caller's logic. |
 | A mode in which the whole store refuses unloaded reads | Not built. A read may merge an admitted delta, and aborting that would lose it. |
-| **`NonBlockingReader`: abort the step, load the rows, repeat** | Kept. It remembers only which keys and ranges it has loaded, never values, so nothing can be stale. Ranges double in size. A query switches to a snapshot after 8 aborts. |
+| **`NonBlockingReader`: abort the step, load the rows, repeat** | Kept. It remembers only which keys and ranges it has asked the loader for, so it makes progress even if those are evicted. Ranges double in size. A query switches to a snapshot after 8 aborts. |
 
 The effect on latency with data beyond the memory was not measured. These still read on the shard's thread: chunks of the backlog and of the change feed, a small
-block's neighbor when they join, the first batch of a partition's scan, and single rows while under a quarter of their table's reads reach the disk.
+block's neighbor when they join, the further partitions of a table whose last one fit in a batch, and the idempotency record of a large write or of a write to a cached record.
