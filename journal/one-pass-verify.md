@@ -15,7 +15,7 @@ Each shard read its records once for the hashes and once for each index. Each st
 ## Measured
 
 One node with 2 shards and 5.1 million records, on 4 cores that also ran other work, took 66 s: about 42,000 records/s for each shard's scan, and under 10 s for the postings.
-OLDVERIFY
+The earlier code was not timed alone at this size.
 By extrapolation, 30 million records on 6 shards take about 130 s. That size was not run.
 
 ## What remains

@@ -108,14 +108,18 @@ public final class QueryExecutor {
 
   private void readAllRecords(
       ReadPage request, String table, Replicas replicas, Consumer<ReplicaReply> callback) {
-    // Once a partition has fit in one batch, a hand-off would cost more than each further one.
-    var isTableSmall = new AtomicBoolean();
     KeyLister lister =
-        (reader, id, after, limit) -> {
-          StoreReader source = isTableSmall.get() ? records.getStore() : reader;
-          RecordBatch batch = replicas.get(id).scanRecords(source, table, after, limit);
-          isTableSmall.set(after == null && batch.isLast());
-          return batch;
+        new KeyLister() {
+          /** Once a partition has fit in one batch, a hand-off would cost more than the next. */
+          private boolean isTableSmall;
+
+          @Override
+          public RecordBatch list(NonBlockingReader reader, int partition, @Nullable RecordKey after, int limit) {
+            StoreReader source = isTableSmall ? records.getStore() : reader;
+            RecordBatch batch = replicas.get(partition).scanRecords(source, table, after, limit);
+            isTableSmall = after == null && batch.isLast();
+            return batch;
+          }
         };
     new ScanSlice(request, replicas, lister, CrdtRecord::isPresent, callback).readStep();
   }
