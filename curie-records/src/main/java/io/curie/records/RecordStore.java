@@ -30,6 +30,7 @@ public final class RecordStore {
   private static final int CLEAR_STEP_LEAF_COUNT = 8;
 
   private final Store store;
+  private final ValueCache values;
   private final RecordCache cache;
   private final Generations generations;
   private final RecordRows rows;
@@ -48,7 +49,7 @@ public final class RecordStore {
 
   public RecordStore(Store store, CacheBudget memory) {
     this.store = store;
-    var values =
+    values =
         new ValueCache(memory.getEncodedBytes(), memory.nativeBytes(), EXPECTED_CACHE_ENTRY_BYTES);
     cache = new RecordCache(values, memory.getObjectBytes());
     generations = new Generations(store);
@@ -80,6 +81,11 @@ public final class RecordStore {
 
   public Store getStore() {
     return store;
+  }
+
+  /** Returns the use of the cache that encoded records and blocks of postings share. */
+  public ValueCache.Statistics getCacheStatistics() {
+    return values.getStatistics();
   }
 
   public IndexStore getIndexes() {

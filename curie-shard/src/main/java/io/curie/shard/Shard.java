@@ -277,7 +277,8 @@ public final class Shard {
         groups.getGroups().stream()
             .filter(group -> group.isLeader() && group.getId() != GroupHost.CONTROL_GROUP)
             .mapToLong(group -> records.countConflicts(group.getId()))
-            .sum());
+            .sum(),
+        records.getCacheStatistics());
   }
 
   private List<Integer> getNodeIds(int site) {

@@ -1,6 +1,7 @@
 package io.curie.shard;
 
 import io.curie.runtime.work.WorkClass;
+import io.curie.storage.ValueCache;
 import java.util.Map;
 
 /**
@@ -16,4 +17,5 @@ public record ShardStatistics(
     long applyBacklogEntryCount,
     long lostLeadershipCount,
     int divergedPeerCount,
-    long conflictCount) {}
+    long conflictCount,
+    ValueCache.Statistics recordCache) {}

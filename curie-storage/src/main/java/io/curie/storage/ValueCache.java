@@ -19,6 +19,9 @@ public final class ValueCache {
   private static final int CHECK_BITS = 16;
   private static final long CHECK_MASK = (1 << CHECK_BITS) - 1;
 
+  /** The reads that found a value, and the calls of {@link #get} that found none. */
+  public record Statistics(long hitCount, long missCount) {}
+
   private final long[] slots;
 
   /** Allocated on first use. Those from {@link #heapSlabCount} on are in native memory. */
@@ -31,6 +34,8 @@ public final class ValueCache {
   private long slabNumber;
 
   private int appendOffset;
+  private long hitCount;
+  private long missCount;
 
   /** Creates a cache that is full with entries of about {@code expectedEntryBytes}. */
   public ValueCache(long heapBytes, int expectedEntryBytes) {
@@ -56,6 +61,7 @@ public final class ValueCache {
     long hash = KeyHash.compute(key);
     int index = findSlot(key, hash);
     if (index < 0) {
+      missCount++;
       return null;
     }
     byte[] value = Slab.copyValue(getSlab(slots[index]), getOffset(slots[index]));
@@ -80,6 +86,10 @@ public final class ValueCache {
   public int getLength(byte[] key) {
     int index = findSlot(key, KeyHash.compute(key));
     return index < 0 ? -1 : Slab.getValueLength(getSlab(slots[index]), getOffset(slots[index]));
+  }
+
+  public Statistics getStatistics() {
+    return new Statistics(hitCount, missCount);
   }
 
   public boolean contains(byte[] key) {
@@ -136,6 +146,7 @@ public final class ValueCache {
 
   /** Appends an entry again if it is about to be overwritten. */
   private void retainEntry(int index, long hash, byte[] key, byte[] value, int length) {
+    hitCount++;
     long slot = slots[index];
     if (getAge(slot) >= slabs.length - slabs.length / 4) {
       int tag = Slab.getState(getSlab(slot), getOffset(slot));

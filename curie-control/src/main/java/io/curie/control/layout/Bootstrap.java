@@ -82,8 +82,8 @@ public final class Bootstrap {
     environment.scheduler().schedule(POLL_INTERVAL, this::pollLayout);
     sendRequest(getConfiguredShard(0));
     if (getConfiguredShardCount() > 1) {
-    // Once the proposer is wiped, any one shard may be the only one with the layout.
-    sendRequest(getConfiguredShard(1 + pollCount++ % (getConfiguredShardCount() - 1)));
+      // Once the proposer is wiped, any one shard may be the only one with the layout.
+      sendRequest(getConfiguredShard(1 + pollCount++ % (getConfiguredShardCount() - 1)));
     }
   }
 

@@ -70,6 +70,18 @@ public final class ShardMetrics {
                     (shard, statistics) -> reportWork(counter, shard, statistics)))
         .register(registry);
     CounterWithCallback.builder()
+        .name("curie_record_cache_lookups_total")
+        .help("Lookups of records and index blocks in the shard's cache")
+        .labelNames("shard", "result")
+        .callback(
+            counter ->
+                statisticsByShard.forEach(
+                    (shard, statistics) -> {
+                      counter.call((double) statistics.recordCache().hitCount(), shard, "hit");
+                      counter.call((double) statistics.recordCache().missCount(), shard, "miss");
+                    }))
+        .register(registry);
+    CounterWithCallback.builder()
         .name("curie_leaderships_lost_total")
         .help("Times that a replica stopped leading, planned hand-overs included")
         .callback(

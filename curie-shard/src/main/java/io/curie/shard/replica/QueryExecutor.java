@@ -32,7 +32,6 @@ import io.curie.storage.StoreReader;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -114,7 +113,8 @@ public final class QueryExecutor {
           private boolean isTableSmall;
 
           @Override
-          public RecordBatch list(NonBlockingReader reader, int partition, @Nullable RecordKey after, int limit) {
+          public RecordBatch list(
+              NonBlockingReader reader, int partition, @Nullable RecordKey after, int limit) {
             StoreReader source = isTableSmall ? records.getStore() : reader;
             RecordBatch batch = replicas.get(partition).scanRecords(source, table, after, limit);
             isTableSmall = after == null && batch.isLast();
