@@ -106,7 +106,7 @@ public final class RecordStore {
 
   /** Returns whether a {@link #get} of {@code key} would read no file. */
   public boolean isInMemory(int partition, RecordKey key) {
-    return cache.contains(key)
+    return rows.isCached(partition, key)
         || store.isInMemory(StoreTable.RECORDS, RecordKeys.encode(partition, key));
   }
 
@@ -386,7 +386,7 @@ public final class RecordStore {
   private List<byte[]> listUncachedKeys(int partition, List<RecordKey> keys) {
     List<byte[]> storeKeys = new ArrayList<>();
     for (RecordKey key : keys) {
-      if (!cache.contains(key)) {
+      if (!rows.isCached(partition, key)) {
         storeKeys.add(RecordKeys.encode(partition, key));
       }
     }
