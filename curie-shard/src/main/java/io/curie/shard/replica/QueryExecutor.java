@@ -109,7 +109,7 @@ public final class QueryExecutor {
       ReadPage request, String table, Replicas replicas, Consumer<ReplicaReply> callback) {
     KeyLister lister =
         new KeyLister() {
-          /** Once a partition has fit in one batch, a hand-off would cost more than the next. */
+          // Once a partition has fit in one batch, a hand-off would cost more than the next.
           private boolean isTableSmall;
 
           @Override
