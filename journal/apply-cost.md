@@ -47,7 +47,7 @@ once for the context's fingerprints, and hashed every value to do so.
 | Design | Upper bound, from the profile | Why not |
 | --- | --- | --- |
 | One structure as cache and write buffer, with edits in place | A fifth | Frozen buffers are read by other threads, so an edit in place needs a copy after each snapshot and checkpoint. The cache read stays. |
-| A filter of all keys, to skip RocksDB for new ones | 5% | After a restart it needs a scan of all records or a stored copy. RocksDB's own filters are that copy. |
+| A filter of all keys, to skip RocksDB for new ones | 5% | After a restart it needs a scan of all records or a stored copy. RocksDB's own filters are that copy. It was [built later](key-filter.md). |
 | Followers take the leader's result | Half of a follower's apply; an ablation at 4f79e36 without any follower apply saved 21% of all CPU | 2 KB instead of 300 bytes would pass through two sockets and two logs, which cost as much as applying, and a follower would wait a round trip longer for each admission. |
 | Slabs off the heap | None | G1 neither copies nor scans them. Its marking takes about 50 ms of a background thread. |
 

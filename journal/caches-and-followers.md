@@ -107,7 +107,7 @@ In a load on these machines, three quarters of a flush is the kernel clearing ne
 | --- | --- | --- |
 | One structure as cache and write buffer | 2.7, the whole write buffer | It would flush whole records instead of [deltas](delta-chains.md), or keep both anyway. |
 | Edits in place | 1.8, the whole encoding of a splice | The old version gives the old terms, and a value that changes its length moves the rest anyway. |
-| A filter of all keys, so that a new key skips RocksDB | 2.6; 4.3 in a load | RocksDB's filters already spare the disk. A filter that is stored with the checkpoints cannot forget deleted keys, and rebuilding one scans all records. It would help only young stores. |
+| A filter of all keys, so that a new key skips RocksDB | 2.6; 4.3 in a load | RocksDB's filters already spare the disk. A filter that is stored with the checkpoints cannot forget deleted keys, and rebuilding one scans all records. It was [built later](key-filter.md), with a paced scan. |
 
 ## Wrong guesses
 

@@ -39,8 +39,8 @@ decision depended on the encoded size: the bound on an update's expansion. Under
 | A create fills the table without searching, and a run is measured once | 15.8, 15.3 | 7,700 |
 
 The last step ran without a profiler, at the same time as its predecessor (16.7, 16.0) and the first row (20.6, 18.8). **The goal of 6 µs was
-missed.**
-A later variant read each record into a new array instead of a `RecordBuffer`. It took the same time, and allocated 1,700 bytes more.
+missed.** With the [key filter](key-filter.md), a later pair on a busier host gave 16.5 and 16.6 µs against the first row's 22.6 and 21.9.
+A third variant in that run read each record into a new array instead of a `RecordBuffer`. It took the same time, and allocated 1,700 bytes more.
 
 Three further changes are outside this benchmark, and their gains were not measured. A cache miss applies a row's deltas together. An admission
 no longer copies each key's deltas or decodes its key twice. The keys with floors to prune are kept in memory, up to 1 MiB per shard, so a leader's
@@ -56,7 +56,7 @@ poll opens no cursor; `RecordStoreTest` counts its reads.
 
 ## What remains
 
-A profile of 2 x 3 nodes with 70% writes gave these shares of the Java threads' CPU. Half of its writes are local,
+A profile of 2 x 3 nodes with 70% writes, before the key filter, gave these shares of the Java threads' CPU. Half of its writes are local,
 against a fifth with five sites.
 
 | Part | Percent | Next step |

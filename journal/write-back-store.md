@@ -73,6 +73,7 @@ writes that could not commit, so they ended as `outcome_unknown` instead of `dis
 | Memory | Bound |
 | --- | --- |
 | RocksDB blocks, filters and file indexes | One native budget for all shards of a node |
+| The [filter of record keys](key-filter.md) | Native: 1 to 3 bytes per record, and at least 2 MiB; a second one while it is replaced |
 | RocksDB batch and memtables | Native, each the size of one checkpoint |
 | Cached records; buffered index changes; cached posting blocks | One heap budget per shard, and [a share of the native one](caches-and-followers.md#changes) |
 | Index leaves | On the heap: an estimated 150 bytes per block of a few hundred postings, with 12 partitions per shard |

@@ -18,7 +18,9 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
@@ -52,6 +54,9 @@ final class RocksEngine implements Engine {
 
   private static final int READER_THREAD_COUNT = 4;
 
+  /** Fills one huge page. */
+  private static final int MIN_FILTER_CAPACITY = 2 << 20;
+
   /** Bounds the memory of one multi-get. Larger values are read one at a time. */
   private static final int MAX_MULTI_GET_BYTES = 512 << 10;
 
@@ -59,6 +64,9 @@ final class RocksEngine implements Engine {
 
   /** The default family, which holds only the format version, then one family per table. */
   private final List<ColumnFamilyHandle> families;
+
+  /** Every write to {@link StoreTable#RECORDS} must add its keys first. */
+  private final KeyFilter recordFilter;
 
   private final WritePacer pacer;
   private final Statistics statistics;
@@ -88,12 +96,14 @@ final class RocksEngine implements Engine {
       List<ColumnFamilyHandle> families,
       WritePacer pacer,
       Statistics statistics,
-      Executor storeExecutor) {
+      Executor storeExecutor)
+      throws RocksDBException {
     this.database = database;
     this.families = families;
     this.pacer = pacer;
     this.statistics = statistics;
     this.storeExecutor = storeExecutor;
+    recordFilter = new KeyFilter(MIN_FILTER_CAPACITY, estimateRecordCount());
   }
 
   static byte[] getFamilyName(StoreTable table) {
@@ -128,7 +138,21 @@ final class RocksEngine implements Engine {
 
   @Override
   public byte @Nullable [] get(StoreTable table, byte[] key) {
-    return getWithOptions(liveOptions, table, key);
+    checkOpen(liveOptions);
+    if (isInMemory(table, key)) {
+      return null;
+    }
+    byte[] value = getWithOptions(liveOptions, table, key);
+    if (value == null && table == StoreTable.RECORDS && recordFilter.recordMiss()) {
+      runInBackground(readExecutor, "scan the record keys", this::scanRecordKeys, () -> {});
+    }
+    return value;
+  }
+
+  /** {@inheritDoc} That is known only of absent records. */
+  @Override
+  public boolean isInMemory(StoreTable table, byte[] key) {
+    return table == StoreTable.RECORDS && !recordFilter.mayContain(key);
   }
 
   @Override
@@ -338,15 +362,31 @@ final class RocksEngine implements Engine {
     return families.get(1 + table.ordinal());
   }
 
+  private void scanRecordKeys() {
+    try (var options = new ReadOptions()) {
+      options.setFillCache(false);
+      recordFilter.runStep(
+          from ->
+              openCursorWithOptions(options, StoreTable.RECORDS, new KeyRange(from, null), false));
+    }
+  }
+
+  private long estimateRecordCount() throws RocksDBException {
+    return database.getLongProperty(getFamily(StoreTable.RECORDS), "rocksdb.estimate-num-keys");
+  }
+
   private void writeBuffers(List<WriteBuffer> buffers)
       throws RocksDBException, InterruptedException {
     checkpointBatch.clear();
+    LongStream.Builder recordHashes = LongStream.builder();
     for (StoreTable table : StoreTable.values()) {
       for (int index = 0; index < buffers.size(); index++) {
         var olderData = new OverlayReader(buffers.subList(0, index), this);
-        appendTable(checkpointBatch, table, buffers.get(index).getTable(table), olderData);
+        appendTable(
+            checkpointBatch, table, buffers.get(index).getTable(table), olderData, recordHashes);
       }
     }
+    recordFilter.addKeys(recordHashes.build().toArray(), estimateRecordCount());
     pacer.recordCheckpoint(System.nanoTime(), checkpointBatch.getDataSize());
     // Applying the batch twice only repeats suffixes, so it does not matter which step failed.
     retryWhileOutOfSpace(() -> writeDurably(checkpointBatch), () -> isOutOfSpace = true);
@@ -359,7 +399,11 @@ final class RocksEngine implements Engine {
   }
 
   private void appendTable(
-      WriteBatch batch, StoreTable table, TableBuffer buffer, StoreReader olderData)
+      WriteBatch batch,
+      StoreTable table,
+      TableBuffer buffer,
+      StoreReader olderData,
+      LongConsumer recordHashes)
       throws RocksDBException {
     ColumnFamilyHandle family = getFamily(table);
     for (KeyRange range : buffer.getDeletedRanges().getRanges()) {
@@ -373,6 +417,9 @@ final class RocksEngine implements Engine {
     }
     buffer.forEach(
         (key, value, isSuffix) -> {
+          if (value != null && table == StoreTable.RECORDS) {
+            recordHashes.accept(KeyHash.compute(key));
+          }
           if (value == null) {
             batch.delete(family, key);
           } else if (isSuffix) {
