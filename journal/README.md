@@ -36,11 +36,15 @@ Each `bug-*.md` file records a bug: who found it, how it showed, its cause, the 
 | | [tail-latency](tail-latency.md) | Thread priorities, pinning, the collector and pacing, against a p99 of 10 ms |
 | | [idle-cpu](idle-cpu.md) | Fewer wake-ups on an idle node |
 | | [scrub](scrub.md) | Comparing replicas while they change |
+| | [one-pass-verify](one-pass-verify.md) | Verifying in one scan, with progress and cancellation |
 | Between sites | [epoch-exchange](epoch-exchange.md) | One level-triggered message for epochs and catch-ups |
 | | [catch-up](catch-up.md) | A heal whose cost follows the keys changed, not the writes |
 | | [catch-up-rounds](catch-up-rounds.md) | Ending a heal without a replay, a needless full sync or a restart |
 | | [prepared-records](prepared-records.md) | Exact queries during a heal |
 | | [heal-throughput](heal-throughput.md) | Joining a catch-up's rows once per site, on other threads |
+| | [deferred-joins](deferred-joins.md) | Staging and writing back outside the log's order; the cache at an admission; late credit |
+| | [leaf-merges](leaf-merges.md) | Rewriting posting blocks on reader threads |
+| | [heal-budget](heal-budget.md) | What a heal costs now, and the remaining steps |
 | | [heal-flow-control](heal-flow-control.md) | Sharing the link and the CPU between a heal and live traffic |
 | | [work-scheduler](work-scheduler.md) | One scheduler for a shard's work, with credit from followers |
 | | [background-disturbances](background-disturbances.md) | Why heals, replays, backups and refills still disturbed requests |
@@ -58,6 +62,8 @@ Each `bug-*.md` file records a bug: who found it, how it showed, its cause, the 
 | | [reads-from-disk](reads-from-disk.md) | Loading rows on other threads when the data exceeds the memory |
 | | [apply-cost](apply-cost.md) | Where the time of an applied write and a rendered read goes, and what did not reduce it |
 | | [caches-and-followers](caches-and-followers.md) | Records in native memory, one index update per admission, G1's marking, and followers that take the leader's result |
+| | [slot-tables](slot-tables.md) | Applying deltas through slot tables, and the unbuilt design of off-heap cells |
+| | [key-filter](key-filter.md) | A filter of all record keys, so that a create reads nothing |
 | | [memory-bounds](memory-bounds.md) | Bounding the memory of a shard, and the size of an update |
 | | [admission-memory](admission-memory.md) | A large admission indexes its keys in the store, so the write buffer bounds its memory |
 | | [products-of-sizes](products-of-sizes.md) | Small requests that expanded, one memory budget, and overload |
@@ -75,12 +81,14 @@ Each `bug-*.md` file records a bug: who found it, how it showed, its cause, the 
 | | [hot-partition](hot-partition.md) | A partition may exceed its share of the link while it uses it |
 | | [paged-reads](paged-reads.md) | Cursors that span partitions and resume on any node |
 | | [expiring-cursors](expiring-cursors.md) | A page is exact or its cursor expires; cancelling calls |
+| | [term-history-log](term-history-log.md) | Former index terms are an append-only log, which only old cursors sort |
 | | [bulk-paths](bulk-paths.md) | Concurrent scans, and the cost of ordered pages, counts and loads |
 | Interfaces | [client-io](client-io.md) | The Java client's I/O and retries |
 | | [http-cost](http-cost.md) | The cost of HTTP against the binary protocol |
 | | [generated-codecs](generated-codecs.md) | A record's declaration generates its codec |
 | | [tool-clients](tool-clients.md) | One HTTP client, typed administrative operations, and the server's class path |
 | | [tls-and-audit](tls-and-audit.md) | The TLS provider and the audit log's format |
+| | [read-costs](read-costs.md) | Reads may omit their context; what contexts and audit records cost |
 | | [idempotent-import](idempotent-import.md) | Imports that keep types and conflicts, and resume without counting twice |
 | | [reimporting-exports](reimporting-exports.md) | An export carries its read's context, and the partition merges the row |
 | | [headers-and-footers](headers-and-footers.md) | Options that declare a CSV file's header and footer, and the checks that stay |
@@ -91,9 +99,11 @@ Each `bug-*.md` file records a bug: who found it, how it showed, its cause, the 
 | | [simulation-checker](simulation-checker.md) | Checking simulated histories, and the bugs that this found |
 | | [history-check](history-check.md) | Checking histories through the public API |
 | | [benchmark-oracle](benchmark-oracle.md) | Checking answers while benchmarking |
+| | [one-node-sites](one-node-sites.md) | Sites of one node, reusing a benchmark's table, and the default shard count |
 | | [cassandra-comparison](cassandra-comparison.md) | Comparing with Cassandra on equal terms |
 | | [baseline](baseline.md) | The first version that ran end to end, and its figures |
 | | [figures-0.1.0](figures-0.1.0.md) | All measurements of release 0.1.0 |
 | | [speed-against-0.1.0](speed-against-0.1.0.md) | Both versions alternately on one host, with phases of 60 s |
 | | [cost-of-fixes](cost-of-fixes.md) | The registry workload before and after the fixes of 0.2.0 |
+| | [reference-runs](reference-runs.md) | The reference run of each step toward 0.3.0, against 0.2.0 |
 | | [roofline](roofline.md) | The cost of each operation class against its lower bound |

@@ -15,6 +15,9 @@ the fixes of 0.2.0 were smaller, and the mutations were not all run again.
 - The simulator's random workload sends no `keep` and no imports, and `curie check` no imports; scripted scenarios do.
 - The simulator has no corrupt or unreadable store, so it does not cover the [quarantine rule](damaged-files.md).
 - No fixture of an earlier release holds a restore or a rejoin in progress, or a heal of more than two sites.
+- `SlowStoreTest.longerWriteBacklogFailsNoRequest` [fails](apply-backpressure.md) for 4 of 100 seeds, because a snapshot's retained buffers shrink the sender's write buffer.
+- `curie check` cannot detect a needless `cursor_expired`, and neither it nor the simulator sends `omit_context`.
+- `ScrubDuringHealTest` also passes without the drain of [deferred joins](deferred-joins.md) before a scrub step.
 
 ## Suspected from the code
 
@@ -26,7 +29,8 @@ None of these has been reproduced with a control, and none has a test.
 - Sites of a chain may keep selecting each other as relays if a link fails during their catch-up. [Eight seeds](suspected-recovery-bugs.md) did not show it.
 - If a key is recreated while only some sites have pruned its tombstone, its ETag may differ between sites, so `If-Match` in another site gets a needless 412.
 - `backup.check` is [not atomic](unchecked-restores.md#limits) with the restore, so a simultaneous retirement in a cut-off site shows only at the heal.
-- A removed node that still runs gets no broadcast of a [revocation](bug-new-node-misses-revocation.md), and may accept the token for the 2 s of its copy.
+- A removed node that reaches the replicas, but never learns the layout that lacks it, [could accept](bug-new-node-misses-revocation.md) a revoked token for 2 s.
+- A start replaces up to 8 unreadable blocks of one log file by zeros after 10 s, without asking its peers. That was not tried with blocks of segments on two nodes at once.
 - A pin right after a stalled epoch writes one partition's unpruned keys to the change index in one step (`ChangeIndex.indexWholeBacklog`).
 - `DetachedWrites` counts one dot for each lost log entry, but an imported row with conflicts takes several. That can affect only the listed estimates after a log gap.
 
@@ -59,7 +63,8 @@ Each counts as a bug until its cause is known.
 
 ## Cost of a healed row
 
-- A row [costs](heal-throughput.md#on-separate-machines) 154 µs of CPU and 3.8 KB of disk writes per replica. The targets are 50 µs and 2 KB.
+- A row [costs](heal-budget.md) each replica 45 µs of shard time with the network, and 121 µs of CPU. The targets are 10 µs without the network, and 80 µs.
+- A loaded heal's write p99 is 2.3x to 2.6x normal, and up to 3.3x around the admission. One of three runs lost 4 leaderships. Neither is [traced](heal-budget.md#what-remains).
 - A purge waits until its partition's catch-up is written back.
 
 ## Costs of fixes
@@ -119,8 +124,11 @@ The [measurements](background-disturbances.md#real-processes) miss these targets
 
 ## Cost of applying
 
-- A write [costs](caches-and-followers.md) each replica 14 to 20 µs on the shard's thread and about 7 on others, at 500,000 records. The target is 7 µs.
-  One structure as cache and write buffer, edits in place, and a filter of all keys are [not built](caches-and-followers.md#not-built).
+- A write costs each replica about 15 µs on the shard's thread, against a target of 6.
+  One structure as cache and write buffer, a field dictionary, and reads without a copy are [designed but not built](slot-tables.md#what-remains).
+- [Loading every miss](reads-from-disk.md) on other threads frees the shards, but takes about 15% more CPU. It has single runs at 5 million records; it and the [key filter](key-filter.md) have none at a node's full size.
+- [Read rounds per peer shard](read-barriers.md) removed most messages, but no gain in CPU is established. A query still polls each partition, and each group sends its own heartbeats.
+- Contexts and audit records [miss their CPU targets](read-costs.md#what-remains).
 - [Bulk load](caches-and-followers.md#bulk-load) reaches 22,000/s against 65,000, with half of the cores idle. It is [no faster than in 0.1.0](speed-against-0.1.0.md#bulk-load), and its limit is unknown.
 - The high p99 after a load into [warm nodes](heap-and-collector.md#after-a-bulk-load), and one collapse of 4f79e36 to 12,000 operations/s,
   were not reproduced.

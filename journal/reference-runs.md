@@ -1,0 +1,22 @@
+# Reference runs toward 0.3.0
+
+Release 0.2.0 (32b119a3) takes about 270 µs of server CPU per operation. The targets are 100 µs, and a p99 of 10 ms at 45,000 operations/s.
+This entry has each comparison with that release by the [reference run](../docs/benchmarks.md#the-reference-run), on an otherwise idle virtual
+machine with 32 AMD EPYC cores. The versions ran alternately, and each cell lists three runs in order. The p99 is the worst of writes, reads and pages.
+
+## The correctness fixes alone
+
+A [tombstone for every delete](tombstones.md), the [catalog epoch](catalog-epoch.md) and a `set` that always writes could each have slowed the workload,
+as the [fixes of 0.2.0](cost-of-fixes.md) did. So they were measured before any change for speed, with `SPLIT_SECONDS=10`.
+
+| | 32b119a3 | 53a8c2db |
+| --- | --- | --- |
+| Operations/s at saturation | 51,920; 56,873; 53,204 | 48,544; 54,801; 53,684 |
+| Server CPU µs per operation | 270; 250; 268 | 291; 258; 264 |
+| p99 at 9,000/s, ms | 12; 12; 12 | 17; 13; 10 |
+| At 25,000/s | 34; 44; 34 | 41; 34; 28 |
+| At 45,000/s | 647; 161; 130 | 135; 77; 81 |
+| Convergence after the split, at half load, s | 16.1; 17.7; 18.8 | 15.1; 16.3; 15.5 |
+
+No request failed and no answer was wrong. The medians of the CPU are equal, but the runs spread by 8% to 13%, so this cannot exclude a cost of 3%.
+For the tombstones, that limit rests on the [counted store writes and allocation](tombstones.md).
