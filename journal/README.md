@@ -38,6 +38,7 @@ Each `bug-*.md` file records a bug: who found it, how it showed, its cause, the 
 | | [scrub](scrub.md) | Comparing replicas while they change |
 | | [one-pass-verify](one-pass-verify.md) | Verifying in one scan, with progress and cancellation |
 | Between sites | [epoch-exchange](epoch-exchange.md) | One level-triggered message for epochs and catch-ups |
+| | [stream-cost](stream-cost.md) | What streams cost per request, and the steps that would lower it |
 | | [catch-up](catch-up.md) | A heal whose cost follows the keys changed, not the writes |
 | | [catch-up-rounds](catch-up-rounds.md) | Ending a heal without a replay, a needless full sync or a restart |
 | | [prepared-records](prepared-records.md) | Exact queries during a heal |

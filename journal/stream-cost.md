@@ -25,8 +25,9 @@ Two runs with 256 partitions and epochs of 100 ms gave no result within a timeou
 
 ## Decision
 
-A leader prunes at every fifth heartbeat while its delta log is smaller than one chunk, 64 KiB by default. A larger log is pruned at every
-heartbeat, so the backlog's bounds are unchanged, and a busy partition gains nothing. Epochs still last 100 ms.
+Neither variant is in use. In commit 31c8a068, a leader prunes at every fifth heartbeat while its delta log is smaller than one chunk.
+That saved 1% of the allocation and does nothing for a busy partition, and it had not been through all fault tests, so it was reverted in favor of item 5 below.
+Epochs still last 100 ms.
 
 ## What remains
 

@@ -31,7 +31,6 @@ import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Partitioner;
 import io.curie.runtime.Address;
 import io.curie.runtime.PartitionMessage;
-import io.curie.runtime.Tuning;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -42,9 +41,6 @@ import org.jspecify.annotations.Nullable;
  * the partition to the coordinator and to other sites. Once closed, it proposes nothing.
  */
 public final class PartitionLeader implements ChunkProposer.Host {
-
-  /** A small backlog is pruned once a second, because each pruning is a log entry. */
-  private static final int HEARTBEATS_PER_PRUNING = 5;
 
   private final LeaderServices services;
   private final Group<Optional<ApplyResult>> group;
@@ -70,7 +66,6 @@ public final class PartitionLeader implements ChunkProposer.Host {
 
   private @Nullable PartitionProgress reportedProgress;
   private List<VersionVector> lastPruning = List.of();
-  private long heartbeatsSincePruning = HEARTBEATS_PER_PRUNING;
   private boolean isClosed;
 
   public PartitionLeader(
@@ -240,18 +235,6 @@ public final class PartitionLeader implements ChunkProposer.Host {
     if (catchUp != null) {
       catchUp.sendHeartbeat();
     }
-    pruneBacklogIfDue();
-    floorPruner.poll(latestEpoch.actor(), streams);
-    reportedProgress = null;
-    update.run();
-  }
-
-  private void pruneBacklogIfDue() {
-    Tuning tuning = services.environment().tuning();
-    if (++heartbeatsSincePruning < HEARTBEATS_PER_PRUNING
-        && state.getDeltas().getByteCount() < Math.min(tuning.chunkBytes(), tuning.backlogBytes())) {
-      return;
-    }
     VersionVector acknowledged = streams.getAcknowledgedSequences();
     VersionVector delivered = streams.getDeliveredSequences();
     List<VersionVector> pruning =
@@ -259,9 +242,11 @@ public final class PartitionLeader implements ChunkProposer.Host {
     // Every later entry would wait behind a pruning that waits for the admission.
     if (!pruning.equals(lastPruning) && !state.hasUnloadedDeltas()) {
       lastPruning = pruning;
-      heartbeatsSincePruning = 0;
       propose(new Command.PruneBacklog(acknowledged, delivered));
     }
+    floorPruner.poll(latestEpoch.actor(), streams);
+    reportedProgress = null;
+    update.run();
   }
 
   public void propose(Command command) {
