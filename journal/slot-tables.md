@@ -25,8 +25,10 @@ host was overloaded, so the times are thread CPU, in phases 2 and 3 of one run u
 - Erasures, resolutions, and a segmented record's first delta from an actor still decode all entries, in `CrdtRecord.rewrite`. That is also
   the oracle of `SlotTableTest`, which compares entries, frontiers, flags, summaries and terms after random batches.
 
-The stored format is unchanged, but replicas that group deltas differently may now order stamps and split segments differently. One
-decision depended on the encoded size: the bound on an update's expansion. Under the rules of format version 4 it uses the entries alone.
+The stored format is unchanged, but replicas that group deltas differently may now order stamps and split segments differently. Two
+decisions depended on the encoded size. The bound on an update's expansion uses the entries alone under the rules of format version 4.
+So does the end of a [scrub](scrub.md) step, which was missed at first: equal replicas hashed different key ranges, which the scrub
+takes for a wrong replica. `RangeDigestTest` shows it with one record's deltas, applied singly and in one batch.
 
 ## Steps
 

@@ -172,7 +172,15 @@ public final class CrdtRecord {
     return hasOrphanFloors() && !Existence.listTombstones(openReader()).isEmpty();
   }
 
-  /** Returns the approximate length of {@link #toBytes}, in constant time. */
+  /** Like {@link #getSizeBytes}, but equal in all replicas. It decodes all entries. */
+  public int computeLogicalSizeBytes() {
+    return Segments.estimateSize(listStoredEntries());
+  }
+
+  /**
+   * Returns the approximate length of {@link #toBytes}, in constant time. It can differ between
+   * replicas, which may split a record into different segments.
+   */
   public int getSizeBytes() {
     return length + (segmentList == null ? 0 : segmentList.byteCount());
   }

@@ -610,9 +610,7 @@ final class DeltaBuilder {
   private int getStoredSize() {
     if (storedSize < 0) {
       storedSize =
-          rules.isBeforeVersion4()
-              ? record.getSizeBytes()
-              : Segments.estimateSize(record.listStoredEntries());
+          rules.isBeforeVersion4() ? record.getSizeBytes() : record.computeLogicalSizeBytes();
     }
     return storedSize;
   }

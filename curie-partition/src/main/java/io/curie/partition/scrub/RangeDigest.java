@@ -46,7 +46,8 @@ public record RangeDigest(
             table, new TableDigest(table, digest, record.isPresent() ? 1 : 0), TableDigest::add);
       }
       tombstoneCount += record.isPresent() || record.isErased() ? 0 : 1;
-      sizeBytes += RECORD_OVERHEAD_BYTES + record.getSizeBytes();
+      // All replicas must end the range at the same key.
+      sizeBytes += RECORD_OVERHEAD_BYTES + record.computeLogicalSizeBytes();
       if (sizeBytes >= maxBytes) {
         return new RangeDigest(List.copyOf(tables.values()), tombstoneCount, key);
       }
