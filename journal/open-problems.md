@@ -33,11 +33,13 @@ None of these has been reproduced with a control, and none has a test.
 - A start replaces up to 8 unreadable blocks of one log file by zeros after 10 s, without asking its peers. That was not tried with blocks of segments on two nodes at once.
 - A pin right after a stalled epoch writes one partition's unpruned keys to the change index in one step (`ChangeIndex.indexWholeBacklog`).
 - `DetachedWrites` counts one dot for each lost log entry, but an imported row with conflicts takes several. That can affect only the listed estimates after a log gap.
+- A logged write of format version 2 or 3 still bounds its expansion by the record's encoded size, which [can now differ](slot-tables.md) between replicas. Replicas could replay it differently if it adds over 4 MiB, and that amount lies between their sizes.
 
 ## Unexplained failures
 
 Each counts as a bug until its cause is known.
 
+- `PeerTransportTest.replacesATwoWayConnectionThatLostBytes` timed out once on a saturated machine: after the acceptor had dialed a replacement, the dialer's request was not delivered.
 - On saturated cores, once each: two sites served almost nothing for 200 s after one's restart, `curie check` reported 4 violations of availability, and a diverged node gave no status for 60 s.
 - On saturated cores, 700 writers of 40 KB [still get](bug-write-burst-is-shed.md) 74 to 1,264 `outcome_unknown` in 40 s, and up to 101 `no_quorum`. Nodes pause for full collections and lose leaderships meanwhile.
 - A load of 5 x 3 nodes on 6 cores had 60 `outcome_unknown` writes, a site of 40 nodes had 2,919 client timeouts, and one scheduler trial stalled for 5 s.
