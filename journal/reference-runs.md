@@ -20,3 +20,24 @@ as the [fixes of 0.2.0](cost-of-fixes.md) did. So they were measured before any 
 
 No request failed and no answer was wrong. The medians of the CPU are equal, but the runs spread by 8% to 13%, so this cannot exclude a cost of 3%.
 For the tombstones, that limit rests on the [counted store writes and allocation](tombstones.md).
+
+## The first changes for speed
+
+Commit fa9fb8b8 has the [term log](term-history-log.md), [slot tables](slot-tables.md), [read rounds per peer shard](read-barriers.md),
+[cheaper contexts](read-costs.md) and [deferred joins](deferred-joins.md). It lacks the [row loader](reads-from-disk.md) and the [key filter](key-filter.md).
+Those entries have each change's own figures.
+
+| | 32b119a3 | fa9fb8b8 |
+| --- | --- | --- |
+| Operations/s at saturation | 48,775; 54,471; 52,907 | 72,313; 70,581; 66,637 |
+| Server CPU µs per operation | 290; 261; 269 | 196; 200; 215 |
+| The same at 45,000/s | 288; 309; 314 | 303; 301; 304 |
+| p99 at 9,000/s, ms | 17; 13; 11 | 13; 9.6; 15 |
+| At 25,000/s | 38; 33; 35 | 20; 18; 22 |
+| At 45,000/s | 1,236; 65; 82 | 44; 47; 47 |
+
+No request failed and no answer was wrong. The host disturbed the first run of 32b119a3. The first run of fa9fb8b8 also had a split of 10 s
+at 36,000 operations/s, and converged in 22.6 s with a p99 of 724 ms.
+
+The CPU at saturation fell to 0.74x, but at 45,000/s it hardly moved: the servers still keep 13.6 of their 15 cores busy at two thirds of their
+capacity. Smaller batches probably absorb the gain, so the next profile should be taken at that rate, and look for the cost of each iteration, message and sync.
