@@ -7,8 +7,6 @@ The manual lists the [reproduced bugs](../docs/known-issues.md).
 No run of 100,000 seeds has passed yet. The two seeds that [failed](simulation-checker.md#large-runs) at `69b58546` have been traced, but the runs on
 the fixes of 0.2.0 were smaller, and the mutations were not all run again.
 
-**Seed 73101694 fails at d0443f84** with `resurrection`: a record shows a value that the checker considers replaced. Its cause is not traced.
-
 ## Weak tests
 
 - `curie check` excuses a catch-up's first second in queries, because its clients cannot tell which changes came in one; `PromisesTest` checks that instead. The heal benchmark waits a second before it checks its cohort.

@@ -66,6 +66,10 @@ final class ValueAssigner {
 
   private void assignValue(byte[] path, TypedValue value, boolean writesAll) {
     if (!followsRead && reader.findFirst(path) == null) {
+      if (delta.mayReplace() && !delta.getRules().isBeforeVersion4()) {
+        // A field that displays no value can still have discarded ones.
+        delta.clearSuppressed(path);
+      }
       delta.addTypedValue(path, value);
       return;
     }
