@@ -50,6 +50,7 @@ public final class Main {
           BenchCommand.class,
           TokenCommand.class,
           RotateCommand.class,
+          ProviderCommand.class,
           NodeCommand.class,
           SiteAdminCommand.class,
           BackupCommand.class);

@@ -58,8 +58,7 @@ final class QueryCommands {
           .withAfter(after);
     }
 
-    private static ObjectNode parseConditions(String option, List<String> conditions)
-        throws IOException {
+    static ObjectNode parseConditions(String option, List<String> conditions) throws IOException {
       ObjectNode where = Json.createObject();
       for (String condition : conditions) {
         if (condition.stripLeading().startsWith("{")) {

@@ -49,18 +49,24 @@ final class TokenCommand {
         description = "The new token's lifetime (default: unlimited).")
     private @Nullable Integer lifetimeDays;
 
-    void issueToken(AdminOperation operation, Map<String, Object> operationArguments)
-        throws IOException {
-      String token = ClusterInitializer.generateToken();
+    Map<String, Object> addCommonArguments(Map<String, Object> operationArguments) {
       Map<String, Object> arguments = new HashMap<>(operationArguments);
       arguments.put("name", name);
-      arguments.put("token_hash", Credential.hashToken(token));
+
       if (!fields.isEmpty()) {
         arguments.put("fields", fields);
       }
       if (lifetimeDays != null) {
         arguments.put("expires_in_s", Duration.ofDays(lifetimeDays).toSeconds());
       }
+      return arguments;
+    }
+
+    void issueToken(AdminOperation operation, Map<String, Object> operationArguments)
+        throws IOException {
+      String token = ClusterInitializer.generateToken();
+      Map<String, Object> arguments = addCommonArguments(operationArguments);
+      arguments.put("token_hash", Credential.hashToken(token));
       try {
         send(ApiRequest.administer(operation, arguments));
       } catch (ApiException e) {
@@ -90,10 +96,46 @@ final class TokenCommand {
         description = "Limit the token to these tables (default: all).")
     private List<String> tables = new ArrayList<>();
 
+    @Option(
+        names = {"-w", "--where"},
+        paramLabel = "CONDITION",
+        description = {
+          "Limit the token to the records with these values: FIELD=STRING or FIELD:=JSON. Repeatable.",
+          "Examples: -w region=north, -w 'region:={\"in\": [\"north\", \"east\"]}', and with --group, -w 'region:={\"claim\": \"regions\"}'"
+        })
+    private List<String> conditions = new ArrayList<>();
+
+    @Option(
+        names = "--hide",
+        paramLabel = "FIELD",
+        split = ",",
+        description = "Keep the token from reading and writing these top-level fields.")
+    private List<String> hiddenFields = new ArrayList<>();
+
+    @Option(
+        names = "--group",
+        paramLabel = "GROUP",
+        description =
+            "Print no token, and give the permissions to the JWTs of this OpenID Connect group.")
+    private @Nullable String group;
+
     @Override
     void run() throws IOException {
-      issueToken(
-          AdminOperation.CREDENTIAL_CREATE, Map.of("role", role.getWireName(), "tables", tables));
+      Map<String, Object> arguments =
+          new HashMap<>(Map.of("role", role.getWireName(), "tables", tables));
+      if (!conditions.isEmpty()) {
+        arguments.put("where", QueryCommands.FilterCommand.parseConditions("--where", conditions));
+      }
+      if (!hiddenFields.isEmpty()) {
+        arguments.put("hidden_fields", hiddenFields);
+      }
+      if (group == null) {
+        issueToken(AdminOperation.CREDENTIAL_CREATE, arguments);
+      } else {
+        arguments.put("group", group);
+        printResponse(
+            ApiRequest.administer(AdminOperation.CREDENTIAL_CREATE, addCommonArguments(arguments)));
+      }
     }
   }
 

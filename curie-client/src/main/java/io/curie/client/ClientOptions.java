@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 record ClientOptions(
     List<List<InetSocketAddress>> sites,
-    String token,
+    Supplier<String> tokenSupplier,
     @Nullable Supplier<SSLContext> sslContext,
     long requestTimeoutNanos,
     long nodeTimeoutNanos,

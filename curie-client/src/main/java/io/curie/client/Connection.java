@@ -61,6 +61,7 @@ final class Connection {
   private final EventLoop loop;
   private final ClientOptions options;
   private final Node node;
+  private final String token;
   private final boolean checksSite;
   private final Queue<Call> unsentCalls = new ArrayDeque<>();
   private final Map<Long, Call> sentCalls = new HashMap<>();
@@ -85,7 +86,8 @@ final class Connection {
     this.options = options;
     this.node = node;
     var hello = new ByteWriter();
-    new Hello(options.token(), shardIndex).encode(hello);
+    token = options.tokenSupplier().get();
+    new Hello(token, shardIndex).encode(hello);
     checksSite = node.getSite().mayBeForeign(node);
     output = ByteBuffer.wrap(hello.toByteArray());
     loop.resolve(node.getAddress(), this::connect);
@@ -97,6 +99,14 @@ final class Connection {
 
   boolean acceptsCalls() {
     return !isClosed && !isRetired;
+  }
+
+  /** Accepts no more calls if the token has changed. The running calls continue. */
+  void retireIfTokenChanged() {
+    if (acceptsCalls() && !token.equals(options.tokenSupplier().get())) {
+      isRetired = true;
+      node.addRetiredConnection(this);
+    }
   }
 
   void send(Call call) {

@@ -19,7 +19,7 @@ public final class CurieClientBuilder {
   static final Duration MAX_WRITE_TIMEOUT = Duration.ofMinutes(5);
 
   private final List<List<URI>> sites = new ArrayList<>();
-  private String token = "";
+  private Supplier<String> tokenSupplier = () -> "";
   private @Nullable Supplier<SSLContext> sslContext;
   private Duration requestTimeout = Duration.ofSeconds(15);
   private Duration nodeTimeout = Duration.ofMillis(500);
@@ -33,7 +33,16 @@ public final class CurieClientBuilder {
 
   /** Sets the bearer token. */
   public CurieClientBuilder token(String token) {
-    this.token = token;
+    return tokenSupplier(() -> token);
+  }
+
+  /**
+   * Sets the source of a bearer token that changes, such as a JWT. The client calls it on its I/O
+   * threads for each request, so it must neither block nor throw. A new token opens new
+   * connections.
+   */
+  public CurieClientBuilder tokenSupplier(Supplier<String> supplier) {
+    tokenSupplier = supplier;
     return this;
   }
 
@@ -120,7 +129,7 @@ public final class CurieClientBuilder {
     return new CurieClient(
         new ClientOptions(
             addresses,
-            token,
+            tokenSupplier,
             schemes.contains("https") ? getSslContext() : null,
             requestTimeout.toNanos(),
             nodeTimeout.toNanos(),

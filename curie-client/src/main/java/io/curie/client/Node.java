@@ -1,9 +1,9 @@
 package io.curie.client;
 
 import java.net.InetSocketAddress;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +15,7 @@ final class Node {
   private final ClientOptions options;
   private final Site site;
   private final InetSocketAddress address;
-  private final List<Connection> retiredConnections = new ArrayList<>();
+  private final List<Connection> retiredConnections = new CopyOnWriteArrayList<>();
   private @Nullable Connection[] connectionsByShard = new Connection[1];
   private @Nullable String failureReason;
   private long reconnectAtNanos;
@@ -64,6 +64,9 @@ final class Node {
       connectionsByShard = Arrays.copyOf(connectionsByShard, shardIndex + 1);
     }
     Connection connection = connectionsByShard[shardIndex];
+    if (connection != null) {
+      connection.retireIfTokenChanged();
+    }
     if (connection == null || !connection.acceptsCalls()) {
       connection = new Connection(loop, options, this, shardIndex);
       connectionsByShard[shardIndex] = connection;

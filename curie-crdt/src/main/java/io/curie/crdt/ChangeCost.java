@@ -31,7 +31,7 @@ public final class ChangeCost {
 
   /** Estimates the deltas of {@code mutation}, each of which may decode the whole record. */
   public static long estimateDeltaCount(Mutation mutation) {
-    return mutation instanceof Mutation.Import imported
+    return Mutation.unwrap(mutation) instanceof Mutation.Import imported
         ? imported.row().content().estimateStepCount()
         : 1;
   }

@@ -312,6 +312,15 @@ public final class CrdtRecord {
       long timestampMillis,
       long restartSequence,
       VersionVector sequences) {
+    if (mutation instanceof Mutation.Restricted(Restriction restriction, Mutation write)) {
+      return new RecordAccess(restriction)
+          .evaluateWrite(
+              this,
+              write,
+              context,
+              read ->
+                  evaluateAll(write, read, firstDot, timestampMillis, restartSequence, sequences));
+    }
     if (mutation instanceof Mutation.Import row) {
       return new ImportEvaluator(
               this, row, context, firstDot, timestampMillis, restartSequence, sequences)

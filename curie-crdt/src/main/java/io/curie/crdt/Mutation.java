@@ -1,6 +1,7 @@
 package io.curie.crdt;
 
 import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.Encoded;
 import io.curie.protocol.Encoded.Tag;
@@ -116,6 +117,24 @@ public sealed interface Mutation {
    */
   @Tag(7)
   record Refuse(CurieException error) implements Mutation {}
+
+  /** The write of a restricted token; see {@link RecordAccess#evaluateWrite}. */
+  @Tag(30)
+  record Restricted(Restriction restriction, Mutation mutation) implements Mutation {
+    void encodeFields(ByteWriter writer) {
+      RestrictionCodec.encode(restriction, writer);
+      MutationCodec.encode(mutation, writer);
+    }
+
+    static Restricted decodeFields(ByteReader reader) {
+      return new Restricted(RestrictionCodec.decode(reader), MutationCodec.decode(reader));
+    }
+  }
+
+  /** Returns {@code mutation} without its {@link Restricted} wrapper. */
+  static Mutation unwrap(Mutation mutation) {
+    return mutation instanceof Restricted restricted ? restricted.mutation() : mutation;
+  }
 
   /** Returns {@code update} without protection. */
   static Mutation of(Update update) {

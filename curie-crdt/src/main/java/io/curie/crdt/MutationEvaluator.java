@@ -83,7 +83,8 @@ final class MutationEvaluator {
                   restartSequence)
               .evaluateDelete();
       case Mutation.Refuse refuse -> throw refuse.error();
-      case Mutation.Import _ -> throw new IllegalArgumentException("an import needs evaluateAll");
+      case Mutation.Import _, Mutation.Restricted _ ->
+          throw new IllegalArgumentException("an import or restricted write needs evaluateAll");
       case Mutation.Erase _ -> {
         var erasure =
             new DeltaBuilder(record, null, true, Mutation.Rules.CURRENT, stamp, restartSequence);

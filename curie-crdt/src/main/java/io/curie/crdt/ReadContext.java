@@ -5,6 +5,7 @@ import io.curie.protocol.ByteWriter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -114,6 +115,20 @@ public final class ReadContext {
         counterEntries,
         null,
         newScope,
+        branchIds);
+  }
+
+  /** See {@link RecordAccess#restrictContext}. */
+  ReadContext restrictTo(Predicate<Entry> isVisible, long newStateTag) {
+    return new ReadContext(
+        frontier,
+        sequences,
+        oldestSequences,
+        stateDigest,
+        newStateTag,
+        Entries.filter(counterEntries, isVisible),
+        values,
+        scope,
         branchIds);
   }
 

@@ -72,7 +72,7 @@ public final class RecordEstimate {
     int observedCount = context == null ? writes.size() : countObservedWrites(context);
     boolean isInDoubt = isConditional && observedCount < writes.size();
     boolean isChange =
-        (isInDoubt && mutation instanceof Mutation.Delete)
+        (isInDoubt && Mutation.unwrap(mutation) instanceof Mutation.Delete)
             || evaluateWrite(mutation, context, observedCount, timestampMillis);
     // Even a write without an effect here may have changed a lost value, and so taken a dot.
     writes.add(new ReplayedWrite(estimatedSequence, bounds));
@@ -167,6 +167,8 @@ public final class RecordEstimate {
               edit.edits(), edit.keep(), Requirement.NONE, edit.protection(), edit.rules());
       case Mutation.Delete delete when delete.require() == Requirement.UNCHANGED ->
           new Mutation.Delete(Requirement.NONE, delete.protection(), delete.rules());
+      case Mutation.Restricted(Restriction restriction, Mutation write) ->
+          new Mutation.Restricted(restriction, dropUnchangedCheck(write));
       default -> mutation;
     };
   }

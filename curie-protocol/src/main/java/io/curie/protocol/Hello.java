@@ -12,7 +12,10 @@ public record Hello(String token, int shardIndex) {
   public static final int PROTOCOL_VERSION = 1;
 
   /** Limits the length of the frame that an unauthenticated client can make a server buffer. */
-  public static final int MAX_FRAME_BYTES = 4096;
+  public static final int MAX_FRAME_BYTES = 16 << 10;
+
+  /** A JWT of this length fits in a hello. */
+  public static final int MAX_TOKEN_LENGTH = 16_000;
 
   /** Writes the magic number and the hello frame. */
   public void encode(ByteWriter writer) {

@@ -97,7 +97,13 @@ public sealed interface Response
 
   /** A changed key and its current record, which is null after a delete. */
   @Encoded
-  record Change(String key, @Nullable RecordData record) {}
+  record Change(String key, @Nullable RecordData record) {
+    /**
+     * Starts each {@code key} for a token that is limited to some records. The record has its own
+     * key.
+     */
+    public static final String ALIAS_PREFIX = "_alias-";
+  }
 
   /** A page of the change feed, which has no end. */
   @Tag(9)

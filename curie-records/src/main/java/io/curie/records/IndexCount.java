@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.IndexTerms;
+import io.curie.crdt.RecordAccess;
 import io.curie.crdt.TermGroups;
 import io.curie.crdt.TermQuery;
 import io.curie.crdt.TermRange;
@@ -26,6 +27,8 @@ public final class IndexCount implements IndexTask {
   private final IndexReader reader;
   private final TermQuery query;
   private final TermGroups termGroups;
+  private final @Nullable RecordAccess access;
+  private final boolean hasFilter;
   private final boolean isGrouped;
   private final int examinedFlags;
   private final int prefixFieldCount;
@@ -42,10 +45,16 @@ public final class IndexCount implements IndexTask {
 
   private long total;
 
-  IndexCount(IndexReader reader, TermGroups termGroups, long maxFilteredCount) {
+  IndexCount(
+      IndexReader reader,
+      TermGroups termGroups,
+      @Nullable RecordAccess access,
+      long maxFilteredCount) {
+    this.access = access;
     this.reader = reader;
     this.termGroups = termGroups;
     query = reader.getQuery();
+    hasFilter = query.hasFilter() || access != null;
     isGrouped = !termGroups.getDimensions().isEmpty();
     prefixFieldCount = countPrefixFields(reader, termGroups);
     for (TermGroups.Dimension dimension : termGroups.getDimensions()) {
@@ -58,7 +67,7 @@ public final class IndexCount implements IndexTask {
     examinedFlags = reader.getRepetitionFlags(false) | recordFlags;
     remainingRanges = reader.listRanges(false);
     remainingConflictRanges = reader.listConflictRanges(false);
-    filterLimit = query.hasFilter() ? new FilterLimit(reader, maxFilteredCount) : null;
+    filterLimit = hasFilter ? new FilterLimit(reader, maxFilteredCount) : null;
   }
 
   /**
@@ -123,7 +132,7 @@ public final class IndexCount implements IndexTask {
   private @Nullable TermRange countPrefixes(TermRange range, StepBudget budget) {
     PostingView view = reader.getView();
     if (prefixFieldCount == 0
-        || query.hasFilter()
+        || hasFilter
         || IndexReader.isOverflow(range)
         || !view.leaves().isCoveredBy(reader.getPartitions())) {
       return range;
@@ -137,7 +146,7 @@ public final class IndexCount implements IndexTask {
     var cursor = new AscendingCursor(reader.getView(), range, budget);
     for (Posting posting = cursor.next(); posting != null; posting = cursor.next()) {
       boolean isSelected = reader.getPartitions().get(posting.getPartition());
-      if ((posting.flags() & examinedFlags) == 0 && !query.hasFilter()) {
+      if ((posting.flags() & examinedFlags) == 0 && !hasFilter) {
         byte[] groupEnd = StoreKeys.getMinimum(getGroupEnd(posting), range.toExclusive());
         long recordCount =
             (isSelected ? 1 : 0)
@@ -167,7 +176,7 @@ public final class IndexCount implements IndexTask {
 
   private void examinePosting(Posting posting, StepBudget budget) {
     boolean isFirst = reader.isFirstMatch(posting, false, 0, budget);
-    if ((posting.flags() & recordFlags) != 0 || query.hasFilter()) {
+    if ((posting.flags() & recordFlags) != 0 || hasFilter) {
       if (isFirst) {
         countDisplayedValues(reader.readRecord(posting, budget), budget);
       }
@@ -180,9 +189,13 @@ public final class IndexCount implements IndexTask {
   }
 
   private void countDisplayedValues(CrdtRecord record, StepBudget budget) {
-    if (query.matchesFilter(record)) {
+    if (matchesFilter(record)) {
       countValues(query.listValues(record, false), List.of(), budget);
     }
+  }
+
+  private boolean matchesFilter(CrdtRecord record) {
+    return (access == null || access.allowsRecord(record)) && query.matchesFilter(record);
   }
 
   private void countConflictRange(TermRange range, StepBudget budget) {
@@ -205,7 +218,7 @@ public final class IndexCount implements IndexTask {
     boolean isFirst =
         posting.hasTerm(IndexTerms.OVERFLOW_TERM)
             || Arrays.equals(posting.copyTerm(), TermQuery.selectFirstTerm(values, false));
-    if (isFirst && query.matchesFilter(record)) {
+    if (isFirst && matchesFilter(record)) {
       countValues(values, query.listValues(record, false), budget);
     }
   }

@@ -1,5 +1,6 @@
 package io.curie.records;
 
+import io.curie.crdt.RecordAccess;
 import io.curie.crdt.TermGroups;
 import io.curie.crdt.TermQuery;
 import io.curie.protocol.CurieException;
@@ -14,6 +15,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** A filter on one index, restricted to a set of the shard's partitions. It starts one task. */
@@ -138,9 +140,23 @@ public final class IndexQuery {
     return startCount(groupings, MAX_FILTERED_COUNT);
   }
 
+  /**
+   * Like {@link #startCount(List)}, for the records that {@code access} allows. Its limit is
+   * random, because ranges could bisect an exact one, and so find the values of other records.
+   */
+  public IndexCount startCount(
+      List<Grouping> groupings, RecordAccess access, RandomGenerator random) {
+    return startCount(groupings, access, MAX_FILTERED_COUNT + random.nextLong(MAX_FILTERED_COUNT));
+  }
+
   IndexCount startCount(List<Grouping> groupings, long maxFilteredCount) {
+    return startCount(groupings, null, maxFilteredCount);
+  }
+
+  private IndexCount startCount(
+      List<Grouping> groupings, @Nullable RecordAccess access, long maxFilteredCount) {
     var termGroups = new TermGroups(reader.getLayout().getDefinition().fields(), groupings);
-    return start(new IndexCount(reader, termGroups, maxFilteredCount));
+    return start(new IndexCount(reader, termGroups, access, maxFilteredCount));
   }
 
   private MovedKeys openMovedKeys(HitOrder order, List<TermBaseline> cursorBaselines) {

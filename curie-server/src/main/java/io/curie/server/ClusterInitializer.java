@@ -68,6 +68,7 @@ public final class ClusterInitializer {
             Credential.hashToken(token),
             null,
             null,
+            null,
             NodeConfig.DEFAULT_CACHE_MEBIBYTES,
             NodeConfig.DEFAULT_AUDIT_MEBIBYTES,
             NodeConfig.DEFAULT_SCRUB_PERIOD_MINUTES,

@@ -3,6 +3,7 @@ package io.curie.server;
 import io.curie.runtime.ClusterConfig;
 import io.curie.runtime.Tuning;
 import io.curie.server.net.Endpoint;
+import io.curie.server.oidc.ProviderSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param adminTokenSha256 the hexadecimal hash of the bootstrap token, or null to disable it
  * @param listenHost the address to bind, or null for the hosts of the node's own endpoints
  * @param tls null for plain text, which is allowed on loopback only
+ * @param oidc null if the node accepts no JWTs
  * @param cacheMebibytes native memory for the storage engine and for records, shared by the shards
  * @param auditMebibytes disk space for the audit log; 0 disables it
  * @param scrubPeriodMinutes the time between two passes of the background scrub
@@ -29,6 +31,7 @@ public record NodeConfig(
     @Nullable String adminTokenSha256,
     @Nullable String listenHost,
     @Nullable Tls tls,
+    @Nullable ProviderSettings oidc,
     int cacheMebibytes,
     int auditMebibytes,
     int scrubPeriodMinutes,
@@ -75,6 +78,10 @@ public record NodeConfig(
 
   public NodeConfig withTls(@Nullable Tls newTls) {
     return copyWith(copy -> copy.tls = newTls);
+  }
+
+  public NodeConfig withOidc(@Nullable ProviderSettings newOidc) {
+    return copyWith(copy -> copy.oidc = newOidc);
   }
 
   long getCacheBytes() {
@@ -125,6 +132,7 @@ public record NodeConfig(
         adminTokenSha256,
         listenHost,
         copy.tls,
+        copy.oidc,
         copy.cacheMebibytes,
         copy.auditMebibytes,
         scrubPeriodMinutes,
@@ -139,6 +147,7 @@ public record NodeConfig(
     Path dataDirectory = dataDirectory();
     ClusterConfig cluster = cluster();
     @Nullable Tls tls = tls();
+    @Nullable ProviderSettings oidc = oidc();
     int cacheMebibytes = cacheMebibytes();
     int auditMebibytes = auditMebibytes();
     List<DialOverride> dialOverrides = dialOverrides();

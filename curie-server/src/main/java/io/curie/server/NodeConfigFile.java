@@ -5,6 +5,7 @@ import io.curie.runtime.ClusterSecrets;
 import io.curie.server.NodeConfig.DialOverride;
 import io.curie.server.NodeConfig.Tls;
 import io.curie.server.net.Endpoint;
+import io.curie.server.oidc.ProviderSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -61,6 +62,7 @@ final class NodeConfigFile {
             : null,
         section.has("listen_host") ? section.readString("listen_host") : null,
         section.has("tls") ? section.readSection("tls", tls -> readTls(tls, directory)) : null,
+        section.has("oidc") ? section.readSection("oidc", oidc -> readOidc(oidc, directory)) : null,
         section.has("cache_mebibytes")
             ? section.readInt("cache_mebibytes", MIN_CACHE_MEBIBYTES, Integer.MAX_VALUE)
             : NodeConfig.DEFAULT_CACHE_MEBIBYTES,
@@ -130,6 +132,21 @@ final class NodeConfigFile {
         section.readString("private_key", directory::resolve));
   }
 
+  private static ProviderSettings readOidc(ConfigSection section, Path directory) {
+    return new ProviderSettings(
+        section.readString("issuer", ProviderSettings::parseUrl),
+        section.readString("audience"),
+        section.has("user_claim")
+            ? section.readString("user_claim")
+            : ProviderSettings.DEFAULT_USER_CLAIM,
+        section.has("groups_claim")
+            ? section.readString("groups_claim")
+            : ProviderSettings.DEFAULT_GROUPS_CLAIM,
+        section.has("ca_certificate")
+            ? section.readString("ca_certificate", directory::resolve)
+            : null);
+  }
+
   private static DialOverride readDialOverride(ConfigSection section, ClusterConfig cluster) {
     return new DialOverride(
         readSiteIndex(section, cluster),
@@ -179,6 +196,18 @@ final class NodeConfigFile {
               "ca_certificate", formatPath(tls.caCertificate(), directory),
               "certificate", formatPath(tls.certificate(), directory),
               "private_key", formatPath(tls.privateKey(), directory)));
+    }
+    ProviderSettings oidc = config.oidc();
+    if (oidc != null) {
+      Path certificate = oidc.caCertificate();
+      tree.put(
+          "oidc",
+          createMapping(
+              "issuer", oidc.issuer().toString(),
+              "audience", oidc.audience(),
+              "user_claim", oidc.userClaim(),
+              "groups_claim", oidc.groupsClaim(),
+              "ca_certificate", certificate == null ? null : formatPath(certificate, directory)));
     }
     ClusterSecrets secrets = config.cluster().secrets();
     boolean isReplaced = !Arrays.equals(secrets.current(), secrets.founding());

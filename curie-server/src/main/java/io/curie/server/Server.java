@@ -15,6 +15,8 @@ import io.curie.server.net.Endpoint;
 import io.curie.server.net.ShardLoop;
 import io.curie.server.net.Sockets;
 import io.curie.server.net.TlsContexts;
+import io.curie.server.oidc.IdentityProvider;
+import io.curie.server.oidc.ProviderSettings;
 import io.curie.server.peer.PeerTransport;
 import io.curie.shard.MessageCodec;
 import io.curie.storage.RocksStorage;
@@ -206,6 +208,20 @@ public final class Server implements AutoCloseable {
     return register(new CertificateReloader(files, ownEndpoint)).getContexts();
   }
 
+  private @Nullable IdentityProvider openIdentityProvider() {
+    ProviderSettings settings = config.oidc();
+    if (settings == null) {
+      return null;
+    }
+    try {
+      return register(
+          new IdentityProvider(
+              settings, config.dataDirectory().resolve("oidc-keys.json"), registry));
+    } catch (IOException | IllegalArgumentException e) {
+      throw new ConfigurationException("oidc.ca_certificate: " + e.getMessage(), e);
+    }
+  }
+
   private ShardStarter startShards(DataDirectory directory, PeerTransport transport)
       throws IOException {
     AuditLog auditLog =
@@ -218,6 +234,7 @@ public final class Server implements AutoCloseable {
                     registry));
     RocksStorage rocks =
         register(new RocksStorage(CacheBudget.getEngineBytes(config.getCacheBytes())));
+    IdentityProvider provider = openIdentityProvider();
     var metrics = new RequestMetrics(registry);
     var shardMetrics = new ShardMetrics(registry);
     boolean isSalvage = !salvageNames.isEmpty();
@@ -229,6 +246,7 @@ public final class Server implements AutoCloseable {
                 storage,
                 transport.getNetwork(shard),
                 auditLog,
+                provider,
                 shardMetrics,
                 metrics,
                 isSalvage);

@@ -16,12 +16,15 @@ import io.curie.server.audit.AuditBuffer;
 import io.curie.server.audit.AuditLog;
 import io.curie.server.monitoring.ShardMetrics;
 import io.curie.server.net.ShardLoop;
+import io.curie.server.oidc.IdentityProvider;
 import io.curie.server.peer.ShardNetwork;
 import io.curie.shard.Shard;
 import io.curie.shard.catalog.Credential;
 import io.curie.storage.wal.WriteAheadLog;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -34,6 +37,7 @@ final class ShardHost implements Backend {
 
   private final Shard shard;
   private final Gateway gateway;
+  private final @Nullable IdentityProvider provider;
 
   ShardHost(
       NodeConfig config,
@@ -41,9 +45,11 @@ final class ShardHost implements Backend {
       ShardStorage storage,
       ShardNetwork network,
       @Nullable AuditLog auditLog,
+      @Nullable IdentityProvider provider,
       ShardMetrics shardMetrics,
       RequestMetrics metrics,
       boolean isSalvage) {
+    this.provider = provider;
     var random = new SplittableRandom(new SecureRandom().nextLong());
     var memory = MemoryBudget.forShard(config.cluster().shardCount());
     var environment =
@@ -100,6 +106,16 @@ final class ShardHost implements Backend {
   @Override
   public @Nullable Credential findCredential(String tokenHash, long nowMillis) {
     return shard.findCredential(tokenHash, nowMillis);
+  }
+
+  @Override
+  public @Nullable IdentityProvider getIdentityProvider() {
+    return provider;
+  }
+
+  @Override
+  public List<Credential> listCredentials(Collection<String> groups, long nowMillis) {
+    return shard.listCredentials(groups, nowMillis);
   }
 
   @Override

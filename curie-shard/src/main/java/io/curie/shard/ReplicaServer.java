@@ -1,5 +1,7 @@
 package io.curie.shard;
 
+import io.curie.crdt.RecordAccess;
+import io.curie.shard.access.AccessPolicy;
 import io.curie.shard.admin.MaintenanceExecutor;
 import io.curie.shard.admin.ShardVerifier;
 import io.curie.shard.query.SiteCounter;
@@ -43,6 +45,7 @@ record ReplicaServer(
     switch (request) {
       case ReplicaRequest.WriteRecord write -> records.writeRecord(write, callback);
       case ReplicaRequest.GetRecord get -> records.getRecord(get, callback);
+      case ReplicaRequest.Restricted read -> dispatchRestricted(read, isCancelled, callback);
       case ReplicaRequest.HoldWrites hold -> callback.accept(records.holdWrites(hold));
       case ReplicaRequest.ReadRecords read -> records.readRecords(read, callback);
       case ReplicaRequest.CheckRecords check -> records.checkRecords(check, callback);
@@ -70,6 +73,28 @@ record ReplicaServer(
       case ReplicaRequest.ReadSalvagePage read ->
           callback.accept(maintenance.readSalvagePage(read));
       case ReplicaRequest.CheckPurge check -> maintenance.checkPurge(check, callback);
+    }
+  }
+
+  /** Refuses every request that is not known to apply the restriction, or to disclose nothing. */
+  private void dispatchRestricted(
+      ReplicaRequest.Restricted restricted,
+      BooleanSupplier isCancelled,
+      Consumer<ReplicaReply> callback) {
+    var access = new RecordAccess(restricted.restriction());
+    switch (restricted.request()) {
+      case ReplicaRequest.GetRecord get -> records.withAccess(access).getRecord(get, callback);
+      case ReplicaRequest.ReadRecords read ->
+          records.withAccess(access).readRecords(read, callback);
+      case ReplicaRequest.ReadPage read ->
+          queries.withAccess(access).readPage(read, isCancelled, callback);
+      case ReplicaRequest.CountMatches count ->
+          queries.withAccess(access).countMatches(count, isCancelled, callback);
+      case ReplicaRequest.ReadChanges read ->
+          changes.withAccess(access).readChanges(read, callback);
+      case ReplicaRequest.HoldWrites _, ReplicaRequest.CheckRecords _ ->
+          dispatch(restricted.request(), isCancelled, callback);
+      default -> callback.accept(new ReplicaReply.Failed(AccessPolicy.UNSUPPORTED));
     }
   }
 }

@@ -3,6 +3,7 @@ package io.curie.shard;
 import io.curie.control.api.AdminArguments;
 import io.curie.control.api.EpochService;
 import io.curie.control.api.SiteDirectory;
+import io.curie.crdt.Restriction;
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
@@ -11,6 +12,8 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Value;
 import io.curie.records.IndexDefinition;
+import io.curie.shard.access.AccessPolicy;
+import io.curie.shard.access.FeedAliases;
 import io.curie.shard.admin.CatalogPublisher;
 import io.curie.shard.admin.CatalogService;
 import io.curie.shard.admin.CatalogWriter;
@@ -94,6 +97,23 @@ final class RequestDispatcher {
     catalogService = new CatalogService(publisher, gets, writer);
     credentials =
         new CredentialService(catalogService, directory, siteClient.environment().clock());
+  }
+
+  /** Creates the dispatcher of one request, whose reads have the restriction of {@code client}. */
+  private RequestDispatcher(RequestDispatcher shared, SiteClient client, Tokens encryptingTokens) {
+    siteClient = client;
+    tokens = encryptingTokens;
+    gets = shared.gets.withClient(client);
+    queries = shared.queries.withClient(client, encryptingTokens);
+    epochs = shared.epochs;
+    directory = shared.directory;
+    catalogs = shared.catalogs;
+    writes = shared.writes;
+    publisher = shared.publisher;
+    drops = shared.drops;
+    maintenance = shared.maintenance;
+    catalogService = shared.catalogService;
+    credentials = shared.credentials;
   }
 
   /** Starts {@code request}, which is that of {@code origin} without its versions. */
@@ -241,6 +261,42 @@ final class RequestDispatcher {
       callback.accept(ClientCallback.TOKEN_INVALIDATED);
       return;
     }
+    Restriction restriction = ClientCallback.getRestriction(origin);
+    if (restriction.isEmpty()) {
+      startService(catalog, request, origin, callback);
+    } else {
+      executeRestricted(catalog, request, origin, restriction);
+    }
+  }
+
+  /** Writes take their restriction from {@code origin}, and reads from their site client. */
+  private void executeRestricted(
+      Catalog catalog,
+      Request.TableRequest request,
+      ClientRequest origin,
+      Restriction restriction) {
+    SiteClient client =
+        siteClient.withRestriction(AccessPolicy.resolveRestriction(restriction, request, catalog));
+    Tokens encryptingTokens = tokens.withEncryption(restriction);
+    if (request instanceof Request.ReadChanges read && restriction.limitsRecords()) {
+      var aliases = new FeedAliases(encryptingTokens, read);
+      new RequestDispatcher(this, client, tokens)
+          .startService(
+              catalog,
+              aliases.getInnerRequest(),
+              origin,
+              origin.withResponder((_, response) -> origin.accept(aliases.replaceKeys(response))));
+    } else {
+      new RequestDispatcher(this, client, encryptingTokens)
+          .startService(catalog, request, origin, origin);
+    }
+  }
+
+  private void startService(
+      Catalog catalog,
+      Request.TableRequest request,
+      ClientRequest origin,
+      Consumer<Response> callback) {
     Catalog.Table table = getTable(catalog, request);
     switch (request) {
       case Request.Get get -> gets.getRecord(get, callback);

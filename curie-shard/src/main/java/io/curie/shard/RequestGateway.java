@@ -11,6 +11,7 @@ import io.curie.protocol.Response;
 import io.curie.protocol.Response.Failure;
 import io.curie.protocol.Value;
 import io.curie.runtime.Clock;
+import io.curie.shard.access.AccessPolicy;
 import io.curie.shard.admission.AdmissionControl;
 import io.curie.shard.admission.RequestSize;
 import io.curie.shard.catalog.cache.CatalogCache;
@@ -81,7 +82,10 @@ final class RequestGateway {
             clock.getMonotonicNanos(),
             callback,
             admittedResponder);
-    if (!directory.hasLayout() && (hasVersions || !isForCoordinator(operation))) {
+    Failure refusal = AccessPolicy.findRefusal(ClientCallback.getRestriction(callback), operation);
+    if (refusal != null) {
+      callback.accept(refusal);
+    } else if (!directory.hasLayout() && (hasVersions || !isForCoordinator(operation))) {
       callback.accept(NO_LAYOUT);
     } else if (isControl && !hasVersions) {
       dispatch(origin.withResponder((_, response) -> callback.accept(response)));

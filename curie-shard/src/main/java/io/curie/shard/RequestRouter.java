@@ -124,13 +124,14 @@ public final class RequestRouter {
             new ReadCache(siteNames),
             new ContextAuthenticator(secrets.current(), secrets.getAlternate()),
             tokens,
-            epochs);
+            epochs,
+            /* access= */ null);
     var monitor = new ReplicaMonitor(scheduler, partitions);
     var readBatcher = new ReadBatcher(environment, monitor, roundStarter);
     replicaServer =
         new ReplicaServer(
             new RecordExecutor(environment, partitions, monitor, readBatcher, renderer, limits),
-            new QueryExecutor(scheduler, work, readBatcher, renderer, records, catalogs, limits),
+            new QueryExecutor(environment, work, readBatcher, renderer, records, catalogs, limits),
             new SiteCounter(siteClient, epochs),
             new TermDirectory(siteClient, epochs),
             new TermExecutor(environment, epochs, readBatcher, records.getIndexes()),

@@ -38,6 +38,7 @@ import io.curie.shard.catalog.Credential;
 import io.curie.shard.rpc.RequestMessage;
 import io.curie.storage.Store;
 import io.curie.storage.wal.WriteAheadLog;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -222,6 +223,14 @@ public final class Shard {
    */
   public boolean isSlow() {
     return control.isSlow();
+  }
+
+  /** Returns the valid credentials of {@code groups}. */
+  public List<Credential> listCredentials(Collection<String> groups, long nowMillis) {
+    SiteDirectory directory = control.getDirectory();
+    return directory.hasLayout()
+        ? router.getCatalog().getCredentials().listValid(groups, directory.getLayout(), nowMillis)
+        : List.of();
   }
 
   /** Returns the credential of {@code tokenHash}, unless it is suspended or has expired. */

@@ -119,7 +119,10 @@ final class ShardProcess implements Clock, Network {
     execute(
         () -> {
           consumeTime(costs.messageNanos());
-          shard.submit(request, response -> addOutput(() -> callback.accept(response)));
+          shard.submit(
+              request,
+              AccessChecker.wrapCallback(
+                  callback, response -> addOutput(() -> callback.accept(response))));
         });
   }
 

@@ -197,7 +197,10 @@ final class SimulatedCluster {
             pending.remove().accept(response);
           }
         };
-    node.submit(request, response -> events.schedule(0, () -> completion.accept(response)));
+    node.submit(
+        request,
+        AccessChecker.wrapCallback(
+            callback, response -> events.schedule(0, () -> completion.accept(response))));
     events.schedule(REQUEST_TIMEOUT, () -> completion.accept(TIMED_OUT));
   }
 

@@ -289,10 +289,12 @@ final class SimulatedNode {
           .chooseElement(processes)
           .submit(
               request,
-              response -> {
-                pendingCallCount--;
-                callback.accept(response);
-              });
+              AccessChecker.wrapCallback(
+                  callback,
+                  response -> {
+                    pendingCallCount--;
+                    callback.accept(response);
+                  }));
     }
   }
 

@@ -44,16 +44,18 @@ final class SiteClient {
     cluster.submit(
         site,
         request,
-        response -> {
-          if (response instanceof Response.Failure failure) {
-            checkFailure(request, failure, startNanos, hasForeignVersion, hasForeignContext);
-          } else {
-            incarnation.recordSuccess(response, cluster.getEvents().getNowNanos());
-          }
-          if (cluster.getIncarnation(site).equals(incarnation)) {
-            callback.accept(response);
-          }
-        });
+        AccessChecker.wrapCallback(
+            callback,
+            response -> {
+              if (response instanceof Response.Failure failure) {
+                checkFailure(request, failure, startNanos, hasForeignVersion, hasForeignContext);
+              } else {
+                incarnation.recordSuccess(response, cluster.getEvents().getNowNanos());
+              }
+              if (cluster.getIncarnation(site).equals(incarnation)) {
+                callback.accept(response);
+              }
+            }));
   }
 
   private void checkFailure(

@@ -114,7 +114,7 @@ final class SurvivingLogs implements SimulatedNetwork.Observer {
 
   private static boolean mayBeAttempt(WriteCommand command, Write write) {
     return command.key().getKey().equals(write.key)
-        && (command.mutation() instanceof Mutation.Edit edit
+        && (Mutation.unwrap(command.mutation()) instanceof Mutation.Edit edit
             ? edit.edits().contains(write.createTraceEdit())
             : write.kind != Write.Kind.UPDATE);
   }

@@ -1,5 +1,6 @@
 package io.curie.simulator;
 
+import io.curie.crdt.Restriction;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldEdit;
 import io.curie.protocol.IdempotencyKey;
@@ -97,12 +98,13 @@ final class Workload {
     if (cluster.getEvents().getNowNanos() >= endNanos) {
       return;
     }
-    switch (random.nextInt(20)) {
+    switch (random.nextInt(21)) {
       case 0 -> queries.startQuery(client);
       case 1 -> queries.startScanOrCount(client);
       case 2 -> changeSecondIndex(client, key);
       case 3, 4, 5 -> startMultiGet(client, key);
       case 6, 7, 8, 9 -> startGet(client, key);
+      case 20 -> new AccessChecker(history, keys).startRead(client, key, random);
       default -> startWrite(client, key);
     }
   }
@@ -183,35 +185,40 @@ final class Workload {
       SiteClient client, Write write, Request request, int retryCount, boolean mayBeApplied) {
     client.submit(
         request,
-        response -> {
-          boolean isLost = retryCount > 0 && random.nextBoolean(0.05);
-          cluster.log(() -> write + " -> " + response + (isLost ? " (lost)" : ""));
-          ErrorCode code = response instanceof Response.Failure failure ? failure.code() : null;
-          boolean isPermanent =
-              code == ErrorCode.PRECONDITION_FAILED
-                  || code == ErrorCode.CONTEXT_REQUIRED
-                  || code == ErrorCode.ERASED;
-          if (isLost
-              || (code != null && (code.isOutcomeUnknown() || (mayBeApplied && !isPermanent)))) {
+        AccessChecker.restrictCallback(
+            write.kind == Write.Kind.UPDATE && write.id % 5 == 0
+                ? AccessChecker.WRITER
+                : Restriction.NONE,
+            response -> {
+              boolean isLost = retryCount > 0 && random.nextBoolean(0.05);
+              cluster.log(() -> write + " -> " + response + (isLost ? " (lost)" : ""));
+              ErrorCode code = response instanceof Response.Failure failure ? failure.code() : null;
+              boolean isPermanent =
+                  code == ErrorCode.PRECONDITION_FAILED
+                      || code == ErrorCode.CONTEXT_REQUIRED
+                      || code == ErrorCode.ERASED;
+              if (isLost
+                  || (code != null
+                      && (code.isOutcomeUnknown() || (mayBeApplied && !isPermanent)))) {
 
-            if (retryCount > 0 && cluster.getEvents().getNowNanos() < endNanos) {
+                if (retryCount > 0 && cluster.getEvents().getNowNanos() < endNanos) {
 
-              startAttempt(client, write, request, retryCount - 1, true);
-            }
-            return;
-          }
-          if (code != null) {
-            history.recordRejection(write, code);
-          } else {
-            history.recordSuccess(write);
-            if (write.kind == Write.Kind.UPDATE) {
-              addRecent(
-                  acknowledgments,
-                  new Acknowledgment(write, ((Response.Written) response).version()));
-            }
-          }
-          continueSession(client, write.key);
-        });
+                  startAttempt(client, write, request, retryCount - 1, true);
+                }
+                return;
+              }
+              if (code != null) {
+                history.recordRejection(write, code);
+              } else {
+                history.recordSuccess(write);
+                if (write.kind == Write.Kind.UPDATE) {
+                  addRecent(
+                      acknowledgments,
+                      new Acknowledgment(write, ((Response.Written) response).version()));
+                }
+              }
+              continueSession(client, write.key);
+            }));
   }
 
   private Write.Content drawContent(String key) {

@@ -39,6 +39,8 @@ public enum Guarantee {
   CHANGE_FEED,
   /** An erased record stays absent and refuses writes, in every site. */
   ERASURE,
+  /** A restricted token reads and writes the records within its limits, and nothing else. */
+  ACCESS,
   /** A site that starts with empty disks serves nothing until its first sync. */
   FIRST_SYNC,
   /** Within 5 minutes of the last fault, all replicas of all sites hold identical records. */

@@ -113,10 +113,15 @@ public final class HistoryCheck {
   private CheckReport runPhases(@Nullable ManagedCluster cluster)
       throws IOException, InterruptedException {
     createTables();
+    var access = new AccessWorkload(http, recorder, findings);
+    access.createToken(finalSessions.getFirst(), options.duration());
     FaultScheduler faultScheduler =
         cluster == null ? null : new FaultScheduler(cluster, options, http, recorder, findings);
     recorder.printProgress("the load starts");
     List<Parallel.Action> tasks = createClients();
+    for (int site = 0; site < siteCount; site++) {
+      tasks.add(repeatStep(createSession(site, 0), access::runStep));
+    }
     tasks.add(() -> injectFaults(faultScheduler));
     tasks.add(
         () -> {

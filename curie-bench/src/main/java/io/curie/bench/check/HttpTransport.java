@@ -52,6 +52,26 @@ final class HttpTransport implements Transport, AutoCloseable {
 
   Reply sendToNode(String url, Call call, @Nullable String idempotencyKey)
       throws InterruptedException {
+    return exchange(url, buildRequest(call, idempotencyKey), REQUEST_TIMEOUT);
+  }
+
+  Reply sendWithToken(int site, Call call, String token) throws InterruptedException {
+    FullHttpRequest request = buildRequest(call, null);
+    request.headers().set("Authorization", "Bearer " + token);
+    return exchange(selectUrl(site), request, REQUEST_TIMEOUT);
+  }
+
+  /** Creates a credential for {@code table}, with the table's name. */
+  Reply createCredential(Table table, ObjectNode arguments) throws InterruptedException {
+    String name = table.getName(tablePrefix);
+    arguments.put("name", name).putArray("tables").add(name);
+    return exchange(
+        selectUrl(0),
+        buildRequest("POST", "/v1/admin/credential.create", arguments.toString()),
+        ADMINISTRATION_TIMEOUT);
+  }
+
+  private FullHttpRequest buildRequest(Call call, @Nullable String idempotencyKey) {
     String method = call.kind().method;
     String path =
         "/v1/tables/"
@@ -68,7 +88,7 @@ final class HttpTransport implements Transport, AutoCloseable {
     if (call.after() != null) {
       request.headers().set("Curie-After", call.after());
     }
-    return exchange(url, request, REQUEST_TIMEOUT);
+    return request;
   }
 
   /** Returns whether every node of {@code site} reports the site as healthy. */

@@ -13,6 +13,7 @@ enum Table {
   LOOKUPS,
   CONTEXTS,
   FORMS,
+  REGIONS,
   BACKLOG;
 
   boolean hasSafeWrites() {

@@ -47,6 +47,9 @@ final class ChangedKeys {
       if (page.changes().isEmpty()) {
         return keys::contains;
       }
+      if (page.changes().getFirst().key().startsWith(Response.Change.ALIAS_PREFIX)) {
+        break; // The token cannot tell which key a deletion has.
+      }
       page.changes().forEach(change -> keys.add(change.key()));
       position = page.cursor();
     }

@@ -44,6 +44,10 @@ public final class AdminArguments {
     }
   }
 
+  public Map<String, Value> getMembers() {
+    return members;
+  }
+
   public boolean contains(String name) {
     return members.containsKey(name);
   }

@@ -67,7 +67,7 @@ final class AppliedBranches {
     return switch (mutation) {
       case Mutation.Edit edit -> edit.rules() == Mutation.Rules.VERSION_2;
       case Mutation.Delete delete -> delete.rules() == Mutation.Rules.VERSION_2;
-      case Mutation.Import _ -> false;
+      case Mutation.Import _, Mutation.Restricted _ -> false;
       case Mutation.Erase _, Mutation.Refuse _ -> true;
     };
   }

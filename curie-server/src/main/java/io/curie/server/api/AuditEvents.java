@@ -31,6 +31,7 @@ final class AuditEvents {
   static List<AuditEvent> create(
       long timeMillis,
       String credential,
+      @Nullable String user,
       String client,
       Operation operation,
       Request request,
@@ -43,6 +44,7 @@ final class AuditEvents {
           new AuditEvent(
               timeMillis,
               credential,
+              user,
               client,
               operation.label,
               access.table(),

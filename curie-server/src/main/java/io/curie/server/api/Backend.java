@@ -2,7 +2,10 @@ package io.curie.server.api;
 
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
+import io.curie.server.oidc.IdentityProvider;
 import io.curie.shard.catalog.Credential;
+import java.util.Collection;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +16,16 @@ public interface Backend {
 
   /** Returns null unless {@code tokenHash} belongs to a valid token. */
   @Nullable Credential findCredential(String tokenHash, long nowMillis);
+
+  /** Returns null if the node accepts no JWTs. */
+  default @Nullable IdentityProvider getIdentityProvider() {
+    return null;
+  }
+
+  /** Returns the valid credentials of {@code groups}. */
+  default List<Credential> listCredentials(Collection<String> groups, long nowMillis) {
+    return List.of();
+  }
 
   /** Returns whether the catalog is recent enough to authorize a request. */
   boolean isCatalogFresh();

@@ -12,8 +12,11 @@ import io.curie.server.audit.AuditBuffer;
 import io.curie.server.audit.AuditEvent;
 import io.curie.server.net.ShardLoop;
 import io.curie.server.net.StallDetector;
+import io.curie.server.oidc.Identity;
+import io.curie.server.oidc.IdentityProvider;
 import io.curie.shard.FirstSyncGate;
 import io.curie.shard.catalog.Credential;
+import io.curie.shard.catalog.GroupCredentials;
 import io.curie.shard.catalog.Role;
 import io.curie.shard.rpc.CallServer;
 import io.curie.shard.rpc.ClientCallback;
@@ -32,6 +35,8 @@ public final class Gateway {
       new Failure(
           ErrorCode.UNAUTHENTICATED,
           "bearer token is missing, unknown, expired, suspended or revoked");
+  private static final Failure NO_GROUP =
+      new Failure(ErrorCode.UNAUTHENTICATED, "no group of the JWT has a valid credential");
   private static final Failure NOT_READY =
       new Failure(ErrorCode.NO_QUORUM, "the node is not ready to check tokens");
   private static final Failure STOPPING = new Failure(ErrorCode.NO_QUORUM, "the node is stopping");
@@ -80,42 +85,66 @@ public final class Gateway {
 
   /** Passes null to {@code callback}, possibly during this call, if the token is valid. */
   public void authenticate(Session session, Consumer<@Nullable Failure> callback) {
-    if (findFreshCredential(session) != null) {
+    if (findFreshCredential(session, null) != null) {
       callback.accept(null);
     } else {
-      refreshCredential(session, _ -> callback.accept(null), callback);
+      refreshCredential(session, null, _ -> callback.accept(null), callback);
+    }
+  }
+
+  private void refreshCredential(
+      Session session,
+      @Nullable Request request,
+      Consumer<Credential> onSuccess,
+      Consumer<Failure> onFailure) {
+    IdentityProvider provider = backend.getIdentityProvider();
+    if (provider != null
+        && session.hasJwt()
+        && session.findIdentity(provider, loop.getWallMillis()) == null) {
+      session.verifyJwt(
+          provider, loop, () -> awaitCredential(session, request, onSuccess, onFailure), onFailure);
+    } else {
+      awaitCredential(session, request, onSuccess, onFailure);
     }
   }
 
   /** A fresh catalog can accept a token, but only a current one can refuse it as unknown. */
-  private void refreshCredential(
-      Session session, Consumer<Credential> onSuccess, Consumer<Failure> onFailure) {
+  private void awaitCredential(
+      Session session,
+      @Nullable Request request,
+      Consumer<Credential> onSuccess,
+      Consumer<Failure> onFailure) {
     callBackend(
         backend::awaitFreshCatalog,
         isFresh -> {
-          Credential credential = findCredential(session);
+          Credential credential = findCredential(session, request);
           if (!isFresh) {
             onFailure.accept(selectRefusal(/* isCatalogCurrent= */ false));
           } else if (credential != null) {
             onSuccess.accept(credential);
           } else {
-            readCredential(session, onSuccess, onFailure);
+            readCredential(session, request, onSuccess, onFailure);
           }
         });
   }
 
   /** Another node may have created the credential a moment ago. */
   private void readCredential(
-      Session session, Consumer<Credential> onSuccess, Consumer<Failure> onFailure) {
+      Session session,
+      @Nullable Request request,
+      Consumer<Credential> onSuccess,
+      Consumer<Failure> onFailure) {
     callBackend(
         backend::refreshCatalog,
         isCurrent -> {
           Credential credential =
-              isCurrent ? findCredential(session) : findFreshCredential(session);
+              isCurrent ? findCredential(session, request) : findFreshCredential(session, request);
           if (credential != null) {
             onSuccess.accept(credential);
           } else {
-            onFailure.accept(selectRefusal(isCurrent));
+            Failure refusal = selectRefusal(isCurrent);
+            onFailure.accept(
+                refusal.equals(UNAUTHENTICATED) && session.getUser() != null ? NO_GROUP : refusal);
           }
         });
   }
@@ -168,12 +197,13 @@ public final class Gateway {
 
   private void authorizeRequest(
       Session session, Request request, List<Value> invalidKeys, Consumer<Response> callback) {
-    Credential credential = findFreshCredential(session);
+    Credential credential = findFreshCredential(session, request);
     if (credential != null) {
       startCall(session, credential, request, invalidKeys, callback);
     } else {
       refreshCredential(
           session,
+          request,
           current -> startCall(session, current, request, invalidKeys, callback),
           callback::accept);
     }
@@ -200,7 +230,9 @@ public final class Gateway {
       if (audit != null && !call.isReadOnly) {
         call.runningWrite = audit.startWrite(() -> call.createEvents(null));
       }
-      var client = new ClientCallback(call, session::isClosed, call::recheckToken);
+      var client =
+          new ClientCallback(
+              call, session::isClosed, call::recheckToken, credential.getRestriction());
       loop.runGuarded(() -> backend.submit(request, client));
     }
   }
@@ -222,12 +254,13 @@ public final class Gateway {
 
   /** Records a request that could not be parsed, and so never reaches {@link #serve}. */
   public void auditInvalidRequest(Session session, ErrorCode error) {
-    Credential credential = findCredential(session);
+    Credential credential = findCredential(session, null);
     if (audit != null && credential != null && !audit.isFull()) {
       audit.add(
           new AuditEvent(
               loop.getWallMillis(),
               credential.name(),
+              session.getUser(),
               session.getClientAddress(),
               "unparsed",
               null,
@@ -249,14 +282,36 @@ public final class Gateway {
     return activeRequestCount == 0;
   }
 
-  private @Nullable Credential findCredential(Session session) {
-    return isBootstrap(session)
-        ? bootstrapCredential
-        : backend.findCredential(session.getTokenHash(), loop.getWallMillis());
+  /** The table of {@code request} chooses among the credentials of a user's groups. */
+  private @Nullable Credential findCredential(Session session, @Nullable Request request) {
+    if (isBootstrap(session)) {
+      return bootstrapCredential;
+    }
+    long nowMillis = loop.getWallMillis();
+    Credential credential = backend.findCredential(session.getTokenHash(), nowMillis);
+    IdentityProvider provider = credential == null ? backend.getIdentityProvider() : null;
+    Identity identity = provider == null ? null : session.findIdentity(provider, nowMillis);
+    return identity == null
+        ? credential
+        : GroupCredentials.combine(
+            backend.listCredentials(identity.getGroups(), nowMillis),
+            request == null ? null : getAuthorizedTable(request.unwrap()),
+            identity::listClaimValues);
   }
 
-  private @Nullable Credential findFreshCredential(Session session) {
-    return isBootstrap(session) || backend.isCatalogFresh() ? findCredential(session) : null;
+  /** Returns the table for which {@code request} needs its role, or null for all tables. */
+  private static @Nullable String getAuthorizedTable(Request request) {
+    // Whoever may erase in a table may follow the purge. Other administration needs all tables.
+    boolean isClusterWide =
+        request instanceof Request.Admin admin
+            && admin.findOperation() != AdminOperation.ERASURE_STATUS;
+    return isClusterWide ? null : AuditEvents.getTable(request);
+  }
+
+  private @Nullable Credential findFreshCredential(Session session, @Nullable Request request) {
+    return isBootstrap(session) || backend.isCatalogFresh()
+        ? findCredential(session, request)
+        : null;
   }
 
   private boolean isBootstrap(Session session) {
@@ -294,7 +349,7 @@ public final class Gateway {
     }
 
     @Nullable Failure findRefusal() {
-      String table = getAuthorizedTable();
+      String table = getAuthorizedTable(request);
       boolean isAllowed = operation.isAllowed(credential, table);
       if (audit != null && (operation != Operation.DESCRIBE || !isAllowed) && audit.isFull()) {
         return OVERLOADED;
@@ -305,17 +360,13 @@ public final class Gateway {
       return isAllowed && isStopping ? STOPPING : findPermissionRefusal(credential);
     }
 
-    /** Returns the table for which the request needs its role, or null for all tables. */
-    private @Nullable String getAuthorizedTable() {
-      // Whoever may erase in a table may follow the purge. Other administration needs all tables.
-      boolean isClusterWide =
-          request instanceof Request.Admin admin
-              && admin.findOperation() != AdminOperation.ERASURE_STATUS;
-      return isClusterWide ? null : AuditEvents.getTable(request);
-    }
-
     private @Nullable Failure findPermissionRefusal(Credential current) {
-      String table = getAuthorizedTable();
+      if (!current.getRestriction().equals(credential.getRestriction())) {
+        return new Failure(
+            ErrorCode.FORBIDDEN,
+            "the token's where or hidden fields changed while the request ran");
+      }
+      String table = getAuthorizedTable(request);
       if (!operation.isAllowed(current, table)) {
         return new Failure(
             ErrorCode.FORBIDDEN,
@@ -332,7 +383,7 @@ public final class Gateway {
 
     /** Returns true, and sets {@link #tokenRefusal}, if the token no longer allows the request. */
     boolean recheckToken() {
-      Credential current = findCredential(session);
+      Credential current = findCredential(session, request);
       Failure refusal = current == null ? UNAUTHENTICATED : findPermissionRefusal(current);
       if (refusal != null) {
         tokenRefusal = refusal;
@@ -348,11 +399,11 @@ public final class Gateway {
       }
       // A read can wait for minutes, or through a pause, during which its token may be revoked, or
       // created again with fewer permissions.
-      Credential fresh = findFreshCredential(session);
+      Credential fresh = findFreshCredential(session, request);
       if (fresh != null) {
         finishRead(fresh, result);
       } else {
-        refreshCredential(session, current -> finishRead(current, result), this::respond);
+        refreshCredential(session, request, current -> finishRead(current, result), this::respond);
       }
     }
 
@@ -390,6 +441,7 @@ public final class Gateway {
       return AuditEvents.create(
           loop.getWallMillis(),
           credential.name(),
+          session.getUser(),
           session.getClientAddress(),
           operation,
           request,

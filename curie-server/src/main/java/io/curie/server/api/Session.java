@@ -1,9 +1,15 @@
 package io.curie.server.api;
 
+import io.curie.protocol.Response.Failure;
+import io.curie.server.oidc.Identity;
+import io.curie.server.oidc.IdentityProvider;
 import io.curie.shard.catalog.Credential;
 import io.netty.channel.Channel;
 import io.netty.channel.socket.DuplexChannel;
 import java.net.InetSocketAddress;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A token presented on one connection. */
 public final class Session {
@@ -11,6 +17,7 @@ public final class Session {
   private final String clientAddress;
   private final String tokenHash;
   private final Channel channel;
+  private @Nullable Identity identity;
 
   public Session(String token, Channel channel) {
     this.token = token;
@@ -51,5 +58,39 @@ public final class Session {
 
   String getTokenHash() {
     return tokenHash;
+  }
+
+  /** Returns the end user, if the token is a verified JWT. */
+  @Nullable String getUser() {
+    return identity == null ? null : identity.getUser();
+  }
+
+  /**
+   * Returns null unless the token is a JWT that {@code provider} has verified, and is still valid.
+   */
+  @Nullable Identity findIdentity(IdentityProvider provider, long nowMillis) {
+    if (identity == null) {
+      identity = provider.findVerified(tokenHash);
+    }
+    return identity != null && provider.isValid(identity, nowMillis) ? identity : null;
+  }
+
+  boolean hasJwt() {
+    return IdentityProvider.isJwt(token);
+  }
+
+  /** Verifies the token as a JWT, and runs one of the callbacks on {@code loop}. */
+  void verifyJwt(
+      IdentityProvider provider, Executor loop, Runnable onSuccess, Consumer<Failure> onFailure) {
+    provider.verifyToken(
+        token,
+        tokenHash,
+        verified ->
+            loop.execute(
+                () -> {
+                  identity = verified;
+                  onSuccess.run();
+                }),
+        failure -> loop.execute(() -> onFailure.accept(failure)));
   }
 }

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * One request. It holds no field value, not even those of a query's filter.
  *
  * @param credential the name of the caller's credential
+ * @param user the end user, if the token is a JWT
  * @param client the caller's IP address
  * @param target the index, or the administrative operation, that the request names
  * @param result {@code ok}, {@code partial} for a bulk with failures, {@code started}, or an error
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public record AuditEvent(
     long timeMillis,
     String credential,
+    @Nullable String user,
     String client,
     String operation,
     @Nullable String table,
@@ -35,6 +37,7 @@ public record AuditEvent(
     return new AuditEvent(
         timeMillis,
         credential,
+        user,
         client,
         operation,
         table,
@@ -54,6 +57,9 @@ public record AuditEvent(
     json.writeStartObject();
     json.writeStringField("time", time);
     json.writeStringField("credential", credential);
+    if (user != null) {
+      json.writeStringField("user", user);
+    }
     json.writeStringField("client", client);
     json.writeStringField("operation", operation);
     if (table != null) {

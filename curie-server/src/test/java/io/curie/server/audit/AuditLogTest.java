@@ -42,7 +42,17 @@ public final class AuditLogTest {
   private static List<AuditEvent> createBatch(String key, boolean isTransfer) {
     return List.of(
         new AuditEvent(
-            0, "clinic", "127.0.0.1", "get", "cases", null, "ok", List.of(key), 0, isTransfer));
+            0,
+            "clinic",
+            null,
+            "127.0.0.1",
+            "get",
+            "cases",
+            null,
+            "ok",
+            List.of(key),
+            0,
+            isTransfer));
   }
 
   @Test
@@ -62,9 +72,10 @@ public final class AuditLogTest {
   @Test
   void eventsOfOneBatchKeepTheirOwnEscapedMembers() throws IOException {
     var first =
-        new AuditEvent(1, "clinic", "::1", "admin", null, "\"é\n", "ok", List.of(), 2, false);
+        new AuditEvent(1, "clinic", null, "::1", "admin", null, "\"é\n", "ok", List.of(), 2, false);
     var second =
-        new AuditEvent(2, "clinic", "::1", "admin", null, "x", "ok", List.of("a", "b"), 0, false);
+        new AuditEvent(
+            2, "clinic", null, "::1", "admin", null, "x", "ok", List.of("a", "b"), 0, false);
     try (var log = new AuditLog(directory, 1 << 20, new PrometheusRegistry())) {
       log.append(List.of(first, second, first), 5);
     }

@@ -459,6 +459,7 @@ final class PeerTransportTest {
                       null,
                       null,
                       own.tls(),
+                      null,
                       8,
                       0,
                       own.scrubPeriodMinutes(),

@@ -13,6 +13,7 @@ import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
 import io.curie.protocol.Value;
 import io.curie.runtime.Clock;
+import io.curie.shard.catalog.AccessRules;
 import io.curie.shard.catalog.Catalog;
 import io.curie.shard.catalog.Credential;
 import io.curie.shard.catalog.Credentials;
@@ -117,8 +118,12 @@ public final class CredentialService {
     if (operation == AdminOperation.CREDENTIAL_REVOKE) {
       return new Plan(List.of(), Map.of("name", name));
     }
+    String hash =
+        operation == AdminOperation.CREDENTIAL_CREATE
+            ? parseCredential(arguments).tokenHash()
+            : null;
     for (Credential issued : current.getNamed(name)) {
-      if (issued.tokenHash().equals(arguments.getString("token_hash"))) {
+      if (issued.tokenHash().equals(hash == null ? arguments.getString("token_hash") : hash)) {
         List<Credential> others =
             current.getNamed(name).stream()
                 .filter(other -> current.isPredecessor(other.tokenHash(), issued.tokenHash()))
@@ -167,18 +172,45 @@ public final class CredentialService {
     return changes;
   }
 
-  private Plan planCreation(Credentials current, AdminArguments arguments) {
-    arguments.checkNames("name", "role", "tables", "fields", "token_hash", "expires_in_s");
+  private static Credential parseCredential(AdminArguments arguments) {
+    arguments.checkNames(
+        "name",
+        "role",
+        "tables",
+        "fields",
+        "where",
+        "hidden_fields",
+        "group",
+        "token_hash",
+        "expires_in_s");
     List<String> tables = arguments.contains("tables") ? arguments.getStrings("tables") : List.of();
     tables.forEach(table -> Limits.checkName("element of tables", table));
     Role role = Role.fromWireName(arguments.getString("role"));
-    var credential =
-        new Credential(
-            getName(arguments),
-            role,
-            tables,
-            getFields(arguments, role, List.of()),
-            getUnusedHash(current, arguments));
+    List<FieldPath> fields = getFields(arguments, role, List.of());
+    AccessRules rules = AccessRules.parse(arguments.getMembers());
+    if (role == Role.ADMIN && !rules.restriction().isEmpty()) {
+      throw CurieException.invalidRequest("where and hidden_fields need role count, read or write");
+    }
+    if (rules.group() == null) {
+      return new Credential(
+          getName(arguments),
+          role,
+          tables,
+          fields,
+          checkHash(arguments.getString("token_hash")),
+          rules);
+    }
+    if (arguments.contains("token_hash")) {
+      throw CurieException.invalidRequest("group cannot be combined with token_hash");
+    }
+    return Credential.forGroup(getName(arguments), role, tables, fields, rules);
+  }
+
+  private Plan planCreation(Credentials current, AdminArguments arguments) {
+    Credential credential = parseCredential(arguments);
+    if (credential.rules().group() == null) {
+      checkUnused(current, credential.tokenHash());
+    }
     if (!current.getNamed(credential.name()).isEmpty()) {
       throw new CurieException(
           ErrorCode.PRECONDITION_FAILED, "credential " + credential.name() + " exists");
@@ -197,7 +229,8 @@ public final class CredentialService {
   private Plan planRotation(Credentials current, AdminArguments arguments) {
     arguments.checkNames("name", "fields", "token_hash", "expires_in_s", "grace_s");
     List<Credential> predecessors = getNamed(current, arguments);
-    String successorHash = getUnusedHash(current, arguments);
+    String successorHash = checkHash(arguments.getString("token_hash"));
+    checkUnused(current, successorHash);
     Credential template = chooseTemplate(predecessors);
     List<Credential> unreplaced =
         predecessors.stream().filter(each -> !current.isReplaced(each.tokenHash())).toList();
@@ -223,7 +256,8 @@ public final class CredentialService {
             template.role(),
             template.tables(),
             getFields(arguments, template.role(), commonFields),
-            successorHash);
+            successorHash,
+            template.rules());
     List<String> requiredHashes =
         predecessors.stream().map(Credential::tokenHash).filter(current::isVersion1).toList();
     List<CatalogChange> changes = new ArrayList<>();
@@ -266,14 +300,20 @@ public final class CredentialService {
         .toList();
   }
 
-  /** Returns a predecessor whose role and tables all others share. */
+  /** Returns a predecessor whose role, tables and rules all others share. */
   private static Credential chooseTemplate(List<Credential> predecessors) {
     Credential template = predecessors.getFirst();
     for (Credential other : predecessors) {
-      if (other.role() != template.role() || !other.tables().equals(template.tables())) {
+      if (other.rules().group() != null) {
+        throw CurieException.invalidRequest(
+            other.name() + " belongs to a group, and has no token to rotate");
+      }
+      if (other.role() != template.role()
+          || !other.tables().equals(template.tables())
+          || !other.rules().equals(template.rules())) {
         throw new CurieException(
             ErrorCode.PRECONDITION_FAILED,
-            "the tokens named %s differ in role or tables; revoke the name and create it again"
+            "the tokens named %s differ in role, tables, where or hidden_fields; revoke the name and create it again"
                 .formatted(template.name()));
       }
     }
@@ -364,7 +404,9 @@ public final class CredentialService {
           "state",
           hasExpired(current, hash)
               ? "expired"
-              : current.isSuspended(hash, directory.getLayout()) ? "suspended" : "valid");
+              : current.isContradictory(hash)
+                  ? "contradictory"
+                  : current.isSuspended(hash, directory.getLayout()) ? "suspended" : "valid");
       if (current.getExpiryMillis(hash) != Long.MAX_VALUE) {
         description.put("expires", Instant.ofEpochMilli(current.getExpiryMillis(hash)).toString());
       }
@@ -389,7 +431,7 @@ public final class CredentialService {
   }
 
   private static Map<String, Object> describe(Credential credential) {
-    Map<String, Object> description = new HashMap<>();
+    Map<String, Object> description = new HashMap<>(credential.rules().toMembers());
     description.put("name", credential.name());
     description.put("role", credential.role().getWireName());
     description.put("tables", credential.tables());
@@ -434,12 +476,10 @@ public final class CredentialService {
     return FieldPath.parseAll(arguments.getStrings("fields"));
   }
 
-  private static String getUnusedHash(Credentials current, AdminArguments arguments) {
-    String hash = checkHash(arguments.getString("token_hash"));
+  private static void checkUnused(Credentials current, String hash) {
     if (current.containsToken(hash)) {
       throw new CurieException(ErrorCode.PRECONDITION_FAILED, "a credential has this token_hash");
     }
-    return hash;
   }
 
   private static String checkHash(String hash) {

@@ -1,11 +1,13 @@
 package io.curie.shard.catalog;
 
 import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
 import io.curie.control.api.SiteLayout;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Value;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * credential/NAME[/HASH]  [role, [table, ...], tokenHash, [field, ...], expiryMillis,
- *                          [lineage, ...], [requiredHash, ...], [predecessorHash, ...]]
+ *                          [lineage, ...], [requiredHash, ...], [predecessorHash, ...],
+ *                          {@link AccessRules}]
  * revocation/LINEAGE      []
  * expiry/HASH[/MILLIS]    [expiryMillis]
  * suspension/HASH/BACKUP  [actor, ...]
@@ -53,6 +56,7 @@ public final class Credentials {
   private static final int HASH_PREFIX_LENGTH = 16;
   private static final int REQUIRED_HASHES_INDEX = 6;
   private static final int PREDECESSOR_HASHES_INDEX = 7;
+  private static final int RULES_INDEX = 8;
 
   /** Release 0.1.0 wrote no fields, expiry or lineages. Its token's hash is the lineage. */
   private static final int MIN_ITEM_COUNT = 3;
@@ -64,6 +68,11 @@ public final class Credentials {
   private final SetMultimap<String, String> suspensionKeysByHash = LinkedHashMultimap.create();
   private final SetMultimap<String, String> acceptedPrefixesByKey = LinkedHashMultimap.create();
   private final SetMultimap<String, String> predecessorsByHash = LinkedHashMultimap.create();
+  private final SetMultimap<String, Credential> credentialsByGroup = LinkedHashMultimap.create();
+
+  /** The tokens to which two sites gave different restrictions. Neither applies. */
+  private final Set<String> contradictoryHashes = new HashSet<>();
+
   private final Set<String> replacedHashes = new HashSet<>();
   private final Set<String> version1Hashes = new HashSet<>();
   private final SetMultimap<String, String> lineagesByHash = LinkedHashMultimap.create();
@@ -118,8 +127,18 @@ public final class Credentials {
           hash, Catalog.toStrings(items.get(PREDECESSOR_HASHES_INDEX).asList()));
     }
     Role role = Role.fromWireName(items.get(0).asString());
+    AccessRules rules =
+        items.size() > RULES_INDEX
+            ? AccessRules.parse(items.get(RULES_INDEX).asMap())
+            : AccessRules.NONE;
     var credential =
-        new Credential(name, role, Catalog.toStrings(items.get(1).asList()), fields, hash);
+        new Credential(name, role, Catalog.toStrings(items.get(1).asList()), fields, hash, rules);
+    if (rules.group() != null) {
+      credentialsByGroup.put(rules.group(), credential);
+    }
+    if (!credentialsByHash.getOrDefault(hash, credential).rules().equals(rules)) {
+      contradictoryHashes.add(hash);
+    }
     credentials.add(credential);
     keysByHash.put(hash, key);
     lineagesByHash.putAll(hash, lineages);
@@ -131,11 +150,27 @@ public final class Credentials {
         hash, credential, BinaryOperator.minBy(Comparator.comparing(Credential::role)));
   }
 
-  /** Returns the credential of {@code tokenHash}, unless it is suspended or has expired. */
+  /**
+   * Returns the credential of {@code tokenHash}, unless it is suspended, contradictory or expired.
+   */
   public @Nullable Credential findValid(String tokenHash, SiteLayout layout, long nowMillis) {
-    return isSuspended(tokenHash, layout) || nowMillis >= getExpiryMillis(tokenHash)
+    return isSuspended(tokenHash, layout)
+            || isContradictory(tokenHash)
+            || nowMillis >= getExpiryMillis(tokenHash)
         ? null
         : credentialsByHash.get(tokenHash);
+  }
+
+  /** Returns the valid credentials of {@code groups}. */
+  public List<Credential> listValid(Collection<String> groups, SiteLayout layout, long nowMillis) {
+    return groups.stream()
+        .flatMap(group -> credentialsByGroup.get(group).stream())
+        .filter(credential -> findValid(credential.tokenHash(), layout, nowMillis) != null)
+        .toList();
+  }
+
+  public boolean isContradictory(String tokenHash) {
+    return contradictoryHashes.contains(tokenHash);
   }
 
   /** Returns all credentials in name order. A name has several after a rotation or a split. */
@@ -273,8 +308,8 @@ public final class Credentials {
       List<String> lineages,
       List<String> requiredHashes,
       List<String> predecessorHashes) {
-    return Value.from(
-        List.of(
+    List<Object> items =
+        Lists.newArrayList(
             credential.role().getWireName(),
             credential.tables(),
             credential.tokenHash(),
@@ -282,6 +317,10 @@ public final class Credentials {
             expiryMillis,
             lineages,
             requiredHashes,
-            predecessorHashes));
+            predecessorHashes);
+    if (!credential.rules().equals(AccessRules.NONE)) {
+      items.add(credential.rules().toMembers());
+    }
+    return Value.from(items);
   }
 }

@@ -92,6 +92,7 @@ final class PageRead {
   /** Bounds the records that each shard filters, or the tombstones that it skips, for one page. */
   private static final int MAX_SKIPPING_ROUND_COUNT = 16;
 
+  private static final Duration MAX_RESTRICTED_SKIPPING = Duration.ofSeconds(1);
   private static final int SPARE_DEVIATION_COUNT = 3;
   private static final byte[] NO_TERM = {};
 
@@ -117,6 +118,7 @@ final class PageRead {
   private int visitedShardCount;
   private long receivedRowCount;
   private int roundCount;
+  private long skippingDeadlineNanos;
 
   /** {@code heldBytes} is the size of what the response holds besides this page. */
   PageRead(
@@ -295,6 +297,21 @@ final class PageRead {
         && (position == null || order.compare(position, end) < 0);
   }
 
+  /**
+   * Counts a round that more hits follow, and returns whether it ends the page. For a token that is
+   * limited to some records, time decides: ranges could bisect a fixed number of other records, and
+   * so find their values.
+   */
+  private boolean hasSkippedEnough(boolean isSkipping) {
+    if (!siteClient.restriction().limitsRecords()) {
+      return isSkipping && ++roundCount == MAX_SKIPPING_ROUND_COUNT;
+    }
+    if (++roundCount == 1) {
+      skippingDeadlineNanos = siteClient.getDeadlineNanos(MAX_RESTRICTED_SKIPPING);
+    }
+    return siteClient.hasPassed(skippingDeadlineNanos);
+  }
+
   private void mergeParts(List<Part<ReplicaReply.Page>> parts) {
     IndexHit end = null;
     List<Row> candidates = new ArrayList<>();
@@ -329,7 +346,7 @@ final class PageRead {
     boolean isSkipping = end != null && (parameters.source().hasFilter() || isTombstone(end));
     position = end;
     reservation.shrinkTo(sizeBytes);
-    if (isSkipping && ++roundCount == MAX_SKIPPING_ROUND_COUNT) {
+    if (end != null && hasSkippedEnough(isSkipping)) {
       finishPage(new PageCursor(unvisited, current, position));
     } else if (end != null) {
       siteClient.schedule(Duration.ZERO, this::startRound); // Other events run between the slices.

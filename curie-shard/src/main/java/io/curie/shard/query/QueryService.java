@@ -63,6 +63,19 @@ public final class QueryService {
     router = new TermRouter(siteClient);
   }
 
+  private QueryService(QueryService shared, SiteClient siteClient, Tokens tokens) {
+    this.siteClient = siteClient;
+    this.tokens = tokens;
+    epochs = shared.epochs;
+    counter = shared.counter;
+    router = shared.router;
+  }
+
+  /** Returns the service of one request of a restricted token. */
+  public QueryService withClient(SiteClient restrictedClient, Tokens encryptingTokens) {
+    return new QueryService(this, restrictedClient, encryptingTokens);
+  }
+
   public void query(
       IndexDefinition index,
       Request.Query request,
@@ -124,14 +137,17 @@ public final class QueryService {
         partitions,
         callback,
         (page, cursor) -> {
-          if (cursor != null && page.rows().size() < request.limit() && !source.hasFilter()) {
+          if (cursor != null
+              && page.rows().size() < request.limit()
+              && !source.hasFilter()
+              && seesAllRecords()) {
             // Without a filter, a query's page may be short only at the end.
             return siteClient.replies().getLimits().createTooLargeFailure();
           }
           if (request.cursor() == null && cached != null) {
             cached.recordFanOut(page.fanOut());
           }
-          if (request.cursor() == null && isLargeSite()) {
+          if (request.cursor() == null && isLargeSite() && seesAllRecords()) {
             router.recordResult(
                 index, request.where(), cursor == null ? page.rows().size() : Long.MAX_VALUE);
           }
@@ -180,7 +196,7 @@ public final class QueryService {
     Consumer<ReplicaReply> onReply = reply -> callback.accept(createResponse(query, reply));
     Bound bound = epochs.selectBound(allowsStaleness);
     SiteClient client = siteClient.forClient(callback);
-    if (!allowsStaleness || !isLargeSite()) {
+    if (!allowsStaleness || !isLargeSite() || !seesAllRecords()) {
       SiteCounter.count(client, query, siteClient.getAllPartitions(), bound, onReply);
     } else if (router.isSelective(index, request.where())) {
       router.findRoute(
@@ -199,7 +215,7 @@ public final class QueryService {
     if (!(reply instanceof ReplicaReply.SiteCounts(var counts, List<Long> asOfMillis, _))) {
       return ((ReplicaReply.Failed) reply).failure();
     }
-    if (isLargeSite()) {
+    if (isLargeSite() && seesAllRecords()) {
       router.recordResult(query.index(), query.where(), counts.total());
     }
     List<Response.Group> groups = new ArrayList<>(counts.groups().size());
@@ -212,6 +228,11 @@ public final class QueryService {
     }
     return new Response.Counts(
         counts.total(), groups, /* indexing= */ false, nameSites(asOfMillis));
+  }
+
+  /** Other requests can share only results that no restriction has filtered. */
+  private boolean seesAllRecords() {
+    return !siteClient.restriction().limitsRecords();
   }
 
   private boolean isLargeSite() {

@@ -1,5 +1,6 @@
 package io.curie.shard.record;
 
+import io.curie.crdt.RecordAccess;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.shard.replica.RecordExecutor;
@@ -17,6 +18,13 @@ public final class GetService {
   public GetService(SiteClient siteClient, RecordExecutor localExecutor) {
     this.siteClient = siteClient;
     this.localExecutor = localExecutor;
+  }
+
+  /** Returns the service of one request of a restricted token. */
+  public GetService withClient(SiteClient restrictedClient) {
+    return new GetService(
+        restrictedClient,
+        localExecutor.withAccess(new RecordAccess(restrictedClient.restriction())));
   }
 
   /** Reads from a replica on this shard without any call bookkeeping, or else from any replica. */

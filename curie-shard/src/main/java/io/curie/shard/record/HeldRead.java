@@ -3,6 +3,7 @@ package io.curie.shard.record;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.Response.Failure;
 import io.curie.runtime.Address;
+import io.curie.shard.rpc.CallClient;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest;
 import io.curie.shard.rpc.ReplicaRequest.PartitionKey;
@@ -126,6 +127,11 @@ final class HeldRead {
   }
 
   private void callLeader(Address leader, ReplicaRequest request, Consumer<ReplicaReply> onReply) {
-    siteClient.calls().call(leader, request, siteClient.getDeadlineNanos(CALL_TIMEOUT), onReply);
+    siteClient.call(
+        leader,
+        request,
+        siteClient.getDeadlineNanos(CALL_TIMEOUT),
+        CallClient.NEVER_CANCELLED,
+        onReply);
   }
 }

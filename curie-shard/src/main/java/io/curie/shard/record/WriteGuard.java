@@ -1,5 +1,7 @@
 package io.curie.shard.record;
 
+import io.curie.crdt.Mutation;
+import io.curie.crdt.Restriction;
 import io.curie.protocol.Limits;
 import io.curie.protocol.Partitioner;
 import io.curie.protocol.Response;
@@ -36,6 +38,14 @@ final class WriteGuard {
 
   Catalog.Table getTable() {
     return table;
+  }
+
+  /** Returns {@code mutation} with the restriction of the request's token, if it has one. */
+  Mutation restrictMutation(Mutation mutation) {
+    Restriction restriction = ClientCallback.getRestriction(callback);
+    return restriction.isEmpty() || mutation instanceof Mutation.Refuse
+        ? mutation
+        : new Mutation.Restricted(restriction, mutation);
   }
 
   long getCatalogEpoch() {

@@ -163,7 +163,10 @@ public final class WriteService {
         () ->
             EncodedWrite.of(
                 new WriteCommand(
-                    key, draft.mutation(), draft.context(), ids.get(operationIndex, key)),
+                    key,
+                    guard.restrictMutation(draft.mutation()),
+                    draft.context(),
+                    ids.get(operationIndex, key)),
                 ids instanceof CallerKeyIds),
         command ->
             write.startAttempt(new LeaderWrite.CheckedWrite(command, catalogEpoch, onOutdated)));

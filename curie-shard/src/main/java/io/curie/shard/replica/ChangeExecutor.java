@@ -1,5 +1,6 @@
 package io.curie.shard.replica;
 
+import io.curie.crdt.RecordAccess;
 import io.curie.crdt.RecordKey;
 import io.curie.partition.Partition;
 import io.curie.protocol.ErrorCode;
@@ -46,6 +47,19 @@ public final class ChangeExecutor {
     this.renderer = renderer;
     this.limits = limits;
     this.random = random;
+  }
+
+  private ChangeExecutor(ChangeExecutor shared, RecordAccess access) {
+    readBatcher = shared.readBatcher;
+    records = shared.records;
+    limits = shared.limits;
+    random = shared.random;
+    renderer = shared.renderer.withAccess(access);
+  }
+
+  /** Returns the executor of one request of a restricted token. */
+  public ChangeExecutor withAccess(RecordAccess access) {
+    return new ChangeExecutor(this, access);
   }
 
   public void readChanges(ReadChanges request, Consumer<ReplicaReply> callback) {

@@ -3,6 +3,7 @@ package io.curie.shard.replica;
 import io.curie.crdt.ConflictFilter;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Projection;
+import io.curie.crdt.RecordAccess;
 import io.curie.crdt.RecordKey;
 import io.curie.partition.Partition;
 import io.curie.protocol.RecordData;
@@ -13,7 +14,7 @@ import io.curie.records.KeyedRecord;
 import io.curie.records.RecordBatch;
 import io.curie.records.RecordStore;
 import io.curie.records.TermBaseline;
-import io.curie.runtime.Scheduler;
+import io.curie.runtime.Environment;
 import io.curie.runtime.work.WorkClass;
 import io.curie.runtime.work.WorkScheduler;
 import io.curie.shard.catalog.cache.CatalogCache;
@@ -35,6 +36,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Executes this shard's part of queries, counts, scans and conflict lists, in bounded slices. */
@@ -57,9 +59,10 @@ public final class QueryExecutor {
   private final ReplyLimits limits;
   private final IndexTaskRunner indexTasks;
   private final RecordStore records;
+  private final RandomGenerator random;
 
   public QueryExecutor(
-      Scheduler scheduler,
+      Environment environment,
       WorkScheduler work,
       ReadBatcher readBatcher,
       RecordRenderer renderer,
@@ -70,8 +73,25 @@ public final class QueryExecutor {
     this.readBatcher = readBatcher;
     this.renderer = renderer;
     this.limits = limits;
-    indexTasks = new IndexTaskRunner(scheduler, work, readBatcher, records, catalogs, limits);
+    indexTasks =
+        new IndexTaskRunner(environment.scheduler(), work, readBatcher, records, catalogs, limits);
     this.records = records;
+    random = environment.random();
+  }
+
+  private QueryExecutor(QueryExecutor shared, RecordAccess access) {
+    work = shared.work;
+    readBatcher = shared.readBatcher;
+    limits = shared.limits;
+    indexTasks = shared.indexTasks;
+    records = shared.records;
+    random = shared.random;
+    renderer = shared.renderer.withAccess(access);
+  }
+
+  /** Returns the executor of one request of a restricted token. */
+  public QueryExecutor withAccess(RecordAccess access) {
+    return new QueryExecutor(this, access);
   }
 
   public void readPage(
@@ -95,14 +115,28 @@ public final class QueryExecutor {
   public void countMatches(
       CountMatches request, BooleanSupplier isCancelled, Consumer<ReplicaReply> callback) {
     CountQuery query = request.query();
+    RecordAccess access = findRecordLimit();
     indexTasks.runTask(
         new Selection(query.index(), query.where(), request.partitions(), request.minEpoch()),
-        indexQuery -> indexQuery.startCount(query.groupings()),
+        indexQuery ->
+            access == null
+                ? indexQuery.startCount(query.groupings())
+                : indexQuery.startCount(query.groupings(), access, random),
         isCancelled,
         callback,
         result ->
             callback.accept(
                 ReplicaReply.Counts.of(result.task().getTotal(), result.task().getGroups())));
+  }
+
+  /** Returns null if the request may read all records. */
+  private @Nullable RecordAccess findRecordLimit() {
+    RecordAccess access = renderer.access();
+    return access != null && access.limitsRecords() ? access : null;
+  }
+
+  private boolean isAccessible(CrdtRecord record) {
+    return renderer.access() == null || renderer.access().allowsRecord(record);
   }
 
   private void readAllRecords(
@@ -135,8 +169,11 @@ public final class QueryExecutor {
           records.requireLoaded(reader, id, keys);
           return RecordBatch.load(keys, keys.size() < limit, limit, replicas.get(id)::getRecord);
         };
+    RecordAccess access = renderer.access();
+    Predicate<CrdtRecord> hasConflicts =
+        access == null ? CrdtRecord::hasConflicts : access::hasVisibleConflicts;
     Predicate<CrdtRecord> filter =
-        source.field() == null ? CrdtRecord::hasConflicts : new ConflictFilter(source.field());
+        source.field() == null ? hasConflicts : new ConflictFilter(source.field());
     new ScanSlice(request, replicas, lister, filter, callback).readStep();
   }
 
@@ -233,7 +270,7 @@ public final class QueryExecutor {
         for (KeyedRecord keyed : batch.records()) {
           after = keyed.key();
           var hit = new IndexHit(NO_TERM, partition, after);
-          if (filter.test(keyed.record())) {
+          if (isAccessible(keyed.record()) && filter.test(keyed.record())) {
             add(hit, keyed.record(), replicas);
           } else {
             skip(keyed.record());
@@ -260,6 +297,7 @@ public final class QueryExecutor {
   /** The rows of an index page. */
   private final class MatchSlice extends Slice {
     final PageSource.Matches source;
+    final boolean hasFilter;
     final boolean readsRecords;
     final BooleanSupplier isCancelled;
     final Consumer<ReplicaReply> callback;
@@ -272,13 +310,14 @@ public final class QueryExecutor {
       super(request);
       this.source = source;
       this.isCancelled = isCancelled;
-      readsRecords = request.includesRecords() || source.hasFilter();
+      hasFilter = source.hasFilter() || findRecordLimit() != null;
+      readsRecords = request.includesRecords() || hasFilter;
       this.callback = callback;
     }
 
     void start(long minEpoch) {
       int maxLimit = readsRecords ? MAX_SLICE_RECORD_COUNT : MAX_SLICE_KEY_COUNT;
-      int limit = source.hasFilter() ? maxLimit : Math.min(request.limit(), maxLimit);
+      int limit = hasFilter ? maxLimit : Math.min(request.limit(), maxLimit);
       indexTasks.runTask(
           new Selection(source.index(), source.where(), request.partitions(), minEpoch),
           query -> query.startPage(source.order(), request.after(), limit, request.baselines()),
@@ -361,7 +400,7 @@ public final class QueryExecutor {
           continue;
         }
         CrdtRecord record = current.get(hit.partition()).getRecord(hit.key());
-        if (query.getTermQuery().matches(record)) {
+        if (isAccessible(record) && query.getTermQuery().matches(record)) {
           add(hit, record, current);
         } else {
           skip(record);

@@ -3,6 +3,7 @@ package io.curie.shard.replica;
 import io.curie.crdt.ChangeCost;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Projection;
+import io.curie.crdt.RecordAccess;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.Partition;
@@ -56,6 +57,21 @@ public final class RecordExecutor {
     this.readBatcher = readBatcher;
     this.renderer = renderer;
     this.limits = limits;
+  }
+
+  private RecordExecutor(RecordExecutor shared, RecordAccess access) {
+    worker = shared.worker;
+    partitions = shared.partitions;
+    monitor = shared.monitor;
+    readBatcher = shared.readBatcher;
+    limits = shared.limits;
+    largeGets = shared.largeGets;
+    renderer = shared.renderer.withAccess(access);
+  }
+
+  /** Returns the executor of one request of a restricted token. */
+  public RecordExecutor withAccess(RecordAccess access) {
+    return new RecordExecutor(this, access);
   }
 
   public void writeRecord(ReplicaRequest.WriteRecord request, Consumer<ReplicaReply> callback) {

@@ -5,6 +5,8 @@ import io.curie.crdt.ContextAuthenticator;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Projection;
 import io.curie.crdt.ReadCache;
+import io.curie.crdt.ReadContext;
+import io.curie.crdt.RecordAccess;
 import io.curie.crdt.RecordKey;
 import io.curie.partition.Partition;
 import io.curie.partition.state.WriteVersion;
@@ -13,35 +15,48 @@ import io.curie.protocol.RecordData;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Turns stored records into what clients receive. */
+/**
+ * Turns stored records into what clients receive.
+ *
+ * @param access null unless the client's token is restricted
+ */
 public record RecordRenderer(
     ReadCache readCache,
     ContextAuthenticator contextAuthenticator,
     Tokens tokens,
-    EpochService epochs) {
+    EpochService epochs,
+    @Nullable RecordAccess access) {
   private static final byte[] NO_CONTEXT = {};
 
+  RecordRenderer withAccess(RecordAccess newAccess) {
+    return new RecordRenderer(readCache, contextAuthenticator, tokens, epochs, newAccess);
+  }
+
   /**
-   * Returns {@code record}, or its {@code projection} unless that is null; null if it is absent.
+   * Returns {@code record}, or its {@code fields} unless that is null; null if it is absent or not
+   * accessible.
    */
   public @Nullable RecordData render(
       Partition partition,
       RecordKey key,
       CrdtRecord record,
-      @Nullable Projection projection,
+      @Nullable Projection fields,
       boolean omitsContext) {
-    if (!record.isPresent()) {
+    if (!record.isPresent() || (access != null && !access.allowsRecord(record))) {
       return null;
     }
+    Projection projection = access == null ? fields : access.restrictProjection(record, fields);
     if (omitsContext) {
       byte[] body = readCache.readBody(key, record, projection);
       return new RecordData(key.getKey(), body, NO_CONTEXT, signVersion(partition));
     }
     ReadCache.Result result = readCache.read(key, record, partition.getSequences(), projection);
+    ReadContext context =
+        access == null ? result.context() : access.restrictContext(record, result.context());
     return new RecordData(
         key.getKey(),
         result.body(),
-        contextAuthenticator.sign(key, result.context().withBranches(partition::findBranchId)),
+        contextAuthenticator.sign(key, context.withBranches(partition::findBranchId)),
         signVersion(partition));
   }
 

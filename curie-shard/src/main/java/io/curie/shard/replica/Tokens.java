@@ -1,6 +1,8 @@
 package io.curie.shard.replica;
 
 import io.curie.control.api.TermMark;
+import io.curie.crdt.Restriction;
+import io.curie.crdt.RestrictionCodec;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.stream.BranchTip;
 import io.curie.partition.stream.BranchTipCodec;
@@ -42,9 +44,10 @@ public final class Tokens {
 
   private final Mac mac;
   private final @Nullable Tokens alternate;
+  private final @Nullable CursorCipher cipher;
 
   /** Direct-mapped by partition. All reads between two writes share a version. */
-  private final @Nullable CachedVersion[] versionCache = new CachedVersion[VERSION_CACHE_SIZE];
+  private final @Nullable CachedVersion[] versionCache;
 
   public Tokens(byte[] clusterSecret) {
     this(clusterSecret, null);
@@ -53,6 +56,8 @@ public final class Tokens {
   /** Signs with {@code clusterSecret}, and also accepts tokens of {@code alternateSecret}. */
   public Tokens(byte[] clusterSecret, byte @Nullable [] alternateSecret) {
     alternate = alternateSecret == null ? null : new Tokens(alternateSecret);
+    cipher = null;
+    versionCache = new CachedVersion[VERSION_CACHE_SIZE];
     try {
       mac = Mac.getInstance(ALGORITHM);
       mac.init(new SecretKeySpec(clusterSecret, ALGORITHM));
@@ -61,8 +66,26 @@ public final class Tokens {
     }
   }
 
+  private Tokens(Tokens shared, Restriction restriction) {
+    mac = shared.mac;
+    versionCache = new CachedVersion[1];
+    alternate = shared.alternate == null ? null : new Tokens(shared.alternate, restriction);
+    // No scope has a negative length, so no token contains a part of this key.
+    var label = new ByteWriter().writeInt(-1);
+    RestrictionCodec.encode(restriction, label);
+    cipher = new CursorCipher(mac.doFinal(label.toByteArray()));
+  }
+
+  /** Returns the issuer of the cursors of {@code restriction}, which may name other records. */
+  public Tokens withEncryption(Restriction restriction) {
+    return new Tokens(this, restriction);
+  }
+
   /** Returns a token that {@link #verify} accepts only with the same {@code scope}. */
   public byte[] sign(byte[] scope, ByteWriter payload) {
+    if (cipher != null) {
+      return cipher.encrypt(scope, payload.toByteArray());
+    }
     var token = new ByteWriter(payload.size() + 1 + MAC_BYTES).writeByte(FORMAT);
     token.writeRaw(payload.array(), 0, payload.size());
     return token.writeRaw(computeMac(scope, token.array(), token.size())).toByteArray();
@@ -82,6 +105,10 @@ public final class Tokens {
   }
 
   private @Nullable ByteReader findPayload(byte[] scope, byte[] token) {
+    if (cipher != null) {
+      ByteReader payload = cipher.decrypt(scope, token);
+      return payload != null || alternate == null ? payload : alternate.findPayload(scope, token);
+    }
     int signedLength = token.length - MAC_BYTES;
     if (signedLength < 1
         || token[0] != FORMAT
@@ -95,7 +122,7 @@ public final class Tokens {
 
   /** Returns the token of {@code version}, which the caller must not modify. */
   public byte[] signVersion(Version version) {
-    int slot = version.partition() & (VERSION_CACHE_SIZE - 1);
+    int slot = version.partition() & (versionCache.length - 1);
     CachedVersion cached = versionCache[slot];
     if (cached == null || !cached.version().equals(version)) {
       var payload = new ByteWriter().writeLong(version.epochs().getSum());

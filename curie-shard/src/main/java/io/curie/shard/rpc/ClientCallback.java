@@ -1,5 +1,6 @@
 package io.curie.shard.rpc;
 
+import io.curie.crdt.Restriction;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Response;
 import io.curie.protocol.Response.Failure;
@@ -12,9 +13,13 @@ import java.util.function.Consumer;
  *
  * @param isTokenInvalid checks the request's token and its permissions with the shard's latest copy
  *     of the catalog
+ * @param restriction that of the request's token
  */
 public record ClientCallback(
-    Consumer<Response> callback, BooleanSupplier isClosed, BooleanSupplier isTokenInvalid)
+    Consumer<Response> callback,
+    BooleanSupplier isClosed,
+    BooleanSupplier isTokenInvalid,
+    Restriction restriction)
     implements Consumer<Response> {
   /**
    * It is transient, so that it ends the rest of a bulk, whose retry is then refused as a whole.
@@ -24,6 +29,18 @@ public record ClientCallback(
 
   public ClientCallback(Consumer<Response> callback, BooleanSupplier isClosed) {
     this(callback, isClosed, () -> false);
+  }
+
+  public ClientCallback(
+      Consumer<Response> callback, BooleanSupplier isClosed, BooleanSupplier isTokenInvalid) {
+    this(callback, isClosed, isTokenInvalid, Restriction.NONE);
+  }
+
+  /** Any other kind of {@code callback} belongs to the node itself, which has no restriction. */
+  public static Restriction getRestriction(Consumer<?> callback) {
+    return unwrapCallback(callback) instanceof ClientCallback client
+        ? client.restriction
+        : Restriction.NONE;
   }
 
   /** Returns false for any other kind of {@code callback}. */

@@ -3,10 +3,14 @@ package io.curie.shard.rpc;
 import io.curie.crdt.Mutation;
 import io.curie.crdt.ReadContext;
 import io.curie.crdt.RecordKey;
+import io.curie.crdt.Restriction;
+import io.curie.crdt.RestrictionCodec;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.state.EncodedWrite;
 import io.curie.partition.stream.BranchTip;
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
 import io.curie.protocol.Encoded;
 import io.curie.protocol.Encoded.Fixed;
 import io.curie.protocol.Encoded.Tag;
@@ -37,6 +41,19 @@ public sealed interface ReplicaRequest {
   @Tag(0)
   record WriteRecord(int partition, EncodedWrite command, long maxQueueNanos, long catalogEpoch)
       implements ReplicaRequest {}
+
+  /** Runs the read {@code request} for a restricted token, and has its reply. */
+  @Tag(90)
+  record Restricted(Restriction restriction, ReplicaRequest request) implements ReplicaRequest {
+    void encodeFields(ByteWriter writer) {
+      RestrictionCodec.encode(restriction, writer);
+      ReplicaRequestCodec.encode(request, writer);
+    }
+
+    static Restricted decodeFields(ByteReader reader) {
+      return new Restricted(RestrictionCodec.decode(reader), ReplicaRequestCodec.decode(reader));
+    }
+  }
 
   /** Reads one record; {@link ReplicaReply.Found}, or {@code not_found}. */
   @Tag(1)

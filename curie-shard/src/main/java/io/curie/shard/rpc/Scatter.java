@@ -162,14 +162,12 @@ public final class Scatter<R extends ReplicaReply> {
     // The local call is first in the list. It starts last, so that the others overlap with it.
     for (int index = assignments.size() - 1; index >= 0 && !hasFailed; index--) {
       Assignment assignment = assignments.get(index);
-      siteClient
-          .calls()
-          .call(
-              assignment.shard(),
-              requestFactory.apply(assignment.partitions()),
-              siteClient.getDeadlineNanos(CALL_TIMEOUT),
-              () -> hasFailed || siteClient.isCancelled().getAsBoolean(),
-              reply -> onReply(assignment, reply));
+      siteClient.call(
+          assignment.shard(),
+          requestFactory.apply(assignment.partitions()),
+          siteClient.getDeadlineNanos(CALL_TIMEOUT),
+          () -> hasFailed || siteClient.isCancelled().getAsBoolean(),
+          reply -> onReply(assignment, reply));
     }
   }
 

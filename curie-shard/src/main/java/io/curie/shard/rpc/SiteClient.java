@@ -1,6 +1,7 @@
 package io.curie.shard.rpc;
 
 import io.curie.crdt.RecordKey;
+import io.curie.crdt.Restriction;
 import io.curie.protocol.Partitioner;
 import io.curie.protocol.Response;
 import io.curie.runtime.Address;
@@ -22,6 +23,7 @@ import java.util.function.Function;
  *
  * @param isCancelled cancels the calls of each {@link Scatter} and broadcast; see {@link
  *     #forClient}
+ * @param restriction what the replicas apply to each {@link #call}
  */
 public record SiteClient(
     Environment environment,
@@ -29,7 +31,8 @@ public record SiteClient(
     ReplicaSelector selector,
     ReplyBudget replies,
     AdmissionControl admission,
-    BooleanSupplier isCancelled) {
+    BooleanSupplier isCancelled,
+    Restriction restriction) {
   /** How long an operation retries. It spans several elections. */
   static final Duration RETRY_TIMEOUT = Duration.ofSeconds(4);
 
@@ -49,7 +52,14 @@ public record SiteClient(
       ReplicaSelector selector,
       ReplyBudget replies,
       AdmissionControl admission) {
-    this(environment, calls, selector, replies, admission, CallClient.NEVER_CANCELLED);
+    this(
+        environment,
+        calls,
+        selector,
+        replies,
+        admission,
+        CallClient.NEVER_CANCELLED,
+        Restriction.NONE);
   }
 
   /** Returns a copy for one read, which is cancelled if the client of {@code callback} closes. */
@@ -57,7 +67,36 @@ public record SiteClient(
     long earliestNanos = getDeadlineNanos(MIN_CANCELLATION_AGE);
     BooleanSupplier hasClientLeft =
         () -> hasPassed(earliestNanos) && ClientCallback.hasClientClosed(callback);
-    return new SiteClient(environment, calls, selector, replies, admission, hasClientLeft);
+    return new SiteClient(
+        environment, calls, selector, replies, admission, hasClientLeft, restriction);
+  }
+
+  public SiteClient withRestriction(Restriction newRestriction) {
+    return new SiteClient(
+        environment, calls, selector, replies, admission, isCancelled, newRestriction);
+  }
+
+  /** Returns the client for calls without a restriction. A client's reads use {@link #call}. */
+  @Override
+  public CallClient calls() {
+    if (!restriction.isEmpty()) {
+      throw new IllegalStateException("a call would bypass the token's restriction");
+    }
+    return calls;
+  }
+
+  /** Starts a {@link CallClient#call} to which the replica applies the {@link #restriction}. */
+  public void call(
+      Address destination,
+      ReplicaRequest request,
+      long deadlineNanos,
+      BooleanSupplier isCallCancelled,
+      Consumer<ReplicaReply> callback) {
+    calls.call(destination, addRestriction(request), deadlineNanos, isCallCancelled, callback);
+  }
+
+  private ReplicaRequest addRestriction(ReplicaRequest request) {
+    return restriction.isEmpty() ? request : new ReplicaRequest.Restricted(restriction, request);
   }
 
   public long getDeadlineNanos(Duration timeout) {
@@ -99,14 +138,15 @@ public record SiteClient(
       Address shard, ReplicaRequest request, long deadlineNanos, Consumer<ReplicaReply> callback) {
     calls.callFixedShard(
         shard,
-        request,
+        addRestriction(request),
         deadlineNanos,
         isCancelled,
         reply -> {
           if (reply instanceof ReplicaReply.Unknown
               && !calls.isSuspected(shard)
               && !hasPassed(deadlineNanos)) {
-            calls.callFixedShard(shard, request, deadlineNanos, isCancelled, callback);
+            calls.callFixedShard(
+                shard, addRestriction(request), deadlineNanos, isCancelled, callback);
           } else {
             callback.accept(reply);
           }

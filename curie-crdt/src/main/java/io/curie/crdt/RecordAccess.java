@@ -1,0 +1,192 @@
+package io.curie.crdt;
+
+import io.curie.protocol.Condition;
+import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.RecordBody;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies a {@link Restriction} to the reads and writes of records. Logs are replayed through it,
+ * so the result of a logged {@link Mutation.Restricted} must never change. Thread-safe.
+ */
+public final class RecordAccess {
+  /**
+   * Limits the fields that a token with hidden fields sees. If it could fill a record, the first
+   * refusal would reveal the size of the hidden values.
+   */
+  static final int MAX_VISIBLE_BYTES = 2 << 20;
+
+  private final List<FieldMatcher> matchers = new ArrayList<>();
+  private final List<byte[]> hiddenPaths = new ArrayList<>();
+
+  public RecordAccess(Restriction restriction) {
+    for (Restriction.Limit limit : restriction.limits()) {
+      matchers.add(
+          FieldMatcher.of(EntryKey.encodePath(limit.field()), new Condition.In(limit.values())));
+    }
+    restriction.hiddenFields().forEach(field -> hiddenPaths.add(EntryKey.encodePath(field)));
+  }
+
+  public boolean limitsRecords() {
+    return !matchers.isEmpty();
+  }
+
+  public boolean allowsRecord(CrdtRecord record) {
+    for (FieldMatcher matcher : matchers) {
+      if (matcher.listValues(record.openReader(), record.hasConflicts()).isEmpty()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns the part of {@code fields}, or of all if that is null, that is not hidden. */
+  public @Nullable Projection restrictProjection(CrdtRecord record, @Nullable Projection fields) {
+    if (hiddenPaths.isEmpty()) {
+      return fields;
+    }
+    List<FieldPath> selected = new ArrayList<>();
+    byte[] previous = null;
+    for (Entry entry : listVisibleEntries(record)) {
+      if (previous == null || !entry.startsWith(previous)) {
+        byte[] path = entry.copyPrefix(entry.pathLength());
+        previous =
+            fields == null
+                ? Arrays.copyOf(path, EntryKey.skipName(path, 0))
+                : fields.findSelectingPath(path);
+        if (previous != null) {
+          selected.add(EntryKey.decodePath(previous, 0, previous.length));
+        }
+      }
+    }
+    return new Projection(selected);
+  }
+
+  /**
+   * Removes what would reveal hidden fields from the {@code context} of a restricted projection: a
+   * guess could be tested against its state tag, and its length shows the counters.
+   */
+  public ReadContext restrictContext(CrdtRecord record, ReadContext context) {
+    return hiddenPaths.isEmpty()
+        ? context
+        : context.restrictTo(this::isVisible, computeStateTag(record));
+  }
+
+  /** Like {@link CrdtRecord#hasConflicts}, but it ignores the conflicts of hidden fields. */
+  public boolean hasVisibleConflicts(CrdtRecord record) {
+    if (!record.hasConflicts() || hiddenPaths.isEmpty() || record.isDeletedConcurrently()) {
+      return record.hasConflicts();
+    }
+    byte[] body = record.render(restrictProjection(record, null), List.of());
+    return !RecordBody.fromBytes(body).conflicts().isEmpty();
+  }
+
+  /**
+   * Returns the deltas that {@code evaluator} computes from the write's context.
+   *
+   * @throws CurieException with {@code forbidden} if {@code before} is not accessible, or if a
+   *     limited field would gain a value outside its limit or be left without any
+   */
+  List<Delta> evaluateWrite(
+      CrdtRecord before,
+      Mutation mutation,
+      @Nullable ReadContext context,
+      Function<@Nullable ReadContext, List<Delta>> evaluator) {
+    if (before.isPresent() && !allowsRecord(before)) {
+      throw createRefusal();
+    }
+    List<Delta> deltas;
+    try {
+      deltas = evaluator.apply(translateEntityTag(before, context));
+    } catch (CurieException e) {
+      throw e.getCode() == ErrorCode.TOO_LARGE && !hiddenPaths.isEmpty() ? createSizeError() : e;
+    }
+    if (!(mutation instanceof Mutation.Delete)) {
+      checkResult(before, before.applyAll(deltas));
+    }
+    return deltas;
+  }
+
+  private void checkResult(CrdtRecord before, CrdtRecord after) {
+    if (!hiddenPaths.isEmpty()) {
+      long sizeBytes = sumVisibleBytes(after);
+      if (sizeBytes > MAX_VISIBLE_BYTES && sizeBytes > sumVisibleBytes(before)) {
+        throw createSizeError();
+      }
+    }
+    for (FieldMatcher matcher : matchers) {
+      List<byte[]> formerValues = listValues(before, matcher);
+      List<byte[]> values = listValues(after, matcher);
+      if (values.isEmpty() && after.isPresent()) {
+        throw createRefusal();
+      }
+      for (byte[] value : values) {
+        if (!matcher.containsValue(value)
+            && Collections.binarySearch(formerValues, value, Arrays::compareUnsigned) < 0) {
+          throw createRefusal();
+        }
+      }
+    }
+  }
+
+  private static List<byte[]> listValues(CrdtRecord record, FieldMatcher matcher) {
+    return FieldTerms.listConcurrent(
+        record.openReader(), matcher.path(), TermCodec.ALL, Integer.MAX_VALUE);
+  }
+
+  /**
+   * Replaces the entity tag of a restricted read by one that is current under the same condition.
+   */
+  private @Nullable ReadContext translateEntityTag(
+      CrdtRecord record, @Nullable ReadContext context) {
+    if (context == null || !context.isEntityTag() || hiddenPaths.isEmpty()) {
+      return context;
+    }
+    long currentTag = record.computeStateTag(record.getStateDigest());
+    boolean isCurrent = context.getStateTag() == computeStateTag(record);
+    return ReadContext.ofStateDigest(isCurrent ? currentTag : ~currentTag, context.getScope());
+  }
+
+  private long computeStateTag(CrdtRecord record) {
+    return record.computeStateTag(
+        Entries.computeDigest(Entries.removeOrphanFloors(listVisibleEntries(record))));
+  }
+
+  private long sumVisibleBytes(CrdtRecord record) {
+    return listVisibleEntries(record).stream().mapToLong(Entry::getDataSize).sum();
+  }
+
+  private List<Entry> listVisibleEntries(CrdtRecord record) {
+    return Entries.filter(record.listStoredEntries(), this::isVisible);
+  }
+
+  private boolean isVisible(Entry entry) {
+    for (byte[] path : hiddenPaths) {
+      if (entry.startsWith(path)) {
+        return false;
+      }
+    }
+    return entry.pathLength() > 0;
+  }
+
+  /** One message for all causes, so that it does not tell an absent record from another's. */
+  private static CurieException createRefusal() {
+    return new CurieException(
+        ErrorCode.FORBIDDEN,
+        "the record is outside the token's where, or the write would leave a field of that where absent or give it another value");
+  }
+
+  private static CurieException createSizeError() {
+    return CurieException.tooLarge(
+        "the write is too large or too deeply nested; a token with hidden fields can grow the other fields to "
+            + MAX_VISIBLE_BYTES
+            + " bytes");
+  }
+}

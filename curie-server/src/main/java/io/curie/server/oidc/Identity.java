@@ -1,0 +1,96 @@
+package io.curie.server.oidc;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.nimbusds.jose.jwk.JWK;
+import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Value;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The user of a verified JWT. Immutable. */
+public final class Identity {
+  private static final int MAX_USER_LENGTH = 256;
+
+  private final Map<String, Object> claims;
+  private final String user;
+  private final List<String> groups;
+  private final long expiryMillis;
+  private final List<JWK> signingKeys;
+
+  /** Throws {@link CurieException} if the claim that names the user is unusable. */
+  Identity(
+      Map<String, Object> claims,
+      ProviderSettings settings,
+      long expiryMillis,
+      List<JWK> signingKeys) {
+    this.claims = claims;
+    this.expiryMillis = expiryMillis;
+    this.signingKeys = signingKeys;
+    if (!(findClaim(settings.userClaim()) instanceof String name)
+        || name.isEmpty()
+        || name.length() > MAX_USER_LENGTH
+        || !isEncodable(name)) {
+      throw new CurieException(
+          ErrorCode.UNAUTHENTICATED,
+          "claim %s of the JWT must have 1 to %d characters"
+              .formatted(settings.userClaim(), MAX_USER_LENGTH));
+    }
+    user = name;
+    groups =
+        listClaimValues(settings.groupsClaim()).stream()
+            .filter(Value.StringValue.class::isInstance)
+            .map(Value::asString)
+            .toList();
+  }
+
+  public String getUser() {
+    return user;
+  }
+
+  public List<String> getGroups() {
+    return groups;
+  }
+
+  /**
+   * Returns the distinct strings and integers of a claim in ascending order; none if it is absent.
+   */
+  public List<Value> listClaimValues(String name) {
+    Object claim = findClaim(name);
+    Stream<?> items = claim instanceof List<?> list ? list.stream() : Stream.ofNullable(claim);
+    return items
+        .filter(item -> item instanceof Long || (item instanceof String text && isEncodable(text)))
+        .map(Value::from)
+        .distinct()
+        .sorted(Value::compareScalars)
+        .toList();
+  }
+
+  long getExpiryMillis() {
+    return expiryMillis;
+  }
+
+  /** Returns the provider's keys that the JWT's header selects. */
+  List<JWK> getSigningKeys() {
+    return signingKeys;
+  }
+
+  /** A name that no claim has literally is a dotted path, such as {@code realm_access.roles}. */
+  private @Nullable Object findClaim(String name) {
+    if (claims.containsKey(name)) {
+      return claims.get(name);
+    }
+    Object value = claims;
+    for (String segment : name.split("\\.", -1)) {
+      value = value instanceof Map<?, ?> members ? members.get(segment) : null;
+    }
+    return value;
+  }
+
+  private static boolean isEncodable(String text) {
+    return UTF_8.newEncoder().canEncode(text);
+  }
+}

@@ -1,0 +1,5 @@
+/** Verifies the JWTs of an OpenID Connect provider. */
+@NullMarked
+package io.curie.server.oidc;
+
+import org.jspecify.annotations.NullMarked;

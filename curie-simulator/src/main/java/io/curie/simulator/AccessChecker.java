@@ -1,0 +1,115 @@
+package io.curie.simulator;
+
+import io.curie.crdt.Restriction;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.RecordBody;
+import io.curie.protocol.RecordData;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.protocol.Value;
+import io.curie.shard.rpc.ClientCallback;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads with a token that is limited to open records and has a hidden field. It must get no other
+ * record or field, and all that the {@link History} proves to be within those limits.
+ */
+final class AccessChecker {
+  /** Permits every update of the workload, but makes the logs and salvages hold a restriction. */
+  static final Restriction WRITER = new Restriction(List.of(), List.of(FieldPath.of("unwritten")));
+
+  private static final Value OPEN = Value.of("open");
+  private static final Restriction READER =
+      new Restriction(
+          List.of(new Restriction.Limit(Schema.STATUS, List.of(OPEN))), List.of(Schema.ADDRESS));
+
+  private final History history;
+  private final List<String> keys;
+
+  AccessChecker(History history, List<String> keys) {
+    this.history = history;
+    this.keys = keys;
+  }
+
+  /** Returns {@code callback} as that of a request whose token has {@code restriction}. */
+  static Consumer<Response> restrictCallback(Restriction restriction, Consumer<Response> callback) {
+    return restriction.isEmpty()
+        ? callback
+        : new ClientCallback(callback, () -> false, () -> false, restriction);
+  }
+
+  /** Returns {@code wrapper} with the restriction of the {@code callback} that it wraps. */
+  static Consumer<Response> wrapCallback(Consumer<Response> callback, Consumer<Response> wrapper) {
+    return restrictCallback(ClientCallback.getRestriction(callback), wrapper);
+  }
+
+  void startRead(SiteClient client, String key, RandomSource random) {
+    Request request =
+        random.chooseElement(
+            List.of(
+                new Request.Get(Schema.TABLE, key, null),
+                new Request.MultiGet(Schema.TABLE, List.of(key, keys.getFirst()), Schema.FIELDS),
+                new Request.Scan(Schema.TABLE, keys.size(), null, null)));
+    History.Read read = history.startRead(client.getSite(), null);
+    client.submit(
+        request,
+        restrictCallback(
+            READER,
+            response -> {
+              switch (response) {
+                case Response.Found found ->
+                    checkRecords(read, List.of(key), List.of(found.record()));
+                case Response.Records result ->
+                    checkRecords(
+                        read,
+                        List.of(key, keys.getFirst()),
+                        result.records().stream().flatMap(Stream::ofNullable).toList());
+                case Response.RecordPage page ->
+                    checkRecords(read, page.cursor() == null ? keys : List.of(), page.records());
+                case Response.Failure failure when failure.code() == ErrorCode.NOT_FOUND ->
+                    checkRecords(read, List.of(key), List.of());
+                default -> {}
+              }
+            }));
+  }
+
+  private void checkRecords(
+      History.Read read, List<String> requestedKeys, List<RecordData> records) {
+    Set<String> returnedKeys = new HashSet<>();
+    for (RecordData record : records) {
+      RecordBody body = record.decodeBody();
+      returnedKeys.add(record.key());
+      if (!isOpen(body)
+          || body.fields().get(Schema.ADDRESS) != null
+          || body.conflicts().keySet().stream().anyMatch(READER::hidesField)) {
+        throw new Violation(
+            "access",
+            "site=%d disclosed key=%s body=%s".formatted(read.site(), record.key(), body));
+      }
+    }
+    for (String key : requestedKeys) {
+      History.SettledRead settled = history.findSettledRead(read.site(), key);
+      if (settled != null
+          && settled.endNanos() <= read.startNanos()
+          && isOpen(settled.body()) != returnedKeys.contains(key)) {
+        throw new Violation(
+            "access",
+            "site=%d returned keys=%s, but key=%s has body=%s"
+                .formatted(read.site(), returnedKeys, key, settled.body()));
+      }
+    }
+  }
+
+  private static boolean isOpen(@Nullable RecordBody body) {
+    return body != null
+        && (OPEN.equals(body.fields().get(Schema.STATUS))
+            || body.conflicts().getOrDefault(Schema.STATUS, List.of()).stream()
+                .anyMatch(candidate -> candidate.value().equals(OPEN)));
+  }
+}

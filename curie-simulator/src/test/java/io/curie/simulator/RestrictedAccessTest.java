@@ -1,0 +1,336 @@
+package io.curie.simulator;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.crdt.ContextAuthenticator;
+import io.curie.crdt.Restriction;
+import io.curie.protocol.AdminOperation;
+import io.curie.protocol.ByteWriter;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.Order;
+import io.curie.protocol.RecordBody;
+import io.curie.protocol.RecordData;
+import io.curie.protocol.Request;
+import io.curie.protocol.Requirement;
+import io.curie.protocol.Response;
+import io.curie.protocol.Update;
+import io.curie.protocol.Value;
+import io.curie.protocol.Where;
+import io.curie.runtime.Tuning;
+import io.curie.shard.catalog.Credential;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** A token for the region north, in two sites that also hold the records of other regions. */
+final class RestrictedAccessTest {
+  private static final String TABLE = ScriptedCluster.TABLE;
+  private static final Restriction NORTH = createRestriction("north");
+  private static final Restriction CLERK = createRestriction("north", "hiv", "tests");
+
+  private final ScriptedCluster sites = new ScriptedCluster(1, 2, Tuning.DEFAULT);
+
+  private static Restriction createRestriction(String region, String... hiddenFields) {
+    return new Restriction(
+        List.of(new Restriction.Limit(FieldPath.of("region"), List.of(Value.of(region)))),
+        FieldPath.parseAll(List.of(hiddenFields)));
+  }
+
+  private Response call(Restriction restriction, Request request) {
+    List<Response> responses = new ArrayList<>();
+    sites.cluster.submit(0, request, AccessChecker.restrictCallback(restriction, responses::add));
+    sites.cluster.awaitResponses();
+    return responses.getFirst();
+  }
+
+  private ErrorCode findError(Restriction restriction, Request request) {
+    return call(restriction, request) instanceof Response.Failure failure ? failure.code() : null;
+  }
+
+  private RecordData getRecord(Restriction restriction, String key) {
+    return ((Response.Found) call(restriction, new Request.Get(TABLE, key, null))).record();
+  }
+
+  private static Request.UpdateRecord createUpdate(String key, Update.Builder update) {
+    return new Request.UpdateRecord(TABLE, key, update.build(), null);
+  }
+
+  private static Update.Builder createCase(String region) {
+    return Update.builder().set("region", region).set("status", "open");
+  }
+
+  private static Request.Query createQuery(String index, Where where, byte[] cursor) {
+    return new Request.Query(TABLE, index, where, Order.ASCENDING, 4, cursor, null);
+  }
+
+  @Test
+  void everyReadReturnsExactlyTheAccessibleRecords() {
+    List<Request.RecordWrite> writes = new ArrayList<>();
+    List<String> expected = new ArrayList<>();
+    for (int index = 0; index < 700; index++) {
+      String region = index % 70 == 0 ? "north" : "south";
+      writes.add(createUpdate(region + index, createCase(region).set("hiv", "positive")));
+      if (region.equals("north")) {
+        expected.add(region + index);
+      }
+    }
+    sites.call(0, new Request.Bulk(TABLE, writes, null));
+    sites.update(0, "unassigned", Update.builder().set("status", "open"));
+    sites.call(0, new Request.PutIndex(TABLE, "by_region", List.of(FieldPath.of("region"))));
+    sites.runSeconds(2);
+
+    assertThat(call(CLERK, new Request.Get(TABLE, "south1", null)))
+        .isEqualTo(call(CLERK, new Request.Get(TABLE, "absent", null)));
+    var records =
+        (Response.Records)
+            call(
+                CLERK,
+                new Request.MultiGet(
+                    TABLE,
+                    List.of("north0", "south1", "unassigned"),
+                    FieldPath.parseAll(List.of("hiv", "status"))));
+    assertThat(records.records().subList(1, 3)).containsOnlyNulls();
+    assertThat(records.records().getFirst().decodeBody().fields().members())
+        .containsOnlyKeys("status");
+    var scan = (Response.RecordPage) call(CLERK, new Request.Scan(TABLE, 100, null, null));
+    assertThat(scan.records())
+        .extracting(RecordData::key)
+        .containsExactlyInAnyOrderElementsOf(expected);
+
+    Where open = Where.equal("status", "open");
+    List<String> hits = new ArrayList<>();
+    byte[] cursor = null;
+    do {
+      var page = (Response.QueryPage) call(CLERK, createQuery(ScriptedCluster.INDEX, open, cursor));
+      hits.addAll(page.keys());
+      cursor = page.cursor();
+      if (cursor != null) {
+        assertThat(new String(cursor, UTF_8)).doesNotContain("north", "south");
+        assertThat(findError(NORTH, createQuery(ScriptedCluster.INDEX, open, cursor)))
+            .isEqualTo(ErrorCode.INVALID_REQUEST);
+      }
+    } while (cursor != null);
+    assertThat(hits).containsExactlyInAnyOrderElementsOf(expected);
+
+    for (Where where :
+        List.of(
+            Where.ALL,
+            Where.equal("region", "north"),
+            Where.ALL.andIn("region", List.of("north", "south")))) {
+      var counts =
+          (Response.Counts)
+              call(CLERK, new Request.Count(TABLE, "by_region", where, FieldPath.of("region")));
+      assertThat(counts.groups())
+          .containsExactly(new Response.Group(Value.of("north"), expected.size()));
+    }
+    var page =
+        (Response.QueryPage)
+            call(CLERK, createQuery("by_region", Where.equal("region", "south"), null));
+    assertThat(page.keys()).isEmpty();
+    assertThat(page.cursor()).isNull();
+  }
+
+  @Test
+  void writeNeitherReachesNorCreatesAnotherRegionsRecord() {
+    sites.update(0, "other", createCase("south"));
+    assertThat(findError(NORTH, createUpdate("own", createCase("north")))).isNull();
+    Map<String, RecordBody> expected = sites.scan(0);
+
+    for (Request.RecordWrite write :
+        List.of(
+            createUpdate("other", createCase("north")),
+            createUpdate("other", Update.builder().increment("status", 1)),
+            createUpdate("other", createCase("north").require(Requirement.ABSENT)),
+            new Request.DeleteRecord(TABLE, "other", null, null),
+            createUpdate("new", createCase("south")),
+            createUpdate("new", Update.builder().set("status", "open")),
+            createUpdate("own", Update.builder().set("region", List.of("north", "south"))),
+            createUpdate("own", Update.builder().unset("region")))) {
+      assertThat(findError(NORTH, write)).as("%s", write).isEqualTo(ErrorCode.FORBIDDEN);
+      var bulk = (Response.BulkResults) call(NORTH, new Request.Bulk(TABLE, List.of(write), null));
+      assertThat(bulk.countFailures()).isOne();
+    }
+
+    assertThat(sites.awaitConvergence()).isEqualTo(expected);
+    assertThat(findError(NORTH, new Request.DeleteRecord(TABLE, "own", null, null))).isNull();
+    assertThat(sites.get(0, "own")).isNull();
+  }
+
+  @Test
+  void refusesWhatCouldRevealOrRemoveAHiddenField() {
+    sites.call(
+        0,
+        new Request.PutIndex(
+            TABLE, "by_result", FieldPath.parseAll(List.of("status", "hiv.result"))));
+    Where open = Where.equal("status", "open");
+    Where filtered = open.andFilter(Where.equal("hiv.result", "positive"));
+
+    assertThat(
+            List.of(
+                createQuery("by_result", open, null),
+                createQuery(ScriptedCluster.INDEX, filtered, null),
+                new Request.Count(TABLE, "by_result", open, FieldPath.parse("hiv.result")),
+                new Request.Count(TABLE, ScriptedCluster.INDEX, filtered, null),
+                new Request.ListConflicts(TABLE, 10, null, FieldPath.of("hiv")),
+                createUpdate("k", createCase("north").set("hiv.result", "positive")),
+                new Request.Bulk(
+                    TABLE, List.of(createUpdate("k", Update.builder().unset("hiv"))), null),
+                new Request.DeleteRecord(TABLE, "k", null, null),
+                new Request.EraseRecord(TABLE, "k", null),
+                new Request.PreviewImports(TABLE, List.of()),
+                new Request.Admin(AdminOperation.VERIFY, Value.from(Map.of()))))
+        .allSatisfy(
+            request -> assertThat(findError(CLERK, request)).isEqualTo(ErrorCode.FORBIDDEN));
+  }
+
+  @Test
+  void contextAndEntityTagWorkWithoutShowingHiddenFields() {
+    sites.update(0, "k", createCase("north").increment("visits", 1));
+    RecordData before = getRecord(CLERK, "k");
+    sites.update(0, "k", Update.builder().add("hiv", "a", "b").increment("tests", 3));
+    RecordData after = getRecord(CLERK, "k");
+
+    assertThat(after.body()).isEqualTo(before.body());
+    assertThat(after.context()).hasSameSizeAs(before.context());
+    for (RecordData read : List.of(before, getRecord(NORTH, "k"), after)) {
+      Update.Builder update =
+          Update.builder()
+              .set("status", "new")
+              .require(Requirement.UNCHANGED)
+              .context(ContextAuthenticator.getEntityTag(read.context(), null));
+      assertThat(findError(CLERK, createUpdate("k", update)))
+          .isEqualTo(read.equals(after) ? null : ErrorCode.PRECONDITION_FAILED);
+    }
+    Update.Builder form =
+        Update.builder()
+            .form(Map.of("status", "closed", "visits", 4, "phone", "1"))
+            .context(getRecord(CLERK, "k").context());
+    assertThat(findError(CLERK, createUpdate("k", form))).isNull();
+    assertThat(sites.get(0, "k").fields())
+        .isEqualTo(
+            Value.from(
+                Map.of(
+                    "region",
+                    "north",
+                    "status",
+                    "closed",
+                    "visits",
+                    4,
+                    "phone",
+                    "1",
+                    "hiv",
+                    List.of("a", "b"),
+                    "tests",
+                    3)));
+    assertThat(sites.get(0, "k").conflicts()).isEmpty();
+  }
+
+  @Test
+  void sizeLimitDoesNotDependOnHiddenValues() {
+    sites.update(0, "k", createCase("north").set("hiv", "positive"));
+
+    Response refusal =
+        call(CLERK, createUpdate("k", Update.builder().set("text", "x".repeat(2 << 20))));
+
+    assertThat(((Response.Failure) refusal).code()).isEqualTo(ErrorCode.TOO_LARGE);
+  }
+
+  @Test
+  void regionInConflictIsVisibleToBothAndHiddenConflictToNone() {
+    sites.update(0, "moved", createCase("west"));
+    sites.update(0, "tested", createCase("north"));
+    sites.awaitConvergence();
+    sites.isolate(0);
+    for (int site = 0; site < 2; site++) {
+      sites.update(site, "moved", Update.builder().set("region", site == 0 ? "north" : "south"));
+      sites.update(site, "tested", Update.builder().set("hiv", site));
+    }
+    sites.heal();
+    sites.awaitConvergence();
+
+    assertThat(getRecord(NORTH, "moved").body())
+        .isEqualTo(getRecord(createRestriction("south"), "moved").body());
+    var list = new Request.ListConflicts(TABLE, 10, null);
+    assertThat(((Response.KeyPage) call(NORTH, list)).keys())
+        .containsExactlyInAnyOrder("moved", "tested");
+    assertThat(((Response.KeyPage) call(CLERK, list)).keys()).containsExactly("moved");
+    assertThat(((Response.KeyPage) call(createRestriction("west"), list)).keys()).isEmpty();
+    assertThat(getRecord(CLERK, "tested").decodeBody().conflicts()).isEmpty();
+    assertThat(findError(NORTH, createUpdate("moved", Update.builder().set("region", "south"))))
+        .isNull();
+    assertThat(findError(NORTH, new Request.Get(TABLE, "moved", null)))
+        .isEqualTo(ErrorCode.NOT_FOUND);
+  }
+
+  @Test
+  void copyFromTheFeedLosesARecordThatLeavesTheRegion() {
+    sites.update(0, "staying", createCase("north").set("hiv", "positive"));
+    sites.update(0, "leaving", createCase("north"));
+    sites.update(0, "arriving", createCase("south"));
+    Map<String, RecordData> copy = new HashMap<>();
+    byte[] cursor = followFeed(copy, null);
+    assertThat(copy.values())
+        .extracting(RecordData::key)
+        .containsExactlyInAnyOrder("staying", "leaving");
+
+    sites.update(0, "leaving", createCase("south"));
+    sites.update(0, "arriving", createCase("north").set("hiv", "positive"));
+    sites.update(0, "foreign", createCase("south"));
+    followFeed(copy, cursor);
+
+    assertThat(copy.values())
+        .extracting(RecordData::key)
+        .containsExactlyInAnyOrder("staying", "arriving");
+  }
+
+  private byte[] followFeed(Map<String, RecordData> copy, byte[] cursor) {
+    var page = (Response.ChangePage) call(CLERK, new Request.ReadChanges(TABLE, 2, cursor, 0));
+    var encoded = new ByteWriter();
+    page.encode(encoded);
+    assertThat(new String(encoded.toByteArray(), UTF_8))
+        .doesNotContain("foreign", "south", "positive");
+    page.changes().forEach(change -> copy.compute(change.key(), (_, _) -> change.record()));
+    return page.changes().isEmpty() ? page.cursor() : followFeed(copy, page.cursor());
+  }
+
+  @Test
+  void tokenWithConcurrentRestrictionsGetsNeither() {
+    String hash = Credential.hashToken("token");
+    sites.isolate(0);
+    sites.call(
+        0,
+        new Request.Admin(
+            AdminOperation.CREDENTIAL_CREATE,
+            Value.from(Map.of("name", "clinic", "role", "read", "token_hash", hash))));
+    sites.call(
+        1,
+        new Request.Admin(
+            AdminOperation.CREDENTIAL_CREATE,
+            Value.from(
+                Map.of(
+                    "name",
+                    "clinic",
+                    "role",
+                    "write",
+                    "token_hash",
+                    hash,
+                    "where",
+                    Map.of("region", "north")))));
+    sites.heal();
+    sites.runSeconds(8);
+
+    for (int site = 0; site < 2; site++) {
+      var list =
+          (Response.Admin)
+              sites.call(
+                  site, new Request.Admin(AdminOperation.CREDENTIAL_LIST, Value.from(Map.of())));
+      assertThat(list.result().asMap().get("credentials").asList())
+          .extracting(item -> item.asMap().get("state").asString())
+          .containsExactly("contradictory", "contradictory");
+    }
+  }
+}
