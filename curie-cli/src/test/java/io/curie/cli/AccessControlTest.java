@@ -108,7 +108,13 @@ final class AccessControlTest {
     assertThat(Files.readAllLines(file)).hasSize(2).last().asString().contains("south");
     execute(token, "import cases " + file).assertSuccess();
     Path foreign = Files.writeString(directory.resolve("west.csv"), "key,region\nadded,west\n");
-    assertThat(execute(token, "import cases " + foreign).exitCode()).isNotZero();
+    assertThat(execute(token, "import cases " + foreign).errors())
+        .contains("outside the token's where");
+    Files.writeString(foreign, "key,region\nnorth,south\n");
+    CommandResult dryRun = execute(token, "import cases --dry-run " + foreign);
+    assertThat(dryRun.output() + dryRun.errors())
+        .contains("outside the token's where")
+        .doesNotContain("positive");
     execute("get cases added").assertFailure(3, "not_found");
   }
 

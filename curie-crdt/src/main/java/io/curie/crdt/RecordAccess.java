@@ -99,9 +99,7 @@ public final class RecordAccess {
       Mutation mutation,
       @Nullable ReadContext context,
       Function<@Nullable ReadContext, List<Delta>> evaluator) {
-    if (before.isPresent() && !allowsRecord(before)) {
-      throw createRefusal();
-    }
+    checkAccess(before);
     List<Delta> deltas;
     try {
       deltas = evaluator.apply(translateEntityTag(before, context));
@@ -112,6 +110,23 @@ public final class RecordAccess {
       checkResult(before, before.applyAll(deltas));
     }
     return deltas;
+  }
+
+  /** Returns the error of a write that turns {@code before} into {@code after}, or null. */
+  public @Nullable CurieException findRefusal(CrdtRecord before, CrdtRecord after) {
+    try {
+      checkAccess(before);
+      checkResult(before, after);
+      return null;
+    } catch (CurieException refusal) {
+      return refusal;
+    }
+  }
+
+  private void checkAccess(CrdtRecord record) {
+    if (record.isPresent() && !allowsRecord(record)) {
+      throw createRefusal();
+    }
   }
 
   private void checkResult(CrdtRecord before, CrdtRecord after) {

@@ -92,6 +92,8 @@ record ReplicaServer(
           queries.withAccess(access).countMatches(count, isCancelled, callback);
       case ReplicaRequest.ReadChanges read ->
           changes.withAccess(access).readChanges(read, callback);
+      case ReplicaRequest.PreviewImports preview when !restricted.restriction().hidesFields() ->
+          records.withAccess(access).previewImports(preview, callback);
       case ReplicaRequest.HoldWrites _, ReplicaRequest.CheckRecords _ ->
           dispatch(restricted.request(), isCancelled, callback);
       default -> callback.accept(new ReplicaReply.Failed(AccessPolicy.UNSUPPORTED));

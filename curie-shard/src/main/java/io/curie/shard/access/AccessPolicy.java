@@ -44,7 +44,7 @@ public final class AccessPolicy {
           findHiddenField(restriction, Stream.ofNullable(list.field()));
       case Request.UpdateRecord write ->
           findHiddenField(restriction, write.update().edits().stream().map(FieldEdit::path));
-      case Request.DeleteRecord _, Request.ImportRecord _ ->
+      case Request.DeleteRecord _, Request.ImportRecord _, Request.PreviewImports _ ->
           restriction.hidesFields() ? WHOLE_RECORD : null;
       case Request.Bulk bulk ->
           bulk.operations().stream()

@@ -18,6 +18,7 @@ import io.curie.runtime.Worker;
 import io.curie.shard.admission.RequestSize;
 import io.curie.shard.catalog.Catalog;
 import io.curie.shard.catalog.cache.CatalogCache;
+import io.curie.shard.rpc.ClientCallback;
 import io.curie.shard.rpc.LeaderWrite;
 import io.curie.shard.rpc.SiteClient;
 import java.util.HashMap;
@@ -123,7 +124,9 @@ public final class WriteService {
   /** Evaluates {@code request} with the commands that its writes would have. */
   public void previewImports(
       Catalog.Table table, Request.PreviewImports request, Consumer<Response> callback) {
-    new PreviewService(siteClient, commandFactory).previewImports(table, request, callback);
+    new PreviewService(
+            siteClient.withRestriction(ClientCallback.getRestriction(callback)), commandFactory)
+        .previewImports(table, request, callback);
   }
 
   private void writeOperation(

@@ -5,10 +5,13 @@ import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Dot;
 import io.curie.crdt.ImportEvaluator;
 import io.curie.crdt.ReadContext;
+import io.curie.crdt.RecordAccess;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.Partition;
+import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.ImportPreview;
+import io.curie.protocol.Response;
 import io.curie.runtime.Worker;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest;
@@ -22,8 +25,13 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Evaluates imports against this shard's replicas, and writes nothing. */
-record PreviewExecutor(Worker worker, ReadBatcher readBatcher, ReplyLimits limits) {
+/**
+ * Evaluates imports against this shard's replicas, and writes nothing.
+ *
+ * @param access null unless the token is restricted; it hides no field
+ */
+record PreviewExecutor(
+    Worker worker, ReadBatcher readBatcher, ReplyLimits limits, @Nullable RecordAccess access) {
   /** What the evaluation of {@code row} needs from its replica. Any thread may read it. */
   private record Input(
       PreviewedRow row,
@@ -88,7 +96,16 @@ record PreviewExecutor(Worker worker, ReadBatcher readBatcher, ReplyLimits limit
               request.timestampMillis(),
               /* restartSequence= */ 0,
               sequences);
-      previews.add(evaluator.createPreview());
+      ImportPreview preview = evaluator.createPreview();
+      CurieException refusal =
+          access == null ? null : access.findRefusal(record, evaluator.getResult());
+      if (refusal != null) {
+        previews.add(
+            new ImportPreview(
+                ImportPreview.Outcome.FAILED, null, Response.Failure.of(refusal), null, null));
+        continue;
+      }
+      previews.add(preview);
       results.put(input.row().key(), evaluator.getResult());
       replyBytes += ReplicaReply.Previews.estimateBytes(previews.getLast());
       if (exceedsLimit(request, replyBytes)) {

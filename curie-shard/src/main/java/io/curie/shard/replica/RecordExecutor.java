@@ -215,7 +215,8 @@ public final class RecordExecutor {
 
   public void previewImports(
       ReplicaRequest.PreviewImports request, Consumer<ReplicaReply> callback) {
-    new PreviewExecutor(worker, readBatcher, limits).previewImports(request, callback);
+    new PreviewExecutor(worker, readBatcher, limits, renderer.access())
+        .previewImports(request, callback);
   }
 
   public void checkRecords(ReplicaRequest.CheckRecords request, Consumer<ReplicaReply> callback) {
