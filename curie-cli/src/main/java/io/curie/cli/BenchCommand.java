@@ -1,5 +1,6 @@
 package io.curie.cli;
 
+import io.curie.cli.bench.CostOptions;
 import io.curie.bench.BenchOptions;
 import io.curie.bench.Benchmark;
 import io.curie.cli.bench.Testbeds;
@@ -22,11 +23,12 @@ final class BenchCommand extends DirectoryCommand {
   private @Nullable Path faultProgram;
 
   @Mixin private BenchOptions options;
+  @Mixin private CostOptions costOptions;
 
   @Override
   void run() throws IOException, InterruptedException {
     new Benchmark(options)
         .execute(
-            Testbeds.open(directory, options, faultProgram), this::printResult, this::printRemark);
+            Testbeds.open(directory, options, costOptions, faultProgram), this::printResult, this::printRemark);
   }
 }

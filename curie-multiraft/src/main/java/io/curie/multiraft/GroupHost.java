@@ -400,7 +400,10 @@ public final class GroupHost {
     return replicas.stream().mapToLong(replica -> replica.applier.getApplicableCount()).sum();
   }
 
-  /** Returns how long this shard has typically kept work waiting since the last call. */
+  /** Returns the number of entries that this process has logged. */
+ public long getLoggedEntryCount() { return log.getEntryCount(); }
+
+ /** Returns how long this shard has typically kept work waiting since the last call. */
   public Duration pollDelay() {
     return Duration.ofNanos(delayProbe.pollDelayNanos());
   }

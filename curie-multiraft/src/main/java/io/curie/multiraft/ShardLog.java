@@ -50,7 +50,8 @@ final class ShardLog {
   private final List<Runnable> checkpointCallbacks = new ArrayList<>();
   private final Queue<Waiter> durabilityWaiters = new ArrayDeque<>();
   private @Nullable GapReplay gapReplay;
-  private long structurePosition;
+  private long entryCount;
+private long structurePosition;
   private long durableCheckpointPosition;
   private long checkpointNanos;
   private long storeStallNanos = Long.MIN_VALUE;
@@ -136,8 +137,11 @@ final class ShardLog {
 
   /** Logs a change that Raft has already made to a replica's state, and returns its position. */
   long appendUpdate(int groupId, LogUpdate update, long previousTerm) {
-    return writeRecord(new ShardRecord.ReplicaUpdate(groupId, update, previousTerm));
+    entryCount += update.entries().size();
+return writeRecord(new ShardRecord.ReplicaUpdate(groupId, update, previousTerm));
   }
+
+ long getEntryCount() { return entryCount; }
 
   /** Logs and applies {@code record}. */
   void append(ShardRecord record) {

@@ -14,7 +14,7 @@ import java.util.Map;
 public record ShardStatistics(
     Map<WorkClass, Long> workNanos,
     double backgroundShare,
-    long applyBacklogEntryCount,
+    long applyBacklogEntryCount, long loggedEntryCount,
     long lostLeadershipCount,
     int divergedPeerCount,
     long conflictCount,

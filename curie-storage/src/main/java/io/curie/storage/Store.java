@@ -321,7 +321,7 @@ public final class Store implements StoreReader, AutoCloseable {
   public void readStatistics(Consumer<StoreStatistics> onRead) {
     readInBackground(
         engine::getStatistics,
-        files -> onRead.accept(new StoreStatistics(files, loader.getStatistics())));
+        files -> onRead.accept(new StoreStatistics(files, loader.getStatistics(), writeCount)));
   }
 
   /** Returns the size of the data files. */

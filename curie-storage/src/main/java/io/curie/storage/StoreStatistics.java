@@ -1,7 +1,7 @@
 package io.curie.storage;
 
 /** A store's figures for monitoring. The counts start when it opens. */
-public record StoreStatistics(Files files, Loads loads) {
+public record StoreStatistics(Files files, Loads loads, long writeCount) {
   /**
    * The figures of the storage engine.
    *

@@ -1,5 +1,6 @@
 package io.curie.bench.run;
 
+import io.curie.bench.measure.CostMeter;
 import io.curie.bench.driver.Driver;
 import io.curie.bench.measure.Clock;
 import io.curie.bench.measure.CpuAccount;
@@ -95,6 +96,7 @@ public final class Run implements AutoCloseable {
   private volatile boolean isPhaseOpen;
   private volatile boolean hasCutLinks;
   private long healNanos;
+ private CostMeter.@Nullable Measurement costMeasurement;
 
   /** Creates a run that reports status lines to {@code progress}, from any thread. */
   public Run(
@@ -258,7 +260,8 @@ public final class Run implements AutoCloseable {
       endPhase();
     }
     processGroup.exchange(name);
-    phase = new Phase(name, timed, cpu);
+    costMeasurement = timed ? testbed.costMeter().startMeasurement(name) : null;
+phase = new Phase(name, timed, cpu);
     isPhaseOpen = true;
     return phase;
   }
@@ -277,7 +280,8 @@ public final class Run implements AutoCloseable {
     probe.recordPendingDelays();
     isPhaseOpen = false;
     PhaseResult result = phase.finish(merger);
-    resultListener.accept(result);
+    if (costMeasurement != null) { result.figures().putAll(costMeasurement.finish(result.operationCount())); }
+resultListener.accept(result);
     return result;
   }
 

@@ -1,5 +1,6 @@
 package io.curie.bench.run;
 
+import io.curie.bench.measure.CostMeter;
 import io.curie.bench.driver.Driver;
 import io.curie.bench.measure.CpuMeter;
 import java.io.IOException;
@@ -20,7 +21,7 @@ public record Testbed(
     int siteCount,
     Driver trafficDriver,
     Driver setupDriver,
-    CpuMeter cpuMeter,
+    CpuMeter cpuMeter, CostMeter costMeter,
     MetricReader metrics,
     ReplicaVerifier verifier,
     @Nullable FaultInjector faultInjector,

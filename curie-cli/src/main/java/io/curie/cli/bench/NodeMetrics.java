@@ -1,5 +1,6 @@
 package io.curie.cli.bench;
 
+import java.util.regex.Pattern;
 import io.curie.cli.api.ClusterFile;
 import io.curie.support.HttpClient;
 import java.io.IOException;
@@ -15,7 +16,9 @@ import java.util.concurrent.CompletableFuture;
 final class NodeMetrics {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
-  private final HttpClient client;
+  private static final Pattern SAMPLE_PATTERN = Pattern.compile("^(\\w+).* ([-+.\\dE]+)$", Pattern.MULTILINE);
+
+private final HttpClient client;
 
   NodeMetrics(ClusterFile cluster) throws IOException {
     client =
@@ -38,6 +41,17 @@ final class NodeMetrics {
                 .forEach(
                     line -> valuesByUrl.put(url, Double.valueOf(line.substring(prefix.length())))));
     return valuesByUrl;
+  }
+
+  /** Returns the sum of each metric over its labels and over {@code nodes}, by its name. */
+  Map<String, Double> readTotals(List<ClusterFile.Node> nodes) {
+    Map<String, Double> totals = new HashMap<>();
+    List<CompletableFuture<String>> replies = nodes.stream().map(node -> fetchMetrics(node.http())).toList();
+    for (CompletableFuture<String> reply : replies) {
+      SAMPLE_PATTERN.matcher(reply.join()).results()
+          .forEach(sample -> totals.merge(sample.group(1), Double.valueOf(sample.group(2)), Double::sum));
+    }
+    return totals;
   }
 
   private CompletableFuture<String> fetchMetrics(String url) {

@@ -1,5 +1,7 @@
 package io.curie.server.monitoring;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.base.Suppliers;
@@ -74,7 +76,13 @@ public final class MetricsScraper {
         .help("Bytes that the process has written to disks")
         .callback(MetricsScraper::reportWrittenBytes)
         .register(registry);
-    registry.register(
+    var threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    CounterWithCallback.builder()
+        .name("curie_allocated_bytes_total")
+        .help("Bytes that the process has allocated on the heap")
+        .callback(counter -> counter.call((double) threads.getTotalThreadAllocatedBytes()))
+        .register(registry);
+ registry.register(
         new StatusCollector(Suppliers.memoizeWithExpiration(this::fetchStatus, MAX_STATUS_AGE)));
   }
 

@@ -81,17 +81,9 @@ public final class ShardMetrics {
                       counter.call((double) statistics.recordCache().missCount(), shard, "miss");
                     }))
         .register(registry);
-    CounterWithCallback.builder()
-        .name("curie_leaderships_lost_total")
-        .help("Times that a replica stopped leading, planned hand-overs included")
-        .callback(
-            counter ->
-                counter.call(
-                    statisticsByShard.values().stream()
-                        .mapToDouble(ShardStatistics::lostLeadershipCount)
-                        .sum()))
-        .register(registry);
-  }
+    addTotal("curie_leaderships_lost_total", "Times that a replica stopped leading, planned hand-overs included", ShardStatistics::lostLeadershipCount);
+ addTotal("curie_log_entries_total", "Raft entries written to the logs", ShardStatistics::loggedEntryCount);
+ }
 
   /** Starts to observe the shard {@code shardIndex}. Call on its {@code loop}. */
   public void addShard(
@@ -133,6 +125,12 @@ public final class ShardMetrics {
         .classicOnly()
         .classicUpperBounds(BUCKET_SECONDS)
         .withoutExemplars()
+        .register(registry);
+  }
+
+  private void addTotal(String name, String help, ToDoubleFunction<ShardStatistics> value) {
+    CounterWithCallback.builder().name(name).help(help)
+        .callback(counter -> counter.call(statisticsByShard.values().stream().mapToDouble(value).sum()))
         .register(registry);
   }
 

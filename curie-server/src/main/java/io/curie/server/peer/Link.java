@@ -36,6 +36,7 @@ final class Link {
 
   private @Nullable PeerConnection sendConnection;
   private ByteWriter batch = new ByteWriter();
+ private int batchMessageCount;
 
   Link(PeerTransport transport, ShardNetwork network, Route route, MemoryPool memory) {
     this.network = network;
@@ -58,7 +59,7 @@ final class Link {
     }
     int previousSize = batch.size();
     codec.encoder().accept(message, batch);
-    queued.add(batch.size() - previousSize);
+    queued.add(batch.size() - previousSize); batchMessageCount++;
     if (batch.size() >= TARGET_FRAME_BYTES && sendConnection != null && sendConnection.isOpen()) {
       writeFrame(sendConnection);
     }
@@ -133,7 +134,7 @@ final class Link {
     }
     ByteBuf frame = target.encodeFrame(batch, /* shouldCompress= */ !route.isWithinSite());
     int bufferBytes = batch.size();
-    metrics.sentBytes().inc(frame.readableBytes());
+    metrics.sentMessages().inc(batchMessageCount); metrics.sentFrames().inc(); metrics.sentBytes().inc(frame.readableBytes());
     resetBatch();
     target.write(frame).addListener(completion -> queued.release(bufferBytes));
   }
@@ -147,7 +148,7 @@ final class Link {
     }
   }
 
-  private void resetBatch() {
+  private void resetBatch() { batchMessageCount = 0;
     if (batch.array().length > 2 * TARGET_FRAME_BYTES) {
       batch = new ByteWriter();
     } else {
