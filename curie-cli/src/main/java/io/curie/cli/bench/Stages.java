@@ -33,7 +33,8 @@ final class Stages {
   private static final List<Rule> FRAME_RULES =
       List.of(
           new Rule("checkpoint", "GroupHost.checkpoint", "GroupReplica.saveState", "PartitionState.save"),
-          new Rule("term_log", "TermLog"),
+          new Rule("metrics", "MetricsScraper"),
+ new Rule("term_log", "TermLog"),
           new Rule("postings", "IndexStore.apply", "PostingTree.apply"),
           new Rule("terms", "PostingChanges.compute"),
           new Rule("lists", "FloorPruner", "RecordList", "DerivedData", "ChangeFeed\\.", "ChangeIndex", "IdempotencyTable"),
