@@ -1,8 +1,8 @@
 package io.curie.cli;
 
-import io.curie.cli.bench.CostOptions;
 import io.curie.bench.BenchOptions;
 import io.curie.bench.Benchmark;
+import io.curie.cli.bench.CostOptions;
 import io.curie.cli.bench.Testbeds;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -29,6 +29,8 @@ final class BenchCommand extends DirectoryCommand {
   void run() throws IOException, InterruptedException {
     new Benchmark(options)
         .execute(
-            Testbeds.open(directory, options, costOptions, faultProgram), this::printResult, this::printRemark);
+            Testbeds.open(directory, options, costOptions, faultProgram),
+            this::printResult,
+            this::printRemark);
   }
 }

@@ -401,9 +401,11 @@ public final class GroupHost {
   }
 
   /** Returns the number of entries that this process has logged. */
- public long getLoggedEntryCount() { return log.getEntryCount(); }
+  public long getLoggedEntryCount() {
+    return log.getEntryCount();
+  }
 
- /** Returns how long this shard has typically kept work waiting since the last call. */
+  /** Returns how long this shard has typically kept work waiting since the last call. */
   public Duration pollDelay() {
     return Duration.ofNanos(delayProbe.pollDelayNanos());
   }

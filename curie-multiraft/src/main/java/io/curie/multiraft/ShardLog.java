@@ -51,7 +51,7 @@ final class ShardLog {
   private final Queue<Waiter> durabilityWaiters = new ArrayDeque<>();
   private @Nullable GapReplay gapReplay;
   private long entryCount;
-private long structurePosition;
+  private long structurePosition;
   private long durableCheckpointPosition;
   private long checkpointNanos;
   private long storeStallNanos = Long.MIN_VALUE;
@@ -138,10 +138,12 @@ private long structurePosition;
   /** Logs a change that Raft has already made to a replica's state, and returns its position. */
   long appendUpdate(int groupId, LogUpdate update, long previousTerm) {
     entryCount += update.entries().size();
-return writeRecord(new ShardRecord.ReplicaUpdate(groupId, update, previousTerm));
+    return writeRecord(new ShardRecord.ReplicaUpdate(groupId, update, previousTerm));
   }
 
- long getEntryCount() { return entryCount; }
+  long getEntryCount() {
+    return entryCount;
+  }
 
   /** Logs and applies {@code record}. */
   void append(ShardRecord record) {

@@ -280,7 +280,8 @@ public final class Shard {
     return new ShardStatistics(
         Maps.toMap(List.of(WorkClass.values()), work::getWorkNanos),
         work.getShare(),
-        groups.countApplicableEntries(), groups.getLoggedEntryCount(),
+        groups.countApplicableEntries(),
+        groups.getLoggedEntryCount(),
         groups.getLostLeadershipCount(),
         groups.listDivergedNodes().size(),
         groups.getGroups().stream()

@@ -14,7 +14,8 @@ import java.util.Map;
 public record ShardStatistics(
     Map<WorkClass, Long> workNanos,
     double backgroundShare,
-    long applyBacklogEntryCount, long loggedEntryCount,
+    long applyBacklogEntryCount,
+    long loggedEntryCount,
     long lostLeadershipCount,
     int divergedPeerCount,
     long conflictCount,

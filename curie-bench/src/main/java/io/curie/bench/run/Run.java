@@ -1,8 +1,8 @@
 package io.curie.bench.run;
 
-import io.curie.bench.measure.CostMeter;
 import io.curie.bench.driver.Driver;
 import io.curie.bench.measure.Clock;
+import io.curie.bench.measure.CostMeter;
 import io.curie.bench.measure.CpuAccount;
 import io.curie.bench.measure.Phase;
 import io.curie.bench.measure.PhaseResult;
@@ -96,7 +96,7 @@ public final class Run implements AutoCloseable {
   private volatile boolean isPhaseOpen;
   private volatile boolean hasCutLinks;
   private long healNanos;
- private CostMeter.@Nullable Measurement costMeasurement;
+  private CostMeter.@Nullable Measurement costMeasurement;
 
   /** Creates a run that reports status lines to {@code progress}, from any thread. */
   public Run(
@@ -261,7 +261,7 @@ public final class Run implements AutoCloseable {
     }
     processGroup.exchange(name);
     costMeasurement = timed ? testbed.costMeter().startMeasurement(name) : null;
-phase = new Phase(name, timed, cpu);
+    phase = new Phase(name, timed, cpu);
     isPhaseOpen = true;
     return phase;
   }
@@ -280,8 +280,10 @@ phase = new Phase(name, timed, cpu);
     probe.recordPendingDelays();
     isPhaseOpen = false;
     PhaseResult result = phase.finish(merger);
-    if (costMeasurement != null) { result.figures().putAll(costMeasurement.finish(result.operationCount())); }
-resultListener.accept(result);
+    if (costMeasurement != null) {
+      result.figures().putAll(costMeasurement.finish(result.operationCount()));
+    }
+    resultListener.accept(result);
     return result;
   }
 

@@ -1,7 +1,7 @@
 package io.curie.bench.run;
 
-import io.curie.bench.measure.CostMeter;
 import io.curie.bench.driver.Driver;
+import io.curie.bench.measure.CostMeter;
 import io.curie.bench.measure.CpuMeter;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -21,7 +21,8 @@ public record Testbed(
     int siteCount,
     Driver trafficDriver,
     Driver setupDriver,
-    CpuMeter cpuMeter, CostMeter costMeter,
+    CpuMeter cpuMeter,
+    CostMeter costMeter,
     MetricReader metrics,
     ReplicaVerifier verifier,
     @Nullable FaultInjector faultInjector,

@@ -52,11 +52,16 @@ final class NodeCostMeter implements CostMeter {
     return operationCount -> {
       double share = 1.0 / Math.max(1, operationCount);
       Map<String, Object> figures = new LinkedHashMap<>();
-      figures.put("per_operation", scaleValues(subtractTotals(metrics.readTotals(nodes), startTotals), share));
+      figures.put(
+          "per_operation",
+          scaleValues(subtractTotals(metrics.readTotals(nodes), startTotals), share));
       if (profiler != null) {
         NodeProfiler.Profile profile = profiler.finishRecording(phaseName);
-        figures.put("cpu_micros_by_stage", scaleValues(Stages.sumByStage(profile.cpuMicros()), share));
-        figures.put("allocated_kb_by_stage", scaleValues(Stages.sumByStage(profile.allocatedBytes()), share / 1000));
+        figures.put(
+            "cpu_micros_by_stage", scaleValues(Stages.sumByStage(profile.cpuMicros()), share));
+        figures.put(
+            "allocated_kb_by_stage",
+            scaleValues(Stages.sumByStage(profile.allocatedBytes()), share / 1000));
       }
       return operationCount == 0 ? Map.of() : figures;
     };
@@ -71,7 +76,8 @@ final class NodeCostMeter implements CostMeter {
     }
   }
 
-  private static Map<String, Double> subtractTotals(Map<String, Double> end, Map<String, Double> start) {
+  private static Map<String, Double> subtractTotals(
+      Map<String, Double> end, Map<String, Double> start) {
     Map<String, Double> increases = new LinkedHashMap<>();
     for (Count count : COUNTS) {
       double increase = end.getOrDefault(count.metric, 0.0) - start.getOrDefault(count.metric, 0.0);
@@ -80,9 +86,13 @@ final class NodeCostMeter implements CostMeter {
     return increases;
   }
 
-  private static Map<String, Double> scaleValues(Map<String, ? extends Number> values, double factor) {
+  private static Map<String, Double> scaleValues(
+      Map<String, ? extends Number> values, double factor) {
     Map<String, Double> scaled = new LinkedHashMap<>();
-    values.forEach((name, value) -> scaled.put(name, new BigDecimal(factor * value.doubleValue(), PRECISION).doubleValue()));
+    values.forEach(
+        (name, value) ->
+            scaled.put(
+                name, new BigDecimal(factor * value.doubleValue(), PRECISION).doubleValue()));
     return scaled;
   }
 }

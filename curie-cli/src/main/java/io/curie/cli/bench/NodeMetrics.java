@@ -1,6 +1,5 @@
 package io.curie.cli.bench;
 
-import java.util.regex.Pattern;
 import io.curie.cli.api.ClusterFile;
 import io.curie.support.HttpClient;
 import java.io.IOException;
@@ -11,14 +10,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 
 /** Reads the metrics of nodes on other machines. Skips a node that is down. */
 final class NodeMetrics {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
-  private static final Pattern SAMPLE_PATTERN = Pattern.compile("^(\\w+).* ([-+.\\dE]+)$", Pattern.MULTILINE);
+  private static final Pattern SAMPLE_PATTERN =
+      Pattern.compile("^(\\w+).* ([-+.\\dE]+)$", Pattern.MULTILINE);
 
-private final HttpClient client;
+  private final HttpClient client;
 
   NodeMetrics(ClusterFile cluster) throws IOException {
     client =
@@ -46,10 +47,15 @@ private final HttpClient client;
   /** Returns the sum of each metric over its labels and over {@code nodes}, by its name. */
   Map<String, Double> readTotals(List<ClusterFile.Node> nodes) {
     Map<String, Double> totals = new HashMap<>();
-    List<CompletableFuture<String>> replies = nodes.stream().map(node -> fetchMetrics(node.http())).toList();
+    List<CompletableFuture<String>> replies =
+        nodes.stream().map(node -> fetchMetrics(node.http())).toList();
     for (CompletableFuture<String> reply : replies) {
-      SAMPLE_PATTERN.matcher(reply.join()).results()
-          .forEach(sample -> totals.merge(sample.group(1), Double.valueOf(sample.group(2)), Double::sum));
+      SAMPLE_PATTERN
+          .matcher(reply.join())
+          .results()
+          .forEach(
+              sample ->
+                  totals.merge(sample.group(1), Double.valueOf(sample.group(2)), Double::sum));
     }
     return totals;
   }

@@ -40,12 +40,21 @@ final class NodeProfiler {
   }
 
   void startRecording(List<ClusterFile.Node> nodes) {
-    processes = nodes.stream().map(ClusterFile.Node::pid).filter(Objects::nonNull)
-            .flatMap(pid -> ProcessHandle.of(pid).stream()).toList();
-    String command = "start,jfr,event=cpu,interval=%dus,alloc=%d,file=".formatted(CPU_INTERVAL_MICROS, ALLOCATION_INTERVAL_BYTES);
+    processes =
+        nodes.stream()
+            .map(ClusterFile.Node::pid)
+            .filter(Objects::nonNull)
+            .flatMap(pid -> ProcessHandle.of(pid).stream())
+            .toList();
+    String command =
+        "start,jfr,event=cpu,interval=%dus,alloc=%d,file="
+            .formatted(CPU_INTERVAL_MICROS, ALLOCATION_INTERVAL_BYTES);
     try {
       Files.createDirectories(outputDirectory);
-      Parallel.runForEachIndex(processes, index -> sendCommand(processes.get(index), command + getRecordingFile(processes.get(index))));
+      Parallel.runForEachIndex(
+          processes,
+          index ->
+              sendCommand(processes.get(index), command + getRecordingFile(processes.get(index))));
     } catch (IOException e) {
       throw new UncheckedIOException(e.getMessage(), e);
     }
@@ -57,7 +66,8 @@ final class NodeProfiler {
     List<ProcessHandle> running = processes.stream().filter(ProcessHandle::isAlive).toList();
     try {
       Parallel.runForEachIndex(running, index -> sendCommand(running.get(index), "stop"));
-      Parallel.runForEachIndex(running, index -> consumeRecording(getRecordingFile(running.get(index)), profile));
+      Parallel.runForEachIndex(
+          running, index -> consumeRecording(getRecordingFile(running.get(index)), profile));
       String prefix = phaseName.replaceAll("[^\\w-]", "_");
       writeStacks(prefix + "-cpu.collapsed", profile.cpuMicros);
       writeStacks(prefix + "-allocation.collapsed", profile.allocatedBytes);
@@ -80,7 +90,8 @@ final class NodeProfiler {
         machine.detach();
       }
     } catch (AttachNotSupportedException | AgentLoadException | AgentInitializationException e) {
-      throw new IOException("--profiler %s failed in process %d: %s".formatted(library, process.pid(), e), e);
+      throw new IOException(
+          "--profiler %s failed in process %d: %s".formatted(library, process.pid(), e), e);
     }
   }
 
@@ -91,9 +102,13 @@ final class NodeProfiler {
         RecordedEvent event = recording.readEvent();
         switch (event.getEventType().getName()) {
           case "jdk.ExecutionSample" ->
-              profile.cpuMicros.merge(formatStack(event, "sampledThread", frameNames), CPU_INTERVAL_MICROS, Long::sum);
+              profile.cpuMicros.merge(
+                  formatStack(event, "sampledThread", frameNames), CPU_INTERVAL_MICROS, Long::sum);
           case "jdk.ObjectAllocationInNewTLAB" ->
-              profile.allocatedBytes.merge(formatStack(event, "eventThread", frameNames), event.getLong("tlabSize"), Long::sum);
+              profile.allocatedBytes.merge(
+                  formatStack(event, "eventThread", frameNames),
+                  event.getLong("tlabSize"),
+                  Long::sum);
           default -> {}
         }
       }
@@ -101,7 +116,8 @@ final class NodeProfiler {
     Files.delete(file);
   }
 
-  private static String formatStack(RecordedEvent event, String threadField, Map<RecordedMethod, String> frameNames) {
+  private static String formatStack(
+      RecordedEvent event, String threadField, Map<RecordedMethod, String> frameNames) {
     RecordedThread thread = event.getThread(threadField);
     var stack = new StringJoiner(";").add("[" + (thread == null ? "" : thread.getOSName()) + "]");
     if (event.getStackTrace() != null) {
@@ -119,7 +135,8 @@ final class NodeProfiler {
   }
 
   private void writeStacks(String fileName, Map<String, Long> weights) throws IOException {
-    Files.write(outputDirectory.resolve(fileName),
+    Files.write(
+        outputDirectory.resolve(fileName),
         weights.entrySet().stream().map(stack -> stack.getKey() + " " + stack.getValue()).toList());
   }
 }

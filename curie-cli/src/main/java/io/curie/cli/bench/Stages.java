@@ -32,37 +32,100 @@ final class Stages {
 
   private static final List<Rule> FRAME_RULES =
       List.of(
-          new Rule("checkpoint", "GroupHost.checkpoint", "GroupReplica.saveState", "PartitionState.save"),
+          new Rule(
+              "checkpoint",
+              "GroupHost.checkpoint",
+              "GroupReplica.saveState",
+              "PartitionState.save"),
           new Rule("metrics", "MetricsScraper"),
- new Rule("term_log", "TermLog"),
+          new Rule("term_log", "TermLog"),
           new Rule("postings", "IndexStore.apply", "PostingTree.apply"),
           new Rule("terms", "PostingChanges.compute"),
-          new Rule("lists", "FloorPruner", "RecordList", "DerivedData", "ChangeFeed\\.", "ChangeIndex", "IdempotencyTable"),
+          new Rule(
+              "lists",
+              "FloorPruner",
+              "RecordList",
+              "DerivedData",
+              "ChangeFeed\\.",
+              "ChangeIndex",
+              "IdempotencyTable"),
           new Rule("record_get", "RecordRows.get"),
           new Rule("record_put", "RecordRows.(tryAppend|replace)"),
           new Rule("merge", "CrdtRecord.applyAll"),
           new Rule("evaluate", "Command.fromBytes", "WriteEvaluator"),
           new Rule("staging", "DeltaLog.(stage|append|truncate)", "AdmittedDeltas.admit"),
-          new Rule("apply", "AdmittedDeltas", "LocalWrites", "EntryApplier.(apply|load)Entries", "ChangePlanner", "RecordStore.apply"),
-          new Rule("context", "ContextAuthenticator", "CrdtRecord.getContext", "RecordRenderer.signVersion"),
+          new Rule(
+              "apply",
+              "AdmittedDeltas",
+              "LocalWrites",
+              "EntryApplier.(apply|load)Entries",
+              "ChangePlanner",
+              "RecordStore.apply"),
+          new Rule(
+              "context",
+              "ContextAuthenticator",
+              "CrdtRecord.getContext",
+              "RecordRenderer.signVersion"),
           new Rule("render", "RecordRenderer"),
-          new Rule("query", "Index(Count|Page|Query|TaskRunner)", "SiteCounter", "Query(Executor|Service)", "PageRead", "MovedKeys", "TermRouter"),
+          new Rule(
+              "query",
+              "Index(Count|Page|Query|TaskRunner)",
+              "SiteCounter",
+              "Query(Executor|Service)",
+              "PageRead",
+              "MovedKeys",
+              "TermRouter"),
           new Rule("audit", "Audit"),
-          new Rule("client_codec", "Frames\\.", "BinaryConnection.(writeResponses|decodeFrames)", "Json(Requests|Responses|Values)", "HttpConnection"),
+          new Rule(
+              "client_codec",
+              "Frames\\.",
+              "BinaryConnection.(writeResponses|decodeFrames)",
+              "Json(Requests|Responses|Values)",
+              "HttpConnection"),
           new Rule("gateway", "Gateway", "BinaryConnection.(serveDecoded|respond)"),
-          new Rule("routing", "Request(Router|Dispatcher|Gateway)", "Call(Client|Server)", "Scatter", "LeaderWrite", "(Write|Get)Service", "ClientCallback", "RecordExecutor", "ReplicaServer"),
-          new Rule("barriers", "Read(Gate|Barriers|Rounds|Batcher)", "SharedRounds", "StatusExchange", "Register(Client|Server)", "ReplicaMonitor"),
+          new Rule(
+              "routing",
+              "Request(Router|Dispatcher|Gateway)",
+              "Call(Client|Server)",
+              "Scatter",
+              "LeaderWrite",
+              "(Write|Get)Service",
+              "ClientCallback",
+              "RecordExecutor",
+              "ReplicaServer"),
+          new Rule(
+              "barriers",
+              "Read(Gate|Barriers|Rounds|Batcher)",
+              "SharedRounds",
+              "StatusExchange",
+              "Register(Client|Server)",
+              "ReplicaMonitor"),
           new Rule("log", "ShardLog", "WriteAheadLog", "FileDisk"),
           new Rule("zstd", "FrameDecoder.decompress", "Zstd"),
-          new Rule("peer_codec", "MessageCodec", "Link.(send|writeFrame|receiveBatch)", "RelayNetwork", "FrameDecoder"),
+          new Rule(
+              "peer_codec",
+              "MessageCodec",
+              "Link.(send|writeFrame|receiveBatch)",
+              "RelayNetwork",
+              "FrameDecoder"),
           new Rule("epochs", "ControlPlane", "Coordinator", "Epoch(Agent|Service|Tracker)"),
-          new Rule("streams", "PartitionLeader", "Stream(Exchange|Sender|Receiver)", "PartitionReplicas", "StatusPacer"),
+          new Rule(
+              "streams",
+              "PartitionLeader",
+              "Stream(Exchange|Sender|Receiver)",
+              "PartitionReplicas",
+              "StatusPacer"),
           new Rule("raft", "(Raft|GroupHost|GroupReplica|Peers|ReplicaDriver)\\."),
           new Rule("send", "Socket.(send|write)", "FileDescriptor.write"),
           new Rule("receive", "Socket.(recv|read)", "FileDescriptor.read"),
           new Rule("epoll", "Native.(epoll|timerFd|eventFd)"),
           new Rule("tls", "ReferenceCountedOpenSslEngine", "SSLEngineImpl", "SslHandler"),
-          new Rule("loop", "AbstractChannel\\$", "ShardLoop", "(Work)?Scheduler\\.", "SingleThreadIoEventLoop"));
+          new Rule(
+              "loop",
+              "AbstractChannel\\$",
+              "ShardLoop",
+              "(Work)?Scheduler\\.",
+              "SingleThreadIoEventLoop"));
 
   private Stages() {}
 
@@ -75,7 +138,9 @@ final class Stages {
           List<String> frames = Splitter.on(';').splitToList(stack);
           Optional<String> stage = findStage(THREAD_RULES, frames.getFirst());
           for (int index = frames.size() - 1; stage.isEmpty() && index > 0; index--) {
-            stage = stagesByFrame.computeIfAbsent(frames.get(index), frame -> findStage(FRAME_RULES, frame));
+            stage =
+                stagesByFrame.computeIfAbsent(
+                    frames.get(index), frame -> findStage(FRAME_RULES, frame));
           }
           weightsByStage.merge(stage.orElse("other"), weight, Long::sum);
         });
@@ -83,6 +148,9 @@ final class Stages {
   }
 
   private static Optional<String> findStage(List<Rule> rules, String name) {
-    return rules.stream().filter(rule -> rule.pattern.matcher(name).lookingAt()).map(Rule::stage).findFirst();
+    return rules.stream()
+        .filter(rule -> rule.pattern.matcher(name).lookingAt())
+        .map(Rule::stage)
+        .findFirst();
   }
 }

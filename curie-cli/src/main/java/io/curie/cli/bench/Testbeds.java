@@ -27,7 +27,8 @@ public final class Testbeds {
    * Opens the cluster in {@code cluster.json}. One that `curie dev` does not run can have faults
    * only through {@code faultProgram}.
    */
-  public static Testbed open(Path directory, BenchOptions options, CostOptions costOptions, @Nullable Path faultProgram)
+  public static Testbed open(
+      Path directory, BenchOptions options, CostOptions costOptions, @Nullable Path faultProgram)
       throws IOException {
     ClusterFile cluster = ClusterFile.read(directory);
     Endpoints endpoints = toEndpoints(cluster);
@@ -52,7 +53,7 @@ public final class Testbeds {
             ? new ProcessCpuMeter(directory)
             : () -> metrics.readSeries(listNodes(cluster), "process_cpu_seconds_total"),
         costOptions.createMeter(directory, metrics),
-series -> metrics.readSeries(listNodes(cluster), series),
+        series -> metrics.readSeries(listNodes(cluster), series),
         table -> findDifferences(cluster, table, verificationMethod),
         faultInjector,
         isLocal

@@ -1,10 +1,9 @@
 package io.curie.server.monitoring;
 
-import com.sun.management.ThreadMXBean;
-import java.lang.management.ManagementFactory;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.base.Suppliers;
+import com.sun.management.ThreadMXBean;
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
@@ -23,6 +22,7 @@ import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -82,7 +82,7 @@ public final class MetricsScraper {
         .help("Bytes that the process has allocated on the heap")
         .callback(counter -> counter.call((double) threads.getTotalThreadAllocatedBytes()))
         .register(registry);
- registry.register(
+    registry.register(
         new StatusCollector(Suppliers.memoizeWithExpiration(this::fetchStatus, MAX_STATUS_AGE)));
   }
 

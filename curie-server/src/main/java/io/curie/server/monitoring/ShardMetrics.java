@@ -81,9 +81,15 @@ public final class ShardMetrics {
                       counter.call((double) statistics.recordCache().missCount(), shard, "miss");
                     }))
         .register(registry);
-    addTotal("curie_leaderships_lost_total", "Times that a replica stopped leading, planned hand-overs included", ShardStatistics::lostLeadershipCount);
- addTotal("curie_log_entries_total", "Raft entries written to the logs", ShardStatistics::loggedEntryCount);
- }
+    addTotal(
+        "curie_leaderships_lost_total",
+        "Times that a replica stopped leading, planned hand-overs included",
+        ShardStatistics::lostLeadershipCount);
+    addTotal(
+        "curie_log_entries_total",
+        "Raft entries written to the logs",
+        ShardStatistics::loggedEntryCount);
+  }
 
   /** Starts to observe the shard {@code shardIndex}. Call on its {@code loop}. */
   public void addShard(
@@ -129,8 +135,11 @@ public final class ShardMetrics {
   }
 
   private void addTotal(String name, String help, ToDoubleFunction<ShardStatistics> value) {
-    CounterWithCallback.builder().name(name).help(help)
-        .callback(counter -> counter.call(statisticsByShard.values().stream().mapToDouble(value).sum()))
+    CounterWithCallback.builder()
+        .name(name)
+        .help(help)
+        .callback(
+            counter -> counter.call(statisticsByShard.values().stream().mapToDouble(value).sum()))
         .register(registry);
   }
 

@@ -27,7 +27,7 @@ final class StoreMetrics {
         "The most level-0 files of any table of the store",
         store -> (double) store.files().level0FileCount());
     addCounter("curie_store_writes_total", "Puts and deletes of rows", StoreStatistics::writeCount);
-addCounter(
+    addCounter(
         "curie_store_block_cache_hits_total",
         "Blocks of data files that were found in the block cache",
         store -> store.files().blockCacheHitCount());

@@ -36,7 +36,7 @@ final class Link {
 
   private @Nullable PeerConnection sendConnection;
   private ByteWriter batch = new ByteWriter();
- private int batchMessageCount;
+  private int batchMessageCount;
 
   Link(PeerTransport transport, ShardNetwork network, Route route, MemoryPool memory) {
     this.network = network;
@@ -59,7 +59,8 @@ final class Link {
     }
     int previousSize = batch.size();
     codec.encoder().accept(message, batch);
-    queued.add(batch.size() - previousSize); batchMessageCount++;
+    queued.add(batch.size() - previousSize);
+    batchMessageCount++;
     if (batch.size() >= TARGET_FRAME_BYTES && sendConnection != null && sendConnection.isOpen()) {
       writeFrame(sendConnection);
     }
@@ -134,7 +135,9 @@ final class Link {
     }
     ByteBuf frame = target.encodeFrame(batch, /* shouldCompress= */ !route.isWithinSite());
     int bufferBytes = batch.size();
-    metrics.sentMessages().inc(batchMessageCount); metrics.sentFrames().inc(); metrics.sentBytes().inc(frame.readableBytes());
+    metrics.sentMessages().inc(batchMessageCount);
+    metrics.sentFrames().inc();
+    metrics.sentBytes().inc(frame.readableBytes());
     resetBatch();
     target.write(frame).addListener(completion -> queued.release(bufferBytes));
   }
@@ -148,7 +151,8 @@ final class Link {
     }
   }
 
-  private void resetBatch() { batchMessageCount = 0;
+  private void resetBatch() {
+    batchMessageCount = 0;
     if (batch.array().length > 2 * TARGET_FRAME_BYTES) {
       batch = new ByteWriter();
     } else {

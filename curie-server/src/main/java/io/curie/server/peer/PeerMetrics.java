@@ -8,15 +8,17 @@ import java.util.List;
 
 /** A node's traffic with one site, which may be its own. Thread-safe. */
 record PeerMetrics(
-    CounterDataPoint sentMessages, CounterDataPoint sentFrames, CounterDataPoint sentBytes,
+    CounterDataPoint sentMessages,
+    CounterDataPoint sentFrames,
+    CounterDataPoint sentBytes,
     CounterDataPoint receivedBytes,
     CounterDataPoint droppedMessages,
     CounterDataPoint connections) {
   /** Returns the metrics of each site, by site index. */
   static List<PeerMetrics> register(ClusterConfig cluster, PrometheusRegistry registry) {
     Counter messages = createCounter("sent_messages", "Messages sent", registry);
- Counter frames = createCounter("sent_frames", "Frames that carried those messages", registry);
- Counter sent = createCounter("sent_bytes", "Frame bytes sent, after compression", registry);
+    Counter frames = createCounter("sent_frames", "Frames that carried those messages", registry);
+    Counter sent = createCounter("sent_bytes", "Frame bytes sent, after compression", registry);
     Counter received = createCounter("received_bytes", "Frame bytes received", registry);
     Counter dropped =
         createCounter("dropped_messages", "Messages refused by a full send buffer", registry);
@@ -27,7 +29,9 @@ record PeerMetrics(
         .map(
             name ->
                 new PeerMetrics(
-                    messages.labelValues(name), frames.labelValues(name), sent.labelValues(name),
+                    messages.labelValues(name),
+                    frames.labelValues(name),
+                    sent.labelValues(name),
                     received.labelValues(name),
                     dropped.labelValues(name),
                     connections.labelValues(name)))
