@@ -21,20 +21,20 @@ final class StreamCostBenchmark {
 
   private StreamCostBenchmark() {}
 
-  /** The arguments are the partition count, and the requests per second of all sites. */
+  /** The arguments are the nodes per site, the partitions, and all sites' requests per second. */
   static void main(String[] arguments) {
-    int requestsPerSecond = Integer.parseInt(arguments[1]);
+    int requestsPerSecond = Integer.parseInt(arguments[2]);
     var settings =
         new ClusterSettings(
             5,
-            3,
             Integer.parseInt(arguments[0]),
+            Integer.parseInt(arguments[1]),
             1,
             Tuning.DEFAULT,
             700_000,
             40_000_000,
             1_500_000,
-            CostModel.of(2),
+            CostModel.of(1),
             /* hasUncachedData= */ false,
             Worker.LARGE_INPUT_BYTES);
     SimulatedCluster cluster = new ScriptedCluster(1, settings).cluster;
@@ -52,8 +52,10 @@ final class StreamCostBenchmark {
             });
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long startBytes = threads.getCurrentThreadAllocatedBytes();
+    long startNanos = threads.getCurrentThreadCpuTime();
     OpenLoopLoad load = new OpenLoopLoad(cluster).sendRequests(requestsPerSecond, WINDOW);
     counts.put("allocated_bytes", (double) (threads.getCurrentThreadAllocatedBytes() - startBytes));
+    counts.put("cpu_micros", (threads.getCurrentThreadCpuTime() - startNanos) / 1e3);
     double requestCount = (double) requestsPerSecond * WINDOW.toSeconds();
     counts.forEach((name, count) -> System.out.printf("%s=%.3f%n", name, count / requestCount));
     for (OpenLoopLoad.Measure measure : OpenLoopLoad.Measure.values()) {
