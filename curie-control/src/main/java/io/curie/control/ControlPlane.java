@@ -211,6 +211,11 @@ public final class ControlPlane implements EpochService {
   }
 
   @Override
+  public Duration getStagingDelay() {
+    return grantTimer.getStagingDelay();
+  }
+
+  @Override
   public void addReleaseListener(Runnable listener) {
     grantTimer.addListener(listener);
   }
@@ -280,6 +285,7 @@ public final class ControlPlane implements EpochService {
       coordinatorClient.scheduleReport();
     }
     terms.recordAnnouncement(announcement);
+    grantTimer.setGrantDuration(Duration.ofMillis(announcement.grantMillis()));
     registerClient.learnEpoch(epoch);
   }
 

@@ -135,6 +135,12 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
     }
   }
 
+  void proposeDelayedCommands() {
+    if (leader != null) {
+      leader.proposeDelayedCommands();
+    }
+  }
+
   void updateLeader() {
     if (leader != null) {
       leader.scheduleUpdate();

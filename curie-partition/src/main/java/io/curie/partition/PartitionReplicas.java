@@ -1,5 +1,7 @@
 package io.curie.partition;
 
+import io.curie.partition.stream.StreamMessage;
+import io.curie.control.api.Epoch;
 import com.google.common.collect.Maps;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
@@ -68,12 +70,23 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
         .addReleaseListener(() -> replicas.values().forEach(PartitionReplica::updateLeader));
     services
         .epochs()
-        .addListener(epoch -> replicas.values().forEach(replica -> replica.learnEpoch(epoch)));
+        .addListener(this::learnEpoch);
     services
         .environment()
         .scheduler()
         .repeat(
             HEARTBEAT_PERIOD, () -> replicas.values().forEach(PartitionReplica::runPeriodicTasks));
+  }
+
+  private void learnEpoch(Epoch epoch) {
+    replicas.values().forEach(replica -> replica.learnEpoch(epoch));
+    Duration delay = services.epochs().getStagingDelay();
+    if (!delay.isZero()) {
+      services
+          .environment()
+          .scheduler()
+          .schedule(delay, () -> replicas.values().forEach(PartitionReplica::proposeDelayedCommands));
+    }
   }
 
   /** Creates the state machine of the partition that {@code group} replicates. */
@@ -119,6 +132,13 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
     PartitionReplica replica = replicas.get(message.partition());
     if (replica != null && sender.site() == services.environment().address().site()) {
       replica.getScrub().receive(sender.node(), message);
+    }
+  }
+
+  public void receive(Address sender, StreamMessage.Batch batch) {
+    int site = services.environment().address().site();
+    for (int index = 0; index < batch.runs().size(); index++) {
+      receive(sender, batch.getPart(site, index));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.curie.partition;
 
+import io.curie.partition.stream.StreamOutbox;
 import io.curie.control.api.EpochService;
 import io.curie.control.api.SiteDirectory;
 import io.curie.partition.catchup.RowWindows;
@@ -25,10 +26,11 @@ public record ShardServices(
     RowWindows rowWindows,
     LargeMessageLimit largeMessages,
     StatusPacer statusPacer,
+    StreamOutbox outbox,
     AdmissionBudget admissionBudget,
     AppliedEpoch appliedEpoch) {
   LeaderServices toLeaderServices() {
     return new LeaderServices(
-        environment, records, epochs, directory, work, largeMessages, statusPacer, admissionBudget);
+        environment, records, epochs, directory, work, largeMessages, statusPacer, outbox, admissionBudget);
   }
 }

@@ -11,6 +11,11 @@ public interface Message {
     return false;
   }
 
+  /** Returns whether consecutive calls send this instance to several other sites. */
+  default boolean isMulticast() {
+    return false;
+  }
+
   /** Estimates the heap that the message holds, or returns 0 if its sender bounds that itself. */
   default long getHeldBytes() {
     return 0;

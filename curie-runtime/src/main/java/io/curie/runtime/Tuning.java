@@ -17,7 +17,7 @@ import java.time.Duration;
  * @param retainedEpochCount epoch vectors kept per origin for lagging sites
  * @param heapBytes the heap that {@link #getMemory} divides
  * @param scrubPeriod the time between two scrub passes over a replica or an index
- * @param statusesPerRound the leaders that may repeat their status in one round of heartbeats
+ * @param statusesPerRound the leaders of a shard that may repeat their status in one round of heartbeats; with more busy leaders, epochs also get longer
  */
 public record Tuning(
     long checkpointBytes,
@@ -30,7 +30,7 @@ public record Tuning(
     long heapBytes,
     Duration scrubPeriod,
     int statusesPerRound) {
-  private static final int DEFAULT_STATUSES_PER_ROUND = 32;
+  private static final int DEFAULT_STATUSES_PER_ROUND = 8;
 
   public static final Tuning DEFAULT =
       new Tuning(
@@ -80,6 +80,11 @@ public record Tuning(
         heapBytes,
         scrubPeriod,
         count);
+  }
+
+  /** Returns the size up to which a partition's received deltas may wait for a shared append. */
+  public int getSmallRunBytes() {
+    return chunkBytes / 2;
   }
 
   /** Returns the size of the term directory's filter, which needs about two bytes per term. */

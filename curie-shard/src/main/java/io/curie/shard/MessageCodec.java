@@ -8,8 +8,6 @@ import io.curie.partition.catchup.CatchUpMessage;
 import io.curie.partition.catchup.CatchUpMessageCodec;
 import io.curie.partition.scrub.ScrubDigest;
 import io.curie.partition.scrub.ScrubDigestCodec;
-import io.curie.partition.stream.KeepAlive;
-import io.curie.partition.stream.KeepAliveCodec;
 import io.curie.partition.stream.StreamMessage;
 import io.curie.partition.stream.StreamMessageCodec;
 import io.curie.protocol.ByteReader;
@@ -34,7 +32,6 @@ public final class MessageCodec {
   private static final int RELAY = 7;
   private static final int PING = 8;
   private static final int PONG = 9;
-  private static final int KEEP_ALIVE = 10;
   private static final int REFILL = 20;
 
   private MessageCodec() {}
@@ -47,7 +44,6 @@ public final class MessageCodec {
       case CatchUpMessage catchUp ->
           CatchUpMessageCodec.encode(catchUp, writer.writeByte(CATCH_UP));
       case RequestMessage request -> RequestMessageCodec.encode(request, writer.writeByte(REQUEST));
-      case KeepAlive keepAlive -> KeepAliveCodec.encode(keepAlive, writer.writeByte(KEEP_ALIVE));
       case ScrubDigest digest -> ScrubDigestCodec.encode(digest, writer.writeByte(SCRUB));
       case RefillMessage refill -> RefillMessageCodec.encode(refill, writer.writeByte(REFILL));
       case LocalMessage(int actor, Message content) ->
@@ -93,7 +89,6 @@ public final class MessageCodec {
       case STREAM -> StreamMessageCodec.decode(reader);
       case CATCH_UP -> CatchUpMessageCodec.decode(reader);
       case REQUEST -> RequestMessageCodec.decode(reader);
-      case KEEP_ALIVE -> KeepAliveCodec.decode(reader);
       case SCRUB -> ScrubDigestCodec.decode(reader);
       case REFILL -> RefillMessageCodec.decode(reader);
       default -> throw MalformedDataException.unknownTag("message", tag);

@@ -4,7 +4,7 @@ import io.curie.control.coordinator.CoordinatorMessage;
 import io.curie.control.coordinator.PeerUpdate;
 import io.curie.crdt.Actor;
 import io.curie.multiraft.GroupMessage;
-import io.curie.partition.stream.KeepAlive;
+import io.curie.partition.stream.StreamMessage;
 import io.curie.partition.stream.StreamMessage.Status;
 import io.curie.runtime.Address;
 import io.curie.runtime.ClusterConfig;
@@ -34,7 +34,13 @@ record MessageFilter(ClusterConfig cluster, Address receiver) {
               && isOtherSite(status.sender().site())
               && Actor.getSite(status.actor()) == status.sender().site();
       case PartitionMessage remote -> !isLocal && isOwnPartition(remote.partition());
-      case KeepAlive _ -> !isLocal;
+      case StreamMessage.Batch batch ->
+          !isLocal
+              && batch.isAddressedTo(receiver.site())
+              && batch.runs().stream().allMatch(run -> isOwnPartition(run.partition()));
+      case StreamMessage.Acknowledgments acknowledgments ->
+          !isLocal && acknowledgments.items().stream().allMatch(item -> isOwnPartition(item.partition()));
+      case StreamMessage.KeepAlive _ -> !isLocal;
       case GroupMessage _ -> isLocal && sender.shard() == receiver.shard();
       case CoordinatorMessage.ShardReport report ->
           isLocal && report.progress().stream().allMatch(item -> isPartition(item.partition()));

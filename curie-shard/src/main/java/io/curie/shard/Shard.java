@@ -1,5 +1,7 @@
 package io.curie.shard;
 
+import io.curie.partition.stream.StreamOutbox;
+import io.curie.partition.stream.StreamMessage;
 import com.google.common.collect.Maps;
 import io.curie.control.ControlPlane;
 import io.curie.control.api.ControlMessage;
@@ -20,7 +22,6 @@ import io.curie.partition.scrub.ScrubDigest;
 import io.curie.partition.scrub.ScrubFindings;
 import io.curie.partition.scrub.Scrubber;
 import io.curie.partition.stream.AdmissionBudget;
-import io.curie.partition.stream.KeepAlive;
 import io.curie.partition.stream.LargeMessageLimit;
 import io.curie.partition.stream.StatusPacer;
 import io.curie.protocol.Request;
@@ -95,6 +96,7 @@ public final class Shard {
             new RowWindows(environment),
             new LargeMessageLimit(environment.clock()),
             statusPacer,
+            new StreamOutbox(environment, statusPacer::getLeaderCount),
             new AdmissionBudget(),
             new AppliedEpoch());
     replicas = new PartitionReplicas(services, this::stopGroups);
@@ -187,7 +189,10 @@ public final class Shard {
       case ControlMessage controlMessage -> control.receive(sender, controlMessage);
       case RequestMessage requestMessage -> router.receive(sender, requestMessage);
       case PartitionMessage partitionMessage -> replicas.receive(sender, partitionMessage);
-      case KeepAlive keepAlive -> statusPacer.receive(sender, keepAlive);
+      case StreamMessage.Batch batch -> replicas.receive(sender, batch);
+      case StreamMessage.Acknowledgments acknowledgments ->
+          acknowledgments.items().forEach(item -> replicas.receive(sender, item));
+      case StreamMessage.KeepAlive keepAlive -> statusPacer.receive(sender, keepAlive);
       case ScrubDigest digest -> replicas.receive(sender, digest);
       default -> throw new IllegalArgumentException("no protocol has " + message.getClass());
     }

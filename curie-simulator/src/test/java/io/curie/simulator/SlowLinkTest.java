@@ -279,7 +279,7 @@ final class SlowLinkTest {
               if (message instanceof RowChunk chunk) {
                 sentBytes += chunk.rows().length;
               } else if (message instanceof Batch batch) {
-                batch.run().entries().forEach(entry -> sentBytes += entry.length);
+                batch.runs().forEach(each -> sentBytes += each.run().getByteCount());
               }
             });
   }

@@ -68,6 +68,7 @@ final class StreamCostBenchmark {
 
   private static void countCommands(Message message, Map<String, Double> counts) {
     if (message instanceof GroupMessage.Batch batch) {
+      counts.merge("raft_messages", (double) batch.envelopes().size(), Double::sum);
       batch.envelopes().stream()
           .filter(envelope -> envelope.groupId() != GroupHost.CONTROL_GROUP)
           .flatMap(envelope -> envelope.message().entries().stream())

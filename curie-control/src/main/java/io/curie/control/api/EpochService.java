@@ -1,5 +1,6 @@
 package io.curie.control.api;
 
+import java.time.Duration;
 import io.curie.crdt.VersionVector;
 import java.util.List;
 import java.util.function.Consumer;
@@ -43,12 +44,20 @@ public interface EpochService {
   /** Returns the last epoch whose grant the shard's leaders must no longer use. It only grows. */
   long getReleasedEpoch();
 
+  /**
+   * Returns how long after the start of the latest epoch deltas can be proposed and still be staged
+   * at its release, or zero if the epoch is too short to delay them.
+   */
+  default Duration getStagingDelay() {
+    return Duration.ZERO;
+  }
+
   /** Registers {@code listener} for each increase of {@link #getReleasedEpoch}. */
   void addReleaseListener(Runnable listener);
 
   /** Returns whether a coordinator has recently announced an epoch, new or not. */
   boolean hasCoordinator();
 
-  /** Sends {@code progress} to the coordinator. Leaders call it on change and every 250 ms. */
+  /** Sends {@code progress} to the coordinator. After a release, leaders call it on change and every 200 ms. */
   void reportProgress(PartitionProgress progress);
 }

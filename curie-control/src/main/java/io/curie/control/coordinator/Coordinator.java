@@ -40,10 +40,6 @@ public final class Coordinator {
   /** The next tick rounds this up to 1 s. */
   private static final long MAX_EPOCH_NANOS = Duration.ofMillis(975).toNanos();
 
-  /** A shard that missed the announcement would never release the epoch. */
-  private static final long ANNOUNCEMENT_RETRY_NANOS =
-      EpochPace.GRANT_DURATION.multipliedBy(2).toNanos();
-
   private static final int TICKS_PER_REBALANCE = 10;
 
   private final Services services;
@@ -78,6 +74,8 @@ public final class Coordinator {
   private long nextIdleEpochNanos = Long.MIN_VALUE;
   private long allTermsDueNanos = Long.MIN_VALUE;
   private long announcementNanos;
+  private long proposalNanos;
+  private Duration grantDuration = EpochPace.MIN_GRANT_DURATION;
   private long weightRound;
   private long tickCount;
 
@@ -220,8 +218,9 @@ public final class Coordinator {
     }
     openSiteIfSynced();
     proposeEpochIfDue();
+    // A shard that missed the announcement would never release the epoch.
     boolean isReleaseLate =
-        getNowNanos() - announcementNanos >= ANNOUNCEMENT_RETRY_NANOS
+        getNowNanos() - announcementNanos >= grantDuration.plus(EpochPace.MIN_GRANT_DURATION).toNanos()
             && !progress.isReleased(state.getEpoch().number());
     if (!isEpochInFlight && (isAnnouncementDue || isReleaseLate)) {
       announceEpoch(services.registerClient().getLatestEpoch());
@@ -272,6 +271,7 @@ public final class Coordinator {
       group.propose(idleTimes.toBytes(), null);
     }
     StartEpoch command = planner.planEpoch();
+    updateGrantDuration(command.epoch());
     isEpochInFlight = true;
     nextIdleEpochNanos = getNowNanos() + MAX_EPOCH_NANOS;
     group.propose(
@@ -282,6 +282,20 @@ public final class Coordinator {
                   previous == null ? null : previous.catchUp(), command.epoch().catchUp());
               distributeEpoch(command.epoch());
             }));
+  }
+
+  /** A catch-up takes several epochs per round, so those stay short. */
+  private void updateGrantDuration(Epoch next) {
+    long turnoverNanos = getNowNanos() - proposalNanos - grantDuration.toNanos();
+    proposalNanos = getNowNanos();
+    grantDuration =
+        !isEstablished || next.catchUp() != null || !next.pins().isEmpty()
+            ? EpochPace.MIN_GRANT_DURATION
+            : EpochPace.getGrantDuration(
+                environment.tuning(),
+                state.getLayout().nodes().size() * environment.cluster().shardCount(),
+                progress.countPartitionsWithWork(),
+                turnoverNanos);
   }
 
   private void distributeEpoch(Epoch committed) {
@@ -355,6 +369,7 @@ public final class Coordinator {
     var announcement =
         new Announcement(
             published,
+            grantDuration.toMillis(),
             hasAllTerms ? state.getTerms() : state.getTerms().dropBefore(published.vector()),
             hasAllTerms,
             layout.version(),

@@ -23,6 +23,7 @@ public sealed interface CoordinatorMessage extends ControlMessage {
   /**
    * Tells every shard a published epoch, and that the sender is the coordinator.
    *
+   * @param grantMillis the time after which a shard releases {@code epoch}
    * @param terms the terms of {@code epoch}'s vector, and the earlier ones if {@code hasAllTerms}
    * @param leaderHints the leader's node of each partition that the preferred replica does not lead
    * @param reducedWeights the weights that are not full
@@ -33,6 +34,7 @@ public sealed interface CoordinatorMessage extends ControlMessage {
   @Tag(7)
   record Announcement(
       Epoch epoch,
+      long grantMillis,
       TermHistory terms,
       boolean hasAllTerms,
       long layoutVersion,

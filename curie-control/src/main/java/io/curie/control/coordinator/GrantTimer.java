@@ -1,12 +1,13 @@
 package io.curie.control.coordinator;
 
+import java.time.Duration;
 import io.curie.control.api.Epoch;
 import io.curie.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Makes a shard's leaders release each epoch a fixed time after the shard has learned it. A release
+ * Makes a shard's leaders release each epoch the announced time after the shard has learned it. A release
  * is safe at any time, so the timer decides only the length of an epoch.
  */
 public final class GrantTimer {
@@ -14,15 +15,28 @@ public final class GrantTimer {
   private final List<Runnable> listeners = new ArrayList<>();
   private long latestEpoch;
   private long releasedEpoch;
+  private Duration grantDuration = EpochPace.MIN_GRANT_DURATION;
+  private Duration stagingDelay = Duration.ZERO;
 
   public GrantTimer(Scheduler scheduler) {
     this.scheduler = scheduler;
   }
 
+  /** Sets the duration for the epochs that the shard learns from now on. */
+  public void setGrantDuration(Duration duration) {
+    grantDuration = duration;
+  }
+
+  /** See {@link io.curie.control.api.EpochService#getStagingDelay}. */
+  public Duration getStagingDelay() {
+    return stagingDelay;
+  }
+
   public void learnEpoch(Epoch epoch) {
     latestEpoch = epoch.number();
+    stagingDelay = EpochPace.getStagingDelay(grantDuration);
     scheduler.schedule(
-        EpochPace.GRANT_DURATION,
+        grantDuration,
         () -> {
           releasedEpoch = Math.max(releasedEpoch, epoch.number());
           listeners.forEach(Runnable::run);

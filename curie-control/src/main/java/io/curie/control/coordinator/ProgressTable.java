@@ -171,6 +171,10 @@ final class ProgressTable {
     return listCurrent().stream().anyMatch(PartitionProgress::hasWork);
   }
 
+  int countPartitionsWithWork() {
+    return (int) listCurrent().stream().filter(PartitionProgress::hasWork).count();
+  }
+
   private VersionVector[] createEmptyVectors() {
     var vectors = new VersionVector[reports.length];
     Arrays.fill(vectors, VersionVector.EMPTY);

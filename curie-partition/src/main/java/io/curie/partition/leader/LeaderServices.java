@@ -1,5 +1,6 @@
 package io.curie.partition.leader;
 
+import io.curie.partition.stream.StreamOutbox;
 import io.curie.control.api.EpochService;
 import io.curie.control.api.SiteDirectory;
 import io.curie.partition.stream.AdmissionBudget;
@@ -18,4 +19,5 @@ public record LeaderServices(
     WorkScheduler work,
     LargeMessageLimit largeMessages,
     StatusPacer statusPacer,
+    StreamOutbox outbox,
     AdmissionBudget admissionBudget) {}

@@ -1,5 +1,8 @@
 package io.curie.partition.leader;
 
+import io.curie.partition.stream.Acknowledgment;
+import io.curie.partition.stream.BatchPart;
+import io.curie.control.api.EpochService;
 import io.curie.control.api.CatchUp;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.PartitionProgress;
@@ -57,6 +60,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
   private final Runnable update;
   private final WriteHolds writeHolds;
   private final ProposalQueue proposals;
+  private final DelayedCommands delayedCommands;
   private Epoch latestEpoch;
   private long proposedEpoch;
   private @Nullable CatchUpReceiver catchUp;
@@ -90,6 +94,11 @@ public final class PartitionLeader implements ChunkProposer.Host {
 
     replayCredit = new ReplayCredit(services.work(), services.admissionBudget(), update);
     sealer = new Sealer(group, update);
+    delayedCommands =
+        new DelayedCommands(
+            services.environment().tuning().getSmallRunBytes(),
+            () -> !isReleased() && !services.epochs().getStagingDelay().isZero(),
+            this::propose);
     catalogChanges = new CatalogChangeTracker(state.getDeltas());
 
     stepProposer = new StepProposer(state.getRows(), this::proposeStep);
@@ -115,6 +124,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
             services.environment(),
             services.directory(),
             services.largeMessages(),
+            services.outbox(),
             group.getId(),
             latestEpoch.actor(),
             state.getDeltas(),
@@ -179,6 +189,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
 
   public void learnEpoch(Epoch epoch) {
     latestEpoch = epoch;
+    delayedCommands.proposeAll();
     if (state.needsAdvance(epoch)) {
       proposeAdvance();
     }
@@ -198,18 +209,30 @@ public final class PartitionLeader implements ChunkProposer.Host {
     update.run();
   }
 
+  /** Called {@link EpochService#getStagingDelay} after the start of an epoch. */
+  public void proposeDelayedCommands() {
+    delayedCommands.proposeAll();
+  }
+
   public void receive(Address sender, PartitionMessage message) {
+    boolean needsUpdate = true;
     switch (message) {
       // Once there is space, the next batch reveals the gap.
-      case StreamMessage.Batch _ when !group.hasDiskSpace() -> {}
-      case StreamMessage stream -> streams.receive(sender, stream);
+      case BatchPart _ when !group.hasDiskSpace() -> {}
+      case BatchPart part -> needsUpdate = streams.receivePart(sender, part) || isReleased();
+      case Acknowledgment acknowledgment ->
+          needsUpdate = streams.receiveAcknowledgment(sender, acknowledgment);
+      case StreamMessage.Status status -> streams.receiveStatus(status);
+      case StreamMessage.Unavailable unavailable -> streams.receiveUnavailable(sender, unavailable);
       case RowRequest request -> catchUpSource.receive(sender, request);
       case RowChunk chunk when catchUp != null && group.hasDiskSpace() -> catchUp.receive(chunk);
       case RowProbe probe when catchUp != null && group.hasDiskSpace() -> catchUp.receive(probe);
       case PinLost lost when catchUp != null -> catchUp.receive(lost);
       default -> {}
     }
-    update.run();
+    if (needsUpdate) {
+      update.run();
+    }
   }
 
   /** Called after each part of an admission is merged. */
@@ -220,8 +243,8 @@ public final class PartitionLeader implements ChunkProposer.Host {
   /** Called after each command is applied. */
   public void recordApplied(Command command) {
     proposals.releaseWrites();
-    boolean isWorkReported = reportedProgress != null && reportedProgress.hasWork();
-    if (!(command instanceof Command.Write) || !isWorkReported || sealer.isWaitingForLog()) {
+    boolean isReportDue = isReleased() && (reportedProgress == null || !reportedProgress.hasWork());
+    if (!(command instanceof Command.Write) || isReportDue || sealer.isWaitingForLog()) {
       update.run();
     }
   }
@@ -230,11 +253,23 @@ public final class PartitionLeader implements ChunkProposer.Host {
   public void sendHeartbeats() {
     grant.readFirstEpoch();
     proposals.releaseWrites();
-    streams.sendHeartbeats(services.statusPacer());
+    boolean isTurn = streams.sendHeartbeats(services.statusPacer());
     catchUpSource.sendProbes(streams::getLink);
     if (catchUp != null) {
       catchUp.sendHeartbeat();
     }
+    if (isTurn || state.getDeltas().getByteCount() > services.environment().tuning().backlogBytes()) {
+      proposePruning();
+    }
+    if (isReleased()) {
+      delayedCommands.proposeAll(); // The next epoch may not come.
+    }
+    floorPruner.poll(latestEpoch.actor(), streams);
+    reportedProgress = null;
+    update.run();
+  }
+
+  private void proposePruning() {
     VersionVector acknowledged = streams.getAcknowledgedSequences();
     VersionVector delivered = streams.getDeliveredSequences();
     List<VersionVector> pruning =
@@ -242,11 +277,8 @@ public final class PartitionLeader implements ChunkProposer.Host {
     // Every later entry would wait behind a pruning that waits for the admission.
     if (!pruning.equals(lastPruning) && !state.hasUnloadedDeltas()) {
       lastPruning = pruning;
-      propose(new Command.PruneBacklog(acknowledged, delivered));
+      delayedCommands.addCommand(new Command.PruneBacklog(acknowledged, delivered), /* sizeBytes= */ 0);
     }
-    floorPruner.poll(latestEpoch.actor(), streams);
-    reportedProgress = null;
-    update.run();
   }
 
   public void propose(Command command) {
@@ -270,12 +302,14 @@ public final class PartitionLeader implements ChunkProposer.Host {
   }
 
   private void proposeDeltas(DeltaRun run, long branchId) {
-    propose(new Command.StageDeltas(run, branchId));
+    delayedCommands.addCommand(new Command.StageDeltas(run, branchId), run.getByteCount());
   }
 
   private void proposeAdvance() {
     if (latestEpoch.number() > proposedEpoch) {
       proposedEpoch = latestEpoch.number();
+      // A run was checked against the epochs that were admitted when it arrived.
+      delayedCommands.proposeAll();
       propose(new Command.Advance(latestEpoch, /* isVersion1= */ false));
     }
   }
@@ -314,6 +348,18 @@ public final class PartitionLeader implements ChunkProposer.Host {
     }
     updateCatchUp();
     streams.flush();
+    // No epoch can start before the release, but a divergence must stop the merging at once.
+    if (isReleased() || !branchMatcher.listDivergedActors().isEmpty()) {
+      reportProgress();
+    }
+  }
+
+  /** Returns whether the shard has released the latest epoch. */
+  private boolean isReleased() {
+    return services.epochs().getReleasedEpoch() >= latestEpoch.number();
+  }
+
+  private void reportProgress() {
     PartitionProgress progress = getProgress();
     if (!progress.equals(reportedProgress)) {
       reportedProgress = progress;
@@ -372,6 +418,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
     boolean hasWork =
         state.getLastWriteEpoch() >= latestEpoch.number()
             || streams.isAwaitingAdmission()
+            || delayedCommands.hasDeltas()
             || !hasSupersededPredecessors();
     // The admission or the next round would run the deferred joins ahead of all requests.
     boolean isJoined = rows.getPhase() == StagedRows.Phase.STAGED && !rows.hasDeferredWork();

@@ -25,6 +25,7 @@ public final class PeerLink {
 
   private final Environment environment;
   private final SiteDirectory directory;
+  private final StreamOutbox outbox;
   private final int site;
   private @Nullable Status status;
   private VersionVector comparedEpochs = VersionVector.EMPTY;
@@ -35,7 +36,8 @@ public final class PeerLink {
   private @Nullable Status sentStatus;
   private boolean isLastStatusRefused;
 
-  PeerLink(Environment environment, SiteDirectory directory, int site) {
+  PeerLink(Environment environment, SiteDirectory directory, StreamOutbox outbox, int site) {
+    this.outbox = outbox;
     this.environment = environment;
     this.directory = directory;
     this.site = site;
@@ -54,15 +56,30 @@ public final class PeerLink {
 
   /** Sends {@code message} to the site's leader, or to one of its nodes if that is unknown. */
   public void send(PartitionMessage message) {
-    Address destination;
+    environment.network().send(getDestination(), message);
+  }
+
+  void sendPart(BatchPart part) {
+    outbox.addPart(getDestination(), part);
+  }
+
+  /** Sends {@code message} behind the parts that are still in the outbox. */
+  void sendAfterParts(PartitionMessage message) {
+    outbox.sendBatches();
+    send(message);
+  }
+
+  void sendAcknowledgment(Acknowledgment acknowledgment) {
+    outbox.addAcknowledgment(getDestination(), acknowledgment);
+  }
+
+  private Address getDestination() {
     if (status != null && isInboundLinkUp()) {
-      destination = status.sender();
-    } else {
-      List<Integer> nodeIds = directory.getNodeIds(site);
-      int node = nodeIds.get(Math.floorMod(lookupCount, nodeIds.size()));
-      destination = new Address(site, node, environment.address().shard());
+      return status.sender();
     }
-    environment.network().send(destination, message);
+    List<Integer> nodeIds = directory.getNodeIds(site);
+    int node = nodeIds.get(Math.floorMod(lookupCount, nodeIds.size()));
+    return new Address(site, node, environment.address().shard());
   }
 
   void sendStatus(Status newStatus) {

@@ -1,5 +1,6 @@
 package io.curie.partition.stream;
 
+import io.curie.partition.stream.StreamMessage.KeepAlive;
 import io.curie.runtime.Address;
 import io.curie.runtime.Environment;
 import java.util.BitSet;
@@ -23,6 +24,10 @@ public final class StatusPacer {
   public StatusPacer(Environment environment) {
     this.environment = environment;
     sendTrigger = environment.scheduler().createTrigger(this::sendKeepAlives);
+  }
+
+  public int getLeaderCount() {
+    return exchangesByPartition.size();
   }
 
   public void addLeader(int partition, StreamExchange exchange) {

@@ -1,11 +1,11 @@
 package io.curie.partition.stream;
 
+import com.google.common.collect.Iterables;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.PartitionProgress;
 import io.curie.control.api.PartitionProgress.PeerMatch;
 import io.curie.control.api.SiteDirectory;
 import io.curie.crdt.VersionVector;
-import io.curie.partition.stream.StreamMessage.Batch;
 import io.curie.partition.stream.StreamMessage.Status;
 import io.curie.partition.stream.StreamMessage.Unavailable;
 import io.curie.runtime.Address;
@@ -39,6 +39,7 @@ public final class StreamExchange {
   private long heartbeatCount;
   private long localSealedEpoch;
   private boolean hasAllSeals;
+  private boolean isRelaying;
 
   /**
    * Creates the exchange. {@code stager} proposes {@link DeltaLog#stage} to the partition's log.
@@ -47,6 +48,7 @@ public final class StreamExchange {
       Environment environment,
       SiteDirectory directory,
       LargeMessageLimit largeMessages,
+      StreamOutbox outbox,
       int partition,
       int localActor,
       DeltaLogView deltas,
@@ -63,7 +65,7 @@ public final class StreamExchange {
     this.verifier = verifier;
     for (int site = 0; site < environment.cluster().sites().size(); site++) {
       if (site != environment.address().site()) {
-        links.add(new PeerLink(environment, directory, site));
+        links.add(new PeerLink(environment, directory, outbox, site));
         senders.add(
             new StreamSender(
                 environment, partition, deltas, verifier, links.getLast(), largeMessages));
@@ -80,38 +82,47 @@ public final class StreamExchange {
     return links.get(getLinkIndex(site));
   }
 
-  public void receive(Address sender, StreamMessage message) {
-    switch (message) {
-      case Status status -> {
-        PeerLink link = getLink(status.sender().site());
-        if (link.isOutdated(status)) {
-          return;
-        }
-        if (verifier.verifyStatus(status)
-            && directory.mayStreamWith(status.actor(), link.isStreamActive(status.actor()))) {
-          receiveStatus(status);
-        } else {
-          link.recordRefusedStatus();
-        }
-      }
-      case Batch batch -> {
-        PeerLink link = getLink(sender.site());
-        link.recordMessage(sender);
-        StreamReceiver receiver = receivers.get(batch.run().actor());
-        if (receiver != null && receiver.getSource() == null) {
-          // The batch counts although it has outlasted the link's timeout.
-          receiver.selectSource(links);
-        }
-        if (receiver != null && receiver.getGeneration(link) != 0 && receiver.receiveBatch(batch)) {
-          sendStatus(link);
-        }
-      }
-      case Unavailable unavailable -> {
-        StreamReceiver receiver = receivers.get(unavailable.actor());
-        if (receiver != null && getLink(sender.site()).equals(receiver.getSource())) {
-          receiver.receiveUnavailable(unavailable);
-        }
-      }
+  public void receiveStatus(Status status) {
+    PeerLink link = getLink(status.sender().site());
+    if (link.isOutdated(status)) {
+      return;
+    }
+    if (verifier.verifyStatus(status)
+        && directory.mayStreamWith(status.actor(), link.isStreamActive(status.actor()))) {
+      acceptStatus(status);
+    } else {
+      link.recordRefusedStatus();
+    }
+  }
+
+  /** Returns whether {@link #flush} may have to pass the seal on to another site. */
+  public boolean receivePart(Address sender, BatchPart part) {
+    PeerLink link = getLink(sender.site());
+    link.recordMessage(sender);
+    StreamReceiver receiver = receivers.get(part.content().run().actor());
+    if (receiver == null) {
+      return false;
+    }
+    if (receiver.getSource() == null) {
+      // The batch counts although it has outlasted the link's timeout.
+      receiver.selectSource(links);
+    }
+    if (receiver.getGeneration(link) != 0 && receiver.receivePart(part)) {
+      sendStatus(link);
+    }
+    receiver.sendAcknowledgment(partition);
+    return isRelaying;
+  }
+
+  /** Returns whether {@link #flush} has deltas that were waiting for {@code acknowledgment}. */
+  public boolean receiveAcknowledgment(Address sender, Acknowledgment acknowledgment) {
+    return senders.get(getLinkIndex(sender.site())).receiveAcknowledgment(acknowledgment);
+  }
+
+  public void receiveUnavailable(Address sender, Unavailable unavailable) {
+    StreamReceiver receiver = receivers.get(unavailable.actor());
+    if (receiver != null && getLink(sender.site()).equals(receiver.getSource())) {
+      receiver.receiveUnavailable(unavailable);
     }
   }
 
@@ -132,20 +143,20 @@ public final class StreamExchange {
 
   /** Sends the new seals with their deltas, and the acknowledgments that are due. */
   public void flush() {
-    VersionVector sealedEpochs = getSealedEpochs();
+    var reader = new RunReader(deltas);
     for (StreamSender sender : senders) {
-      sender.sendBatches(sealedEpochs);
+      sender.sendBatches(this::getSealedEpoch, reader);
     }
     for (StreamReceiver receiver : receivers.values()) {
-      PeerLink source = receiver.getSource();
-      if (source != null && receiver.pollAcknowledgment()) {
-        sendStatus(source);
-      }
+      receiver.sendAcknowledgment(partition);
     }
   }
 
-  /** Reconsiders the sources and sends a status or a keep-alive to every site. */
-  public void sendHeartbeats(StatusPacer pacer) {
+  /**
+   * Reconsiders the sources and sends a status or a keep-alive to every site. Returns whether it
+   * was this partition's turn.
+   */
+  public boolean sendHeartbeats(StatusPacer pacer) {
     boolean isDue = pacer.isStatusDue(partition, heartbeatCount++);
     selectSources();
     for (PeerLink link : links) {
@@ -157,6 +168,7 @@ public final class StreamExchange {
         pacer.addKeepAlive(received.sender(), partition);
       }
     }
+    return isDue;
   }
 
   /** Requests every stream again, because {@link DeltaLog#abandonGap} dropped received deltas. */
@@ -255,10 +267,11 @@ public final class StreamExchange {
     return getAcknowledgedSequences().get(localActor) >= restartSequence.getAsLong();
   }
 
-  private void receiveStatus(Status status) {
+  private void acceptStatus(Status status) {
     int index = getLinkIndex(status.sender().site());
     boolean needsReply = links.get(index).recordStatus(status, getComparedEpochs(status));
     senders.get(index).receiveStatus(status);
+    isRelaying = senders.stream().anyMatch(sender -> sender.isRelaying(localActor));
     addReceivers(status.sealedEpochs());
     if (selectSources() || needsReply) {
       sendStatus(links.get(index));
@@ -298,9 +311,7 @@ public final class StreamExchange {
     for (Map.Entry<Integer, StreamReceiver> receiver : receivers.entrySet()) {
       int actor = receiver.getKey();
       long generation = receiver.getValue().getGeneration(link);
-      if (generation != sent.subscriptions().get(actor)
-          || (generation != 0
-              && deltas.getReceivedSequence(actor) != sent.receivedSequences().get(actor))) {
+      if (generation != sent.subscriptions().get(actor)) {
         return true;
       }
       // A relayed epoch is admitted only once the statuses have compared it.
@@ -344,11 +355,22 @@ public final class StreamExchange {
   }
 
   private VersionVector getSealedEpochs() {
-    VersionVector sealed = collect(StreamReceiver::getSealedEpoch);
-    for (int actor : verifier.getClosedActors()) {
-      sealed = sealed.with(actor, verifier.getAdmittedEpochs().get(actor));
+    VersionVector sealed = VersionVector.EMPTY.with(localActor, localSealedEpoch);
+    for (int actor : Iterables.concat(receivers.keySet(), verifier.getClosedActors())) {
+      sealed = sealed.with(actor, getSealedEpoch(actor));
     }
-    return sealed.with(localActor, localSealedEpoch);
+    return sealed;
+  }
+
+  private long getSealedEpoch(int actor) {
+    if (actor == localActor) {
+      return localSealedEpoch;
+    }
+    if (verifier.getClosedActors().contains(actor)) {
+      return verifier.getAdmittedEpochs().get(actor);
+    }
+    StreamReceiver receiver = receivers.get(actor);
+    return receiver == null ? 0 : receiver.getSealedEpoch();
   }
 
   private VersionVector collect(ToLongFunction<StreamReceiver> counter) {

@@ -1,5 +1,9 @@
 package io.curie.partition.stream;
 
+import static java.util.Objects.requireNonNull;
+import java.util.BitSet;
+import java.util.Map;
+import io.curie.runtime.Message;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.Encoded;
 import io.curie.protocol.Encoded.Fixed;
@@ -9,9 +13,9 @@ import io.curie.runtime.Address;
 import io.curie.runtime.PartitionMessage;
 import java.util.List;
 
-/** The messages of the stream. */
+/** The messages of the streams. Those of each epoch cover all partitions of a pair of shards. */
 @Encoded
-public sealed interface StreamMessage extends PartitionMessage {
+public sealed interface StreamMessage extends Message {
 
   /**
    * A leader's heartbeat, acknowledgment and subscription. A node that does not lead the partition
@@ -45,7 +49,7 @@ public sealed interface StreamMessage extends PartitionMessage {
       VersionVector comparedEpochs,
       List<BranchTip> tips,
       List<BranchTip> tipsBeyondGap)
-      implements StreamMessage {
+      implements StreamMessage, PartitionMessage {
 
     /** Returns whether the sender awaits a catch-up for deltas before those that it receives. */
     boolean hasGap(int origin) {
@@ -76,21 +80,28 @@ public sealed interface StreamMessage extends PartitionMessage {
   }
 
   /**
-   * The next deltas of a subscription, possibly none, and a seal: no delta of the actor after
-   * {@code sealedSequence} belongs to an epoch up to {@code sealedEpoch}.
+   * The deltas and seals of several subscriptions. Sites that are due the same runs get the same
+   * message, which the transport compresses once.
    *
-   * @param branchId that of the run's last delta, if the receiver has a gap before the run and so
-   *     cannot derive it; otherwise {@link BranchTip#UNKNOWN_BRANCH}
+   * @param generationsBySite for each destination, the generation of each run's subscription
    */
   @Tag(1)
-  record Batch(
-      int partition,
-      long generation,
-      DeltaRun run,
-      long sealedEpoch,
-      long sealedSequence,
-      @Signed long branchId)
+  record Batch(List<SealedRun> runs, Map<Integer, List<Long>> generationsBySite)
       implements StreamMessage {
+    /** Returns whether this message has a generation of {@code site} for each run. */
+    public boolean isAddressedTo(int site) {
+      return generationsBySite.getOrDefault(site, List.of()).size() == runs.size();
+    }
+
+    public BatchPart getPart(int site, int index) {
+      return new BatchPart(requireNonNull(generationsBySite.get(site)).get(index), runs.get(index));
+    }
+
+    @Override
+    public boolean isMulticast() {
+      return generationsBySite.size() > 1;
+    }
+
     /** A status that waited behind megabytes of deltas would make the link count as down. */
     @Override
     public boolean isBulk() {
@@ -100,11 +111,22 @@ public sealed interface StreamMessage extends PartitionMessage {
 
   /** Says that the sender has applied the delta at {@code sequence} but no longer holds it. */
   @Tag(2)
-  record Unavailable(int partition, @Fixed int actor, long sequence) implements StreamMessage {
+  record Unavailable(int partition, @Fixed int actor, long sequence) implements StreamMessage, PartitionMessage {
     /** It must not overtake the last {@link Batch}. */
     @Override
     public boolean isBulk() {
       return true;
     }
   }
+
+  /** Opens the windows of several subscriptions. */
+  @Tag(3)
+  record Acknowledgments(List<Acknowledgment> items) implements StreamMessage {}
+
+  /**
+   * Replaces the periodic statuses of {@code partitions}. The sender still leads them, and accepts
+   * the statuses of the destination's leaders.
+   */
+  @Tag(4)
+  record KeepAlive(BitSet partitions) implements StreamMessage {}
 }

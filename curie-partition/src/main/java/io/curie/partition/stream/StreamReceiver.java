@@ -1,6 +1,5 @@
 package io.curie.partition.stream;
 
-import io.curie.partition.stream.StreamMessage.Batch;
 import io.curie.partition.stream.StreamMessage.Status;
 import io.curie.partition.stream.StreamMessage.Unavailable;
 import io.curie.protocol.ByteReader;
@@ -35,7 +34,11 @@ final class StreamReceiver {
   private long lastSourceNanos;
   private long generation;
   private long proposedSequence;
-  private long unacknowledgedBytes;
+  private long acknowledgedSequence;
+
+  /** The size of the runs that were accepted since all earlier ones were staged. */
+  private long unstagedBytes;
+
   private long unavailableSequence;
   private long sealedEpoch;
 
@@ -179,14 +182,20 @@ final class StreamReceiver {
   void restart() {
     generation++;
     proposedSequence = 0;
+    acknowledgedSequence = 0;
   }
 
-  /** Stages the batch, and returns whether its sender needs a status without delay. */
-  boolean receiveBatch(Batch batch) {
-    DeltaRun run = batch.run();
-    proposedSequence = Math.max(proposedSequence, deltas.getReceivedSequence(actor));
+  /** Stages {@code part}, and returns whether its sender needs a status without delay. */
+  boolean receivePart(BatchPart part) {
+    SealedRun content = part.content();
+    DeltaRun run = content.run();
+    long receivedSequence = deltas.getReceivedSequence(actor);
+    if (receivedSequence >= proposedSequence) {
+      proposedSequence = receivedSequence;
+      unstagedBytes = 0;
+    }
     if (run.firstSequence() > proposedSequence + 1) {
-      if (batch.generation() != generation) {
+      if (part.generation() != generation) {
         return false;
       }
       restart();
@@ -199,13 +208,13 @@ final class StreamReceiver {
         return false;
       }
       proposedSequence = run.getLastSequence();
-      unacknowledgedBytes += run.getByteCount();
-      stager.accept(run, batch.branchId());
+      unstagedBytes += run.getByteCount();
+      stager.accept(run, content.branchId());
     }
-    if (source != null && batch.sealedEpoch() > getSealedEpoch()) {
-      pendingEpoch = batch.sealedEpoch();
-      pendingSequence = batch.sealedSequence();
-      if (batch.generation() == generation && source.isStreamActive(actor)) {
+    if (source != null && content.sealedEpoch() > getSealedEpoch()) {
+      pendingEpoch = content.sealedEpoch();
+      pendingSequence = content.sealedSequence();
+      if (part.generation() == generation && source.isStreamActive(actor)) {
         originEpoch = pendingEpoch;
       }
     }
@@ -216,13 +225,19 @@ final class StreamReceiver {
     unavailableSequence = unavailable.sequence();
   }
 
-  /** Returns true once per smallest window of the sender, when an acknowledgment is due. */
-  boolean pollAcknowledgment() {
-    boolean isDue = unacknowledgedBytes >= StreamSender.getMinWindowBytes(environment);
-    if (isDue) {
-      unacknowledgedBytes = 0;
+  /** Acknowledges the new deltas that are staged, and the others while they are few. */
+  void sendAcknowledgment(int partition) {
+    if (source == null || acknowledgedSequence >= proposedSequence) {
+      return;
     }
-    return isDue;
+    long sequence =
+        unstagedBytes <= environment.tuning().getSmallRunBytes()
+            ? proposedSequence
+            : deltas.getReceivedSequence(actor);
+    if (sequence > acknowledgedSequence) {
+      acknowledgedSequence = sequence;
+      source.sendAcknowledgment(new Acknowledgment(partition, actor, generation, sequence));
+    }
   }
 
   /** A single epoch may exceed the bound, because it can only be admitted whole. */

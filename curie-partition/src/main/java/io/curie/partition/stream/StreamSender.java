@@ -1,7 +1,7 @@
 package io.curie.partition.stream;
 
+import java.util.function.IntToLongFunction;
 import io.curie.crdt.VersionVector;
-import io.curie.partition.stream.StreamMessage.Batch;
 import io.curie.partition.stream.StreamMessage.Status;
 import io.curie.partition.stream.StreamMessage.Unavailable;
 import io.curie.runtime.Environment;
@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves one other site's subscriptions, to the local actor's deltas and to relayed ones alike. */
 final class StreamSender {
-  /** Above the period of the statuses that acknowledge a stream, and below the link timeout. */
+  /** Above the target of catch-ups, which yield to streams, and below the link timeout. */
   private static final Duration TARGET_DELAY = Duration.ofMillis(300);
 
   /** The most chunks in a burst of all partitions: 24 MiB by default, or 200 ms at 1 Gbit/s. */
@@ -28,6 +28,8 @@ final class StreamSender {
     final SendWindow.Flow window;
     long sentSequence;
     long sentEpoch = -1;
+    long sealedSequence;
+    boolean hasSealSinceStatus;
     long acknowledgedSequence;
     boolean hasGap;
 
@@ -69,7 +71,7 @@ final class StreamSender {
     this.largeMessages = largeMessages;
   }
 
-  static long getMinWindowBytes(Environment environment) {
+  private long getMinWindowBytes() {
     int chunkCount =
         Math.max(MIN_CHUNK_COUNT, SITE_CHUNK_COUNT / environment.cluster().partitionCount());
     return Math.ceilDiv(
@@ -88,26 +90,52 @@ final class StreamSender {
           subscriptions.computeIfAbsent(actor, _ -> new Subscription(generation, openFlow()));
       long receivedSequence = status.receivedSequences().get(actor);
       subscription.window.acknowledge(receivedSequence);
-      subscription.acknowledgedSequence = receivedSequence;
+      subscription.acknowledgedSequence = Math.max(subscription.acknowledgedSequence, receivedSequence);
       subscription.hasGap = status.hasGap(actor);
       subscription.sentSequence = Math.max(subscription.sentSequence, receivedSequence);
       // Repeating the seal repairs its loss, and reveals the loss of the last deltas as a gap.
-      subscription.sentEpoch = Math.min(subscription.sentEpoch, status.sealedEpochs().get(actor));
+      if (!subscription.hasSealSinceStatus
+          || subscription.sentSequence < subscription.sealedSequence) {
+        subscription.sentEpoch = Math.min(subscription.sentEpoch, status.sealedEpochs().get(actor));
+      }
+      subscription.hasSealSinceStatus = false;
     }
   }
 
-  /** Sends each subscription its next deltas, if {@code sealedEpochs} is news to the receiver. */
-  void sendBatches(VersionVector sealedEpochs) {
+  /** Returns whether sealed deltas were waiting for the window. */
+  boolean receiveAcknowledgment(Acknowledgment acknowledgment) {
+    Subscription subscription = subscriptions.get(acknowledgment.actor());
+    if (subscription == null || subscription.generation != acknowledgment.generation()) {
+      return false;
+    }
+    subscription.window.acknowledge(acknowledgment.sequence());
+    subscription.acknowledgedSequence =
+        Math.max(subscription.acknowledgedSequence, acknowledgment.sequence());
+    if (subscription.sentSequence >= subscription.sealedSequence) {
+      return false;
+    }
+    subscription.sentEpoch = -1;
+    return true;
+  }
+
+  /** Returns whether the site subscribes to another actor than {@code localActor}. */
+  boolean isRelaying(int localActor) {
+    return subscriptions.size() > (subscriptions.containsKey(localActor) ? 1 : 0);
+  }
+
+  /** Sends each subscription its next deltas, if its actor's seal is news to the receiver. */
+  void sendBatches(IntToLongFunction sealedEpochs, RunReader reader) {
     if (link.isDisconnected()) {
       subscriptions.values().forEach(subscription -> subscription.predatesCut = true);
     } else if (link.isUsable()) {
       subscriptions.forEach(
-          (actor, subscription) -> sendBatches(actor, subscription, sealedEpochs.get(actor)));
+          (actor, subscription) ->
+              sendBatches(actor, subscription, sealedEpochs.applyAsLong(actor), reader));
     }
   }
 
   private SendWindow.Flow openFlow() {
-    long minBytes = getMinWindowBytes(environment);
+    long minBytes = getMinWindowBytes();
     long shareBytes = SHARE_TO_MIN_WINDOW_RATIO * minBytes;
     long maxBytes =
         Math.max(shareBytes, (long) BUSY_CHUNK_COUNT * environment.tuning().chunkBytes());
@@ -115,26 +143,27 @@ final class StreamSender {
         .openFlow();
   }
 
-  private void sendBatches(int actor, Subscription subscription, long sealedEpoch) {
+  private void sendBatches(int actor, Subscription subscription, long sealedEpoch, RunReader reader) {
     if (sealedEpoch <= subscription.sentEpoch
         || (subscription.predatesCut && link.isReconnecting())) {
       return;
     }
     subscription.sentEpoch = sealedEpoch;
     long stagedSequence = deltas.getStagedSequence(actor);
+    subscription.sealedSequence = stagedSequence;
+    subscription.hasSealSinceStatus = true;
     do {
-      DeltaRun run = readRun(actor, subscription);
+      DeltaRun run = readRun(actor, subscription, reader);
       if (run == null) {
-        link.send(new Unavailable(partition, actor, subscription.sentSequence + 1));
+        link.sendAfterParts(new Unavailable(partition, actor, subscription.sentSequence + 1));
         return;
       }
       long branchId =
           subscription.hasGap && !run.entries().isEmpty()
               ? verifier.findBranchId(actor, run.getLastSequence())
               : BranchTip.UNKNOWN_BRANCH;
-      link.send(
-          new Batch(
-              partition, subscription.generation, run, sealedEpoch, stagedSequence, branchId));
+      var content = new SealedRun(partition, run, sealedEpoch, stagedSequence, branchId);
+      link.sendPart(new BatchPart(subscription.generation, content));
       if (run.entries().isEmpty()) {
         return;
       }
@@ -144,12 +173,12 @@ final class StreamSender {
   }
 
   /** Returns the run to send now, which may be empty, or null if its first delta is trimmed. */
-  private @Nullable DeltaRun readRun(int actor, Subscription subscription) {
+  private @Nullable DeltaRun readRun(int actor, Subscription subscription, RunReader reader) {
     long firstSequence = subscription.sentSequence + 1;
     if (firstSequence != subscription.refusedSequence || !largeMessages.isReached(link.getSite())) {
       long maxBytes =
           Math.min(subscription.window.getAvailableBytes(), environment.tuning().chunkBytes());
-      DeltaRun run = deltas.read(actor, firstSequence, maxBytes);
+      DeltaRun run = reader.readRun(actor, firstSequence, maxBytes);
       if (run == null || !LargeMessageLimit.isLarge(run.getByteCount())) {
         return run;
       }

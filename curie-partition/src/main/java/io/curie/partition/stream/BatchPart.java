@@ -1,0 +1,11 @@
+package io.curie.partition.stream;
+
+import io.curie.runtime.PartitionMessage;
+
+/** The part of a {@link StreamMessage.Batch} for the subscription with {@code generation}. */
+public record BatchPart(long generation, SealedRun content) implements PartitionMessage {
+  @Override
+  public int partition() {
+    return content.partition();
+  }
+}
