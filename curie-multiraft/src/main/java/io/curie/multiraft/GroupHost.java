@@ -97,7 +97,7 @@ public final class GroupHost {
     this.factory = factory;
     this.log = new ShardLog(environment, log, store);
     peers = new Peers(environment, this.log, expiredReadTag);
-    sharedRounds = new SharedRounds(peers);
+    sharedRounds = new SharedRounds(peers, expiredReadTag);
     driver = new ReplicaDriver(environment, work, this.log, sharedRounds, this::flush);
     delayProbe = new DelayProbe(environment.clock(), this.log);
     snapshotSenders = new SnapshotSenders(environment, store, work);

@@ -1,5 +1,7 @@
 package io.curie.multiraft;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.LongSupplier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -7,8 +9,7 @@ import java.util.List;
 import java.util.Queue;
 
 /**
- * The reads of many groups that wait for their peers' replies, without involving any replica. This
- * class decides only when to poll a group, never whether it is current.
+ * The reads of many groups that wait for their peers' replies, without involving any replica. 
  */
 final class SharedRounds {
   /** After this long a message was probably lost, and each group repeats the round by itself. */
@@ -22,11 +23,13 @@ final class SharedRounds {
       RoundListener listener) {}
 
   private final Peers peers;
+  private final LongSupplier expiredReadTag;
   private final Queue<Waiter> waiters = new ArrayDeque<>();
   private final BitSet unsharedGroups = new BitSet();
   private long tickCount;
 
-  SharedRounds(Peers peers) {
+  SharedRounds(Peers peers, LongSupplier expiredReadTag) {
+    this.expiredReadTag = expiredReadTag;
     this.peers = peers;
   }
 
@@ -63,12 +66,13 @@ final class SharedRounds {
       List<StatusExchange> exchanges = waiter.exchanges();
       for (int index = exchanges.size() - 1; index >= 0; index--) {
         if (exchanges.get(index).getAnsweredRound() >= waiter.round()) {
-          endRound(waiter, exchanges.remove(index).getSharedGroups());
+          StatusExchange answered = exchanges.remove(index);
+          endRound(waiter, answered.getSharedGroups(), answered);
         }
       }
       endRound(
           waiter,
-          tickCount >= waiter.deadlineTick() ? waiter.pendingGroups() : findUnsharedGroups(waiter));
+          tickCount >= waiter.deadlineTick() ? waiter.pendingGroups() : findUnsharedGroups(waiter), /* answered= */ null);
       if (!waiter.pendingGroups().isEmpty()) {
         waiters.add(waiter);
       }
@@ -85,12 +89,14 @@ final class SharedRounds {
     return unsharedGroups;
   }
 
-  private static void endRound(Waiter waiter, BitSet groupIds) {
+  private void endRound(Waiter waiter, BitSet groupIds, @Nullable StatusExchange answered) {
     if (waiter.pendingGroups().intersects(groupIds)) {
       var endedGroups = (BitSet) waiter.pendingGroups().clone();
       endedGroups.and(groupIds);
       waiter.pendingGroups().andNot(endedGroups);
-      waiter.listener().onRoundEnded(waiter.round(), endedGroups);
+      BitSet unchangedGroups =
+          answered == null ? new BitSet() : answered.pollUnchangedGroups(endedGroups, expiredReadTag.getAsLong());
+      waiter.listener().onRoundEnded(waiter.round(), endedGroups, unchangedGroups);
     }
   }
 }

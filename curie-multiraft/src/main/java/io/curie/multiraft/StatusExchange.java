@@ -54,6 +54,18 @@ final class StatusExchange {
       localStatus = new GroupStatus(groupId, confirmedTerm, commitIndex, readTag);
       localStatusVersion = ++localVersion;
       rowsByVersion.addLast(this);
+      recordChange();
+    }
+
+    private void setPeerStatus(GroupStatus status) {
+      peerStatus = status;
+      recordChange();
+    }
+
+    private void recordChange() {
+      unchangedGroups.clear(groupId);
+      long term = localStatus.confirmedTerm();
+      confirmedGroups.set(groupId, term != 0 && term == peerStatus.confirmedTerm());
     }
 
     @Override
@@ -95,6 +107,14 @@ final class StatusExchange {
   private final SequencedSet<Row> rowsByVersion = new LinkedHashSet<>();
   private final Queue<Row> waitingRows = new ArrayDeque<>();
   private final BitSet sharedGroups = new BitSet();
+
+  /** The groups for which both sides confirm the same term. */
+  private final BitSet confirmedGroups = new BitSet();
+
+  /** Those {@link #confirmedGroups} whose statuses are the same as at their last poll. */
+  private final BitSet unchangedGroups = new BitSet();
+
+  private long localExpiredReadTag;
   private long localVersion;
   private @Nullable StatusRequest unansweredRequest;
 
@@ -130,6 +150,22 @@ final class StatusExchange {
   /** Returns the groups whose reads the peer can probably confirm. Callers must not change it. */
   BitSet getSharedGroups() {
     return sharedGroups;
+  }
+
+  /**
+   * Returns those of {@code groupIds} that the peer's last reply confirms, with the commit index and
+   * the read tag that they had at the last call that named them.
+   */
+  BitSet pollUnchangedGroups(BitSet groupIds, long expiredReadTag) {
+    if (expiredReadTag != localExpiredReadTag) {
+      localExpiredReadTag = expiredReadTag;
+      unchangedGroups.clear();
+    }
+    var unchanged = (BitSet) groupIds.clone();
+    unchanged.and(unchangedGroups);
+    unchangedGroups.or(groupIds);
+    unchangedGroups.and(confirmedGroups);
+    return unchanged;
   }
 
   long getAnsweredRound() {
@@ -175,15 +211,18 @@ final class StatusExchange {
       return;
     }
     if (reply.baseVersion() == 0) {
-      rowsByGroup.values().forEach(row -> row.peerStatus = GroupStatus.createEmpty(row.groupId));
+      rowsByGroup.values().forEach(row -> row.setPeerStatus(GroupStatus.createEmpty(row.groupId)));
     } else if (!continuesCopy(reply)) {
       return;
     }
     for (GroupStatus status : reply.statuses()) {
-      getRow(status.groupId()).peerStatus = status;
+      getRow(status.groupId()).setPeerStatus(status);
     }
     peerTableId = reply.tableId();
     peerVersion = reply.version();
+    if (reply.expiredReadTag() != peerExpiredReadTag) {
+      unchangedGroups.clear();
+    }
     peerExpiredReadTag = reply.expiredReadTag();
     answeredRound = reply.round();
     for (int count = waitingRows.size(); count > 0; count--) {

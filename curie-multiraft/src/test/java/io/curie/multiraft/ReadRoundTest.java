@@ -77,13 +77,52 @@ final class ReadRoundTest {
     assertThat(pollAllGroups(second)).containsEntry(7, 0L);
   }
 
+  @Test
+  void groupIsUnchangedUntilItsCommitIndexOrReadTagChanges() {
+    assertThat(listChangedGroups(second)).hasSize(GROUP_COUNT);
+    assertThat(listChangedGroups(second)).isEmpty();
+
+    assertThat(cluster.awaitSuccess(cluster.propose(first, 7))).isTrue();
+    assertThat(listChangedGroups(second)).containsExactly(7);
+
+    first.expiredReadTag = 5;
+    assertThat(listChangedGroups(second)).hasSize(GROUP_COUNT);
+    second.expiredReadTag = 5;
+    assertThat(listChangedGroups(second)).hasSize(GROUP_COUNT);
+  }
+
+  @Test
+  void unconfirmedGroupIsNeverUnchanged() {
+    listChangedGroups(second);
+    first.runNow(() -> assertThat(first.getGroup(7).removeMember(1)).isTrue());
+    assertThat(listChangedGroups(second)).containsExactly(7);
+    assertThat(listChangedGroups(second)).containsExactly(7);
+
+    cluster.setIsolated(second.id, true);
+    assertThat(listChangedGroups(second)).hasSize(GROUP_COUNT);
+  }
+
+  private List<Integer> listChangedGroups(TestNode node) {
+    var pendingIds = new BitSet();
+    pendingIds.set(0, GROUP_COUNT);
+    var changedIds = (BitSet) pendingIds.clone();
+    RoundListener listener =
+        (_, ended, unchanged) -> {
+          pendingIds.andNot(ended);
+          changedIds.andNot(unchanged);
+        };
+    node.runNow(() -> node.host.startReadRound(pendingIds, listener));
+    cluster.runUntil(200, pendingIds::isEmpty);
+    return changedIds.stream().boxed().toList();
+  }
+
   /** Returns the result of {@link Group#pollReadBarrier} after one round, by group id. */
   private Map<Integer, Long> pollAllGroups(TestNode node) {
     var groupIds = new BitSet();
     groupIds.set(0, GROUP_COUNT);
     Map<Integer, Long> results = new HashMap<>();
     RoundListener listener =
-        (round, ended) ->
+        (round, ended, _) ->
             ended.stream()
                 .forEach(
                     id ->

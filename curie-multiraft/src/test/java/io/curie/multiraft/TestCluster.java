@@ -155,7 +155,7 @@ final class TestCluster {
       groupIds.set(groupId);
       node.host.startReadRound(
           groupIds,
-          (round, _) -> {
+          (round, _, _) -> {
             long readTag = group.pollReadBarrier(round);
             if (readTag >= 0) {
               listener.onReady(readTag);

@@ -57,6 +57,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
   private final Group<Optional<ApplyResult>> group;
   private final int partition;
   private final Runnable releaseReads;
+  private final Runnable onChanged;
   private final Consumer<PartitionReplica> onClosed;
   private final ReplicaScrub scrub;
   private final RestartDetector restartDetector;
@@ -81,12 +82,14 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
       PlanPool plans,
       DeferredMerges deferredMerges,
       Group<Optional<ApplyResult>> group,
+      Runnable onChanged,
       Consumer<PartitionReplica> onClosed) {
     this.services = services;
     this.plans = plans;
     this.deferredMerges = deferredMerges;
     this.group = group;
     this.onClosed = onClosed;
+    this.onChanged = onChanged;
     partition = group.getId();
     Environment environment = services.environment();
     scrub =
@@ -216,6 +219,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
 
   @Override
   public Optional<ApplyResult> apply(byte[] bytes) {
+    onChanged.run();
     if (!group.hasState()) {
       state.cancelPlans();
     }
@@ -317,6 +321,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
 
   /** Runs {@code part}, which returns the number of deltas that it has merged. */
   private void runPart(IntSupplier part) {
+    onChanged.run();
     long startNanos = getNowNanos();
     boolean wasListing = state.isListingKeys();
     int deltaCount = part.getAsInt();
@@ -391,6 +396,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
 
   @Override
   public void finishInstall() {
+    onChanged.run();
     state = openState();
     services.appliedEpoch().accumulate(state.getCatalogEpoch());
     readGate = new ReadGate(services, group, state);
@@ -595,6 +601,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
   }
 
   private void closeState() {
+    onChanged.run();
     if (!isCleared) {
       isCleared = true;
       state.cancelPlans();

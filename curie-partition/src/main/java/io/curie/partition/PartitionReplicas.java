@@ -1,5 +1,6 @@
 package io.curie.partition;
 
+import java.util.function.IntConsumer;
 import io.curie.partition.stream.StreamMessage;
 import io.curie.control.api.Epoch;
 import com.google.common.collect.Maps;
@@ -51,6 +52,7 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
   private List<StoppedReplica> stoppedReplicas = List.of();
   private final Set<Integer> damagedPartitions = new HashSet<>();
   private boolean isOmittingDamagedReplicas;
+  private IntConsumer changeListener = _ -> {};
 
   /** {@code groupStopper} calls {@link GroupHost#stop}. */
   public PartitionReplicas(ShardServices services, Supplier<List<StoppedReplica>> groupStopper) {
@@ -98,6 +100,7 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
             plans,
             deferredMerges,
             group.withResultType(),
+            () -> changeListener.accept(partition),
             closed -> {
               if (replicas.remove(partition, closed)) {
                 replicasByPartition[partition] = null;
@@ -106,6 +109,11 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
     replicas.put(partition, replica);
     replicasByPartition[partition] = replica;
     return replica;
+  }
+
+  @Override
+  public void setChangeListener(IntConsumer listener) {
+    changeListener = listener;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.curie.partition;
 
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The partition replicas of one shard. */
@@ -11,4 +12,7 @@ public interface Partitions {
   default long getAppliedCatalogEpoch() {
     return 0;
   }
+
+  /** Tells {@code listener} each partition whose replica is about to change its state or close. */
+  default void setChangeListener(IntConsumer listener) {}
 }

@@ -128,6 +128,7 @@ public final class RequestRouter {
             /* access= */ null);
     var monitor = new ReplicaMonitor(scheduler, partitions);
     var readBatcher = new ReadBatcher(environment, monitor, roundStarter);
+    partitions.setChangeListener(readBatcher::recordStateChange);
     replicaServer =
         new ReplicaServer(
             new RecordExecutor(environment, partitions, monitor, readBatcher, renderer, limits),

@@ -174,7 +174,7 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
               partition -> replicas[partition],
               (partitions, listener) -> {
                 var groupIds = (BitSet) partitions.clone();
-                scheduler.defer(() -> listener.onRoundEnded(1, groupIds));
+                scheduler.defer(() -> listener.onRoundEnded(1, groupIds, new BitSet()));
               },
               /* maintenance= */ null,
               this,

@@ -1,5 +1,6 @@
 package io.curie.shard.replica;
 
+import io.curie.shard.replica.FreshnessCache.FreshnessSet;
 import io.curie.crdt.RecordKey;
 import io.curie.multiraft.RoundListener;
 import io.curie.partition.Freshness;
@@ -32,13 +33,16 @@ public final class ReadBatcher {
   /** The local replicas that one barrier round has found readable. */
   public static final class Replicas {
     private final @Nullable Partition[] replicas;
-    private final BitSet recentPartitions = new BitSet();
-    private final BitSet mergingPartitions = new BitSet();
+    private final FreshnessCache cache;
+    private final long replicasVersion;
+    private final FreshnessSet results = new FreshnessSet();
 
     private boolean isForCatalog;
 
-    private Replicas(int partitionCount) {
-      replicas = new Partition[partitionCount];
+    private Replicas(FreshnessCache cache) {
+      this.cache = cache;
+      replicas = cache.copyReplicas();
+      replicasVersion = cache.getReplicasVersion();
     }
 
     public Partition get(int partition) {
@@ -47,23 +51,28 @@ public final class ReadBatcher {
 
     /** Returns whether all of {@code partitions} are {@link Freshness#CURRENT}. */
     public boolean areCurrent(BitSet partitions) {
-      return !recentPartitions.intersects(partitions);
+      return !results.recent.intersects(partitions);
     }
 
     /** Returns whether the postings of {@code key} may lack a change that preceded the round. */
     public boolean mayBeStale(int partition, RecordKey key) {
-      return recentPartitions.get(partition) && get(partition).mayHavePendingChange(key);
+      return results.recent.get(partition) && get(partition).mayHavePendingChange(key);
     }
 
     /** Returns whether a key that {@link #mayBeStale} can be read without a barrier of its own. */
     public boolean isMerging(int partition) {
-      return mergingPartitions.get(partition);
+      return results.merging.get(partition);
     }
 
     /** Returns those of {@code partitions} that cannot be read. */
     public BitSet findUnreadable(BitSet partitions) {
-      var unreadable = new BitSet();
-      for (int id = partitions.nextSetBit(0); id >= 0; id = partitions.nextSetBit(id + 1)) {
+      var unreadable = (BitSet) partitions.clone();
+      unreadable.andNot(results.readable);
+      var unknown = (BitSet) partitions.clone();
+      if (replicasVersion == cache.getReplicasVersion()) {
+        unknown.andNot(cache.getScannablePartitions());
+      }
+      for (int id = unknown.nextSetBit(0); id >= 0; id = unknown.nextSetBit(id + 1)) {
         Partition replica = replicas[id];
         if (replica == null
             || !(isForCatalog ? replica.isCatalogReadable() : replica.isScannable())) {
@@ -80,7 +89,7 @@ public final class ReadBatcher {
   /** One barrier for the partitions that any of {@code reads} needs. */
   private final class Round implements RoundListener {
     final long minEpoch;
-    final Replicas replicas = new Replicas(partitionCount);
+    final Replicas replicas = new Replicas(cache);
     final BitSet pending = new BitSet();
     final Runnable finishTrigger = scheduler.createTrigger(this::finishReads);
     List<Read> reads = new ArrayList<>();
@@ -91,31 +100,37 @@ public final class ReadBatcher {
     }
 
     void start() {
-      for (int id = pending.nextSetBit(0); id >= 0; id = pending.nextSetBit(id + 1)) {
-        if (monitor.findUsableReplica(id) == null) {
-          pending.clear(id);
-        }
-      }
+      pending.andNot(monitor.getFailingPartitions());
       roundStarter.accept(pending, this);
       finishTrigger.run(); // A read of no usable partition does not wait for the round.
     }
 
     @Override
-    public void onRoundEnded(long round, BitSet partitions) {
-      for (int id = partitions.nextSetBit(0); id >= 0; id = partitions.nextSetBit(id + 1)) {
-        pollPartition(round, id);
+    public void onRoundEnded(long round, BitSet partitions, BitSet unchangedPartitions) {
+      var changed = (BitSet) partitions.clone();
+      changed.andNot(unchangedPartitions);
+      FreshnessSet cached = cache.refreshResults(minEpoch, changed);
+      var selected = (BitSet) partitions.clone();
+      selected.and(cached.readable);
+      replicas.results.addAll(cached, selected);
+      pending.andNot(selected);
+      selected.xor(partitions);
+      for (int id = selected.nextSetBit(0); id >= 0; id = selected.nextSetBit(id + 1)) {
+        pollPartition(round, id, cached);
       }
       finishTrigger.run();
     }
 
-    void pollPartition(long round, int partition) {
+    void pollPartition(long round, int partition, FreshnessSet cached) {
       Partition replica = monitor.findUsableReplica(partition);
       if (replica == null) {
         pending.clear(partition);
         return;
       }
+      cache.recordReplica(partition, replica);
       Freshness freshness = replica.pollEpoch(round, minEpoch);
       if (freshness != null) {
+        cached.setFreshness(partition, freshness);
         recordFreshness(partition, replica, freshness);
         return;
       }
@@ -131,10 +146,7 @@ public final class ReadBatcher {
     void recordFreshness(int partition, Partition replica, Freshness freshness) {
       replicas.replicas[partition] =
           monitor.recordOutcome(partition, replica, freshness != Freshness.UNREADABLE);
-      if (freshness != Freshness.CURRENT) {
-        replicas.recentPartitions.set(partition);
-        replicas.mergingPartitions.set(partition, freshness == Freshness.MERGING);
-      }
+      replicas.results.setFreshness(partition, freshness);
       pending.clear(partition);
     }
 
@@ -164,7 +176,7 @@ public final class ReadBatcher {
 
   /** A read of named keys. Unlike a {@link Round}, it waits for no change to any other key. */
   private final class KeyRead {
-    final Replicas replicas = new Replicas(partitionCount);
+    final Replicas replicas = new Replicas(cache);
     final BitSet unreadable = new BitSet();
     final List<PartitionKey> keys;
     final Consumer<ReplicaReply> callback;
@@ -191,6 +203,7 @@ public final class ReadBatcher {
         unreadable.set(partition);
       } else {
         replicas.replicas[partition] = replica;
+        replicas.results.setFreshness(partition, Freshness.CURRENT);
       }
       pendingKeyCount--;
       finishIfReady();
@@ -223,6 +236,7 @@ public final class ReadBatcher {
   private final ReplicaMonitor monitor;
   private final BiConsumer<BitSet, RoundListener> roundStarter;
   private final int partitionCount;
+  private final FreshnessCache cache;
 
   /** The rounds that have not started, by their minimum epoch. */
   private final Map<Long, Round> nextRounds = new HashMap<>();
@@ -237,6 +251,12 @@ public final class ReadBatcher {
     scheduler = environment.scheduler();
     clock = environment.clock();
     partitionCount = environment.cluster().partitionCount();
+    cache = new FreshnessCache(partitionCount);
+  }
+
+  /** See {@link io.curie.partition.Partitions#setChangeListener}. */
+  public void recordStateChange(int partition) {
+    cache.recordStateChange(partition);
   }
 
   /** Replies with the result of {@code reader}, or with the reason why it cannot run. */

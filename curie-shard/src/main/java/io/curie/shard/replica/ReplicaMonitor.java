@@ -43,6 +43,11 @@ public final class ReplicaMonitor {
     return failing.get(partition) ? null : partitions.get(partition);
   }
 
+  /** Returns the partitions whose circuit breaker is open. Callers must not change it. */
+  BitSet getFailingPartitions() {
+    return failing;
+  }
+
   /** Returns {@code replica} if it is readable, and otherwise opens the circuit breaker. */
   @Nullable Partition recordOutcome(int partition, Partition replica, boolean isReadable) {
     if (!isReadable && !failing.get(partition)) {
