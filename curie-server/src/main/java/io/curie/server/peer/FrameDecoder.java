@@ -1,5 +1,7 @@
 package io.curie.server.peer;
 
+import java.util.HashMap;
+import java.util.Map;
 import static io.curie.server.peer.FrameEncoder.HEADER_BYTES;
 
 import com.github.luben.zstd.ZstdDecompressCtx;
@@ -10,7 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the frames that a {@link FrameEncoder} wrote. */
 final class FrameDecoder implements AutoCloseable {
-  private @Nullable ZstdDecompressCtx decompressor;
+  /** The largest window that zstd chooses by itself at the encoder's level. */
+  private static final int STANDALONE_WINDOW_LOG = 21;
+
+  /** By whether the frames are standalone. */
+  private final Map<Boolean, ZstdDecompressCtx> decompressors = new HashMap<>();
 
   /** Consumes a frame and returns its payload, or null if {@code input} has no complete frame. */
   byte @Nullable [] decode(ByteBuf input, int maxPayloadBytes) {
@@ -18,7 +24,8 @@ final class FrameDecoder implements AutoCloseable {
       return null;
     }
     int wireLength = input.getInt(input.readerIndex());
-    int payloadLength = input.getInt(input.readerIndex() + Integer.BYTES);
+    int signedLength = input.getInt(input.readerIndex() + Integer.BYTES);
+    int payloadLength = Math.abs(signedLength);
     if (Math.min(wireLength, payloadLength) < 0
         || Math.max(wireLength, payloadLength) > maxPayloadBytes) {
       throw new MalformedDataException("frame is longer than " + maxPayloadBytes + " bytes");
@@ -31,15 +38,19 @@ final class FrameDecoder implements AutoCloseable {
     if (payloadLength == 0) {
       content.readBytes(payload);
     } else {
-      decompress(content.nioBuffer().slice(), ByteBuffer.wrap(payload));
+      ZstdDecompressCtx decompressor =
+          decompressors.computeIfAbsent(signedLength < 0, FrameDecoder::createDecompressor);
+      decompress(decompressor, content.nioBuffer().slice(), ByteBuffer.wrap(payload));
     }
     return payload;
   }
 
-  private void decompress(ByteBuffer input, ByteBuffer output) {
-    if (decompressor == null) {
-      decompressor = new ZstdDecompressCtx().setLongMax(FrameEncoder.ZSTD_WINDOW_LOG);
-    }
+  private static ZstdDecompressCtx createDecompressor(boolean isStandalone) {
+    var decompressor = new ZstdDecompressCtx();
+    return decompressor.setLongMax(isStandalone ? STANDALONE_WINDOW_LOG : FrameEncoder.ZSTD_WINDOW_LOG);
+  }
+
+  private static void decompress(ZstdDecompressCtx decompressor, ByteBuffer input, ByteBuffer output) {
     decompressor.decompressByteBufferStream(output, input);
     // zstd buffers the part of a block that does not fit the output.
     ByteBuffer excess = ByteBuffer.allocate(1);
@@ -51,8 +62,6 @@ final class FrameDecoder implements AutoCloseable {
 
   @Override
   public void close() {
-    if (decompressor != null) {
-      decompressor.close();
-    }
+    decompressors.values().forEach(ZstdDecompressCtx::close);
   }
 }

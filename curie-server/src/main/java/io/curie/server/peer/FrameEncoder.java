@@ -1,5 +1,6 @@
 package io.curie.server.peer;
 
+import java.util.Arrays;
 import com.github.luben.zstd.EndDirective;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * frame = int32(wireLength) int32(payloadLength, or 0 if not compressed) byte[wireLength]
  * </pre>
  *
- * <p>All compressed frames form one zstd stream, so a small frame can refer to earlier ones.
+ * <p>The compressed frames form one zstd stream, so a small frame can refer to earlier ones. A
+ * negated {@code payloadLength} marks a standalone frame, which is outside that stream.
  */
 final class FrameEncoder implements AutoCloseable {
   static final int HEADER_BYTES = 8;
@@ -39,6 +41,16 @@ final class FrameEncoder implements AutoCloseable {
 
   FrameEncoder(ByteBufAllocator allocator) {
     this.allocator = allocator;
+  }
+
+  /** Returns a compressed frame that depends on no other, and so suits any connection. */
+  static byte[] encodeStandalone(byte[] payload, int length) {
+    int capacity = (int) Zstd.compressBound(length);
+    var frame = new byte[HEADER_BYTES + capacity];
+    int wireLength =
+        (int) Zstd.compressByteArray(frame, HEADER_BYTES, capacity, payload, 0, length, ZSTD_LEVEL);
+    ByteBuffer.wrap(frame).putInt(wireLength).putInt(-length);
+    return Arrays.copyOf(frame, HEADER_BYTES + wireLength);
   }
 
   ByteBuf encodePlain(byte[] payload) {

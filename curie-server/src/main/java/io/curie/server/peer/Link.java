@@ -1,5 +1,6 @@
 package io.curie.server.peer;
 
+import io.netty.buffer.Unpooled;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.runtime.Message;
@@ -64,6 +65,21 @@ final class Link {
     if (batch.size() >= TARGET_FRAME_BYTES && sendConnection != null && sendConnection.isOpen()) {
       writeFrame(sendConnection);
     }
+    flushTrigger.run();
+  }
+
+  /** Like {@link #send}, but writes the shared frame of {@code encoder} if a connection is open. */
+  void sendMulticast(Message message, MulticastEncoder encoder) {
+    PeerConnection target = sendConnection;
+    byte[] frame = encoder.encodeFrame(message);
+    if (frame == null || target == null || !target.isOpen() || !queued.hasCapacity(0)) {
+      send(message);
+      return;
+    }
+    writeFrame(target);
+    queued.add(frame.length);
+    metrics.sentBytes().inc(frame.length);
+    target.write(Unpooled.wrappedBuffer(frame)).addListener(_ -> queued.release(frame.length));
     flushTrigger.run();
   }
 

@@ -26,6 +26,7 @@ public final class ShardNetwork implements Network {
   private final Address address;
   private final ShardLoop loop;
   private final MemoryPool peerOutput;
+  private final MulticastEncoder multicastEncoder;
   private final MemoryLimit siblingOutputLimit;
   private final AtomicLong siblingOutputBytes = new AtomicLong();
   private final Map<Address, Link> liveLinks = new HashMap<>();
@@ -39,6 +40,7 @@ public final class ShardNetwork implements Network {
     this.transport = transport;
     this.address = address;
     this.loop = loop;
+    multicastEncoder = new MulticastEncoder(transport.getCodec());
     peerOutput = new MemoryPool(memory.getPeerOutputLimit());
     siblingOutputLimit = memory.getSiblingOutputLimit();
   }
@@ -61,7 +63,9 @@ public final class ShardNetwork implements Network {
 
   @Override
   public void send(Address destination, Message message) {
-    if (destination.site() != address.site() || destination.node() != address.node()) {
+    if (message.isMulticast()) {
+      getLink(destination, message.isBulk()).sendMulticast(message, multicastEncoder);
+    } else if (destination.site() != address.site() || destination.node() != address.node()) {
       getLink(destination, message.isBulk()).send(message);
     } else if (destination.shard() == address.shard()) {
       loop.getScheduler().defer(() -> receiver.accept(address, message));

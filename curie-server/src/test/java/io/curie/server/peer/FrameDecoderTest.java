@@ -1,5 +1,8 @@
 package io.curie.server.peer;
 
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -31,6 +34,23 @@ final class FrameDecoderTest {
     assertThat(decodeFrame(createFrame(FrameEncoder.ZSTD_WINDOW_LOG))).isEqualTo(PAYLOAD);
     assertThatThrownBy(() -> decodeFrame(createFrame(FrameEncoder.ZSTD_WINDOW_LOG + 1)))
         .isInstanceOf(ZstdException.class);
+  }
+
+  @Test
+  void decodesStandaloneFramesInsideTheStream() {
+    var large = new byte[5 << 20];
+    new Random(1).nextBytes(large);
+    try (var encoder = new FrameEncoder(UnpooledByteBufAllocator.DEFAULT);
+        var decoder = new FrameDecoder()) {
+      for (int length : List.of(10_000, large.length, 10_000)) {
+        byte[] standalone = FrameEncoder.encodeStandalone(large, length);
+        ByteBuf input = encoder.encode(large, 5000, true).writeBytes(standalone);
+
+        assertThat(decoder.decode(input, large.length)).isEqualTo(Arrays.copyOf(large, 5000));
+        assertThat(decoder.decode(input, large.length)).isEqualTo(Arrays.copyOf(large, length));
+        input.release();
+      }
+    }
   }
 
   private static ByteBuf createFrame(int windowLog) {

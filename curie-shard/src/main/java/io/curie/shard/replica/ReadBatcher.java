@@ -112,6 +112,9 @@ public final class ReadBatcher {
       FreshnessSet cached = cache.refreshResults(minEpoch, changed);
       var selected = (BitSet) partitions.clone();
       selected.and(cached.readable);
+      if (replicas.replicasVersion != cache.getReplicasVersion()) {
+        selected.clear();
+      }
       replicas.results.addAll(cached, selected);
       pending.andNot(selected);
       selected.xor(partitions);
