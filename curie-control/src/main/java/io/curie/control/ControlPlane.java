@@ -393,8 +393,9 @@ public final class ControlPlane implements EpochService {
   private void pollLayout() {
     SiteLayout layout = directory.getLayout();
     boolean isListed = layout.findNode(environment.address().node()) != null;
-    if (!isListed && !getGroups().host().getGroups().isEmpty()) {
-      // Only the coordinator can confirm that the remaining replicas are obsolete.
+    if (!isListed
+        && (coordinatorClient.hasCoordinatorNode() || !getGroups().host().getGroups().isEmpty())) {
+      // Only the coordinator can confirm the removal, or that the remaining replicas are obsolete.
       List<Integer> members = layout.controlMembers();
       coordinatorClient.setCoordinatorNode(
           members.get(environment.random().nextInt(members.size())));

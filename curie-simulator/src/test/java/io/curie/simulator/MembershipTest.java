@@ -162,6 +162,22 @@ final class MembershipTest {
   }
 
   @Test
+  void removedNodeRepeatsItsRemovalWithANewCoordinator() {
+    startSites(1);
+    Map<String, Object> arguments = startNewNode();
+    arguments.put("old_id", 0);
+    operator.execute("node.replace", arguments);
+    var removal = new Request.Admin("node.remove", Value.from(Map.of("id", 0)));
+    operator.waitUntil(_ -> sites.call(operator.getNode(1), removal) instanceof Response.Admin);
+    var status = new Request.Admin("status", Value.from(Map.of()));
+    Value result = ((Response.Admin) sites.call(operator.getNode(1), status)).result();
+
+    operator.getNode(result.asMap().get("coordinator").asLong()).crash();
+
+    operator.waitUntil(_ -> sites.call(operator.getNode(0), removal) instanceof Response.Admin);
+  }
+
+  @Test
   void controlGroupGrowsToFiveAndShrinksAgain() {
     startSites(1);
     operator.execute("node.add", startNewNode());

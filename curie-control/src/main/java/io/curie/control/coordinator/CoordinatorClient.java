@@ -56,6 +56,10 @@ public final class CoordinatorClient {
     }
   }
 
+  public boolean hasCoordinatorNode() {
+    return coordinatorNode >= 0;
+  }
+
   /** Sends {@code message} to the last known coordinator; drops it if none is known. */
   public void send(ControlMessage message) {
     if (coordinatorNode >= 0) {
