@@ -1,16 +1,14 @@
 package io.curie.multiraft;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.LongSupplier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
-/**
- * The reads of many groups that wait for their peers' replies, without involving any replica. 
- */
+/** The reads of many groups that wait for their peers' replies, without involving any replica. */
 final class SharedRounds {
   /** After this long a message was probably lost, and each group repeats the round by itself. */
   private static final int TIMEOUT_TICKS = 2;
@@ -72,7 +70,8 @@ final class SharedRounds {
       }
       endRound(
           waiter,
-          tickCount >= waiter.deadlineTick() ? waiter.pendingGroups() : findUnsharedGroups(waiter), /* answered= */ null);
+          tickCount >= waiter.deadlineTick() ? waiter.pendingGroups() : findUnsharedGroups(waiter),
+          /* answered= */ null);
       if (!waiter.pendingGroups().isEmpty()) {
         waiters.add(waiter);
       }
@@ -95,7 +94,9 @@ final class SharedRounds {
       endedGroups.and(groupIds);
       waiter.pendingGroups().andNot(endedGroups);
       BitSet unchangedGroups =
-          answered == null ? new BitSet() : answered.pollUnchangedGroups(endedGroups, expiredReadTag.getAsLong());
+          answered == null
+              ? new BitSet()
+              : answered.pollUnchangedGroups(endedGroups, expiredReadTag.getAsLong());
       waiter.listener().onRoundEnded(waiter.round(), endedGroups, unchangedGroups);
     }
   }

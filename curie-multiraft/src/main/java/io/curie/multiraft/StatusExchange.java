@@ -153,8 +153,8 @@ final class StatusExchange {
   }
 
   /**
-   * Returns those of {@code groupIds} that the peer's last reply confirms, with the commit index and
-   * the read tag that they had at the last call that named them.
+   * Returns those of {@code groupIds} that the peer's last reply confirms, with the commit index
+   * and the read tag that they had at the last call that named them.
    */
   BitSet pollUnchangedGroups(BitSet groupIds, long expiredReadTag) {
     if (expiredReadTag != localExpiredReadTag) {

@@ -1,9 +1,7 @@
 package io.curie.partition;
 
-import java.util.function.IntConsumer;
-import io.curie.partition.stream.StreamMessage;
-import io.curie.control.api.Epoch;
 import com.google.common.collect.Maps;
+import io.curie.control.api.Epoch;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.multiraft.Group;
@@ -18,6 +16,7 @@ import io.curie.partition.scrub.ScrubDigest;
 import io.curie.partition.state.DeferredMerges;
 import io.curie.partition.state.PartitionView;
 import io.curie.partition.state.PlanPool;
+import io.curie.partition.stream.StreamMessage;
 import io.curie.partition.stream.StreamMessage.Status;
 import io.curie.runtime.Address;
 import io.curie.runtime.Environment;
@@ -32,6 +31,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -70,9 +70,7 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
     services
         .epochs()
         .addReleaseListener(() -> replicas.values().forEach(PartitionReplica::updateLeader));
-    services
-        .epochs()
-        .addListener(this::learnEpoch);
+    services.epochs().addListener(this::learnEpoch);
     services
         .environment()
         .scheduler()
@@ -87,7 +85,8 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
       services
           .environment()
           .scheduler()
-          .schedule(delay, () -> replicas.values().forEach(PartitionReplica::proposeDelayedCommands));
+          .schedule(
+              delay, () -> replicas.values().forEach(PartitionReplica::proposeDelayedCommands));
     }
   }
 

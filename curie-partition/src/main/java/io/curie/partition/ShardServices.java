@@ -1,6 +1,5 @@
 package io.curie.partition;
 
-import io.curie.partition.stream.StreamOutbox;
 import io.curie.control.api.EpochService;
 import io.curie.control.api.SiteDirectory;
 import io.curie.partition.catchup.RowWindows;
@@ -10,6 +9,7 @@ import io.curie.partition.scrub.ScrubFindings;
 import io.curie.partition.stream.AdmissionBudget;
 import io.curie.partition.stream.LargeMessageLimit;
 import io.curie.partition.stream.StatusPacer;
+import io.curie.partition.stream.StreamOutbox;
 import io.curie.records.RecordStore;
 import io.curie.runtime.Environment;
 import io.curie.runtime.work.WorkScheduler;
@@ -31,6 +31,14 @@ public record ShardServices(
     AppliedEpoch appliedEpoch) {
   LeaderServices toLeaderServices() {
     return new LeaderServices(
-        environment, records, epochs, directory, work, largeMessages, statusPacer, outbox, admissionBudget);
+        environment,
+        records,
+        epochs,
+        directory,
+        work,
+        largeMessages,
+        statusPacer,
+        outbox,
+        admissionBudget);
   }
 }

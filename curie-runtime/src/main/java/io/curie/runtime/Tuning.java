@@ -17,7 +17,8 @@ import java.time.Duration;
  * @param retainedEpochCount epoch vectors kept per origin for lagging sites
  * @param heapBytes the heap that {@link #getMemory} divides
  * @param scrubPeriod the time between two scrub passes over a replica or an index
- * @param statusesPerRound the leaders of a shard that may repeat their status in one round of heartbeats; with more busy leaders, epochs also get longer
+ * @param statusesPerRound the leaders of a shard that may repeat their status in one round of
+ *     heartbeats; with more busy leaders, epochs also get longer
  */
 public record Tuning(
     long checkpointBytes,

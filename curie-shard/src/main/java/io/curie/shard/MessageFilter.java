@@ -39,7 +39,9 @@ record MessageFilter(ClusterConfig cluster, Address receiver) {
               && batch.isAddressedTo(receiver.site())
               && batch.runs().stream().allMatch(run -> isOwnPartition(run.partition()));
       case StreamMessage.Acknowledgments acknowledgments ->
-          !isLocal && acknowledgments.items().stream().allMatch(item -> isOwnPartition(item.partition()));
+          !isLocal
+              && acknowledgments.items().stream()
+                  .allMatch(item -> isOwnPartition(item.partition()));
       case StreamMessage.KeepAlive _ -> !isLocal;
       case GroupMessage _ -> isLocal && sender.shard() == receiver.shard();
       case CoordinatorMessage.ShardReport report ->

@@ -1,7 +1,5 @@
 package io.curie.shard;
 
-import io.curie.partition.stream.StreamOutbox;
-import io.curie.partition.stream.StreamMessage;
 import com.google.common.collect.Maps;
 import io.curie.control.ControlPlane;
 import io.curie.control.api.ControlMessage;
@@ -24,6 +22,8 @@ import io.curie.partition.scrub.Scrubber;
 import io.curie.partition.stream.AdmissionBudget;
 import io.curie.partition.stream.LargeMessageLimit;
 import io.curie.partition.stream.StatusPacer;
+import io.curie.partition.stream.StreamMessage;
+import io.curie.partition.stream.StreamOutbox;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.records.RecordStore;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.curie.control.api.ControlMessage;
 import io.curie.control.coordinator.CoordinatorMessage;
 import io.curie.multiraft.GroupMessage;
+import io.curie.partition.stream.StreamMessage;
 import io.curie.runtime.Address;
 import io.curie.runtime.Message;
 import io.curie.runtime.PartitionMessage;
@@ -39,6 +40,7 @@ final class FaultInjector {
           ControlMessage.class,
           CoordinatorMessage.class,
           PartitionMessage.class,
+          StreamMessage.class,
           RequestMessage.class);
 
   private static final class SiteState {

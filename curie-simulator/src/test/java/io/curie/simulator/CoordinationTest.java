@@ -3,8 +3,8 @@ package io.curie.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.control.api.ControlMessage;
+import io.curie.partition.stream.StreamMessage;
 import io.curie.protocol.Value;
-import io.curie.runtime.PartitionMessage;
 import io.curie.runtime.Tuning;
 import java.time.Duration;
 import java.util.List;
@@ -149,7 +149,7 @@ final class CoordinationTest {
             .getNetwork()
             .addFault(
                 new SimulatedNetwork.LinkFault(
-                    (_, _) -> dropsStreams, PartitionMessage.class, 1, 0, 0, 0));
+                    (_, _) -> dropsStreams, StreamMessage.class, 1, 0, 0, 0));
     operators.get(0).waitUntil(site -> site.getStatus("state").equals(Value.of("rolled_back")));
     operators
         .get(1)

@@ -41,7 +41,8 @@ final class LargeRecordHealTest {
               if (isCatchUp
                   ? message instanceof RowChunk chunk && chunk.rows().length > NOTE.length()
                   : message instanceof Batch batch
-                      && batch.runs().stream().flatMap(each -> each.run().entries().stream())
+                      && batch.runs().stream()
+                          .flatMap(each -> each.run().entries().stream())
                           .anyMatch(entry -> entry.length > NOTE.length())) {
                 sendNanos.add(sites.cluster.getEvents().getNowNanos());
               }

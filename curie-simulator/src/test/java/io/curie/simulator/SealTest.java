@@ -3,12 +3,12 @@ package io.curie.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.multiraft.GroupMessage;
+import io.curie.partition.stream.StreamMessage;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.runtime.Address;
-import io.curie.runtime.PartitionMessage;
 import io.curie.runtime.Tuning;
 import io.curie.shard.rpc.RequestMessage;
 import io.curie.simulator.SimulatedNetwork.LinkFault;
@@ -31,7 +31,7 @@ final class SealTest {
     SimulatedNetwork network = cluster.getNetwork();
     network.addFault(new LinkFault(leaderLinks, GroupMessage.class, 1, 0, 0, 0));
     network.addFault(new LinkFault(leaderLinks, RequestMessage.class, 1, 0, 0, 0));
-    network.addFault(new LinkFault(leaderLinks.negate(), PartitionMessage.class, 1, 0, 0, 0));
+    network.addFault(new LinkFault(leaderLinks.negate(), StreamMessage.class, 1, 0, 0, 0));
     cluster.getEvents().runFor(Duration.ofMillis(700));
 
     Update update = Update.builder().set("status", "open").build();

@@ -2,12 +2,18 @@ package io.curie.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.curie.control.coordinator.CoordinatorMessage.Announcement;
 import io.curie.partition.stream.StreamMessage;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.runtime.Tuning;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -63,5 +69,32 @@ final class StatusPacingTest {
     sites.runSeconds(2);
 
     assertThat(sites.get(1, "case-1").fields().get("index")).isEqualTo(Value.from(39));
+  }
+
+  @Test
+  void busyPartitionsShareTheirMessagesAndLengthenTheEpochs() {
+    var load = new OpenLoopLoad(sites.cluster).sendRequests(3000, Duration.ofSeconds(1));
+    Multiset<Class<?>> types = HashMultiset.create();
+    Set<Long> epochs = new HashSet<>();
+    sites
+        .cluster
+        .getNetwork()
+        .addObserver(
+            (source, _, message) -> {
+              types.add(message.getClass());
+              if (source.site() == 0 && message instanceof Announcement announcement) {
+                epochs.add(announcement.epoch().number());
+              }
+            });
+
+    load.sendRequests(3000, Duration.ofSeconds(2));
+
+    assertThat(epochs).hasSizeBetween(5, 12);
+    int shardPairCount = 3 * LINK_COUNT;
+    for (Class<?> type : List.of(StreamMessage.Batch.class, StreamMessage.Acknowledgments.class)) {
+      assertThat(types.count(type)).isBetween(1, 2 * shardPairCount * epochs.size());
+    }
+    assertThat(load.getFailureCount()).isZero();
+    assertThat(load.getQuantileMillis(OpenLoopLoad.Measure.VISIBILITY, 1)).isLessThan(800);
   }
 }

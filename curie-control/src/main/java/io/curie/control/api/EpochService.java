@@ -1,7 +1,7 @@
 package io.curie.control.api;
 
-import java.time.Duration;
 import io.curie.crdt.VersionVector;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +58,9 @@ public interface EpochService {
   /** Returns whether a coordinator has recently announced an epoch, new or not. */
   boolean hasCoordinator();
 
-  /** Sends {@code progress} to the coordinator. After a release, leaders call it on change and every 200 ms. */
+  /**
+   * Sends {@code progress} to the coordinator. After a release, leaders call it on change and every
+   * 200 ms.
+   */
   void reportProgress(PartitionProgress progress);
 }

@@ -220,7 +220,8 @@ public final class Coordinator {
     proposeEpochIfDue();
     // A shard that missed the announcement would never release the epoch.
     boolean isReleaseLate =
-        getNowNanos() - announcementNanos >= grantDuration.plus(EpochPace.MIN_GRANT_DURATION).toNanos()
+        getNowNanos() - announcementNanos
+                >= grantDuration.plus(EpochPace.MIN_GRANT_DURATION).toNanos()
             && !progress.isReleased(state.getEpoch().number());
     if (!isEpochInFlight && (isAnnouncementDue || isReleaseLate)) {
       announceEpoch(services.registerClient().getLatestEpoch());

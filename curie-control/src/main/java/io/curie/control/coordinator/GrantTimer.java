@@ -1,14 +1,14 @@
 package io.curie.control.coordinator;
 
-import java.time.Duration;
 import io.curie.control.api.Epoch;
 import io.curie.runtime.Scheduler;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Makes a shard's leaders release each epoch the announced time after the shard has learned it. A release
- * is safe at any time, so the timer decides only the length of an epoch.
+ * Makes a shard's leaders release each epoch the announced time after the shard has learned it. A
+ * release is safe at any time, so the timer decides only the length of an epoch.
  */
 public final class GrantTimer {
   private final Scheduler scheduler;

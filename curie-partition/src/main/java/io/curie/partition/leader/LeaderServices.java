@@ -1,11 +1,11 @@
 package io.curie.partition.leader;
 
-import io.curie.partition.stream.StreamOutbox;
 import io.curie.control.api.EpochService;
 import io.curie.control.api.SiteDirectory;
 import io.curie.partition.stream.AdmissionBudget;
 import io.curie.partition.stream.LargeMessageLimit;
 import io.curie.partition.stream.StatusPacer;
+import io.curie.partition.stream.StreamOutbox;
 import io.curie.records.RecordStore;
 import io.curie.runtime.Environment;
 import io.curie.runtime.work.WorkScheduler;

@@ -1,10 +1,8 @@
 package io.curie.partition.leader;
 
-import io.curie.partition.stream.Acknowledgment;
-import io.curie.partition.stream.BatchPart;
-import io.curie.control.api.EpochService;
 import io.curie.control.api.CatchUp;
 import io.curie.control.api.Epoch;
+import io.curie.control.api.EpochService;
 import io.curie.control.api.PartitionProgress;
 import io.curie.control.api.TransferSize;
 import io.curie.crdt.VersionVector;
@@ -26,6 +24,8 @@ import io.curie.partition.state.Command;
 import io.curie.partition.state.EncodedWrite;
 import io.curie.partition.state.FloorArchive;
 import io.curie.partition.state.PartitionView;
+import io.curie.partition.stream.Acknowledgment;
+import io.curie.partition.stream.BatchPart;
 import io.curie.partition.stream.DeltaRun;
 import io.curie.partition.stream.ReplayCredit;
 import io.curie.partition.stream.StreamExchange;
@@ -258,7 +258,8 @@ public final class PartitionLeader implements ChunkProposer.Host {
     if (catchUp != null) {
       catchUp.sendHeartbeat();
     }
-    if (isTurn || state.getDeltas().getByteCount() > services.environment().tuning().backlogBytes()) {
+    if (isTurn
+        || state.getDeltas().getByteCount() > services.environment().tuning().backlogBytes()) {
       proposePruning();
     }
     if (isReleased()) {
@@ -277,7 +278,8 @@ public final class PartitionLeader implements ChunkProposer.Host {
     // Every later entry would wait behind a pruning that waits for the admission.
     if (!pruning.equals(lastPruning) && !state.hasUnloadedDeltas()) {
       lastPruning = pruning;
-      delayedCommands.addCommand(new Command.PruneBacklog(acknowledged, delivered), /* sizeBytes= */ 0);
+      delayedCommands.addCommand(
+          new Command.PruneBacklog(acknowledged, delivered), /* sizeBytes= */ 0);
     }
   }
 

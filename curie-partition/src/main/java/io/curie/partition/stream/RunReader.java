@@ -17,7 +17,8 @@ final class RunReader {
     if (lastRun == null
         || lastRun.actor() != actor
         || lastRun.firstSequence() != firstSequence
-        || (maxBytes != lastMaxBytes && lastRun.getByteCount() >= Math.min(maxBytes, lastMaxBytes))) {
+        || (maxBytes != lastMaxBytes
+            && lastRun.getByteCount() >= Math.min(maxBytes, lastMaxBytes))) {
       lastRun = deltas.read(actor, firstSequence, maxBytes);
       lastMaxBytes = maxBytes;
     }

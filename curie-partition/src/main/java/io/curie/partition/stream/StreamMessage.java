@@ -1,17 +1,17 @@
 package io.curie.partition.stream;
 
 import static java.util.Objects.requireNonNull;
-import java.util.BitSet;
-import java.util.Map;
-import io.curie.runtime.Message;
+
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.Encoded;
 import io.curie.protocol.Encoded.Fixed;
-import io.curie.protocol.Encoded.Signed;
 import io.curie.protocol.Encoded.Tag;
 import io.curie.runtime.Address;
+import io.curie.runtime.Message;
 import io.curie.runtime.PartitionMessage;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 
 /** The messages of the streams. Those of each epoch cover all partitions of a pair of shards. */
 @Encoded
@@ -111,7 +111,8 @@ public sealed interface StreamMessage extends Message {
 
   /** Says that the sender has applied the delta at {@code sequence} but no longer holds it. */
   @Tag(2)
-  record Unavailable(int partition, @Fixed int actor, long sequence) implements StreamMessage, PartitionMessage {
+  record Unavailable(int partition, @Fixed int actor, long sequence)
+      implements StreamMessage, PartitionMessage {
     /** It must not overtake the last {@link Batch}. */
     @Override
     public boolean isBulk() {

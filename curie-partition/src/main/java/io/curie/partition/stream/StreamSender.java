@@ -1,12 +1,12 @@
 package io.curie.partition.stream;
 
-import java.util.function.IntToLongFunction;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.stream.StreamMessage.Status;
 import io.curie.partition.stream.StreamMessage.Unavailable;
 import io.curie.runtime.Environment;
 import java.time.Duration;
 import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Serves one other site's subscriptions, to the local actor's deltas and to relayed ones alike. */
@@ -90,7 +90,8 @@ final class StreamSender {
           subscriptions.computeIfAbsent(actor, _ -> new Subscription(generation, openFlow()));
       long receivedSequence = status.receivedSequences().get(actor);
       subscription.window.acknowledge(receivedSequence);
-      subscription.acknowledgedSequence = Math.max(subscription.acknowledgedSequence, receivedSequence);
+      subscription.acknowledgedSequence =
+          Math.max(subscription.acknowledgedSequence, receivedSequence);
       subscription.hasGap = status.hasGap(actor);
       subscription.sentSequence = Math.max(subscription.sentSequence, receivedSequence);
       // Repeating the seal repairs its loss, and reveals the loss of the last deltas as a gap.
@@ -143,7 +144,8 @@ final class StreamSender {
         .openFlow();
   }
 
-  private void sendBatches(int actor, Subscription subscription, long sealedEpoch, RunReader reader) {
+  private void sendBatches(
+      int actor, Subscription subscription, long sealedEpoch, RunReader reader) {
     if (sealedEpoch <= subscription.sentEpoch
         || (subscription.predatesCut && link.isReconnecting())) {
       return;

@@ -1,13 +1,13 @@
 package io.curie.server.peer;
 
-import java.util.HashMap;
-import java.util.Map;
 import static io.curie.server.peer.FrameEncoder.HEADER_BYTES;
 
 import com.github.luben.zstd.ZstdDecompressCtx;
 import io.curie.protocol.MalformedDataException;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the frames that a {@link FrameEncoder} wrote. */
@@ -47,10 +47,12 @@ final class FrameDecoder implements AutoCloseable {
 
   private static ZstdDecompressCtx createDecompressor(boolean isStandalone) {
     var decompressor = new ZstdDecompressCtx();
-    return decompressor.setLongMax(isStandalone ? STANDALONE_WINDOW_LOG : FrameEncoder.ZSTD_WINDOW_LOG);
+    return decompressor.setLongMax(
+        isStandalone ? STANDALONE_WINDOW_LOG : FrameEncoder.ZSTD_WINDOW_LOG);
   }
 
-  private static void decompress(ZstdDecompressCtx decompressor, ByteBuffer input, ByteBuffer output) {
+  private static void decompress(
+      ZstdDecompressCtx decompressor, ByteBuffer input, ByteBuffer output) {
     decompressor.decompressByteBufferStream(output, input);
     // zstd buffers the part of a block that does not fit the output.
     ByteBuffer excess = ByteBuffer.allocate(1);

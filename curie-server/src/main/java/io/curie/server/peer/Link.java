@@ -1,11 +1,11 @@
 package io.curie.server.peer;
 
-import io.netty.buffer.Unpooled;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.runtime.Message;
 import io.curie.runtime.memory.MemoryPool;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package io.curie.server.peer;
 
-import io.curie.runtime.Message;
 import io.curie.protocol.ByteWriter;
+import io.curie.runtime.Message;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes and compresses a {@link Message#isMulticast} message once for all its destinations. */

@@ -1,8 +1,5 @@
 package io.curie.server.peer;
 
-import java.util.Arrays;
-import java.util.List;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +9,9 @@ import io.curie.protocol.MalformedDataException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -46,8 +46,10 @@ final class FrameDecoderTest {
         byte[] standalone = FrameEncoder.encodeStandalone(large, length);
         ByteBuf input = encoder.encode(large, 5000, true).writeBytes(standalone);
 
-        assertThat(decoder.decode(input, large.length)).isEqualTo(Arrays.copyOf(large, 5000));
-        assertThat(decoder.decode(input, large.length)).isEqualTo(Arrays.copyOf(large, length));
+        assertThat(decoder.decode(input, FrameEncoder.MAX_PAYLOAD_BYTES))
+            .isEqualTo(Arrays.copyOf(large, 5000));
+        assertThat(decoder.decode(input, FrameEncoder.MAX_PAYLOAD_BYTES))
+            .isEqualTo(Arrays.copyOf(large, length));
         input.release();
       }
     }

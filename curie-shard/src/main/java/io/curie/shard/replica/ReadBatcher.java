@@ -1,6 +1,5 @@
 package io.curie.shard.replica;
 
-import io.curie.shard.replica.FreshnessCache.FreshnessSet;
 import io.curie.crdt.RecordKey;
 import io.curie.multiraft.RoundListener;
 import io.curie.partition.Freshness;
@@ -8,6 +7,7 @@ import io.curie.partition.Partition;
 import io.curie.runtime.Clock;
 import io.curie.runtime.Environment;
 import io.curie.runtime.Scheduler;
+import io.curie.shard.replica.FreshnessCache.FreshnessSet;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest.PartitionKey;
 import java.time.Duration;
