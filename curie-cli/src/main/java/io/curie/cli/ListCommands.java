@@ -59,13 +59,37 @@ final class ListCommands {
     @Option(
         names = "--cursor",
         paramLabel = "CURSOR",
-        description = "Resume here. Without it, the feed starts with every record.")
+        description =
+            "Resume here, or give `now` to skip the existing records. Without it, the feed starts with every record.")
     private @Nullable String cursor;
 
     @Option(
         names = {"-f", "--follow"},
         description = "Keep waiting for further changes.")
     private boolean follow;
+
+    @Option(names = "--fields", paramLabel = "A,B", description = "Print only these fields.")
+    private @Nullable String fields;
+
+    @Option(names = "--omit-context", description = "Print empty contexts, which is cheaper.")
+    private boolean omitsContext;
+
+    @Option(
+        names = "--segment",
+        paramLabel = "I",
+        description = "Read only part I of --segment-count, from 0. A cursor keeps its segment.")
+    private @Nullable Integer segment;
+
+    @Option(
+        names = "--segment-count",
+        paramLabel = "N",
+        description = "Divide the table into N parts, for parallel consumers.")
+    private @Nullable Integer segmentCount;
+
+    @Option(
+        names = "--any-site",
+        description = "Accept a cursor of another site. Some changes are then repeated.")
+    private boolean allowsAnySite;
 
     @Override
     void run() throws IOException {
@@ -74,7 +98,13 @@ final class ListCommands {
       }
       ApiClient client = connect();
       ApiRequest request =
-          ApiRequest.readChanges(table, follow ? FOLLOW_WAIT_SECONDS : 0).withAfter(after);
+          ApiRequest.readChanges(table, follow ? FOLLOW_WAIT_SECONDS : 0)
+              .withParameter("fields", fields)
+              .withParameter("omit_context", omitsContext ? true : null)
+              .withParameter("segment", segment)
+              .withParameter("segment_count", segmentCount)
+              .withParameter("any_site", allowsAnySite ? true : null)
+              .withAfter(after);
       JsonNode page;
       do {
         page = client.send(request.withParameter("cursor", cursor));

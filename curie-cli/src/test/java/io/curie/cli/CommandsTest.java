@@ -178,6 +178,11 @@ final class CommandsTest extends TlsClusterFixture {
     assertThat(execute("conflicts people --field age").assertSuccess().output()).isEmpty();
     assertThat(execute("scan people").getLines()).hasSize(3);
     assertThat(execute("changes people").assertSuccess().output()).contains("p70", "p30", "p9");
+    assertThat(execute("changes people --cursor now").getLines()).hasSize(1);
+    String segment = "changes people --fields age --any-site --segment-count 2 --segment ";
+    assertThat(execute(segment + 0).output() + execute(segment + 1).output())
+        .contains("p70", "p30", "p9")
+        .doesNotContain("Leeds");
     execute("changes people --cursor=").assertFailure(2, "--cursor is empty");
     assertThat(execute("table list").assertSuccess().output()).contains("people");
     assertThat(execute("index list people").assertSuccess().output()).contains("by_town");

@@ -286,7 +286,11 @@ final class Dispatcher implements EventLoop.Handler {
             read.waitMillis() - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
         inner =
             new Request.ReadChanges(
-                read.table(), read.limit(), read.cursor(), skipsWait ? 0 : Math.max(0, waitMillis));
+                read.table(),
+                read.limit(),
+                read.cursor(),
+                skipsWait ? 0 : Math.max(0, waitMillis),
+                read.options());
       }
       return new Call(
           allVersions.isEmpty() ? inner : new Request.After(allVersions, inner),

@@ -2,6 +2,7 @@ package io.curie.client;
 
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.ErrorCode;
+import io.curie.protocol.FeedOptions;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.IdempotencyKey;
 import io.curie.protocol.Limits;
@@ -216,15 +217,37 @@ public final class Table {
    * {@code maxWait} for the first. A null {@code cursor} starts with every record.
    */
   public Response.ChangePage readChanges(byte @Nullable [] cursor, int limit, Duration maxWait) {
-    return client.await(() -> readChangesAsync(cursor, limit, maxWait));
+    return readChanges(cursor, limit, maxWait, FeedOptions.DEFAULT);
+  }
+
+  /** As above, for the segment and the fields of {@code options}. */
+  public Response.ChangePage readChanges(
+      byte @Nullable [] cursor, int limit, Duration maxWait, FeedOptions options) {
+    return client.await(() -> readChangesAsync(cursor, limit, maxWait, options));
   }
 
   public CompletableFuture<Response.ChangePage> readChangesAsync(
       byte @Nullable [] cursor, int limit, Duration maxWait) {
+    return readChangesAsync(cursor, limit, maxWait, FeedOptions.DEFAULT);
+  }
+
+  public CompletableFuture<Response.ChangePage> readChangesAsync(
+      byte @Nullable [] cursor, int limit, Duration maxWait, FeedOptions options) {
     return client.submit(
-        new Request.ReadChanges(name, limit, cursor, maxWait.toMillis()),
+        new Request.ReadChanges(
+            name,
+            limit,
+            cursor,
+            maxWait.toMillis(),
+            omitsContext ? options.withoutContext() : options),
         Response.ChangePage.class,
         page -> page);
+  }
+
+  /** Returns a cursor for the changes from now on, in the segment of {@code options}. */
+  public byte[] fetchChangeCursor(FeedOptions options) {
+    return readChanges(Request.ReadChanges.getCurrentPositionCursor(), 1, Duration.ZERO, options)
+        .cursor();
   }
 
   /** Returns a handle, without checking that the index exists. */

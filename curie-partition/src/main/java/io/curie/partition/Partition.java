@@ -122,6 +122,8 @@ public interface Partition {
   /** Returns an id that differs if a rollback has put other changes up to {@code position}. */
   long getFeedBranchId(long position);
 
+  FeedEpochs getFeedEpochs();
+
   /** Returns an id that differs if a rollback has reused {@code dot}, which must be applied. */
   long findBranchId(Dot dot);
 

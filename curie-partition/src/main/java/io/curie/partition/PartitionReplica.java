@@ -42,6 +42,7 @@ import io.curie.storage.StoreTable;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -77,6 +78,9 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
   /** No earlier than the commit of the last rotation, on this replica's own monotonic clock. */
   private long lastRotationNanos;
 
+  /** Like {@link #lastRotationNanos}, for the last {@link Command.MarkFeed} or its proposal. */
+  private long lastMarkNanos;
+
   PartitionReplica(
       ShardServices services,
       PlanPool plans,
@@ -102,6 +106,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
     readGate = new ReadGate(services, group, state);
     releaseReads = services.environment().scheduler().createTrigger(() -> readGate.releaseReads());
     lastRotationNanos = getNowNanos();
+    lastMarkNanos = lastRotationNanos;
     submitDeferredWork(WorkClass.CATCH_UP_RECEIVE);
   }
 
@@ -186,6 +191,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
       return;
     }
     leader.sendHeartbeats();
+    proposeFeedMark(leader);
     if (state.hasIdempotencyRecords()
         && getNowNanos() - lastRotationNanos > IDEMPOTENCY_PERIOD_NANOS) {
       lastRotationNanos = getNowNanos();
@@ -248,6 +254,10 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
       }
       case Command.RotateIdempotency _ -> {
         lastRotationNanos = getNowNanos();
+        state.apply(command);
+      }
+      case Command.MarkFeed _ -> {
+        lastMarkNanos = getNowNanos();
         state.apply(command);
       }
       case Command.Write write when !group.hasState() ->
@@ -401,6 +411,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
     services.appliedEpoch().accumulate(state.getCatalogEpoch());
     readGate = new ReadGate(services, group, state);
     lastRotationNanos = getNowNanos();
+    lastMarkNanos = lastRotationNanos;
     isCleared = false;
     submitDeferredWork(WorkClass.CATCH_UP_RECEIVE);
   }
@@ -536,7 +547,12 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
 
   @Override
   public long getFeedBranchId(long position) {
-    return state.getFeedBranchId(position);
+    return state.getFeed().getBranchId(position);
+  }
+
+  @Override
+  public FeedEpochs getFeedEpochs() {
+    return state.getFeed().getMarks();
   }
 
   @Override
@@ -628,8 +644,17 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
       leader = started;
 
       started.propose(new Command.StartFeedBranch(services.environment().random().nextLong()));
+      proposeFeedMark(started);
       started.learnEpoch(epoch);
       started.sendHeartbeats();
+    }
+  }
+
+  private void proposeFeedMark(PartitionLeader proposer) {
+    long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(getNowNanos() - lastMarkNanos);
+    if (group.hasDiskSpace() && state.getFeed().needsMark(elapsedMillis)) {
+      lastMarkNanos = getNowNanos();
+      proposer.propose(new Command.MarkFeed(elapsedMillis));
     }
   }
 

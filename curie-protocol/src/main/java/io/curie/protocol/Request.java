@@ -420,13 +420,22 @@ public sealed interface Request {
   }
 
   /** Returns a {@link Response.ChangePage}, after waiting up to {@code waitMillis} for a change. */
-  @Tag(9)
-  record ReadChanges(String table, int limit, byte @Nullable [] cursor, long waitMillis)
+  @Tag({9, ReadChanges.OPTIONS_TAG})
+  record ReadChanges(
+      String table, int limit, byte @Nullable [] cursor, long waitMillis, FeedOptions options)
       implements TableRequest {
+    private static final int OPTIONS_TAG = 54;
+
     /** No signed cursor is this short. */
     private static final byte[] CURRENT_POSITION = {'n', 'o', 'w'};
 
     public ReadChanges(String table, int limit, byte @Nullable [] cursor, long waitMillis) {
+      this(table, limit, cursor, waitMillis, FeedOptions.DEFAULT);
+    }
+
+    public ReadChanges(
+        String table, int limit, byte @Nullable [] cursor, long waitMillis, FeedOptions options) {
+      checkProjection(options.fields());
       Limits.checkTableName(table);
       Limits.checkPageSize(limit);
       if (waitMillis < 0 || waitMillis > Limits.MAX_WAIT_MILLIS) {
@@ -437,11 +446,39 @@ public sealed interface Request {
       this.limit = limit;
       this.cursor = cursor;
       this.waitMillis = waitMillis;
+      this.options = options;
     }
 
-    /** Starts a feed that omits the existing records. Its first page has only a cursor. */
-    public static ReadChanges fromCurrentPosition(String table) {
-      return new ReadChanges(table, 1, CURRENT_POSITION.clone(), 0);
+    /** Returns the cursor that starts a feed without the existing records. */
+    public static byte[] getCurrentPositionCursor() {
+      return CURRENT_POSITION.clone();
+    }
+
+    public ReadChanges withCursor(byte @Nullable [] newCursor) {
+      return new ReadChanges(table, limit, newCursor, waitMillis, options);
+    }
+
+    int getTag() {
+      return options.equals(FeedOptions.DEFAULT) ? RequestCodec.READ_CHANGES_TAG : OPTIONS_TAG;
+    }
+
+    void encodeFields(ByteWriter writer) {
+      writer.writeString(table).writeVarInt(limit);
+      writer
+          .writeNullable(cursor, (bytes, output) -> output.writeBytes(bytes))
+          .writeVarLong(waitMillis);
+      if (getTag() == OPTIONS_TAG) {
+        FeedOptionsCodec.encode(options, writer);
+      }
+    }
+
+    static ReadChanges decodeFields(ByteReader reader, int tag) {
+      return new ReadChanges(
+          reader.readString(),
+          reader.readVarInt(),
+          reader.readNullable(ByteReader::readBytes),
+          reader.readVarLong(),
+          tag == OPTIONS_TAG ? FeedOptionsCodec.decode(reader) : FeedOptions.DEFAULT);
     }
 
     public boolean isFromCurrentPosition() {

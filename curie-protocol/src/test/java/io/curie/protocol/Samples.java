@@ -51,6 +51,12 @@ final class Samples {
         new Request.Scan("cases", 10, OPAQUE, List.of()),
         new Request.ListConflicts("cases", 10, null),
         new Request.ReadChanges("cases", 10, OPAQUE, 5000),
+        new Request.ReadChanges(
+            "cases",
+            10,
+            OPAQUE,
+            0,
+            FeedOptions.DEFAULT.withSegment(1, 4).withFields("status").withAnySite()),
         new Request.Query(
             "cases",
             "by_status",

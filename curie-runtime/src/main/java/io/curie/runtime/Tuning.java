@@ -12,13 +12,14 @@ import java.time.Duration;
  *     cut off; the bounds for connected sites and for staged deltas are multiples of it
  * @param changeIndexKeyCount keys in a partition's change index beyond which it is dropped, so that
  *     lagging sites need a full sync
- * @param changeFeedBytes bytes of change feed kept per partition
+ * @param changeFeedBytes bytes of change feed kept per partition, however old
  * @param chunkBytes target size of a snapshot, stream or catch-up chunk
  * @param retainedEpochCount epoch vectors kept per origin for lagging sites
  * @param heapBytes the heap that {@link #getMemory} divides
  * @param scrubPeriod the time between two scrub passes over a replica or an index
  * @param statusesPerRound the leaders of a shard that may repeat their status in one round of
  *     heartbeats; with more busy leaders, epochs also get longer
+ * @param feedRetention the time for which the change feed keeps more than {@code changeFeedBytes}
  */
 public record Tuning(
     long checkpointBytes,
@@ -30,7 +31,8 @@ public record Tuning(
     int retainedEpochCount,
     long heapBytes,
     Duration scrubPeriod,
-    int statusesPerRound) {
+    int statusesPerRound,
+    Duration feedRetention) {
   private static final int DEFAULT_STATUSES_PER_ROUND = 8;
 
   public static final Tuning DEFAULT =
@@ -43,9 +45,13 @@ public record Tuning(
           64 << 10,
           100_000,
           1280 << 20,
-          Duration.ofDays(1));
+          Duration.ofDays(1),
+          DEFAULT_STATUSES_PER_ROUND,
+          Duration.ofHours(12));
 
-  /** Creates bounds with the default {@code statusesPerRound}. */
+  /**
+   * Creates bounds with the default {@code statusesPerRound}, and a short {@code feedRetention}.
+   */
   public Tuning(
       long checkpointBytes,
       long retainedLogBytes,
@@ -66,7 +72,8 @@ public record Tuning(
         retainedEpochCount,
         heapBytes,
         scrubPeriod,
-        DEFAULT_STATUSES_PER_ROUND);
+        DEFAULT_STATUSES_PER_ROUND,
+        Duration.ofSeconds(10));
   }
 
   public Tuning withStatusesPerRound(int count) {
@@ -80,7 +87,8 @@ public record Tuning(
         retainedEpochCount,
         heapBytes,
         scrubPeriod,
-        count);
+        count,
+        feedRetention);
   }
 
   /** Returns the size up to which a partition's received deltas may wait for a shared append. */
@@ -102,7 +110,7 @@ public record Tuning(
   }
 
   /** Returns the bounds of a shard that has {@code heapBytes} of heap. */
-  public static Tuning forHeap(long heapBytes, Duration scrubPeriod) {
+  public static Tuning forHeap(long heapBytes, Duration scrubPeriod, Duration feedRetention) {
     var memory = new MemoryBudget(heapBytes);
     return new Tuning(
         memory.getWriteBufferBytes(),
@@ -113,7 +121,9 @@ public record Tuning(
         DEFAULT.chunkBytes,
         DEFAULT.retainedEpochCount,
         heapBytes,
-        scrubPeriod);
+        scrubPeriod,
+        DEFAULT_STATUSES_PER_ROUND,
+        feedRetention);
   }
 
   public MemoryBudget getMemory() {

@@ -72,6 +72,7 @@ public final class ClusterInitializer {
             NodeConfig.DEFAULT_CACHE_MEBIBYTES,
             NodeConfig.DEFAULT_AUDIT_MEBIBYTES,
             NodeConfig.DEFAULT_SCRUB_PERIOD_MINUTES,
+            NodeConfig.DEFAULT_CHANGE_FEED_HOURS,
             StartUnconfirmed.AFTER_COPY,
             List.of());
     CertificateAuthority authority = useTls ? CertificateAuthority.create(directory) : null;

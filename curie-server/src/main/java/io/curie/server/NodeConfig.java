@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param cacheMebibytes native memory for the storage engine and for records, shared by the shards
  * @param auditMebibytes disk space for the audit log; 0 disables it
  * @param scrubPeriodMinutes the time between two passes of the background scrub
+ * @param changeFeedHours the time for which the change feed retains each change
  */
 public record NodeConfig(
     int site,
@@ -35,12 +36,15 @@ public record NodeConfig(
     int cacheMebibytes,
     int auditMebibytes,
     int scrubPeriodMinutes,
+    int changeFeedHours,
     StartUnconfirmed startUnconfirmed,
     List<DialOverride> dialOverrides) {
   public static final int DEFAULT_CACHE_MEBIBYTES = 256;
   public static final int DEFAULT_AUDIT_MEBIBYTES = 1024;
   public static final int DEFAULT_SCRUB_PERIOD_MINUTES =
       (int) Tuning.DEFAULT.scrubPeriod().toMinutes();
+  public static final int DEFAULT_CHANGE_FEED_HOURS =
+      (int) Tuning.DEFAULT.feedRetention().toHours();
 
   /** The PEM files that secure both listeners and all outgoing connections. */
   public record Tls(Path caCertificate, Path certificate, Path privateKey) {}
@@ -136,6 +140,7 @@ public record NodeConfig(
         copy.cacheMebibytes,
         copy.auditMebibytes,
         scrubPeriodMinutes,
+        changeFeedHours,
         startUnconfirmed,
         copy.dialOverrides);
   }

@@ -72,6 +72,9 @@ final class NodeConfigFile {
         section.has("scrub_period_minutes")
             ? section.readInt("scrub_period_minutes", 1, 1_000_000)
             : NodeConfig.DEFAULT_SCRUB_PERIOD_MINUTES,
+        section.has("change_feed_hours")
+            ? section.readInt("change_feed_hours", 1, 168)
+            : NodeConfig.DEFAULT_CHANGE_FEED_HOURS,
         section.has("start_unconfirmed")
             ? section.readString("start_unconfirmed", StartUnconfirmed::parse)
             : StartUnconfirmed.AFTER_COPY,
@@ -186,6 +189,7 @@ final class NodeConfigFile {
     tree.put("cache_mebibytes", config.cacheMebibytes());
     tree.put("audit_mebibytes", config.auditMebibytes());
     tree.put("scrub_period_minutes", config.scrubPeriodMinutes());
+    tree.put("change_feed_hours", config.changeFeedHours());
     tree.put("start_unconfirmed", config.startUnconfirmed().toString());
     tree.put("admin_token_sha256", config.adminTokenSha256());
     Tls tls = config.tls();

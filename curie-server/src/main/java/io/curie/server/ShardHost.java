@@ -56,7 +56,10 @@ final class ShardHost implements Backend {
         new Environment(
             network.getAddress(),
             config.cluster(),
-            Tuning.forHeap(memory.heapBytes(), Duration.ofMinutes(config.scrubPeriodMinutes())),
+            Tuning.forHeap(
+                memory.heapBytes(),
+                Duration.ofMinutes(config.scrubPeriodMinutes()),
+                Duration.ofHours(config.changeFeedHours())),
             loop,
             loop.getScheduler(),
             random,

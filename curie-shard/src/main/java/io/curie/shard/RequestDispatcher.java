@@ -25,6 +25,7 @@ import io.curie.shard.admin.TableDropService;
 import io.curie.shard.catalog.Catalog;
 import io.curie.shard.catalog.cache.CatalogCache;
 import io.curie.shard.query.ChangeFeedRead;
+import io.curie.shard.query.FeedWatcher;
 import io.curie.shard.query.QueryService;
 import io.curie.shard.record.GetService;
 import io.curie.shard.record.MultiGet;
@@ -49,6 +50,7 @@ final class RequestDispatcher {
   private final Tokens tokens;
   private final CatalogCache catalogs;
   private final GetService gets;
+  private final FeedWatcher feedWatcher;
   private final WriteService writes;
   private final QueryService queries;
   private final CatalogPublisher publisher;
@@ -71,6 +73,7 @@ final class RequestDispatcher {
     this.catalogs = catalogs;
     tokens = renderer.tokens();
     gets = new GetService(siteClient, localServer.records());
+    feedWatcher = new FeedWatcher(siteClient, epochs);
     writes = new WriteService(siteClient, directory, catalogs, renderer.contextAuthenticator());
     queries = new QueryService(siteClient, epochs, tokens, localServer.counter());
     publisher = new CatalogPublisher(siteClient, directory, catalogs, barrier.controlHandler());
@@ -89,6 +92,7 @@ final class RequestDispatcher {
     catalogs = shared.catalogs;
     tokens = shared.tokens;
     gets = shared.gets;
+    feedWatcher = shared.feedWatcher;
     writes = shared.writes;
     queries = shared.queries;
     publisher = shared.publisher;
@@ -104,6 +108,7 @@ final class RequestDispatcher {
     siteClient = client;
     tokens = encryptingTokens;
     gets = shared.gets.withClient(client);
+    feedWatcher = shared.feedWatcher;
     queries = shared.queries.withClient(client, encryptingTokens);
     epochs = shared.epochs;
     directory = shared.directory;
@@ -314,8 +319,14 @@ final class RequestDispatcher {
       case Request.ListConflicts list -> queries.listConflicts(list, callback);
       case Request.ReadChanges read ->
           new ChangeFeedRead(
-                  siteClient, gets, tokens, directory.getLayout().actor(), read, callback)
-              .startRound();
+                  siteClient,
+                  gets,
+                  feedWatcher,
+                  tokens,
+                  directory.getLayout().actor(),
+                  read,
+                  callback)
+              .startRead();
       case Request.PutTable put -> catalogService.putTable(catalog, put, drops, callback);
       case Request.GetTable _ -> callback.accept(describeTable(table));
       case Request.PutIndex put -> catalogService.putIndex(put, callback);

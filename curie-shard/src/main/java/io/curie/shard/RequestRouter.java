@@ -136,7 +136,7 @@ public final class RequestRouter {
             new SiteCounter(siteClient, epochs),
             new TermDirectory(siteClient, epochs),
             new TermExecutor(environment, epochs, readBatcher, records.getIndexes()),
-            new ChangeExecutor(readBatcher, records, renderer, limits, environment.random()),
+            new ChangeExecutor(readBatcher, records, renderer, limits, environment),
             new CatalogExecutor(readBatcher, store, siteNames, catalogs, indexBuilder),
             new ShardVerifier(work, readBatcher, store, records.getIndexes()),
             new MaintenanceExecutor(

@@ -117,15 +117,36 @@ final class ChangeFeedTest {
 
   @Test
   void cursorWithoutBranchesHasExpired() {
-    var tokens = new Tokens(site.cluster.secrets().current());
-    byte[] scope = new ByteWriter().writeByte(0xFF).writeString(TABLE).toByteArray();
-    ByteReader payload = tokens.verify(scope, readChanges(10, null).cursor(), "invalid cursor");
-    byte[] cursor =
-        tokens.sign(
-            scope, new ByteWriter().writeRaw(payload.readRaw(payload.remaining() - Long.BYTES)));
+    byte[] cursor = createReleasedCursor(/* hasDigest= */ false);
 
     assertThat(site.executeFailing(new Request.ReadChanges(TABLE, 10, cursor, 0)))
         .isEqualTo(ErrorCode.CURSOR_EXPIRED);
+  }
+
+  @Test
+  void cursorOfVersion3Continues() {
+    byte[] cursor = createReleasedCursor(/* hasDigest= */ true);
+    while (expected.isEmpty()) {
+      changeRandomRecord();
+    }
+
+    assertThat(readChanges(100, cursor).changes())
+        .map(Response.Change::key)
+        .containsAll(expected.keySet());
+  }
+
+  private byte[] createReleasedCursor(boolean hasDigest) {
+    var tokens = new Tokens(site.cluster.secrets().current());
+    byte[] scope = new ByteWriter().writeByte(0xFF).writeString(TABLE).toByteArray();
+    ByteReader current = tokens.verify(scope, readChanges(10, null).cursor(), "invalid cursor");
+    ByteWriter payload =
+        new ByteWriter()
+            .writeInt(current.readInt())
+            .writeList(
+                current.readList(ByteReader::readVarLong),
+                (position, output) -> output.writeVarLong(position))
+            .writeBoolean(false);
+    return tokens.sign(scope, hasDigest ? payload.writeLong(0) : payload);
   }
 
   @Test

@@ -4,6 +4,7 @@ import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Dot;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
+import io.curie.partition.FeedEpochs;
 import io.curie.partition.Freshness;
 import io.curie.partition.Partition;
 import io.curie.partition.leader.WriteHolds;
@@ -225,6 +226,26 @@ final class FakeGroup {
     @Override
     public long getFeedBranchId(long position) {
       return 0;
+    }
+
+    @Override
+    public FeedEpochs getFeedEpochs() {
+      return new FeedEpochs() {
+        @Override
+        public VersionVector getCompleteEpochs(long position) {
+          return VersionVector.EMPTY;
+        }
+
+        @Override
+        public long findPosition(VersionVector epochs) {
+          return -1;
+        }
+
+        @Override
+        public boolean listsAllChangesAfter(VersionVector epochs) {
+          return false;
+        }
+      };
     }
 
     @Override

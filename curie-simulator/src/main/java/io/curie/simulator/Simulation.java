@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,7 @@ final class Simulation {
   private final Workload workload;
   private final SiteOperations operations;
   private final Map<Integer, FeedConsumer> feeds = new TreeMap<>();
+  private @Nullable FeedConsumer movingFeed;
 
   /** Creates the simulation that {@code seed} determines, settings included. */
   Simulation(long seed) {
@@ -88,6 +90,7 @@ final class Simulation {
     for (int site = 0; site < cluster.getSiteCount(); site++) {
       startFeed(site);
     }
+    restartMovingFeed();
   }
 
   /** Runs an operation under load, and with faults for {@code faultDuration} at most. */
@@ -125,7 +128,9 @@ final class Simulation {
         return "the change feed differs from the scan in site=" + feed.getKey();
       }
     }
-    return null;
+    return movingFeed == null || movingFeed.getRecords().equals(records)
+        ? null
+        : "the change feed that moves between sites differs from the scan";
   }
 
   private void checkDurability(int site) {
@@ -146,11 +151,27 @@ final class Simulation {
   private void recordWipe(int site) {
     history.recordWipe(site);
     startFeed(site);
+    // Its copy may hold a write that was lost with the site.
+    restartMovingFeed();
   }
 
   private void startFeed(int site) {
+    var client = new SiteClient(cluster, faults, site);
     feeds.put(
-        site,
-        new FeedConsumer(cluster.getEvents(), history, new SiteClient(cluster, faults, site)));
+        site, new FeedConsumer(cluster.getEvents(), history, 1 + site % 2, false, () -> client));
+  }
+
+  private void restartMovingFeed() {
+    if (movingFeed != null) {
+      movingFeed.stop();
+    }
+    long periodNanos = random.nextMillis(500, 5000).toNanos();
+    Supplier<SiteClient> clients =
+        () ->
+            new SiteClient(
+                cluster,
+                faults,
+                (int) (cluster.getEvents().getNowNanos() / periodNanos % cluster.getSiteCount()));
+    movingFeed = new FeedConsumer(cluster.getEvents(), history, 1, true, clients);
   }
 }

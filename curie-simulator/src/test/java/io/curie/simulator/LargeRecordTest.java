@@ -18,7 +18,8 @@ import org.junit.jupiter.api.Test;
 /** Writes and reads more than the smallest heap holds at once. */
 final class LargeRecordTest {
   private static final String VALUE = "x".repeat(1 << 20);
-  private static final Tuning TUNING = Tuning.forHeap(128 << 20, Duration.ofDays(1));
+  private static final Tuning TUNING =
+      Tuning.forHeap(128 << 20, Duration.ofDays(1), Tuning.DEFAULT.feedRetention());
   private static final List<String> KEYS = IntStream.range(0, 30).mapToObj(i -> "k" + i).toList();
 
   private final ScriptedCluster sites = new ScriptedCluster(1, 1, TUNING);

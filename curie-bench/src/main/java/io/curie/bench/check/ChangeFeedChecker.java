@@ -22,7 +22,9 @@ final class ChangeFeedChecker {
   private ChangeFeedChecker() {}
 
   static void check(History history, boolean areFaultsKnown, Findings findings) {
+    checkMovingConsumer(history, findings);
     history.listOperations(Table.CASES).stream()
+        .filter(operation -> !isMovingPage(operation))
         .collect(Collectors.groupingBy(Operation::site, TreeMap::new, Collectors.toList()))
         .values()
         .forEach(
@@ -32,6 +34,48 @@ final class ChangeFeedChecker {
                 checkExpiries(history, operations, findings);
               }
             });
+  }
+
+  private static boolean isMovingPage(Operation operation) {
+    return operation.kind() == Call.Kind.CHANGES && operation.parseRequest().has("any_site");
+  }
+
+  /**
+   * The copy must end equal to the first site, except where a site that was rebuilt later filled
+   * it.
+   */
+  private static void checkMovingConsumer(History history, Findings findings) {
+    record Delivery(Operation page, int segment, JsonNode fields) {}
+    Map<String, Delivery> deliveriesByKey = new HashMap<>();
+    List<Operation> operations = history.listOperations(Table.CASES);
+    List<Operation> pages =
+        operations.stream().filter(page -> isMovingPage(page) && page.isOk()).toList();
+    for (Operation page : pages) {
+      int segment = page.parseRequest().path("segment").asInt();
+      if (!page.parseRequest().has("cursor")) {
+        deliveriesByKey.values().removeIf(delivery -> delivery.segment() == segment);
+      }
+      for (JsonNode change : page.parseResponse().path("changes")) {
+        deliveriesByKey.put(
+            change.path("key").asText(), new Delivery(page, segment, change.at("/record/fields")));
+      }
+    }
+    for (Operation read : operations) {
+      if (pages.isEmpty() || !read.isFinal() || read.kind() != Call.Kind.GET || read.site() != 0) {
+        continue;
+      }
+      Delivery last = deliveriesByKey.get(read.target());
+      boolean mayBeLost =
+          last != null
+              && history.listFaults(Fault.Effect.REBUILT, last.page().site()).stream()
+                  .anyMatch(fault -> fault.endMicros() >= last.page().startMicros());
+      JsonNode actual = last == null ? MissingNode.getInstance() : last.fields();
+      findings.check(
+          Guarantee.CHANGE_FEED,
+          mayBeLost || actual.equals(read.parseResponse().path("fields")),
+          () -> "the copy of the consumer that moves between sites has other fields",
+          read);
+    }
   }
 
   /** A cursor expires only if its site was rebuilt, or if its consumer is far behind. */

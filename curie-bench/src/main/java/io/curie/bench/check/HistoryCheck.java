@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -40,6 +41,7 @@ public final class HistoryCheck {
   private final Random seeds;
   private final CaseWorkload cases = new CaseWorkload();
   private final List<CheckSession> finalSessions = new ArrayList<>();
+  private @Nullable MovingFeedWorkload movingFeed;
   private final List<CheckSession> feedSessions = new ArrayList<>();
   private int sessionCount;
   private volatile boolean isLoadStopped;
@@ -152,6 +154,10 @@ public final class HistoryCheck {
           Polling.pollUntil(FEED_TIMEOUT, () -> cases.readChanges(session)),
           () -> "the feed of site " + session.getSite() + " does not end");
     }
+    findings.check(
+        Guarantee.CHANGE_FEED,
+        Polling.pollUntil(FEED_TIMEOUT, Objects.requireNonNull(movingFeed)::readFinalPages),
+        () -> "the feed that moves between sites does not end");
     finalReader.recordFinalReads();
 
     History history = recorder.toHistory();
@@ -286,6 +292,11 @@ public final class HistoryCheck {
       clients.add(repeatStep(feedSessions.getLast(), cases::readChanges));
       clients.add(repeatStep(createSession(site, 0), MergeWorkload::runBacklogStep));
     }
+    List<CheckSession> sessions =
+        IntStream.range(0, siteCount).mapToObj(site -> createSession(site, 0)).toList();
+    var feed = new MovingFeedWorkload(sessions);
+    movingFeed = feed;
+    clients.add(repeatStep(sessions.getFirst(), _ -> feed.runStep()));
     return clients;
   }
 

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.curie.bench.driver.Endpoints;
 import io.curie.client.CurieClient;
 import io.curie.client.CurieClientBuilder;
+import io.curie.protocol.FeedOptions;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.IdempotencyKey;
 import io.curie.protocol.Order;
@@ -94,7 +95,16 @@ final class JavaTransport implements Transport, AutoCloseable {
               body.has("fields") ? FieldPath.parseAll(Json.listTexts(body.path("fields"))) : null);
       case CHANGES ->
           new Request.ReadChanges(
-              table, limit, decodeToken(body, "cursor"), body.path("wait_s").asLong() * 1000);
+              table,
+              limit,
+              decodeToken(body, "cursor"),
+              body.path("wait_s").asLong() * 1000,
+              new FeedOptions(
+                  new ScanSegment(
+                      body.path("segment").asInt(0), body.path("segment_count").asInt(1)),
+                  null,
+                  false,
+                  body.path("any_site").asBoolean()));
       case COUNT -> new Request.Count(table, call.target(), toWhere(body), null);
       case SCAN ->
           new Request.Scan(

@@ -23,7 +23,9 @@ final class ChangedKeys {
 
   /** Returns the cursor for the changes from now on. */
   static String fetchCursor(CurieClient client, String table) throws IOException {
-    Response page = client.execute(Request.ReadChanges.fromCurrentPosition(table));
+    Response page =
+        client.execute(
+            new Request.ReadChanges(table, 1, Request.ReadChanges.getCurrentPositionCursor(), 0));
     if (page instanceof Response.Failure(ErrorCode code, _) && code == ErrorCode.INVALID_REQUEST) {
       return ""; // The site has not been upgraded yet. Every key will count as changed.
     }

@@ -61,6 +61,9 @@ public final class StagedRows implements StagedRowsView {
     /** The admission may change the record of {@code key}. */
     void onPrepared(RecordKey key);
 
+    /** The source has changes of {@code key} that have no effect here. A full sync omits these. */
+    void onUnchangedRow(RecordKey key);
+
     /** A row has erased a record, or has brought data of an erased one. */
     void onErasedRecord();
   }
@@ -563,6 +566,8 @@ public final class StagedRows implements StagedRowsView {
       }
       if (isDeferred || runJoin(staged)) {
         listener.onPrepared(staged.join().key());
+      } else if (!transfer.isFullSync()) {
+        listener.onUnchangedRow(staged.join().key());
       }
     }
     remainingJoins = List.copyOf(joins.subList(index, joins.size()));

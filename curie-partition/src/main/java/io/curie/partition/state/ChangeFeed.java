@@ -1,6 +1,8 @@
 package io.curie.partition.state;
 
 import io.curie.crdt.RecordKey;
+import io.curie.crdt.VersionVector;
+import io.curie.partition.state.FeedMarks.Mark;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.Encoded;
@@ -23,34 +25,78 @@ import org.jspecify.annotations.Nullable;
  * reference = 0xFF varlong(key count) varlong(sequence of the last key in the second log)
  * </pre>
  */
-final class ChangeFeed {
+public final class ChangeFeed {
   /** No key starts with this byte, which is not valid in UTF-8. */
   private static final int REFERENCE_TAG = 0xFF;
+
+  /** Bounds the changes that a consumer gets again in another site. */
+  private static final long MARK_INTERVAL_MILLIS = 10_000;
 
   @Encoded
   record Saved(long publishedSequence) {}
 
   private final SequenceLog log;
   private final SequenceLog catchUpKeys;
+  private final FeedMarks marks;
+  private final FeedLineage lineage;
   private final long retainedBytes;
+  private final long retentionMillis;
+  private @Nullable Mark lastMark;
+
+  /** The last mark that was older than the retention when another was added. It is not saved. */
+  private @Nullable Mark expiredMark;
 
   /** The last sequence of {@link #catchUpKeys} that has a position. */
   private long publishedSequence;
 
-  ChangeFeed(Store store, int partition, Tuning tuning, @Nullable Saved saved) {
+  ChangeFeed(Store store, int partition, Tuning tuning, FeedMarks marks, @Nullable Saved saved) {
+    this.marks = marks;
+    lineage = new FeedLineage(store, partition);
+    lastMark = marks.findLast();
+    retentionMillis = tuning.feedRetention().toMillis();
     log = openLog(store, partition, 'f', tuning);
     catchUpKeys = openLog(store, partition, 'c', tuning);
     retainedBytes = tuning.changeFeedBytes();
     publishedSequence = saved == null ? 0 : saved.publishedSequence();
   }
 
-  /** Drops the oldest changes beyond the bound, but never the last one, and saves the rest. */
+  /** Drops the expired changes beyond the retained bytes, and saves the rest. */
   Saved save() {
-    for (SequenceLog each : List.of(log, catchUpKeys)) {
-      each.truncatePrefix(each.findTruncationPoint(each.getLastSequence(), retainedBytes));
-      each.save();
-    }
+    saveLog(log, expiredMark == null ? 0 : expiredMark.position());
+    saveLog(catchUpKeys, expiredMark == null ? 0 : expiredMark.catchUpSequence());
     return new Saved(publishedSequence);
+  }
+
+  private void saveLog(SequenceLog keys, long expiredSequence) {
+    keys.truncatePrefix(
+        Math.min(expiredSequence, keys.findTruncationPoint(keys.getLastSequence(), retainedBytes)));
+    keys.save();
+  }
+
+  void startBranch(long id) {
+    lineage.startBranch(getPosition(), id);
+  }
+
+  public long getBranchId(long position) {
+    return lineage.getBranchId(position);
+  }
+
+  public FeedMarks getMarks() {
+    return marks;
+  }
+
+  /** Returns whether a mark is due, if the last one was applied {@code elapsedMillis} ago. */
+  public boolean needsMark(long elapsedMillis) {
+    return lastMark == null
+        || (lastMark.position() < getPosition()
+            && elapsedMillis >= Math.min(MARK_INTERVAL_MILLIS, retentionMillis / 4));
+  }
+
+  void addMark(long elapsedMillis, VersionVector epochs, int actor, boolean hasCatchUp) {
+    long timeMillis = lastMark == null ? 0 : lastMark.timeMillis() + elapsedMillis;
+    lastMark = new Mark(timeMillis, getPosition(), publishedSequence, epochs, actor);
+    marks.addMark(lastMark, hasCatchUp);
+    expiredMark = marks.dropMarksBefore(timeMillis - retentionMillis);
   }
 
   long getPosition() {
@@ -64,6 +110,16 @@ final class ChangeFeed {
   /** Adds {@code key} to the changes that {@link #publish} appends. */
   void prepare(RecordKey key) {
     catchUpKeys.append(publishedSequence + getPreparedCount() + 1, key.toBytes());
+  }
+
+  /**
+   * Like {@link #prepare}, for a row without an effect. A consumer from another site may have seen
+   * a change to it that was then undone. The logs of format version 3 omit such keys.
+   */
+  void prepareUnchanged(RecordKey key) {
+    if (lastMark != null) {
+      prepare(key);
+    }
   }
 
   void publish() {

@@ -169,6 +169,10 @@ public sealed interface Command {
   @Tag(19)
   record StartFeedBranch(@Fixed long id) implements Command {}
 
+  /** Adds one of the {@link FeedMarks}, at least {@code elapsedMillis} after the previous one. */
+  @Tag(40)
+  record MarkFeed(long elapsedMillis) implements Command {}
+
   default byte[] toBytes() {
     var writer =
         new ByteWriter(

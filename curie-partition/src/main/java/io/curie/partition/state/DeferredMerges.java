@@ -41,6 +41,7 @@ public final class DeferredMerges {
       case Command.Write _,
           Command.StartBranch _,
           Command.StartFeedBranch _,
+          Command.MarkFeed _,
           Command.StageDeltas _,
           Command.PruneBacklog _,
           Command.RotateIdempotency _,

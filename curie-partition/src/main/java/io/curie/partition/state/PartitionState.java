@@ -82,7 +82,6 @@ public final class PartitionState implements PartitionView {
   private final ChangePlanner planner;
   private final LocalWrites writes;
   private final ChangeFeed feed;
-  private final FeedLineage feedLineage;
   private final TermHistory termHistory;
   private final AppliedBranches branches;
   private final AdmittedDeltas admittedDeltas;
@@ -123,7 +122,8 @@ public final class PartitionState implements PartitionView {
             tuning.getMemory().getAdmittedDeltaBytes() / partitionCount,
             (long) MAX_LOADED_CHUNK_COUNT * tuning.chunkBytes());
     changes = new ChangeIndex(store, partition, tuning, deltas, parts.find(SavedParts.CHANGES));
-    feed = new ChangeFeed(store, partition, tuning, parts.find(SavedParts.FEED));
+    var feedMarks = new FeedMarks(store, partition, parts.find(SavedParts.FEED_MARKS));
+    feed = new ChangeFeed(store, partition, tuning, feedMarks, parts.find(SavedParts.FEED));
     rows =
         new StagedRows(
             records,
@@ -137,7 +137,6 @@ public final class PartitionState implements PartitionView {
     idempotency = new IdempotencyTable(store, partition, parts.find(SavedParts.IDEMPOTENCY));
     loader = new CommandLoader(records, partition, deltas, idempotency);
     planner = new ChangePlanner(records, partition, this::hasOutcome);
-    feedLineage = new FeedLineage(store, partition);
     branches = new AppliedBranches(partition, partitionCount, this::getRecord);
     Saved saved = parts.find(SavedParts.EPOCH);
     if (saved != null) {
@@ -172,6 +171,7 @@ public final class PartitionState implements PartitionView {
     parts.put(SavedParts.WRITES, writes.save());
     parts.put(SavedParts.IDEMPOTENCY, idempotency.save());
     parts.put(SavedParts.FEED, feed.save());
+    parts.put(SavedParts.FEED_MARKS, feed.getMarks().save());
     termHistory.save();
     parts.write(store, partition);
   }
@@ -282,7 +282,7 @@ public final class PartitionState implements PartitionView {
         && (Command.Write.isEncodedIn(command)
             || switch (Command.fromBytes(command)) {
               case Command.StartBranch _, Command.StageDeltas _ -> true;
-              case Command.PruneBacklog _ -> true;
+              case Command.PruneBacklog _, Command.MarkFeed _ -> true;
               case Command.Advance(Epoch next, boolean isVersion1) ->
                   !isVersion1 && !needsAdvance(next);
               default -> false;
@@ -351,8 +351,8 @@ public final class PartitionState implements PartitionView {
     return feed.read(position, limit);
   }
 
-  public long getFeedBranchId(long position) {
-    return feedLineage.getBranchId(position);
+  public ChangeFeed getFeed() {
+    return feed;
   }
 
   public long findBranchId(Dot dot) {
@@ -511,7 +511,9 @@ public final class PartitionState implements PartitionView {
         isVersion1Admission = isVersion1;
         advance(next);
       }
-      case Command.StartFeedBranch(long id) -> feedLineage.startBranch(feed.getPosition(), id);
+      case Command.StartFeedBranch(long id) -> feed.startBranch(id);
+      case Command.MarkFeed(long elapsedMillis) ->
+          feed.addMark(elapsedMillis, getVersion(), getLocalActor(), rows.getCatchUpId() != 0);
       case Command.StartBranch start -> writes.startBranch(start, partition, partitionCount);
       case Command.StageDeltas(DeltaRun run, long branchId) -> {
         long receivedSequence = deltas.getReceivedSequence(run.actor());
@@ -585,6 +587,9 @@ public final class PartitionState implements PartitionView {
     // A pin has every delta of its epochs, so any others are of a rolled-back site's other branch.
     dropUnapplied(deltas.listActorsStagedWithin(admitted.vectorAfter()));
     feed.publish();
+    feed.getMarks()
+        .recordCatchUp(
+            admitted.vectorAfter(), admitted.isRestore() || rows.getTransfer().isFullSync());
     termHistory.publishPrepared();
   }
 

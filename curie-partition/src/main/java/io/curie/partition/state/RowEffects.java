@@ -17,6 +17,11 @@ record RowEffects(ChangeFeed feed, PartitionState.Listener listener)
   }
 
   @Override
+  public void onUnchangedRow(RecordKey key) {
+    feed.prepareUnchanged(key);
+  }
+
+  @Override
   public void onErasedRecord() {
     listener.onErasedData();
   }

@@ -57,6 +57,9 @@ record SavedParts(Map<String, byte[]> partsByName) {
   static final StoredFormat<ChangeFeed.Saved> FEED =
       new StoredFormat<>("feed", 3, ChangeFeedSavedCodec::encode, ChangeFeedSavedCodec::decode);
 
+  static final StoredFormat<FeedMarks.Saved> FEED_MARKS =
+      new StoredFormat<>("feed_marks", 4, FeedMarksSavedCodec::encode, FeedMarksSavedCodec::decode);
+
   SavedParts() {
     this(new LinkedHashMap<>());
   }

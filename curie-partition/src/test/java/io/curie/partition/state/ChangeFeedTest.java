@@ -3,6 +3,7 @@ package io.curie.partition.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.crdt.RecordKey;
+import io.curie.crdt.VersionVector;
 import io.curie.runtime.Tuning;
 import io.curie.storage.MemoryStorage;
 import io.curie.storage.Store;
@@ -20,11 +21,13 @@ final class ChangeFeedTest {
   void readsAreExactOrExpired(int retainedBytes, boolean expectsExpiry) {
     var tuning = new Tuning(1, 1, 1, 1, retainedBytes, 32, 1, 128 << 20, Duration.ofDays(1));
     Store store = new MemoryStorage().openStore(Runnable::run);
-    var feed = new ChangeFeed(store, 0, tuning, null);
+    var feed = new ChangeFeed(store, 0, tuning, new FeedMarks(store, 0, null), null);
     var random = new Random(1);
     List<RecordKey> expected = new ArrayList<>();
     List<RecordKey> prepared = new ArrayList<>();
     int expiredCount = 0;
+    int markedPosition = 0;
+    int expiredPosition = 0;
     for (int step = 0; step < 5000; step++) {
       RecordKey key = RecordKey.of("t", "k" + step);
       int choice = random.nextInt(100);
@@ -42,13 +45,19 @@ final class ChangeFeedTest {
         feed.discardPrepared();
         prepared.clear();
       } else {
-        feed = new ChangeFeed(store, 0, tuning, feed.save());
+        feed.addMark(tuning.feedRetention().toMillis(), VersionVector.EMPTY, 1, false);
+        expiredPosition = markedPosition;
+        markedPosition = expected.size();
+        feed =
+            new ChangeFeed(
+                store, 0, tuning, new FeedMarks(store, 0, feed.getMarks().save()), feed.save());
       }
 
       assertThat(feed.getPosition()).isEqualTo(expected.size());
       int position = Math.max(0, expected.size() - random.nextInt(50));
       List<RecordKey> keys = feed.read(position, 20);
       if (keys == null) {
+        assertThat(position).isLessThan(expiredPosition);
         expiredCount++;
       } else {
         assertThat(keys).isEqualTo(expected.stream().skip(position).limit(20).toList());

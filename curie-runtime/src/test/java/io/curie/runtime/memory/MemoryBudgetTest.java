@@ -18,7 +18,7 @@ final class MemoryBudgetTest {
               + 3 * memory.getWriteBufferBytes()
               + memory.getRetainedLogBytes()
               + memory.getSortedHistoryBytes()
-              + Tuning.forHeap(heapBytes, Duration.ZERO).getTermFilterBytes();
+              + Tuning.forHeap(heapBytes, Duration.ZERO, Duration.ZERO).getTermFilterBytes();
       long requestBytes =
           Stream.of(
                   memory.getClientInputLimit(),

@@ -1,6 +1,7 @@
 package io.curie.server.http;
 
 import io.curie.protocol.CurieException;
+import io.curie.protocol.FeedOptions;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.IdempotencyKey;
 import io.curie.protocol.Request;
@@ -173,6 +174,17 @@ final class Arguments {
 
   ScanSegment getSegment() {
     return new ScanSegment(getInteger("segment", 0), getInteger("segment_count", 1));
+  }
+
+  byte @Nullable [] findFeedCursor() {
+    return "now".equals(findNonEmpty("cursor"))
+        ? Request.ReadChanges.getCurrentPositionCursor()
+        : findCursor();
+  }
+
+  FeedOptions getFeedOptions() {
+    return new FeedOptions(
+        getSegment(), findFields(), getFlag("omit_context"), getFlag("any_site"));
   }
 
   long getWaitMillis() {

@@ -86,9 +86,18 @@ final class Routes {
               TABLE + "/changes",
               in ->
                   new Request.ReadChanges(
-                      in.getTable(), in.getLimit(), in.findCursor(), in.getWaitMillis()),
+                      in.getTable(),
+                      in.getLimit(),
+                      in.findFeedCursor(),
+                      in.getWaitMillis(),
+                      in.getFeedOptions()),
               "limit",
               "cursor",
+              "fields",
+              "omit_context",
+              "segment",
+              "segment_count",
+              "any_site",
               "wait_s"),
           new Route(
               PUT,

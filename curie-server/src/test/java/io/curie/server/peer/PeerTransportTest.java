@@ -463,6 +463,7 @@ final class PeerTransportTest {
                       8,
                       0,
                       own.scrubPeriodMinutes(),
+                      own.changeFeedHours(),
                       own.startUnconfirmed(),
                       List.of());
             });

@@ -51,9 +51,7 @@ public final class FeedAliases {
               cursor,
               "cursor is malformed or belongs to a token with another restriction");
       secret = payload.readBytes();
-      innerRequest =
-          new Request.ReadChanges(
-              request.table(), request.limit(), payload.readBytes(), request.waitMillis());
+      innerRequest = request.withCursor(payload.readBytes());
     }
   }
 

@@ -1,7 +1,7 @@
 package io.curie.shard.query;
 
-import io.curie.crdt.Actor;
-import io.curie.protocol.ByteReader;
+import io.curie.control.api.Epoch;
+import io.curie.control.api.TermMark;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
@@ -15,14 +15,11 @@ import io.curie.shard.replica.Tokens;
 import io.curie.shard.rpc.ClientCallback;
 import io.curie.shard.rpc.PageSource;
 import io.curie.shard.rpc.ReplicaReply;
-import io.curie.shard.rpc.ReplicaRequest;
 import io.curie.shard.rpc.ReplyBudget.Reservation;
-import io.curie.shard.rpc.Scatter;
 import io.curie.shard.rpc.Scatter.Part;
 import io.curie.shard.rpc.SiteClient;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,14 +34,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A feed starts by noting each partition's change position and then scans the table, so a change
  * is in the scan, after the position, or both. Pages of the scan carry changes too, which keeps the
  * positions from expiring during a long scan.
- *
- * <pre>
- * cursor payload = int32(actor) list(varint position) nullable(PageCursor of the scan) int64(digest)
- * </pre>
  */
 public final class ChangeFeedRead {
-  private static final Duration MIN_POLL_INTERVAL = Duration.ofMillis(20);
-  private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(250);
+  private static final Duration BRANCH_CHECK_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration MAX_SKIP_DURATION = Duration.ofSeconds(2);
 
   /** Fills a page that has only a new cursor, since an empty one means that the feed is drained. */
@@ -59,13 +51,10 @@ public final class ChangeFeedRead {
   private final BooleanSupplier isWaitOver;
   private final GetService gets;
   private final Map<String, Change> changesByKey = new LinkedHashMap<>();
-  private List<Long> positions = List.of();
-
-  /** Detects a rollback that has reused the positions. Is unused while there are none. */
-  private long digest;
-
+  private final FeedWatcher watcher;
+  private final FeedProgress progress;
+  private final List<TermMark> foreignMarks;
   private @Nullable PageCursor scanCursor;
-  private Duration pollInterval = MIN_POLL_INTERVAL;
 
   /** Set while consecutive rounds find only changes of other tables. */
   private @Nullable Long skipDeadlineNanos;
@@ -78,12 +67,14 @@ public final class ChangeFeedRead {
   public ChangeFeedRead(
       SiteClient siteClient,
       GetService gets,
+      FeedWatcher watcher,
       Tokens tokens,
       int actor,
       Request.ReadChanges request,
       Consumer<Response> callback) {
     this.siteClient = siteClient;
     this.gets = gets;
+    this.watcher = watcher;
     this.tokens = tokens;
     this.actor = actor;
     this.request = request;
@@ -92,79 +83,80 @@ public final class ChangeFeedRead {
     long deadlineNanos = siteClient.getDeadlineNanos(Duration.ofMillis(request.waitMillis()));
     isWaitOver =
         () -> siteClient.hasPassed(deadlineNanos) || ClientCallback.hasClientClosed(callback);
-    if (request.isFromCurrentPosition()) {
-      return;
-    }
-    byte[] cursor = request.cursor();
-    if (cursor == null) {
-      scanCursor = PageCursor.createInitial(siteClient.getAllPartitions());
-      return;
-    }
-    ByteReader payload =
-        tokens.verify(getScope(), cursor, "cursor is malformed or belongs to another feed");
-    int cursorActor = payload.readInt();
-    if (Actor.getSite(cursorActor) != Actor.getSite(actor)) {
-      throw CurieException.invalidRequest("cursor belongs to another site");
-    } else if (cursorActor != actor) {
-      throw ChangeExecutor.CURSOR_EXPIRED.toException();
-    }
-    positions = payload.readList(ByteReader::readVarLong);
-    scanCursor = payload.readNullable(PageCursorCodec::decode);
-    if (!payload.hasRemaining()) {
-      throw new CurieException(
-          ErrorCode.CURSOR_EXPIRED, "cursor is from version 0.1.0; start the feed again");
-    }
-    digest = payload.readLong();
+    byte[] token = request.cursor();
+    FeedCursor cursor =
+        token == null || request.isFromCurrentPosition()
+            ? FeedCursor.createInitial(actor, request.options().segment())
+            : FeedCursor.decode(
+                tokens.verify(getScope(), token, "cursor is malformed or belongs to another feed"));
+    foreignMarks = cursor.actor() == actor ? List.of() : cursor.extension().termMarks();
+    progress =
+        new FeedProgress(cursor.moveTo(actor, request.options().allowsAnySite()), siteClient);
+    scanCursor = token == null ? PageCursor.createInitial(progress.getPartitions()) : cursor.scan();
   }
 
-  public void startRound() {
+  public void startRead() {
+    checkBranches(siteClient.getDeadlineNanos(BRANCH_CHECK_TIMEOUT));
+  }
+
+  /** After a rollback, the epochs of another site's cursor can stand for other changes here. */
+  private void checkBranches(long deadlineNanos) {
+    Epoch latest = watcher.getEpochs().getLatestEpoch();
+    boolean isUndecided = false;
+    for (TermMark mark : foreignMarks) {
+      TermMark.Match match = watcher.getEpochs().matchTermMark(mark);
+      if (match == TermMark.Match.OTHER_BRANCH) {
+        callback.accept(ChangeExecutor.CURSOR_EXPIRED);
+        return;
+      }
+      isUndecided |=
+          match == TermMark.Match.UNDECIDED
+              && (latest == null || mark.epoch() <= latest.vector().get(mark.actor()));
+    }
+    if (!isUndecided) {
+      startRound();
+    } else if (siteClient.hasPassed(deadlineNanos)) {
+      callback.accept(
+          new Response.Failure(
+              ErrorCode.NO_QUORUM, "no coordinator confirmed the cursor's epochs"));
+    } else {
+      siteClient.schedule(SiteClient.RETRY_DELAY, () -> checkBranches(deadlineNanos));
+    }
+  }
+
+  private void startRound() {
     int limit = scanCursor == null ? request.limit() : Math.ceilDiv(request.limit(), 2);
-    Scatter.start(
+    progress.readRound(
         siteClient,
+        watcher.getEpochs(),
         reservation,
-        siteClient.getAllPartitions(),
-        ReplicaReply.Changes.class,
-        subset -> createRequest(subset, limit),
+        new FeedProgress.Selection(request.table(), limit, request.options()),
         parts -> mergeParts(parts, limit),
         callback);
   }
 
-  private ReplicaRequest createRequest(BitSet subset, int limit) {
-    int share = Math.max(1, limit * subset.cardinality() / getPartitionCount());
-    List<Long> subsetPositions =
-        positions.isEmpty() ? List.of() : subset.stream().mapToObj(positions::get).toList();
-    return new ReplicaRequest.ReadChanges(subset, request.table(), subsetPositions, share);
-  }
-
   private void mergeParts(List<Part<ReplicaReply.Changes>> parts, int limit) {
-    long newDigest = parts.stream().mapToLong(part -> part.reply().startDigest()).sum();
-    if (!positions.isEmpty() && newDigest != digest) {
-      callback.accept(ChangeExecutor.CURSOR_EXPIRED);
-      return;
-    }
-    if (positions.isEmpty()) {
-      positions = new ArrayList<>(Collections.nCopies(getPartitionCount(), 0L));
-    }
     Collections.shuffle(parts, siteClient.environment().random());
     boolean hasMore = false;
     long sizeBytes = 0;
     long maxBytes = siteClient.replies().getLimits().maxResponseBytes() / 2;
+    List<Part<ReplicaReply.Changes>> deliveredParts = new ArrayList<>();
+    List<Part<ReplicaReply.Changes>> otherParts = new ArrayList<>();
     for (Part<ReplicaReply.Changes> part : parts) {
       ReplicaReply.Changes reply = part.reply();
       if (changesByKey.size() + reply.changes().size() > limit || sizeBytes > maxBytes) {
-        continue; // Its positions stay, so a later page has these changes.
+        otherParts.add(part);
+        continue;
       }
+      deliveredParts.add(part);
       hasMore |= reply.hasMore();
-      newDigest += reply.endDigest() - reply.startDigest();
       for (Change change : reply.changes()) {
         changesByKey.put(change.key(), change);
       }
       sizeBytes += reply.getSizeBytes();
-      var newPositions = reply.positions().iterator();
-      part.partitions().stream().forEach(id -> positions.set(id, newPositions.next()));
     }
 
-    digest = newDigest;
+    progress.advance(deliveredParts, otherParts);
     reservation.shrinkTo(sizeBytes);
     if (scanCursor != null && changesByKey.size() < request.limit()) {
       continueScan(scanCursor, sizeBytes);
@@ -184,7 +176,9 @@ public final class ChangeFeedRead {
           scanCursor = page.cursor();
           respondOrPoll(/* hasMore= */ true);
         };
-    var parameters = new PageRead.Parameters(source, limit, true, null, /* omitsContext= */ false);
+    var parameters =
+        new PageRead.Parameters(
+            source, limit, true, request.options().fields(), request.options().omitsContext());
     new PageRead(siteClient, reservation, changeBytes, parameters, cursor, onPage, callback)
         .startRound();
   }
@@ -192,19 +186,15 @@ public final class ChangeFeedRead {
   /** An empty page means that the feed is drained, so changes of other tables are skipped first. */
   private void respondOrPoll(boolean hasMore) {
     if (!changesByKey.isEmpty() || (!hasMore && isWaitOver.getAsBoolean())) {
-      ByteWriter payload =
-          new ByteWriter()
-              .writeInt(actor)
-              .writeList(positions, (position, output) -> output.writeVarLong(position));
-      payload.writeNullable(scanCursor, PageCursorCodec::encode).writeLong(digest);
-      byte[] cursor = tokens.sign(getScope(), payload);
+      byte[] cursor =
+          tokens.sign(
+              getScope(), progress.toCursor(actor, scanCursor, watcher.getEpochs()).encode());
       callback.accept(new Response.ChangePage(List.copyOf(changesByKey.values()), cursor));
     } else if (hasMore) {
       continueSkipping();
     } else {
       skipDeadlineNanos = null;
-      siteClient.schedule(pollInterval, this::startRound);
-      pollInterval = Collections.min(List.of(pollInterval.multipliedBy(2), MAX_POLL_INTERVAL));
+      watcher.awaitChange(request.table(), progress, isWaitOver, this::startRound);
     }
   }
 
@@ -217,8 +207,10 @@ public final class ChangeFeedRead {
       siteClient.schedule(Duration.ZERO, this::startRound);
       return;
     }
+    String key = findPlaceholderKey();
     gets.getRecord(
-        new Request.Get(request.table(), PLACEHOLDER_KEY, null),
+        new Request.Get(
+            request.table(), key, request.options().fields(), request.options().omitsContext()),
         response -> {
           if (response instanceof Response.Failure failure
               && failure.code() != ErrorCode.NOT_FOUND) {
@@ -226,17 +218,24 @@ public final class ChangeFeedRead {
             return;
           }
           RecordData record = response instanceof Response.Found found ? found.record() : null;
-          changesByKey.put(PLACEHOLDER_KEY, new Change(PLACEHOLDER_KEY, record));
+          changesByKey.put(key, new Change(key, record));
           respondOrPoll(/* hasMore= */ true);
         });
+  }
+
+  /** A key of another segment would enter this consumer's copy, and never be updated. */
+  private String findPlaceholderKey() {
+    String key = PLACEHOLDER_KEY;
+    for (int suffix = 1;
+        !progress.getPartitions().get(siteClient.getPartition(request.table(), key));
+        suffix++) {
+      key = PLACEHOLDER_KEY + suffix;
+    }
+    return key;
   }
 
   /** The first byte is no {@link PageSource}'s tag, so no other cursor has this scope. */
   private byte[] getScope() {
     return new ByteWriter().writeByte(0xFF).writeString(request.table()).toByteArray();
-  }
-
-  private int getPartitionCount() {
-    return siteClient.environment().cluster().partitionCount();
   }
 }

@@ -1,17 +1,23 @@
 package io.curie.shard.replica;
 
+import io.curie.control.api.Epoch;
+import io.curie.crdt.Projection;
 import io.curie.crdt.RecordAccess;
 import io.curie.crdt.RecordKey;
+import io.curie.crdt.VersionVector;
 import io.curie.partition.Partition;
 import io.curie.protocol.ErrorCode;
+import io.curie.protocol.FeedOptions;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Response.Change;
 import io.curie.protocol.Response.Failure;
 import io.curie.records.RecordStore;
+import io.curie.runtime.Environment;
 import io.curie.shard.replica.ReadBatcher.Replicas;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest.ReadChanges;
 import io.curie.shard.rpc.ReplyLimits;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -19,41 +25,43 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Executes this shard's part of the change feed. */
 public final class ChangeExecutor {
   public static final Failure CURSOR_EXPIRED =
       new Failure(ErrorCode.CURSOR_EXPIRED, "cursor has expired; start again without a cursor");
 
-  private static final int STEP_CHANGE_COUNT = 16;
-  private static final int MAX_SLICE_STEP_COUNT = 256;
+  private static final int STEP_CHANGE_COUNT = 64;
+
+  /** A slice passes about this many changes that it does not return. */
+  private static final int MAX_SKIPPED_CHANGE_COUNT = 4096;
 
   private final ReadBatcher readBatcher;
   private final RecordStore records;
   private final RecordRenderer renderer;
   private final ReplyLimits limits;
-  private final RandomGenerator random;
+  private final Environment environment;
 
   public ChangeExecutor(
       ReadBatcher readBatcher,
       RecordStore records,
       RecordRenderer renderer,
       ReplyLimits limits,
-      RandomGenerator random) {
+      Environment environment) {
     this.readBatcher = readBatcher;
     this.records = records;
     this.renderer = renderer;
     this.limits = limits;
-    this.random = random;
+    this.environment = environment;
   }
 
   private ChangeExecutor(ChangeExecutor shared, RecordAccess access) {
     readBatcher = shared.readBatcher;
     records = shared.records;
     limits = shared.limits;
-    random = shared.random;
+    environment = shared.environment;
     renderer = shared.renderer.withAccess(access);
   }
 
@@ -63,24 +71,69 @@ public final class ChangeExecutor {
   }
 
   public void readChanges(ReadChanges request, Consumer<ReplicaReply> callback) {
+    VersionVector sealedEpochs = getSealedEpochs();
     readBatcher.await(
         request.partitions(),
         Partition.CURRENT_RECORDS,
         callback,
-        replicas -> new Slice(request, replicas, callback).readSteps());
+        replicas -> {
+          List<Long> positions = findStartPositions(request, replicas);
+          if (positions == null) {
+            callback.accept(new ReplicaReply.Failed(CURSOR_EXPIRED));
+          } else {
+            new Slice(request, replicas, positions, sealedEpochs, callback).readSteps();
+          }
+        });
+  }
+
+  /**
+   * Returns epochs whose changes all precede a later barrier. An epoch starts once every partition
+   * has released the previous one, and has thus sealed those before that.
+   */
+  private VersionVector getSealedEpochs() {
+    Epoch latest = renderer.epochs().getLatestEpoch();
+    return latest == null
+        ? VersionVector.EMPTY
+        : latest.vector().with(latest.actor(), Math.max(0, latest.number() - 2));
+  }
+
+  /** Returns null if a consumer from another site would miss a change. */
+  private static @Nullable List<Long> findStartPositions(ReadChanges request, Replicas replicas) {
+    List<Partition> partitions = request.partitions().stream().mapToObj(replicas::get).toList();
+    VersionVector moved = request.movedEpochs();
+    if (moved != null
+        && !partitions.stream()
+            .allMatch(each -> each.getFeedEpochs().listsAllChangesAfter(moved))) {
+      return null;
+    }
+    if (!request.positions().isEmpty()) {
+      return request.positions();
+    }
+    List<Long> positions =
+        partitions.stream()
+            .map(
+                each ->
+                    moved == null
+                        ? each.getChangePosition()
+                        : each.getFeedEpochs().findPosition(moved))
+            .toList();
+    return positions.contains(-1L) ? null : positions;
   }
 
   /** Takes turns among the partitions from a random one, so that none expires for lack of turns. */
   private final class Slice {
     final ReadChanges request;
+    final @Nullable Projection projection;
     final Replicas readable;
     final Consumer<ReplicaReply> callback;
     final List<Integer> partitions;
     final List<Long> positions;
+    final VersionVector sealedEpochs;
     final long startDigest;
+    final VersionVector startEpochs;
     final List<Change> changes = new ArrayList<>();
     long remainingBytes;
-    int stepCount;
+    int skippedCount;
     int idleCount;
     int index;
 
@@ -89,20 +142,28 @@ public final class ChangeExecutor {
 
     final Set<RecordKey> seenKeys = new HashSet<>();
 
-    Slice(ReadChanges request, Replicas readable, Consumer<ReplicaReply> callback) {
+    Slice(
+        ReadChanges request,
+        Replicas readable,
+        List<Long> startPositions,
+        VersionVector sealedEpochs,
+        Consumer<ReplicaReply> callback) {
+      this.sealedEpochs = sealedEpochs;
       this.request = request;
       this.readable = readable;
       this.callback = callback;
+      projection = request.options() == null ? null : Projection.of(request.options().fields());
       partitions = request.partitions().stream().boxed().toList();
       endPositions = partitions.stream().map(id -> readable.get(id).getChangePosition()).toList();
-      positions =
-          new ArrayList<>(request.positions().isEmpty() ? endPositions : request.positions());
+      positions = new ArrayList<>(startPositions);
       startDigest = request.positions().isEmpty() ? 0 : sumBranchIds();
+      startEpochs = getCompleteEpochs();
       remainingBytes = limits.getMaxSliceBytes(request.partitions());
-      index = random.nextInt(Math.max(1, partitions.size()));
+      index = environment.random().nextInt(Math.max(1, partitions.size()));
     }
 
     void readSteps() {
+      int initialCount = changes.size();
       while (idleCount < partitions.size()) {
         index = (index + 1) % partitions.size();
         long remainingCount = endPositions.get(index) - positions.get(index);
@@ -110,16 +171,14 @@ public final class ChangeExecutor {
         if (remainingCount == 0) {
           continue;
         }
-        int limit = Math.min(request.limit() - changes.size(), STEP_CHANGE_COUNT);
-        if (remainingCount > 0
-            && (limit <= 0 || remainingBytes <= 0 || ++stepCount > MAX_SLICE_STEP_COUNT)) {
+        if (remainingCount > 0 && (isFull() || skippedCount >= MAX_SKIPPED_CHANGE_COUNT)) {
           reply(/* hasMore= */ true);
           return;
         }
         List<RecordKey> keys =
             getReplica()
                 .readChanges(
-                    positions.get(index), (int) Math.min(limit, Math.max(0, remainingCount)));
+                    positions.get(index), Math.clamp(remainingCount, 0, STEP_CHANGE_COUNT));
         if (keys == null || remainingCount < 0) {
           callback.accept(new ReplicaReply.Failed(CURSOR_EXPIRED));
           return;
@@ -127,10 +186,19 @@ public final class ChangeExecutor {
         int partition = partitions.get(index);
         List<RecordKey> missingKeys =
             keys.stream()
-                .filter(key -> isInTable(key) && !records.isInMemory(partition, key))
+                .filter(
+                    key -> request.options() != null && isInTable(key) && !seenKeys.contains(key))
+                .distinct()
+                .limit(request.limit() - changes.size())
+                .filter(key -> !records.isInMemory(partition, key))
                 .toList();
         if (!missingKeys.isEmpty()) {
-          records.load(partition, missingKeys, () -> resumeAfterLoad(keys));
+          records.load(partition, missingKeys, () -> resumeStep(keys));
+          return;
+        }
+        if (changes.size() - initialCount >= STEP_CHANGE_COUNT) {
+          // Other requests do not wait until a whole page is rendered.
+          environment.scheduler().schedule(Duration.ZERO, () -> resumeStep(keys));
           return;
         }
         addChanges(keys);
@@ -138,7 +206,7 @@ public final class ChangeExecutor {
       reply(/* hasMore= */ false);
     }
 
-    void resumeAfterLoad(List<RecordKey> keys) {
+    void resumeStep(List<RecordKey> keys) {
       BitSet unreadable = readable.findUnreadable(request.partitions());
       if (unreadable.isEmpty()) {
         addChanges(keys);
@@ -150,23 +218,52 @@ public final class ChangeExecutor {
 
     void addChanges(List<RecordKey> keys) {
       Partition replica = getReplica();
-      for (Iterator<RecordKey> remaining = keys.iterator();
-          remainingBytes > 0 && remaining.hasNext(); ) {
+      for (Iterator<RecordKey> remaining = keys.iterator(); !isFull() && remaining.hasNext(); ) {
         RecordKey key = remaining.next();
         positions.set(index, positions.get(index) + 1);
         if (isInTable(key) && seenKeys.add(key)) {
+          FeedOptions options = request.options();
           RecordData record =
-              renderer.render(
-                  replica, key, replica.getRecord(key), null, /* omitsContext= */ false);
+              options == null
+                  ? null
+                  : renderer.render(
+                      replica, key, replica.getRecord(key), projection, options.omitsContext());
           changes.add(new Change(key.getKey(), record));
           remainingBytes -= ReplicaReply.estimateRowBytes(record);
+        } else {
+          skippedCount++;
         }
       }
     }
 
     void reply(boolean hasMore) {
       callback.accept(
-          new ReplicaReply.Changes(changes, positions, hasMore, startDigest, sumBranchIds()));
+          new ReplicaReply.Changes(
+              changes,
+              positions,
+              hasMore,
+              startDigest,
+              sumBranchIds(),
+              startEpochs,
+              getCompleteEpochs()));
+    }
+
+    VersionVector getCompleteEpochs() {
+      return IntStream.range(0, request.needsEpochs() ? partitions.size() : 0)
+          .mapToObj(
+              each ->
+                  positions.get(each).equals(endPositions.get(each))
+                      ? sealedEpochs
+                      : readable
+                          .get(partitions.get(each))
+                          .getFeedEpochs()
+                          .getCompleteEpochs(positions.get(each)))
+          .reduce(VersionVector::min)
+          .orElse(VersionVector.EMPTY);
+    }
+
+    boolean isFull() {
+      return changes.size() >= request.limit() || remainingBytes <= 0;
     }
 
     Partition getReplica() {

@@ -241,6 +241,8 @@ public interface ReplicaReply {
    *
    * @param startDigest the sum of the partitions' branch ids at the requested positions
    * @param endDigest that sum at {@code positions}
+   * @param startEpochs epochs of which no change follows the requested positions
+   * @param endEpochs such epochs for {@code positions}
    */
   @Tag(12)
   record Changes(
@@ -248,7 +250,9 @@ public interface ReplicaReply {
       List<Long> positions,
       boolean hasMore,
       @Fixed long startDigest,
-      @Fixed long endDigest)
+      @Fixed long endDigest,
+      VersionVector startEpochs,
+      VersionVector endEpochs)
       implements ReplicaReply {
     @Override
     public long getSizeBytes() {

@@ -14,6 +14,7 @@ import io.curie.protocol.ByteWriter;
 import io.curie.protocol.Encoded;
 import io.curie.protocol.Encoded.Fixed;
 import io.curie.protocol.Encoded.Tag;
+import io.curie.protocol.FeedOptions;
 import io.curie.protocol.FieldPath;
 import io.curie.records.IndexHit;
 import io.curie.records.IndexPrefix;
@@ -145,10 +146,21 @@ public sealed interface ReplicaRequest {
   /**
    * Reads up to {@code limit} changed records; {@link ReplicaReply.Changes}.
    *
-   * @param positions one for each partition in ascending order, or none to get the current ones
+   * @param positions one for each partition in ascending order, or none to get the first ones
+   * @param movedEpochs null, or what the consumer had received in another site. The first positions
+   *     then precede all other changes; otherwise they are the current ones.
+   * @param options how to render the records, or null for only their keys
+   * @param needsEpochs whether the reply must have its epochs
    */
   @Tag(6)
-  record ReadChanges(BitSet partitions, String table, List<Long> positions, int limit)
+  record ReadChanges(
+      BitSet partitions,
+      String table,
+      List<Long> positions,
+      @Nullable VersionVector movedEpochs,
+      int limit,
+      @Nullable FeedOptions options,
+      boolean needsEpochs)
       implements ReplicaRequest {}
 
   /**
