@@ -42,11 +42,11 @@ public final class ChangeCost {
         !record.isSegmented()
             || mayRewrite(record, delta.getDot().actor())
             || delta.isErasure()
-            || Entries.containsResolution(delta.getEntries());
+            || delta.hasKind(EntryKey.RESOLUTION);
     return delta.estimateSize()
         + (isRewritten
             ? record.getSizeBytes()
-            : sumSegmentBytes(record, delta.getClearedPrefixes()));
+            : sumSegmentBytes(record, delta.listClearedPrefixes()));
   }
 
   /** Estimates rendering {@code fields}, or all if that is null or empty. */

@@ -165,7 +165,22 @@ final class Counters {
 
   static boolean isAssignment(Entry entry) {
     return entry.getKind() == EntryKey.COUNTER
-        && entry.bytes()[entry.offset() + entry.pathLength() + 1] == ASSIGNMENT;
+        && isAssignmentRun(entry.bytes(), entry.offset() + entry.pathLength() + 1);
+  }
+
+  /** Like {@link #isAssignment}, for a counter's key whose run starts at {@code runOffset}. */
+  static boolean isAssignmentRun(byte[] bytes, int runOffset) {
+    return bytes[runOffset] == ASSIGNMENT;
+  }
+
+  /**
+   * Returns whether the key in {@code bytes} whose kind is at {@code kindOffset} is the total of a
+   * run of increments. Such a key precedes all assignments of its counter.
+   */
+  static boolean isIncrement(byte[] bytes, int kindOffset, int keyEnd) {
+    return bytes[kindOffset] == EntryKey.COUNTER
+        && bytes[kindOffset + 1] >= 0
+        && bytes[keyEnd - 1] == EntryKey.TOTAL;
   }
 
   static boolean isConditionalFloor(Entry entry) {

@@ -577,7 +577,7 @@ public final class CrdtRecord {
   /** Applies {@code delta} by decoding and encoding all entries. */
   CrdtRecord rewrite(Delta delta) {
     List<Entry> before = listStoredEntries();
-    List<Entry> after = delta.applyTo(before, delta.getEntries());
+    List<Entry> after = delta.applyTo(before, delta.listEntries());
     return isUnchanged(before, after)
         ? this
         : create(getFrontier().including(delta.getDot()), after, delta.getFieldMask());
@@ -594,7 +594,10 @@ public final class CrdtRecord {
   private CrdtRecord create(
       VersionVector frontier, List<Entry> visible, SuppressedEntries suppressed, long fieldMask) {
     if (Segments.fitsInSegment(visible)) {
-      return createSuccessor(frontier, SlotTable.of(visible), suppressed, fieldMask, null);
+      SlotTable table = SlotTable.open(visible);
+      CrdtRecord result = createSuccessor(frontier, table, suppressed, fieldMask, null);
+      table.release();
+      return result;
     }
     SegmentList list = SegmentList.of(visible, frontier);
     return create(list, new EntryReader(list.segments(), frontier), suppressed, fieldMask);
@@ -607,24 +610,30 @@ public final class CrdtRecord {
       SuppressedEntries suppressed,
       long fieldMask,
       @Nullable RecordBuffer output) {
-    if (visible.isEmpty() && suppressed.isEmpty()) {
+    if (visible.size() == 0 && suppressed.isEmpty()) {
       return EMPTY;
     }
     if (!visible.fitsInSegment()) {
-      return create(frontier, new ArrayList<>(visible), suppressed, fieldMask);
+      return create(frontier, visible.listEntries(), suppressed, fieldMask);
     }
     boolean keepsFlags =
         !visible.mayChangeFlags() && hasFlag(HAS_EXACT_FLAGS) && !hasOrphanFloors();
-    int flags = keepsFlags ? bytes[FLAGS_OFFSET] & 0xFF : RecordFlags.tryCompute(visible);
-    ByteWriter header =
-        encodeHeader(
-            flags == RecordFlags.UNKNOWN ? 0 : flags | HAS_EXACT_FLAGS, frontier, suppressed);
-    var segment = new SegmentWriter(visible, frontier);
-    int newLength = header.size() + segment.getLength();
-    RecordBuffer target = newLength <= RecordBuffer.CAPACITY_BYTES ? output : null;
-    ByteWriter writer = target == null ? new ByteWriter(newLength) : target.openWriter();
-    segment.writeTo(writer.writeRaw(header.array(), 0, header.size()));
-    var result = new CrdtRecord(writer.array(), newLength, target, null, identity, fieldMask);
+    int flags =
+        keepsFlags
+            ? bytes[FLAGS_OFFSET] & 0xFF
+            : RecordFlags.tryCompute(visible, !suppressed.isEmpty());
+    // Only suppressed entries or hundreds of actors make a header large.
+    boolean fits =
+        suppressed.isEmpty()
+            && visible.getMaxSegmentBytes() + FRONTIER_OFFSET + frontier.getMaxSizeBytes()
+                <= RecordBuffer.CAPACITY_BYTES;
+    RecordBuffer target = fits ? output : null;
+    ByteWriter writer = target == null ? visible.openOutput() : target.openWriter();
+    writeHeader(
+        flags == RecordFlags.UNKNOWN ? 0 : flags | HAS_EXACT_FLAGS, frontier, suppressed, writer);
+    visible.writeSegment(frontier, writer);
+    byte[] encoded = target == null ? writer.toByteArray() : writer.array();
+    var result = new CrdtRecord(encoded, writer.size(), target, null, identity, fieldMask);
     if (flags == RecordFlags.UNKNOWN) {
       result.initializeFlags();
     }
@@ -633,16 +642,16 @@ public final class CrdtRecord {
 
   private CrdtRecord create(
       SegmentList list, EntryReader listReader, SuppressedEntries suppressed, long fieldMask) {
-    byte[] header = encodeHeader(0, listReader.getActors(), suppressed).toByteArray();
+    byte[] header = writeHeader(0, listReader.getActors(), suppressed, new ByteWriter()).toByteArray();
     var result = new CrdtRecord(header, header.length, null, list, identity, fieldMask);
     result.reader = listReader;
     result.initializeFlags();
     return result;
   }
 
-  private static ByteWriter encodeHeader(
-      int flags, VersionVector frontier, SuppressedEntries suppressed) {
-    var writer = new ByteWriter().writeByte(Formats.VERSION);
+  private static ByteWriter writeHeader(
+      int flags, VersionVector frontier, SuppressedEntries suppressed, ByteWriter writer) {
+    writer.writeByte(Formats.VERSION);
     frontier.encode(writer.writeByte(suppressed.isEmpty() ? flags : flags | HAS_RESOLUTIONS));
     if (!suppressed.isEmpty()) {
       suppressed.encode(writer, frontier);

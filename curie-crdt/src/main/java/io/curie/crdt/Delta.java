@@ -1,19 +1,20 @@
 package io.curie.crdt;
 
+import io.curie.protocol.MalformedDataException;
 import com.google.common.collect.ImmutableSet;
 import io.curie.crdt.RemovedEntries.EntryId;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The immutable effect of one mutation: new entries, and the removal of each entry other than a
  * counter's floor that has a cleared prefix and a dot in the cleared vector, unless it is spared.
  * These describe only what was removed at the origin, so a delta must be applied exactly once and
- * in causal order.
+ * in causal order. It is a view of its encoding, and creates an {@link Entry} only on access.
  *
  * <pre>
  * delta = version dot varint(timestamp) vector list(bytes(prefix)) list(entry) [list(spared)]
@@ -25,43 +26,96 @@ public final class Delta {
   /** The version of a delta that has spared entries. */
   private static final int SPARING_VERSION = 2;
 
+  // The columns of the layout table. A prefix has only the first two.
+  private static final int OFFSET = 0;
+  private static final int KEY_LENGTH = 1;
+  private static final int VALUE_LENGTH = 2;
+  private static final int PATH_LENGTH = 3;
+  private static final int COLUMN_COUNT = 4;
+  private static final int[] NO_ROWS = {};
+
+  private final byte[] bytes;
+  private final int offset;
+  private final int length;
   private final Stamp stamp;
   private final VersionVector clearedDots;
 
   /** Sorted; none is a prefix of another. */
-  private final List<byte[]> clearedPrefixes;
+  private final int[] prefixes;
 
-  private final List<Entry> entries;
-
+  private final int[] entries;
   private final Set<EntryId> sparedIds;
+  private final boolean hasSparedIds;
+  private final long fieldMask;
 
-  /** The encoding, once it is known. A race between threads only repeats work. */
-  private @Nullable Slice source;
+  /** A bit set of the entries' kinds. */
+  private final int kinds;
 
-  private record Slice(byte[] bytes, int offset, int length) {}
+  private final int estimatedSize;
 
-  Delta(
+  private Delta(ByteReader reader) {
+    bytes = reader.array();
+    offset = reader.position();
+    length = reader.remaining();
+    hasSparedIds = Formats.readVersion("delta", SPARING_VERSION, reader) == SPARING_VERSION;
+    stamp = new Stamp(DotCodec.decode(reader), reader.readVarLong());
+    clearedDots = VersionVector.decode(reader);
+    prefixes = locatePrefixes(reader);
+    entries = locateEntries(reader);
+    sparedIds = hasSparedIds ? ImmutableSet.copyOf(reader.readList(EntryId::decode)) : Set.of();
+    Formats.checkEnd("delta", reader);
+    long mask = 0;
+    for (int index = 0; index < getPrefixCount(); index++) {
+      mask |= EntryKey.getFieldMask(bytes, getPrefixOffset(index), getPrefixLength(index));
+    }
+    int entryKinds = 0;
+    int size = 96 + (hasSparedIds ? 16 * sparedIds.size() : 0);
+    for (int ordinal = 0; ordinal < getEntryCount(); ordinal++) {
+      mask |= EntryKey.getFieldMask(bytes, getKeyOffset(ordinal), getKeyLength(ordinal));
+      entryKinds |= 1 << getKind(ordinal);
+      size += 12 + getKeyLength(ordinal) + getValueLength(ordinal);
+    }
+    fieldMask = mask;
+    kinds = entryKinds;
+    estimatedSize = size;
+  }
+
+  /** Encodes a delta, which then refers to none of the arguments. */
+  static Delta create(
       Stamp stamp,
       VersionVector clearedDots,
       List<byte[]> clearedPrefixes,
       List<Entry> entries,
       List<EntryId> sparedIds) {
-    this(stamp, clearedDots, clearedPrefixes, entries, sparedIds, null);
+    var writer =
+        new ByteWriter(
+            Segments.getLength(entries) + 4 * entries.size() + 16 * clearedPrefixes.size() + 64);
+    DotCodec.encode(
+        stamp.dot(), writer.writeByte(sparedIds.isEmpty() ? Formats.VERSION : SPARING_VERSION));
+    clearedDots.encode(writer.writeVarLong(stamp.timestampMillis()));
+    writer.writeVarInt(clearedPrefixes.size());
+    for (byte[] prefix : clearedPrefixes) {
+      writer.writeBytes(prefix);
+    }
+    writer.writeVarInt(entries.size());
+    for (Entry entry : entries) {
+      writer.writeVarInt(entry.keyLength()).writeVarInt(entry.valueLength());
+      writer.writeRaw(entry.bytes(), entry.offset(), entry.getLength());
+    }
+    if (!sparedIds.isEmpty()) {
+      writer.writeList(ImmutableSet.copyOf(sparedIds), EntryId::encode);
+    }
+    return new Delta(new ByteReader(writer.array(), 0, writer.size()));
   }
 
-  private Delta(
-      Stamp stamp,
-      VersionVector clearedDots,
-      List<byte[]> clearedPrefixes,
-      List<Entry> entries,
-      List<EntryId> sparedIds,
-      @Nullable Slice source) {
-    this.source = source;
-    this.sparedIds = ImmutableSet.copyOf(sparedIds);
-    this.stamp = stamp;
-    this.clearedDots = clearedDots;
-    this.clearedPrefixes = clearedPrefixes;
-    this.entries = entries;
+  /** Decodes {@code bytes}, which the delta retains. */
+  public static Delta fromBytes(byte[] bytes) {
+    return decode(new ByteReader(bytes));
+  }
+
+  /** Decodes the rest of {@code reader}, whose array the delta retains. */
+  public static Delta decode(ByteReader reader) {
+    return new Delta(reader);
   }
 
   public Dot getDot() {
@@ -74,127 +128,141 @@ public final class Delta {
 
   /** Returns whether the delta changes no record, as when an absent record is deleted. */
   public boolean isEmpty() {
-    return clearedPrefixes.isEmpty() && entries.isEmpty();
+    return kinds == 0 && getPrefixCount() == 0;
   }
 
   public boolean isErasure() {
-    return Entries.isErased(entries);
+    return hasKind(EntryKey.ERASURE);
   }
 
   public byte[] toBytes() {
-    var writer = new ByteWriter(estimateSize());
-    encode(writer);
-    return writer.toByteArray();
+    return Arrays.copyOfRange(bytes, offset, offset + length);
   }
 
   /** Returns a length that the encoding rarely exceeds. */
   public int estimateSize() {
-    return Segments.estimateSize(entries) + 16 * sparedIds.size() + 64;
+    return estimatedSize;
+  }
+
+  /** Returns the length of {@link #toBytes}. */
+  public int getSizeBytes() {
+    return length;
   }
 
   public void encode(ByteWriter writer) {
-    Slice encoded = source;
-    if (encoded != null) {
-      writer.writeRaw(encoded.bytes, encoded.offset, encoded.length);
-      return;
-    }
-    DotCodec.encode(
-        getDot(), writer.writeByte(sparedIds.isEmpty() ? Formats.VERSION : SPARING_VERSION));
-    clearedDots.encode(writer.writeVarLong(getTimestampMillis()));
-    writer.writeList(clearedPrefixes, (prefix, output) -> output.writeBytes(prefix));
-    writer.writeVarInt(entries.size());
-    for (Entry entry : entries) {
-      writer.writeVarInt(entry.keyLength()).writeVarInt(entry.valueLength());
-      writer.writeRaw(entry.bytes(), entry.offset(), entry.getLength());
-    }
-    if (!sparedIds.isEmpty()) {
-      writer.writeList(List.copyOf(sparedIds), EntryId::encode);
-    }
+    writer.writeRaw(bytes, offset, length);
   }
 
-  /** Like {@link ByteWriter#writeBytes} of {@link #toBytes}. It retains the encoding. */
+  /** Like {@link ByteWriter#writeBytes} of {@link #toBytes}. */
   public void encodeWithLength(ByteWriter writer) {
-    Slice encoded = source;
-    if (encoded == null) {
-      var output = new ByteWriter(estimateSize());
-      encode(output);
-      encoded = new Slice(output.array(), 0, output.size());
-      source = encoded;
-    }
-    writer.writeVarInt(encoded.length).writeRaw(encoded.bytes, encoded.offset, encoded.length);
+    encode(writer.writeVarInt(length));
   }
 
-  /** Decodes {@code bytes}, which the delta retains. */
-  public static Delta fromBytes(byte[] bytes) {
-    return decode(new ByteReader(bytes));
+  Stamp getStamp() {
+    return stamp;
   }
 
-  /** Decodes the rest of {@code reader}, whose array the delta retains. */
-  public static Delta decode(ByteReader reader) {
-    int start = reader.position();
-    int version = Formats.readVersion("delta", SPARING_VERSION, reader);
-    var stamp = new Stamp(DotCodec.decode(reader), reader.readVarLong());
-    VersionVector clearedDots = VersionVector.decode(reader);
-    List<byte[]> clearedPrefixes = reader.readList(ByteReader::readBytes);
-    int entryCount = reader.readCount();
-    List<Entry> entries = new ArrayList<>(entryCount);
-    for (int ordinal = 0; ordinal < entryCount; ordinal++) {
-      int keyLength = reader.readVarInt();
-      int valueLength = reader.readVarInt();
-      int offset = reader.skip(keyLength + valueLength);
-      entries.add(Entry.wrap(reader.array(), offset, keyLength, valueLength, stamp, ordinal));
-    }
-    List<EntryId> sparedIds =
-        version == SPARING_VERSION ? reader.readList(EntryId::decode) : List.of();
-    Formats.checkSorted("delta", entries);
-    Formats.checkEnd("delta", reader);
-    var source = new Slice(reader.array(), start, reader.position() - start);
-    return new Delta(stamp, clearedDots, clearedPrefixes, entries, sparedIds, source);
+  /** Returns the array to which the offsets of prefixes and keys refer. */
+  byte[] getBytes() {
+    return bytes;
+  }
+
+  boolean hasKind(int kind) {
+    return (kinds >>> kind & 1) != 0;
   }
 
   /** Returns how many keys and prefixes the delta names. */
   int getKeyCount() {
-    return Math.max(clearedPrefixes.size(), entries.size());
+    return Math.max(getPrefixCount(), getEntryCount());
   }
 
-  List<byte[]> getClearedPrefixes() {
-    return clearedPrefixes;
+  int getPrefixCount() {
+    return prefixes.length / COLUMN_COUNT;
   }
 
-  List<Entry> getEntries() {
-    return entries;
+  int getPrefixOffset(int index) {
+    return prefixes[index * COLUMN_COUNT + OFFSET];
+  }
+
+  int getPrefixLength(int index) {
+    return prefixes[index * COLUMN_COUNT + KEY_LENGTH];
+  }
+
+  int getEntryCount() {
+    return entries.length / COLUMN_COUNT;
+  }
+
+  int getKeyOffset(int ordinal) {
+    return entries[ordinal * COLUMN_COUNT + OFFSET];
+  }
+
+  int getKeyLength(int ordinal) {
+    return entries[ordinal * COLUMN_COUNT + KEY_LENGTH];
+  }
+
+  int getValueLength(int ordinal) {
+    return entries[ordinal * COLUMN_COUNT + VALUE_LENGTH];
+  }
+
+  int getKind(int ordinal) {
+    return bytes[getKeyOffset(ordinal) + entries[ordinal * COLUMN_COUNT + PATH_LENGTH]];
+  }
+
+  Entry getEntry(int ordinal) {
+    return Entry.wrap(
+        bytes, getKeyOffset(ordinal), getKeyLength(ordinal), getValueLength(ordinal), stamp, ordinal);
+  }
+
+  List<byte[]> listClearedPrefixes() {
+    List<byte[]> copies = new ArrayList<>(getPrefixCount());
+    for (int index = 0; index < getPrefixCount(); index++) {
+      int start = getPrefixOffset(index);
+      copies.add(Arrays.copyOfRange(bytes, start, start + getPrefixLength(index)));
+    }
+    return copies;
+  }
+
+  List<Entry> listEntries() {
+    List<Entry> decoded = new ArrayList<>(getEntryCount());
+    for (int ordinal = 0; ordinal < getEntryCount(); ordinal++) {
+      decoded.add(getEntry(ordinal));
+    }
+    return decoded;
   }
 
   /** Returns the union of {@link EntryKey#getFieldMask} over everything that the delta changes. */
   long getFieldMask() {
-    long mask = 0;
-    for (byte[] prefix : clearedPrefixes) {
-      mask |= EntryKey.getFieldMask(prefix, 0, prefix.length);
-    }
-    for (Entry entry : entries) {
-      mask |= EntryKey.getFieldMask(entry.bytes(), entry.offset(), entry.keyLength());
-    }
-    return mask;
+    return fieldMask;
+  }
+
+  /** Returns false only if {@link #clearsEntry} is false for each entry with the given dot. */
+  boolean coversDot(int actor, long sequence) {
+    return sequence <= clearedDots.get(actor);
+  }
+
+  /** Returns false only if {@link #coversDot} decides about a key that ends with that byte. */
+  boolean maySpareEntry(byte lastKeyByte) {
+    return hasSparedIds || lastKeyByte == EntryKey.FLOOR;
   }
 
   /** Returns whether the delta removes {@code entry}, which has one of its cleared prefixes. */
   boolean clearsEntry(Entry entry) {
     return entry.getDot().isCoveredBy(clearedDots)
         && (!entry.isFloor() || entry.isTombstone())
-        && (sparedIds.isEmpty() || !sparedIds.contains(EntryId.of(entry)));
+        && !(hasSparedIds && sparedIds.contains(EntryId.of(entry)));
   }
 
   /** Applies the delta to a key range that holds {@code existing} and receives {@code added}. */
   List<Entry> applyTo(List<Entry> existing, List<Entry> added) {
     return Entries.merge(
-        clearedPrefixes.isEmpty() || existing.isEmpty() ? existing : removeCleared(existing),
-        added);
+        getPrefixCount() == 0 || existing.isEmpty() ? existing : removeCleared(existing), added);
   }
 
-  private List<Entry> removeCleared(List<Entry> entries) {
-    List<Entry> kept = new ArrayList<>(entries.size());
-    int prefixIndex = findLastPrefix(entries.getFirst());
-    for (Entry entry : entries) {
+  private List<Entry> removeCleared(List<Entry> existing) {
+    List<byte[]> clearedPrefixes = listClearedPrefixes();
+    List<Entry> kept = new ArrayList<>(existing.size());
+    int prefixIndex = 0;
+    for (Entry entry : existing) {
       while (prefixIndex + 1 < clearedPrefixes.size()
           && entry.compareKey(clearedPrefixes.get(prefixIndex + 1)) >= 0) {
         prefixIndex++;
@@ -206,18 +274,37 @@ public final class Delta {
     return kept;
   }
 
-  /** Returns the index of the last cleared prefix that is not above {@code entry}, or else 0. */
-  private int findLastPrefix(Entry entry) {
-    int low = 0;
-    int high = clearedPrefixes.size() - 1;
-    while (low < high) {
-      int middle = (low + high + 1) >>> 1;
-      if (entry.compareKey(clearedPrefixes.get(middle)) >= 0) {
-        low = middle;
-      } else {
-        high = middle - 1;
-      }
+  private static int[] locatePrefixes(ByteReader reader) {
+    int[] rows = allocateRows(reader.readCount());
+    for (int row = 0; row < rows.length; row += COLUMN_COUNT) {
+      rows[row + KEY_LENGTH] = reader.readVarInt();
+      rows[row + OFFSET] = reader.skip(rows[row + KEY_LENGTH]);
     }
-    return low;
+    return rows;
+  }
+
+  private static int[] locateEntries(ByteReader reader) {
+    byte[] bytes = reader.array();
+    int[] rows = allocateRows(reader.readCount());
+    int previousOffset = 0;
+    int previousLength = 0;
+    for (int row = 0; row < rows.length; row += COLUMN_COUNT) {
+      int keyLength = reader.readVarInt();
+      rows[row + KEY_LENGTH] = keyLength;
+      rows[row + VALUE_LENGTH] = reader.readVarInt();
+      int keyOffset = reader.skip(keyLength + rows[row + VALUE_LENGTH]);
+      rows[row + OFFSET] = keyOffset;
+      rows[row + PATH_LENGTH] = EntryKey.getPathLength(bytes, keyOffset, keyLength);
+      if (EntryKey.compare(bytes, previousOffset, previousLength, bytes, keyOffset, keyLength) >= 0) {
+        throw new MalformedDataException("entries of a delta are not sorted");
+      }
+      previousOffset = keyOffset;
+      previousLength = keyLength;
+    }
+    return rows;
+  }
+
+  private static int[] allocateRows(int rowCount) {
+    return rowCount == 0 ? NO_ROWS : new int[rowCount * COLUMN_COUNT];
   }
 }

@@ -133,11 +133,8 @@ final class DeltaBuilder {
         checkMayReplace();
       }
     }
-    for (int ordinal = 1; ordinal < added.size(); ordinal++) {
-      added.set(ordinal, added.get(ordinal).withOrdinal(ordinal));
-    }
     List<byte[]> prefixes = EntryKey.sortPrefixes(clearedPrefixes);
-    return new Delta(stamp, clearedDots, prefixes, added, listSparedIds(prefixes));
+    return Delta.create(stamp, clearedDots, prefixes, added, listSparedIds(prefixes));
   }
 
   /**

@@ -1,38 +1,44 @@
 package io.curie.crdt;
 
-import java.util.List;
-
 /** Sorted entries that deltas change in place, with the results of {@link Delta#applyTo}. */
-sealed interface EntryEditor permits SlotTable, SegmentListEdit {
-  /** Removes what {@code delta} clears under {@code prefix}; returns whether there was any. */
-  boolean clearPrefix(byte[] prefix, Delta delta);
+abstract sealed class EntryEditor permits SlotTable, SegmentListEdit {
+  /** Removes what {@code delta} clears under one prefix; returns whether there was any. */
+  abstract boolean clearPrefix(Delta delta, int prefixIndex);
 
-  /** Adds {@code entry}; returns false if a counter entry with its key supersedes it. */
-  boolean mergeEntry(Entry entry);
+  /** Adds an entry of {@code delta}; returns false if a counter entry with its key supersedes it. */
+  abstract boolean mergeEntry(Delta delta, int ordinal);
 
   /**
    * Returns whether the entries must be encoded before the next delta. An empty record forgets its
    * frontier, and insertions into an oversized table would be slow.
    */
-  boolean needsEncoding();
+  abstract boolean needsEncoding();
+
+  /** Lets this thread reuse the memory, which invalidates the editor and its {@link Entry}s. */
+  abstract void release();
 
   /** Returns whether {@code delta} has changed the entries. */
-  default boolean applyDelta(Delta delta) {
-    List<byte[]> prefixes = delta.getClearedPrefixes();
-    List<Entry> entries = delta.getEntries();
+  final boolean applyDelta(Delta delta) {
     boolean isChanged = false;
     int prefixIndex = 0;
     // In key order, so that each search can start where the last one has ended.
-    for (int ordinal = 0; ordinal < entries.size() || prefixIndex < prefixes.size(); ) {
+    for (int ordinal = 0; ordinal < delta.getEntryCount() || prefixIndex < delta.getPrefixCount(); ) {
       boolean isPrefixNext =
-          ordinal == entries.size()
-              || (prefixIndex < prefixes.size()
-                  && entries.get(ordinal).compareKey(prefixes.get(prefixIndex)) >= 0);
-      isChanged |=
-          isPrefixNext
-              ? clearPrefix(prefixes.get(prefixIndex++), delta)
-              : mergeEntry(entries.get(ordinal++));
+          ordinal == delta.getEntryCount()
+              || (prefixIndex < delta.getPrefixCount() && !isBelow(delta, ordinal, prefixIndex));
+      isChanged |= isPrefixNext ? clearPrefix(delta, prefixIndex++) : mergeEntry(delta, ordinal++);
     }
     return isChanged;
+  }
+
+  private static boolean isBelow(Delta delta, int ordinal, int prefixIndex) {
+    return EntryKey.compare(
+            delta.getBytes(),
+            delta.getKeyOffset(ordinal),
+            delta.getKeyLength(ordinal),
+            delta.getBytes(),
+            delta.getPrefixOffset(prefixIndex),
+            delta.getPrefixLength(prefixIndex))
+        < 0;
   }
 }

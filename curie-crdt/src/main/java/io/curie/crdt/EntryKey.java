@@ -63,8 +63,10 @@ final class EntryKey {
       long leftWord = (long) LONG_VIEW.get(left, leftOffset + index);
       long rightWord = (long) LONG_VIEW.get(right, rightOffset + index);
       if (leftWord != rightWord) {
-        index += Long.numberOfTrailingZeros(leftWord ^ rightWord) / Byte.SIZE;
-        break;
+        int shift = Long.numberOfTrailingZeros(leftWord ^ rightWord) & -Byte.SIZE;
+        return index + shift / Byte.SIZE < length
+            ? ((int) (leftWord >>> shift) & 0xFF) - ((int) (rightWord >>> shift) & 0xFF)
+            : leftLength - rightLength;
       }
     }
     for (; index < length; index++) {

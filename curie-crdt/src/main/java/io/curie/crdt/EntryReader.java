@@ -206,7 +206,8 @@ final class EntryReader {
     return null;
   }
 
-  private int getPosition(int segmentIndex, int entryIndex) {
+  /** {@code entryIndex} may be the size of the segment. */
+  int getPosition(int segmentIndex, int entryIndex) {
     return entryIndex < getSegment(segmentIndex).size()
         ? segmentIndex * Segment.MAX_ENTRY_COUNT + entryIndex
         : (segmentIndex + 1) * Segment.MAX_ENTRY_COUNT;

@@ -41,6 +41,8 @@ final class RecordEdit {
       if (entries.needsEncoding()) {
         finish(null);
       }
+    } else if (editor == null) {
+      entries.release();
     }
   }
 
@@ -51,7 +53,10 @@ final class RecordEdit {
     } else if (editor instanceof SegmentListEdit edit) {
       record = record.replaceSegments(frontier, edit.finish(), suppressed, fieldMask);
     }
-    editor = null;
+    if (editor != null) {
+      editor.release();
+      editor = null;
+    }
     return record;
   }
 
@@ -63,7 +68,7 @@ final class RecordEdit {
   private boolean needsRewrite(Delta delta) {
     SegmentList list = record.getSegmentList();
     return delta.isErasure()
-        || Entries.containsResolution(delta.getEntries())
+        || delta.hasKind(EntryKey.RESOLUTION)
         || (list != null && !isEditable(list, delta))
         || (!suppressed.isEmpty()
             && (record.openReader().getSegmentCount() == 0 || suppressed.mayChangeWith(delta)));
@@ -83,7 +88,7 @@ final class RecordEdit {
       return new SegmentListEdit(list, reader);
     }
     Segment source = reader.getSegmentCount() == 0 ? Segment.EMPTY : reader.getSegment(0);
-    return new SlotTable(source, /* tracksFlags= */ true);
+    return SlotTable.open(source, /* tracksFlags= */ true);
   }
 
   private void setRecord(CrdtRecord result, Delta delta) {

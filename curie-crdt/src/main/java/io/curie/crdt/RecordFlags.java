@@ -1,5 +1,6 @@
 package io.curie.crdt;
 
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -27,55 +28,62 @@ final class RecordFlags {
   private RecordFlags() {}
 
   /**
-   * Like {@link #compute}, but decodes only floors and the fields that have several entries. It
-   * decides the common cases, in which any competing values are top-level registers.
+   * Like {@link #compute}, but decodes no top-level register or set. It decides the common cases,
+   * in which any competing values are top-level registers.
    */
-  static int tryCompute(SlotTable table) {
+  static int tryCompute(SlotTable table, boolean hasResolutions) {
+    byte[] bytes = table.getBytes();
     int flags = IS_PRESENT;
     boolean hasUnexplainedOverlap = false;
     boolean hasCreation = false;
     int orphanCount = 0;
-    byte[] previousBytes = EntryKey.EXISTENCE_KEY;
-    int previousOffset = 0;
-    Entry previous = null;
     for (int index = 0; index < table.size(); index++) {
-      byte[] bytes = table.getBytes(index);
       int offset = table.getKeyOffset(index);
-      int keyLength = table.getKeyLength(index);
-      Entry entry =
-          EntryKey.isTopLevelRegister(bytes, offset, keyLength) ? null : table.getContent(index);
-      if (!EntryKey.shareTopLevelField(previousBytes, previousOffset, bytes, offset)) {
-        previous = null;
-      } else {
-        previous = previous == null ? table.getContent(index - 1) : previous;
-        entry = entry == null ? table.getContent(index) : entry;
-        if (Summary.isOverlap(previous, entry)) {
-          flags |= HAS_OVERLAPS | (Summary.isConflict(previous, entry) ? HAS_CONFLICTS : 0);
-          hasUnexplainedOverlap |=
-              !EntryKey.isTopLevelRegister(previousBytes, previousOffset, previous.keyLength());
-        }
-      }
-      if (entry != null) {
-        if (entry.getKind() == EntryKey.ERASURE) {
+      if (bytes[offset] != EntryKey.CHILD) {
+        if (bytes[offset] == EntryKey.ERASURE) {
           return UNKNOWN;
         }
-        orphanCount += entry.isOrphanAfter(previous) ? 1 : 0;
-        hasCreation |=
-            bytes[offset] == EntryKey.MARKER && Existence.of(entry) == Existence.CREATION;
+        boolean isMarker = bytes[offset] == EntryKey.MARKER;
+        hasCreation |= isMarker && table.getEndOffset(index) == offset + 1;
+        orphanCount += !isMarker && table.getEntry(index).isFloor() ? 1 : 0;
+        continue;
       }
-      previous = entry;
-      previousBytes = bytes;
-      previousOffset = offset;
+      int previousOffset = index == 0 ? 0 : table.getKeyOffset(index - 1);
+      boolean isFirst =
+          index == 0 || !EntryKey.shareTopLevelField(bytes, previousOffset, bytes, offset);
+      int pathLength = EntryKey.skipName(bytes, offset) - offset;
+      int kind = bytes[offset + pathLength];
+      boolean continuesKind = isFirst || bytes[previousOffset + pathLength] == kind;
+      if (continuesKind && EntryKey.isTopLevelRegister(bytes, offset, table.getKeyLength(index))) {
+        flags |= isFirst ? 0 : HAS_OVERLAPS | (repeatsValue(table, index) ? 0 : HAS_CONFLICTS);
+      } else if (!continuesKind
+          || (kind != EntryKey.ELEMENT
+              && !Counters.isIncrement(bytes, offset + pathLength, table.getValueOffset(index)))) {
+        Entry entry = table.getEntry(index);
+        Entry previous = isFirst ? null : table.getEntry(index - 1);
+        hasUnexplainedOverlap |= previous != null && Summary.isOverlap(previous, entry);
+        orphanCount += entry.isOrphanAfter(previous) ? 1 : 0;
+      }
     }
     if (orphanCount == table.size()) {
-      return UNKNOWN;
+      return hasResolutions ? UNKNOWN : HAS_ORPHAN_FLOORS;
     }
-    flags |= orphanCount > 0 ? HAS_ORPHAN_FLOORS : 0;
+    flags |= (orphanCount > 0 ? HAS_ORPHAN_FLOORS : 0) | (hasUnexplainedOverlap ? HAS_OVERLAPS : 0);
     // A record without any existence entry has survived a delete.
-    flags |= table.getBytes(0)[table.getKeyOffset(0)] == EntryKey.MARKER ? 0 : HAS_CONFLICTS;
+    flags |= bytes[table.getKeyOffset(0)] == EntryKey.MARKER ? 0 : HAS_CONFLICTS;
     return (flags & HAS_CONFLICTS) != 0 || (hasCreation && !hasUnexplainedOverlap)
         ? flags
         : UNKNOWN;
+  }
+
+  private static boolean repeatsValue(SlotTable table, int index) {
+    return Arrays.equals(
+        table.getBytes(),
+        table.getValueOffset(index - 1),
+        table.getEndOffset(index - 1),
+        table.getBytes(),
+        table.getValueOffset(index),
+        table.getEndOffset(index));
   }
 
   /** Returns the flags that depend on the visible {@code entries}. */

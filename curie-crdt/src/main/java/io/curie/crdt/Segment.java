@@ -33,6 +33,12 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
   static final long MAX_TIMESTAMP = (1L << (Byte.SIZE * TIMESTAMP_BYTES)) - 1;
   static final int EXTENDED_ORDINAL = 3;
 
+  /** The bytes before the key of an entry with two one-byte lengths and no id. */
+  static final int SHORT_ENTRY_HEADER_BYTES = 2;
+
+  /** Bounds the lengths, the id and the stamp of one entry. */
+  static final int MAX_ENTRY_OVERHEAD_BYTES = 32;
+
   /** Exceeds the entry count of any delta, and bounds a bitmap of ordinals. */
   private static final int ORDINAL_LIMIT = 1 << 23;
 
@@ -42,14 +48,17 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
   static final Segment EMPTY = new Segment();
 
   // The columns of the layout table.
-  private static final int KEY_OFFSET = 0;
-  private static final int VALUE_OFFSET = 1;
-  private static final int END_OFFSET = 2;
+  static final int KEY_OFFSET = 0;
+  static final int VALUE_OFFSET = 1;
+  static final int END_OFFSET = 2;
 
-  /** The ordinal in the upper three bytes, then the stamp index, then a bit for "has id". */
-  private static final int ID = 3;
+  /** The ordinal in the upper three bytes, then the stamp index, then {@link #HAS_ID}. */
+  static final int ID = 3;
 
-  private static final int COLUMN_COUNT = 4;
+  static final int COLUMN_COUNT = 4;
+
+  /** Unset only if the stored entry has no id. */
+  static final int HAS_ID = 1;
 
   private final byte[] bytes;
   private final VersionVector actors;
@@ -60,8 +69,7 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
   private final int entryCount;
   private final int[] layout;
 
-  /** A bit set of the indexes of the entries that have an id. */
-  private final long entriesWithId;
+  
 
   /** Computed on access; all bits are set before that. */
   private volatile long plainEntries = -1;
@@ -91,7 +99,7 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
       throw new MalformedDataException("segment has an invalid header");
     }
     layout = buffer == null ? allocateLayout(entryCount) : buffer.getLayout();
-    entriesWithId = locateEntries(header.position());
+    locateEntries(header.position());
   }
 
   private Segment() {
@@ -103,7 +111,6 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
     stampsOffset = 0;
     stampCount = 0;
     entryCount = 0;
-    entriesWithId = 0;
   }
 
   static int[] allocateLayout(int entryCount) {
@@ -123,11 +130,22 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
     return EntryKey.compare(segment, start, Math.min(keyLength, length), prefix, offset, length);
   }
 
-  /** Returns the length of an id with {@code ordinal}. */
-  static int getIdLength(int ordinal) {
-    return ordinal < EXTENDED_ORDINAL
-        ? 1
-        : 1 + ByteWriter.getVarLongLength(ordinal - EXTENDED_ORDINAL);
+  /** Returns the {@link #ID} cell of an entry that has an id. */
+  static int packId(int stampIndex, int ordinal) {
+    return ordinal << Byte.SIZE | stampIndex << 1 | HAS_ID;
+  }
+
+  static int unpackOrdinal(int id) {
+    return id >>> Byte.SIZE;
+  }
+
+  static int unpackStampIndex(int id) {
+    return (id & 0xFF) >>> 1;
+  }
+
+  /** Returns the {@link #ID} cell of an entry that has no id, and follows one with {@code id}. */
+  static int getImpliedSuccessor(int id) {
+    return (id & ~HAS_ID) + (1 << Byte.SIZE);
   }
 
   /** Returns the width of the actor index in the low bits of a stored dot. */
@@ -135,9 +153,8 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
     return Integer.SIZE - Integer.numberOfLeadingZeros(actors.size());
   }
 
-  /** Fills {@link #layout}, and returns {@link #entriesWithId}. */
-  private long locateEntries(int offset) {
-    long ids = 0;
+  /** Fills {@link #layout}. */
+  private void locateEntries(int offset) {
     int position = offset;
     int stampIndex = stampCount;
     int ordinal = 0;
@@ -178,9 +195,7 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
       position += header / 2 + valueLength;
       layout[row + END_OFFSET] = position;
       layout[row + ID] = ordinal << Byte.SIZE | stampIndex << 1 | (header & 1);
-      ids |= (header & 1L) << (row / COLUMN_COUNT);
-    }
-    return ids;
+      }
   }
 
   private ByteReader openReader(int position) {
@@ -279,6 +294,11 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
     return low;
   }
 
+  boolean containsPrefix(byte[] prefix, int offset, int length) {
+    int index = findLowerBound(prefix, offset, length);
+    return index < size() && startsWith(index, prefix, offset, length);
+  }
+
   /** Returns each actor's lowest sequence among the entries. */
   VersionVector getOldestSequences() {
     var oldest = new long[actors.size()];
@@ -310,38 +330,28 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
     return getCell(index, END_OFFSET);
   }
 
-  long getEntriesWithId() {
-    return entriesWithId;
+
+
+
+
+
+
+
+
+  void copyLayout(int[] target) {
+    System.arraycopy(layout, 0, target, 0, entryCount * COLUMN_COUNT);
   }
 
-  /** Returns the offset of the id of an entry that has one. */
-  int getIdOffset(int index) {
-    return getKeyOffset(index) - getIdLength(getOrdinal(index));
-  }
-
-  /** Returns a bit set of the stamp indexes of the bit set {@code entries}. */
-  long findStamps(long entries) {
-    long stamps = 0;
-    for (int index = 0; index < entryCount; index++) {
-      stamps |= (entries >>> index & 1) << getStampIndex(index);
-    }
-    return stamps;
-  }
-
-  int getDotWidth() {
-    return dotWidth;
-  }
-
-  void copyStamps(int start, int count, ByteWriter output) {
-    output.writeRaw(bytes, getStampEnd(start - 1), count * (dotWidth + TIMESTAMP_BYTES));
+  int getStampCount() {
+    return stampCount;
   }
 
   int getOrdinal(int index) {
-    return getCell(index, ID) >>> Byte.SIZE;
+    return unpackOrdinal(getCell(index, ID));
   }
 
   int getStampIndex(int index) {
-    return (getCell(index, ID) & 0xFF) >>> 1;
+    return unpackStampIndex(getCell(index, ID));
   }
 
   int getActor(int stampIndex) {
@@ -369,7 +379,7 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
         && EntryKey.compare(bytes, getKeyOffset(index), length, prefix, offset, length) == 0;
   }
 
-  long getPackedDot(int stampIndex) {
+  private long getPackedDot(int stampIndex) {
     return readUnsigned(getStampEnd(stampIndex) - TIMESTAMP_BYTES, dotWidth);
   }
 

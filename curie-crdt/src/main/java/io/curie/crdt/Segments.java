@@ -32,7 +32,9 @@ final class Segments {
     int start = 0;
     while (start < entries.size()) {
       int end = isSplit ? findSplitIndex(entries, start) : entries.size();
-      segments.add(SlotTable.of(entries.subList(start, end)).encodeSegment(actors));
+      SlotTable table = SlotTable.open(isSplit ? entries.subList(start, end) : entries);
+      segments.add(table.encodeSegment(actors));
+      table.release();
       start = end;
     }
     return segments;

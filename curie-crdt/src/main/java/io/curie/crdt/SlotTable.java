@@ -1,143 +1,162 @@
 package io.curie.crdt;
 
+import static io.curie.crdt.Segment.COLUMN_COUNT;
+import static io.curie.crdt.Segment.END_OFFSET;
+import static io.curie.crdt.Segment.ID;
+import static io.curie.crdt.Segment.KEY_OFFSET;
+import static io.curie.crdt.Segment.VALUE_OFFSET;
+
 import io.curie.protocol.ByteWriter;
-import java.util.AbstractList;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.RandomAccess;
 
 /**
- * The sorted entries of a {@link Segment} while deltas change them. A slot refers to an entry in
- * the segment's bytes or in a delta's, so a change moves slots and decodes no entry. Not
- * thread-safe.
+ * The sorted entries of a {@link Segment} while deltas change them: a copy of its bytes, to which
+ * new keys and values are appended, and one slot per entry with the columns of its layout. A change
+ * moves slots and decodes no entry. Each thread reuses a few tables, which hold no references, so
+ * an edit allocates nothing. Not thread-safe.
  */
-final class SlotTable extends AbstractList<Entry> implements RandomAccess, EntryEditor {
-  private static final int SPARE_SLOT_COUNT = 4;
-  private static final Stamp ANY_STAMP = new Stamp(new Dot(0, 1), 0);
+final class SlotTable extends EntryEditor {
+  private static final int MAX_IDLE_TABLE_COUNT = 8;
+  private static final int MAX_IDLE_HEAP_BYTES = 4 * Segments.MAX_BYTES;
+  private static final int MAX_IDLE_SLOT_COUNT = 2 * Segment.MAX_ENTRY_COUNT;
 
-  private final Segment source;
-  private final ArrayList<Entry> addedEntries;
+  private static final ThreadLocal<ArrayDeque<SlotTable>> IDLE_TABLES =
+      ThreadLocal.withInitial(ArrayDeque::new);
 
-  /** An index in {@link #source}, or the complement of one in {@link #addedEntries}. */
-  private int[] slots;
-
+  private final ByteWriter heap = new ByteWriter();
+  private final ByteWriter output = new ByteWriter();
+  private final StampTable stamps = new StampTable();
+  private int[] slots = Segment.allocateLayout(Segment.MAX_ENTRY_COUNT);
   private int size;
+
+  /** The end of the source's bytes in {@link #heap}. */
+  private int sourceEnd;
 
   /** An upper bound of the length of all keys and values. */
   private long maxLength;
 
+  private boolean isChanged;
   private boolean mayChangeFlags;
 
   /** The index of the last change, at which the next search starts. */
   private int searchIndex;
 
-  /** Without {@code tracksFlags}, {@link #mayChangeFlags} is always true. */
-  SlotTable(Segment source, boolean tracksFlags) {
-    this.source = source;
-    addedEntries = new ArrayList<>(SPARE_SLOT_COUNT);
-    size = source.size();
-    slots = new int[size + SPARE_SLOT_COUNT];
-    for (int index = 0; index < size; index++) {
-      slots[index] = index;
-    }
-    mayChangeFlags = size == 0 || !tracksFlags;
-    maxLength = size == 0 ? 0 : source.getEndOffset(size - 1) - source.getKeyOffset(0);
-  }
+  private SlotTable() {}
 
-  /** Creates a table of the sorted {@code entries}. */
-  static SlotTable of(List<Entry> entries) {
-    var table = new SlotTable(Segment.EMPTY, /* tracksFlags= */ false);
-    table.fillWith(entries);
+  /** Without {@code tracksFlags}, {@link #mayChangeFlags} is always true. */
+  static SlotTable open(Segment source, boolean tracksFlags) {
+    SlotTable table = IDLE_TABLES.get().pollLast();
+    table = table == null ? new SlotTable() : table;
+    table.loadSegment(source);
+    table.mayChangeFlags = source.isEmpty() || !tracksFlags;
     return table;
   }
 
-  @Override
-  public boolean applyDelta(Delta delta) {
-    if (size > 0) {
-      return EntryEditor.super.applyDelta(delta);
+  /** Opens a table of the sorted {@code entries}, which must fit in a segment. */
+  static SlotTable open(List<Entry> entries) {
+    SlotTable table = open(Segment.EMPTY, /* tracksFlags= */ false);
+    for (int index = 0; index < entries.size(); index++) {
+      Entry entry = entries.get(index);
+      int id = Segment.packId(table.stamps.findOrAdd(entry.stamp()), entry.ordinal());
+      table.setSlot(index, entry.bytes(), entry.offset(), entry.keyLength(), entry.valueLength(), id);
     }
-    fillWith(delta.getEntries());
-    return size > 0;
+    table.size = entries.size();
+    return table;
+  }
+
+  private void loadSegment(Segment source) {
+    size = source.size();
+    sourceEnd = size == 0 ? 0 : source.getEndOffset(size - 1);
+    heap.truncate(0);
+    heap.writeRaw(source.getBytes(), 0, sourceEnd);
+    source.copyLayout(slots);
+    stamps.loadSegment(source);
+    maxLength = sourceEnd;
+    isChanged = false;
+    searchIndex = 0;
   }
 
   @Override
-  public boolean clearPrefix(byte[] prefix, Delta delta) {
-    searchIndex = findLowerBound(prefix, 0, prefix.length);
+  void release() {
+    ArrayDeque<SlotTable> idleTables = IDLE_TABLES.get();
+    if (idleTables.size() < MAX_IDLE_TABLE_COUNT
+        && Math.max(heap.array().length, output.array().length) <= MAX_IDLE_HEAP_BYTES
+        && slots.length <= MAX_IDLE_SLOT_COUNT * COLUMN_COUNT) {
+      idleTables.addLast(this);
+    }
+  }
+
+  @Override
+  boolean clearPrefix(Delta delta, int prefixIndex) {
+    byte[] prefix = delta.getBytes();
+    int offset = delta.getPrefixOffset(prefixIndex);
+    int length = delta.getPrefixLength(prefixIndex);
+    searchIndex = findLowerBound(prefix, offset, length);
     int keptEnd = searchIndex;
     int end = searchIndex;
-    for (; startsWith(end, prefix, 0, prefix.length); end++) {
-      Entry entry = get(end);
-      if (delta.clearsEntry(entry)) {
+    for (; startsWith(end, prefix, offset, length); end++) {
+      if (isCleared(end, delta)) {
         mayChangeFlags =
             mayChangeFlags
-                || entry.getKind() == EntryKey.COUNTER
-                || !isNeutral(entry, keptEnd - 1, end + 1);
+                || getKind(end) == EntryKey.COUNTER
+                || !isNeutral(end, keptEnd - 1, end + 1);
       } else {
-        slots[keptEnd++] = slots[end];
+        moveSlots(end, keptEnd++, 1);
       }
     }
-    System.arraycopy(slots, end, slots, keptEnd, size - end);
+    moveSlots(end, keptEnd, size - end);
     size -= end - keptEnd;
+    isChanged |= keptEnd < end;
     return keptEnd < end;
   }
 
   @Override
-  public boolean mergeEntry(Entry entry) {
-    int index = findLowerBound(entry.bytes(), entry.offset(), entry.keyLength());
-    if (entry.getKind() == EntryKey.COUNTER && hasKeyOf(index, entry)) {
-      Entry existing = get(index);
-      if (existing.compareTo(entry) < 0
+  boolean mergeEntry(Delta delta, int ordinal) {
+    byte[] key = delta.getBytes();
+    int offset = delta.getKeyOffset(ordinal);
+    int length = delta.getKeyLength(ordinal);
+    int index = findLowerBound(key, offset, length);
+    // No key is a prefix of another.
+    if (delta.getKind(ordinal) == EntryKey.COUNTER && startsWith(index, key, offset, length)) {
+      Entry entry = delta.getEntry(ordinal);
+      Entry existing = getEntry(index);
+      if (existing.getDot().compareTo(entry.getDot()) < 0
           ? !Entries.supersedes(entry, existing)
           : Entries.supersedes(existing, entry)) {
         return false;
       }
-      setEntry(index, entry);
     } else {
-      while (hasKeyOf(index, entry) && getStamp(index).dot().compareTo(entry.getDot()) < 0) {
+      while (startsWith(index, key, offset, length)
+          && stamps.compareDot(getStampIndex(index), delta.getDot()) < 0) {
         index++;
       }
-      insertEntry(index, entry);
+      if (size * COLUMN_COUNT == slots.length) {
+        slots = Arrays.copyOf(slots, 2 * slots.length);
+      }
+      moveSlots(index, index + 1, size++ - index);
     }
-    mayChangeFlags = mayChangeFlags || !isNeutral(entry, index - 1, index + 1);
+    int id = Segment.packId(stamps.addUnlessLast(delta.getStamp()), ordinal);
+    setSlot(index, key, offset, length, delta.getValueLength(ordinal), id);
+    mayChangeFlags = mayChangeFlags || !isNeutral(index, index - 1, index + 1);
     searchIndex = index + 1;
     return true;
   }
 
   @Override
-  public boolean needsEncoding() {
-    return size == 0 || !fitsInSegment();
+  boolean needsEncoding() {
+    return size == 0 || isExhausted() || !fitsInSegment();
+  }
+
+  /** Returns whether the remains of replaced entries leave no room for another delta. */
+  boolean isExhausted() {
+    return stamps.isFull() || heap.size() - sourceEnd > Segments.MAX_BYTES;
   }
 
   boolean isChanged() {
-    return size != source.size() || !addedEntries.isEmpty();
-  }
-
-  /** Returns a bit set of the source's entries that are left and adjacent to a change. */
-  long findNeighbors() {
-    long neighbors = 0;
-    for (int index = 0; index < size; index++) {
-      int slot = slots[index];
-      boolean keepsPredecessor = index == 0 ? slot == 0 : slot > 0 && slots[index - 1] == slot - 1;
-      int next = index + 1 == size ? source.size() : slots[index + 1];
-      if (slot >= 0 && (!keepsPredecessor || next != slot + 1)) {
-        neighbors |= 1L << slot;
-      }
-    }
-    return neighbors;
-  }
-
-  /**
-   * Appends the removed entries to {@code before}, the added ones to {@code after}, and to both
-   * those that are left of the source's bit set {@code neighbors}.
-   */
-  void collectChanges(long neighbors, List<Entry> before, List<Entry> after) {
-    before.addAll(source.select(~getKeptEntries() | neighbors));
-    for (int index = 0; index < size; index++) {
-      if (slots[index] < 0 || (neighbors >>> slots[index] & 1) != 0) {
-        after.add(get(index));
-      }
-    }
+    return isChanged;
   }
 
   /**
@@ -148,8 +167,8 @@ final class SlotTable extends AbstractList<Entry> implements RandomAccess, Entry
     // The entry of a creation is a key without a value.
     return mayChangeFlags
         || size == 0
-        || getLength(0) != 1
-        || getBytes(0)[getKeyOffset(0)] != EntryKey.MARKER;
+        || getEndOffset(0) != getKeyOffset(0) + 1
+        || getBytes()[getKeyOffset(0)] != EntryKey.MARKER;
   }
 
   /** Like {@link Segments#fitsInSegment}. */
@@ -160,134 +179,177 @@ final class SlotTable extends AbstractList<Entry> implements RandomAccess, Entry
     if (maxLength > Segments.MAX_BYTES) {
       maxLength = 0;
       for (int index = 0; index < size; index++) {
-        maxLength += getLength(index);
+        maxLength += getEndOffset(index) - getKeyOffset(index);
       }
     }
     return maxLength <= Segments.MAX_BYTES;
   }
 
+  /** Returns an upper bound of what {@link #writeSegment} appends. */
+  long getMaxSegmentBytes() {
+    return maxLength + Segment.HEADER_BYTES + (long) size * Segment.MAX_ENTRY_OVERHEAD_BYTES;
+  }
+
+  /** Returns an empty writer, whose content is valid until the table is released. */
+  ByteWriter openOutput() {
+    output.truncate(0);
+    return output;
+  }
+
   /** Returns a table that {@link #fitsInSegment} and is not empty, as a segment. */
   byte[] encodeSegment(VersionVector actors) {
-    var writer = new SegmentWriter(this, actors);
-    return writer.writeTo(new ByteWriter(writer.getLength())).array();
-  }
-
-  @Override
-  public int size() {
-    return size;
-  }
-
-  @Override
-  public Entry get(int index) {
-    return slots[index] >= 0 ? source.get(slots[index]) : getAddedEntry(index);
-  }
-
-  /** Like {@link #get}, with an arbitrary id, which saves decoding it. */
-  Entry getContent(int index) {
-    int keyLength = getKeyLength(index);
-    return Entry.wrap(
-        getBytes(index),
-        getKeyOffset(index),
-        keyLength,
-        getLength(index) - keyLength,
-        ANY_STAMP,
-        0);
-  }
-
-  Segment getSource() {
-    return source;
-  }
-
-  /** Returns the entry's index in {@link #getSource}, or a negative number if it was added. */
-  int getSourceIndex(int index) {
-    return slots[index];
-  }
-
-  /** Returns a bit set of the indexes of the source's entries that are left. */
-  long getKeptEntries() {
-    long kept = 0;
-    for (int index = 0; index < size; index++) {
-      kept |= (long) (~slots[index] >>> (Integer.SIZE - 1)) << slots[index];
-    }
-    return kept;
-  }
-
-  /** Returns a bit set of the entries that do not follow their predecessor in the source. */
-  long findRunStarts() {
-    long starts = size == 0 ? 0 : 1;
-    for (int index = 1; index < size; index++) {
-      int gap = slots[index] - slots[index - 1] - 1;
-      // The sign bit is set by any gap and by an added predecessor. A branch would often
-      // mispredict.
-      starts |= (long) ((gap | -gap | slots[index - 1]) >>> (Integer.SIZE - 1)) << index;
-    }
-    return starts;
-  }
-
-  byte[] getBytes(int index) {
-    return slots[index] >= 0 ? source.getBytes() : getAddedEntry(index).bytes();
-  }
-
-  int getKeyOffset(int index) {
-    return slots[index] >= 0 ? source.getKeyOffset(slots[index]) : getAddedEntry(index).offset();
-  }
-
-  int getKeyLength(int index) {
-    return slots[index] >= 0 ? source.getKeyLength(slots[index]) : getAddedEntry(index).keyLength();
-  }
-
-  /** Returns the length of the entry's key and value. */
-  int getLength(int index) {
-    int slot = slots[index];
-    return slot >= 0
-        ? source.getEndOffset(slot) - source.getKeyOffset(slot)
-        : getAddedEntry(index).getLength();
-  }
-
-  int getOrdinal(int index) {
-    return slots[index] >= 0 ? source.getOrdinal(slots[index]) : getAddedEntry(index).ordinal();
-  }
-
-  Stamp getStamp(int index) {
-    return slots[index] >= 0 ? source.getStamp(slots[index]) : getAddedEntry(index).stamp();
-  }
-
-  private Entry getAddedEntry(int index) {
-    return addedEntries.get(~slots[index]);
+    return writeSegment(actors, openOutput()).toByteArray();
   }
 
   /**
-   * Returns true only if {@code entry} competes with no value, between the entries at {@code left}
-   * and {@code right}. It is alone in its field, or one of the elements or increments of a
-   * top-level field that has no assignment.
+   * Appends a table that {@link #fitsInSegment} to {@code writer}, and returns that. An empty table
+   * has no bytes. Entries that followed their predecessor without an id are copied with it.
    */
-  private boolean isNeutral(Entry entry, int left, int right) {
-    if (entry.pathLength() == 0 || entry.isFloor() || Counters.isAssignment(entry)) {
-      return false;
+  ByteWriter writeSegment(VersionVector actors, ByteWriter writer) {
+    if (size == 0) {
+      return writer;
     }
-    int prefixLength = entry.pathLength() + 1;
-    for (int index = right;
-        entry.getKind() == EntryKey.COUNTER
-            && startsWith(index, entry.bytes(), entry.offset(), prefixLength);
-        index++) {
-      if (Counters.isAssignment(getContent(index))) {
-        return false;
+    int headerOffset = writer.size();
+    writer.writeByte(size).writeShort(0);
+    stamps.startNumbering();
+    int nextId = -1;
+    int runStart = 0;
+    int runEnd = 0;
+    for (int row = 0; row < size * COLUMN_COUNT; row += COLUMN_COUNT) {
+      int id = slots[row + ID];
+      if (id != nextId || slots[row + KEY_OFFSET] != runEnd + Segment.SHORT_ENTRY_HEADER_BYTES) {
+        writer.writeRaw(getBytes(), runStart, runEnd - runStart);
+        writeEntryHeader(row, (id & ~Segment.HAS_ID) != nextId, writer);
+        runStart = slots[row + KEY_OFFSET];
       }
+      runEnd = slots[row + END_OFFSET];
+      nextId = Segment.getImpliedSuccessor(id);
     }
-    return isNeutralBeside(entry, left) && isNeutralBeside(entry, right);
+    writer.writeRaw(getBytes(), runStart, runEnd - runStart);
+    stamps.writeNumberedStamps(actors, writer, headerOffset);
+    return writer;
   }
 
-  private boolean isNeutralBeside(Entry entry, int index) {
-    byte[] bytes = entry.bytes();
-    if (index < 0
-        || index == size
-        || !EntryKey.shareTopLevelField(
-            getBytes(index), getKeyOffset(index), bytes, entry.offset())) {
-      return true;
+  private void writeEntryHeader(int row, boolean needsId, ByteWriter writer) {
+    int valueOffset = slots[row + VALUE_OFFSET];
+    writer.writeVarInt(2 * (valueOffset - slots[row + KEY_OFFSET]) + (needsId ? 1 : 0));
+    writer.writeVarInt(slots[row + END_OFFSET] - valueOffset);
+    if (needsId) {
+      int ordinal = Segment.unpackOrdinal(slots[row + ID]);
+      int number = stamps.assignNumber(Segment.unpackStampIndex(slots[row + ID]));
+      writer.writeByte(4 * number + Math.min(ordinal, Segment.EXTENDED_ORDINAL));
+      if (ordinal >= Segment.EXTENDED_ORDINAL) {
+        writer.writeVarInt(ordinal - Segment.EXTENDED_ORDINAL);
+      }
     }
-    return !Field.canHide(entry)
-        && EntryKey.skipName(bytes, entry.offset()) == entry.offset() + entry.pathLength()
-        && startsWith(index, bytes, entry.offset(), entry.pathLength() + 1);
+  }
+
+  int size() {
+    return size;
+  }
+
+  Entry getEntry(int index) {
+    return Entry.wrap(
+        getBytes(),
+        getKeyOffset(index),
+        getKeyLength(index),
+        getEndOffset(index) - getValueOffset(index),
+        stamps.getStamp(getStampIndex(index)),
+        Segment.unpackOrdinal(slots[index * COLUMN_COUNT + ID]));
+  }
+
+  List<Entry> listEntries() {
+    List<Entry> entries = new ArrayList<>(size);
+    for (int index = 0; index < size; index++) {
+      entries.add(getEntry(index));
+    }
+    return entries;
+  }
+
+  /** Returns the array of all keys and values. Those of the source have kept their offsets. */
+  byte[] getBytes() {
+    return heap.array();
+  }
+
+  boolean isAdded(int index) {
+    return getKeyOffset(index) >= sourceEnd;
+  }
+
+  int getKeyOffset(int index) {
+    return slots[index * COLUMN_COUNT + KEY_OFFSET];
+  }
+
+  int getKeyLength(int index) {
+    return getValueOffset(index) - getKeyOffset(index);
+  }
+
+  int getValueOffset(int index) {
+    return slots[index * COLUMN_COUNT + VALUE_OFFSET];
+  }
+
+  int getEndOffset(int index) {
+    return slots[index * COLUMN_COUNT + END_OFFSET];
+  }
+
+  private int getStampIndex(int index) {
+    return Segment.unpackStampIndex(slots[index * COLUMN_COUNT + ID]);
+  }
+
+  private int getPathLength(int index) {
+    return EntryKey.getPathLength(getBytes(), getKeyOffset(index), getKeyLength(index));
+  }
+
+  private int getKind(int index) {
+    return getBytes()[getKeyOffset(index) + getPathLength(index)];
+  }
+
+  private boolean isCleared(int index, Delta delta) {
+    int stampIndex = getStampIndex(index);
+    return delta.coversDot(stamps.getActor(stampIndex), stamps.getSequence(stampIndex))
+        && (!delta.maySpareEntry(getBytes()[getValueOffset(index) - 1])
+            || delta.clearsEntry(getEntry(index)));
+  }
+
+  /**
+   * Returns true only if the entry at {@code index} competes with no value, between the entries at
+   * {@code left} and {@code right}. It is alone in its field, or one of the elements or increments
+   * of a top-level field that has no assignment.
+   */
+  private boolean isNeutral(int index, int left, int right) {
+    byte[] bytes = getBytes();
+    int offset = getKeyOffset(index);
+    int pathLength = getPathLength(index);
+    int kind = bytes[offset + pathLength];
+    if (pathLength == 0 || (kind == EntryKey.COUNTER && !isPlainIncrement(index, right))) {
+      return false;
+    }
+    boolean mayShareField =
+        (kind == EntryKey.ELEMENT || kind == EntryKey.COUNTER)
+            && EntryKey.skipName(bytes, offset) == offset + pathLength;
+    int prefixLength = mayShareField ? pathLength + 1 : Integer.MAX_VALUE;
+    return isNeutralBeside(left, offset, prefixLength)
+        && isNeutralBeside(right, offset, prefixLength);
+  }
+
+  /** Returns whether a counter entry is a total, and no assignment follows from {@code right}. */
+  private boolean isPlainIncrement(int index, int right) {
+    int offset = getKeyOffset(index);
+    int prefixLength = getPathLength(index) + 1;
+    boolean isPlain =
+        getBytes()[getValueOffset(index) - 1] != EntryKey.FLOOR
+            && !Counters.isAssignmentRun(getBytes(), offset + prefixLength);
+    for (int next = right; isPlain && startsWith(next, getBytes(), offset, prefixLength); next++) {
+      isPlain = !Counters.isAssignmentRun(getBytes(), getKeyOffset(next) + prefixLength);
+    }
+    return isPlain;
+  }
+
+  /** Returns whether the entry at {@code index} is in another field, or has the given prefix. */
+  private boolean isNeutralBeside(int index, int offset, int prefixLength) {
+    return index < 0
+        || index == size
+        || !EntryKey.shareTopLevelField(getBytes(), getKeyOffset(index), getBytes(), offset)
+        || startsWith(index, getBytes(), offset, prefixLength);
   }
 
   /** Tests {@link #searchIndex} first, because an added key mostly follows its cleared prefix. */
@@ -306,45 +368,29 @@ final class SlotTable extends AbstractList<Entry> implements RandomAccess, Entry
   }
 
   private boolean isBelow(int index, byte[] key, int offset, int length) {
-    return EntryKey.compare(
-            getBytes(index), getKeyOffset(index), getKeyLength(index), key, offset, length)
+    return EntryKey.compare(getBytes(), getKeyOffset(index), getKeyLength(index), key, offset, length)
         < 0;
-  }
-
-  /** No key is a prefix of another. */
-  private boolean hasKeyOf(int index, Entry entry) {
-    return startsWith(index, entry.bytes(), entry.offset(), entry.keyLength());
   }
 
   private boolean startsWith(int index, byte[] prefix, int offset, int length) {
     return index < size
         && length <= getKeyLength(index)
-        && EntryKey.compare(getBytes(index), getKeyOffset(index), length, prefix, offset, length)
-            == 0;
+        && EntryKey.compare(getBytes(), getKeyOffset(index), length, prefix, offset, length) == 0;
   }
 
-  /** The table must be empty, and {@code entries} sorted. */
-  private void fillWith(List<Entry> entries) {
-    size = entries.size();
-    slots = new int[size];
-    addedEntries.ensureCapacity(size);
-    for (int index = 0; index < size; index++) {
-      setEntry(index, entries.get(index));
+  private void moveSlots(int from, int to, int count) {
+    if (count > 0 && from != to) {
+      System.arraycopy(slots, from * COLUMN_COUNT, slots, to * COLUMN_COUNT, count * COLUMN_COUNT);
     }
-    mayChangeFlags = true;
   }
 
-  private void insertEntry(int index, Entry entry) {
-    if (size == slots.length) {
-      slots = Arrays.copyOf(slots, Math.max(Segment.MAX_ENTRY_COUNT, 2 * size));
-    }
-    System.arraycopy(slots, index, slots, index + 1, size++ - index);
-    setEntry(index, entry);
-  }
-
-  private void setEntry(int index, Entry entry) {
-    slots[index] = ~addedEntries.size();
-    addedEntries.add(entry);
-    maxLength += entry.getLength();
+  private void setSlot(int index, byte[] bytes, int offset, int keyLength, int valueLength, int id) {
+    int row = index * COLUMN_COUNT;
+    slots[row + KEY_OFFSET] = heap.size();
+    slots[row + VALUE_OFFSET] = heap.size() + keyLength;
+    slots[row + END_OFFSET] = heap.writeRaw(bytes, offset, keyLength + valueLength).size();
+    slots[row + ID] = id;
+    maxLength += keyLength + valueLength;
+    isChanged = true;
   }
 }

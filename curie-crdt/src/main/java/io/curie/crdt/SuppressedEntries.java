@@ -57,7 +57,7 @@ record SuppressedEntries(List<Entry> entries) {
       return false;
     }
     return delta.applyTo(entries, List.of()).size() < entries.size()
-        || delta.getEntries().stream().anyMatch(entry -> entry.getKind() == EntryKey.COUNTER)
+        || delta.hasKind(EntryKey.COUNTER)
         || !retainsAllResolutions();
   }
 

@@ -67,7 +67,12 @@ public final class VersionVector {
 
   /** Returns the index of {@code actor}, which is negative if it is absent. */
   int indexOf(int actor) {
-    return Arrays.binarySearch(actors, actor);
+    // A vector has about one actor per site, so a binary search would be slower.
+    int index = 0;
+    while (index < actors.length && actors[index] < actor) {
+      index++;
+    }
+    return index < actors.length && actors[index] == actor ? index : ~index;
   }
 
   /** Returns the lowest vector that covers this one and {@code dot}. */
@@ -135,6 +140,11 @@ public final class VersionVector {
       sum += counter;
     }
     return sum;
+  }
+
+  /** Returns an upper bound of what {@link #encode} writes. */
+  int getMaxSizeBytes() {
+    return 5 + (Integer.BYTES + 10) * size();
   }
 
   public void encode(ByteWriter writer) {

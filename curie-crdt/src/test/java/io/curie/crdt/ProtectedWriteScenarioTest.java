@@ -285,7 +285,7 @@ final class ProtectedWriteScenarioTest {
     siteA.update(builder().set("c", 2));
     assertFailure(
         ErrorCode.PRECONDITION_FAILED, () -> siteA.save(builder().form(Map.of("c", 1)), context));
-    assertThat(siteA.save(builder().form(Map.of("a", 1, "b", 3)), context).getEntries()).hasSize(1);
+    assertThat(siteA.save(builder().form(Map.of("a", 1, "b", 3)), context).listEntries()).hasSize(1);
     assertFields(siteA, Map.of("a", 1, "b", 3, "c", 2));
   }
 
@@ -343,7 +343,7 @@ final class ProtectedWriteScenarioTest {
     ReadContext context = siteA.getContext();
     Update.Builder discard = createDiscard("f", 1);
     siteA.save(builder().remove("f", "x"), null);
-    assertThat(siteA.save(discard, context).getEntries()).allMatch(Entry::isResolution);
+    assertThat(siteA.save(discard, context).listEntries()).allMatch(Entry::isResolution);
     siteA.receive(siteB.update(builder().set("f", "second")));
     siteA.save(discard, context);
     assertThat(listConflictValues(siteA, "f"))

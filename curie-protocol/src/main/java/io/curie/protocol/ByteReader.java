@@ -1,5 +1,8 @@
 package io.curie.protocol;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.VarHandle;
+import java.lang.invoke.MethodHandles;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -14,6 +17,10 @@ import org.jspecify.annotations.Nullable;
  * thread-safe.
  */
 public final class ByteReader {
+  private static final VarHandle CHAR_VIEW = createView(char[].class);
+  private static final VarHandle INT_VIEW = createView(int[].class);
+  private static final VarHandle LONG_VIEW = createView(long[].class);
+
   private final byte[] buffer;
   private final int limit;
   private int position;
@@ -68,15 +75,15 @@ public final class ByteReader {
 
   /** Returns the next two bytes as a value in [0, 65535]. */
   public int readShort() {
-    return (int) readFixed(Short.BYTES);
+    return (char) CHAR_VIEW.get(buffer, skip(Short.BYTES));
   }
 
   public int readInt() {
-    return (int) readFixed(Integer.BYTES);
+    return (int) INT_VIEW.get(buffer, skip(Integer.BYTES));
   }
 
   public long readLong() {
-    return readFixed(Long.BYTES);
+    return (long) LONG_VIEW.get(buffer, skip(Long.BYTES));
   }
 
   public long readVarLong() {
@@ -175,11 +182,7 @@ public final class ByteReader {
     tokenCount += count;
   }
 
-  private long readFixed(int byteCount) {
-    long value = 0;
-    for (int index = skip(byteCount); index < position; index++) {
-      value = value << Byte.SIZE | (buffer[index] & 0xFF);
-    }
-    return value;
+  private static VarHandle createView(Class<?> arrayType) {
+    return MethodHandles.byteArrayViewVarHandle(arrayType, ByteOrder.BIG_ENDIAN);
   }
 }

@@ -159,7 +159,11 @@ public final class ByteWriter {
 
   private void reserve(int byteCount) {
     if (byteCount > buffer.length - size) {
-      buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(size, byteCount), buffer.length * 2));
+      grow(byteCount);
     }
+  }
+
+  private void grow(int byteCount) {
+    buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(size, byteCount), buffer.length * 2));
   }
 }
