@@ -47,35 +47,14 @@ final class EntryKey {
   static final byte[] ERASURE_KEY = {ERASURE};
   static final byte[] TOMBSTONE_KEY = {TOMBSTONE};
 
-  private static final VarHandle LONG_VIEW =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  
 
   private EntryKey() {}
 
-  /** Compares two keys as unsigned bytes. For short keys, it is faster than {@link Arrays}. */
+  /** See {@link ShortKeys#compare}. */
   static int compare(
       byte[] left, int leftOffset, int leftLength, byte[] right, int rightOffset, int rightLength) {
-    int length = Math.min(leftLength, rightLength);
-    int wordLimit = Math.min(left.length - leftOffset, right.length - rightOffset) - Long.BYTES;
-    int index = 0;
-    // A word may extend beyond the keys, as long as it is inside both arrays.
-    for (; index < length && index <= wordLimit; index += Long.BYTES) {
-      long leftWord = (long) LONG_VIEW.get(left, leftOffset + index);
-      long rightWord = (long) LONG_VIEW.get(right, rightOffset + index);
-      if (leftWord != rightWord) {
-        int shift = Long.numberOfTrailingZeros(leftWord ^ rightWord) & -Byte.SIZE;
-        return index + shift / Byte.SIZE < length
-            ? ((int) (leftWord >>> shift) & 0xFF) - ((int) (rightWord >>> shift) & 0xFF)
-            : leftLength - rightLength;
-      }
-    }
-    for (; index < length; index++) {
-      int order = Byte.compareUnsigned(left[leftOffset + index], right[rightOffset + index]);
-      if (order != 0) {
-        return order;
-      }
-    }
-    return leftLength - rightLength;
+    return ShortKeys.compare(left, leftOffset, leftLength, right, rightOffset, rightLength);
   }
 
   /** Returns whether both keys belong to the same top-level field. */

@@ -20,6 +20,7 @@ final class AscendingCursor implements PostingCursor {
   private byte[] start;
 
   private int leafIndex;
+  private boolean borrowsBlocks;
 
   /** The remaining postings of the leaf at {@link #leafIndex}, once it has been read. */
   private @Nullable BlockMerger postings;
@@ -39,6 +40,12 @@ final class AscendingCursor implements PostingCursor {
     start = range.from();
     end = range.toExclusive();
     leafIndex = leaves.find(start);
+  }
+
+  /** Spares the copies of cached blocks. Only one such cursor may be in use at a time. */
+  AscendingCursor borrowBlocks() {
+    borrowsBlocks = true;
+    return this;
   }
 
   @Override
@@ -106,7 +113,8 @@ final class AscendingCursor implements PostingCursor {
     }
   }
 
-  private @Nullable BlockReader findNext() {
+  /** Returns the reader that is at the next posting, or null. Advancing it consumes that one. */
+  @Nullable BlockReader findNext() {
     BlockReader posting = findNextInLeaf();
     while (posting == null && hasNextLeafBelow(end)) {
       leafIndex++;
@@ -134,7 +142,7 @@ final class AscendingCursor implements PostingCursor {
   private BlockMerger readLeaf() {
     if (postings == null) {
       budget.chargeRow(leaves.get(leafIndex).getBlockBytes());
-      postings = view.readLeaf(leafIndex);
+      postings = borrowsBlocks ? view.borrowLeaf(leafIndex) : view.readLeaf(leafIndex);
       postings.skipTo(start);
     }
     return postings;

@@ -12,8 +12,17 @@ final class BlockMerger {
   private final BlockReader newer;
 
   BlockMerger(byte[] olderBlock, byte[] newerBlock) {
-    older = new BlockReader(olderBlock);
+    this(new BlockReader(olderBlock), newerBlock);
+  }
+
+  BlockMerger(BlockReader older, byte[] newerBlock) {
+    this.older = older;
     newer = new BlockReader(newerBlock);
+  }
+
+  /** Returns the reader that {@link #peek} has not returned as {@code lowest}. */
+  BlockReader getOther(BlockReader lowest) {
+    return lowest.equals(older) ? newer : older;
   }
 
   /** Returns the reader that is at the lowest posting, or null. Advancing it consumes that one. */

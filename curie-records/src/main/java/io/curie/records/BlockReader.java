@@ -1,5 +1,6 @@
 package io.curie.records;
 
+import io.curie.crdt.ShortKeys;
 import io.curie.protocol.ByteReader;
 import io.curie.storage.StoreKeys;
 import java.util.Arrays;
@@ -10,7 +11,16 @@ import org.jspecify.annotations.Nullable;
  * Iterates over the entries of a {@link BlockWriter} without allocating. It starts at the first.
  */
 final class BlockReader {
-  private final ByteReader input;
+  private final byte[] block;
+  private final int blockLength;
+
+  /** Where the current entry starts in {@link #block}. */
+  private int startOffset;
+
+  private int endOffset;
+
+  /** What the last key that {@link #countBelow} has skipped shares with its target. */
+  private int matchedLength;
   private byte[] key = new byte[64];
   private int sharedLength;
   private int keyLength;
@@ -23,7 +33,8 @@ final class BlockReader {
   }
 
   BlockReader(byte[] block, int length) {
-    input = new ByteReader(block, 0, length);
+    this.block = block;
+    blockLength = length;
     advance();
   }
 
@@ -49,11 +60,15 @@ final class BlockReader {
    * @param partitions those to count, or null for all
    */
   int countBelow(byte[] target, @Nullable BitSet partitions) {
+    return countBelow(target, target.length, partitions);
+  }
+
+  private int countBelow(byte[] target, int targetLength, @Nullable BitSet partitions) {
     int postingCount = 0;
-    while (isValid && isBelow(target)) {
+    while (isValid && ShortKeys.compare(key, 0, keyLength, target, 0, targetLength) < 0) {
       // A key that keeps the first byte in which this one differs from target is below it too. The
       // next other key shares only earlier bytes, so no suffix is needed but for its partition.
-      int matchedLength = Arrays.mismatch(key, 0, keyLength, target, 0, target.length);
+      matchedLength = ShortKeys.countSharedBytes(key, 0, target, 0, Math.min(keyLength, targetLength));
       boolean isSelected = partitions == null || partitions.get(getPartition());
       while (true) {
         if (isSelected) {
@@ -68,8 +83,6 @@ final class BlockReader {
         if (partitions != null && sharedLength < termLength + Short.BYTES) {
           readSuffix();
           isSelected = partitions.get(getPartition());
-        } else {
-          input.skip(keyLength - sharedLength);
         }
       }
       readSuffix();
@@ -78,12 +91,12 @@ final class BlockReader {
   }
 
   boolean isBelow(byte[] bound) {
-    return Arrays.compareUnsigned(key, 0, keyLength, bound, 0, bound.length) < 0;
+    return ShortKeys.compare(key, 0, keyLength, bound, 0, bound.length) < 0;
   }
 
   /** Compares the current postings as {@link Posting#compareTo} does. */
   int comparePosting(BlockReader other) {
-    int order = Arrays.compareUnsigned(key, 0, keyLength, other.key, 0, other.keyLength);
+    int order = ShortKeys.compare(key, 0, keyLength, other.key, 0, other.keyLength);
     return order != 0 ? order : (flags | Posting.REMOVAL) - (other.flags | Posting.REMOVAL);
   }
 
@@ -101,8 +114,14 @@ final class BlockReader {
 
   /** Returns the offset in the block at which the current entry ends. */
   int getEndOffset() {
-    return input.position();
+    return endOffset;
   }
+
+  int getKeyLength() {
+    return keyLength;
+  }
+
+
 
   Posting toPosting() {
     return new Posting(Arrays.copyOf(key, keyLength), termLength, flags);
@@ -112,16 +131,69 @@ final class BlockReader {
     writer.append(key, keyLength, termLength, flags);
   }
 
+  /**
+   * Consumes this posting and the next ones whose keys are below that of {@code bound}, or all if
+   * that has ended. It appends all but the first to {@code writer} without decoding them.
+   */
+  void copyBelow(BlockReader bound, BlockWriter writer) {
+    appendTo(writer);
+    int runStart = endOffset;
+    if (!bound.isValid) {
+      writer.appendRun(block, runStart, blockLength, key, 0);
+      endOffset = blockLength;
+    }
+    advance();
+    countBelow(bound.key, bound.keyLength, null);
+    if (bound.isValid && startOffset > runStart) {
+      writer.appendRun(block, runStart, startOffset, bound.key, matchedLength);
+    }
+  }
+
+
+
+  boolean hasTerm(byte[] term) {
+    return termLength == term.length && ShortKeys.countSharedBytes(key, 0, term, 0, termLength) == termLength;
+  }
+
+  /** Returns {@code prefix}, followed by what the key has after its term and partition. */
+  byte[] copyRecordKey(byte[] prefix) {
+    int offset = termLength + Short.BYTES;
+    byte[] recordKey = Arrays.copyOf(prefix, prefix.length + keyLength - offset);
+    System.arraycopy(key, offset, recordKey, prefix.length, keyLength - offset);
+    return recordKey;
+  }
+
   /** Returns false at the end of the block. */
   private boolean readHeader() {
-    isValid = input.hasRemaining();
+    int offset = endOffset;
+    startOffset = offset;
+    isValid = offset < blockLength;
     if (isValid) {
-      sharedLength = input.readVarInt();
-      keyLength = sharedLength + input.readVarInt();
-      termLength = input.readVarInt();
-      flags = input.readVarInt();
+      sharedLength = block[offset];
+      termLength = block[offset + 2];
+      flags = block[offset + 3];
+      setSuffix(offset + 4, block[offset + 1]);
     }
     return isValid;
+  }
+
+  private void setSuffix(int offset, int suffixLength) {
+    keyLength = sharedLength + suffixLength;
+    endOffset = offset + suffixLength;
+    if ((sharedLength | suffixLength | termLength | flags | (blockLength - endOffset)) < 0) {
+      readLongHeader();
+    }
+  }
+
+  /** Reads a header that has a field of several bytes. */
+  private void readLongHeader() {
+    var input = new ByteReader(block, startOffset, blockLength - startOffset);
+    sharedLength = input.readVarInt();
+    keyLength = sharedLength + input.readVarInt();
+    termLength = input.readVarInt();
+    flags = input.readVarInt();
+    input.skip(keyLength - sharedLength);
+    endOffset = input.position();
   }
 
   private void readSuffix() {
@@ -129,6 +201,6 @@ final class BlockReader {
       key = Arrays.copyOf(key, 2 * keyLength);
     }
     int suffixLength = keyLength - sharedLength;
-    System.arraycopy(input.array(), input.skip(suffixLength), key, sharedLength, suffixLength);
+    System.arraycopy(block, endOffset - suffixLength, key, sharedLength, suffixLength);
   }
 }

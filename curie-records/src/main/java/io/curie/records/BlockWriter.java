@@ -1,5 +1,6 @@
 package io.curie.records;
 
+import io.curie.crdt.ShortKeys;
 import io.curie.protocol.ByteWriter;
 import java.util.Arrays;
 
@@ -32,21 +33,32 @@ final class BlockWriter {
   }
 
   void append(byte[] key, int keyLength, int termLength, int flags) {
-    int mismatch = Arrays.mismatch(key, 0, keyLength, lastKey, 0, lastKeyLength);
-    int sharedLength = mismatch < 0 ? keyLength : mismatch;
+    int sharedLength = ShortKeys.countSharedBytes(key, 0, lastKey, 0, Math.min(keyLength, lastKeyLength));
     writeEntry(key, sharedLength, keyLength, termLength, flags, output);
+    setLastKey(key, keyLength);
+  }
+
+  /**
+   * Appends entries that follow the last key in {@code block} too. No later key may share more with
+   * their last one than the first {@code prefixLength} bytes of {@code prefix}.
+   */
+  void appendRun(byte[] block, int startOffset, int endOffset, byte[] prefix, int prefixLength) {
+    output.writeRaw(block, startOffset, endOffset - startOffset);
+    setLastKey(prefix, prefixLength);
+  }
+
+  private void setLastKey(byte[] key, int keyLength) {
     if (keyLength > lastKey.length) {
-      lastKey = Arrays.copyOf(lastKey, 2 * keyLength);
+      lastKey = new byte[2 * keyLength];
     }
-    System.arraycopy(key, sharedLength, lastKey, sharedLength, keyLength - sharedLength);
+    System.arraycopy(key, 0, lastKey, 0, keyLength);
     lastKeyLength = keyLength;
   }
 
-  /** Appends the remaining postings of {@code source}. */
+  /** Appends the remaining postings of {@code source}. The last key is unknown afterward. */
   BlockWriter appendAll(BlockMerger source) {
     for (BlockReader posting = source.peek(); posting != null; posting = source.peek()) {
-      posting.appendTo(this);
-      posting.advance();
+      posting.copyBelow(source.getOther(posting), this);
     }
     return this;
   }

@@ -25,6 +25,14 @@ record DerivedData(IndexStore indexes, RecordList conflicts, RecordList orphanFl
             ORPHAN_FLOOR_CACHE_BYTES));
   }
 
+  /** Returns false only if a change of a record that has one version needs no update. */
+  boolean mayChange(CrdtRecord before, CrdtRecord after) {
+    return indexes.mayChangeTerms(before, after)
+        || after.isErased()
+        || before.hasConflicts() != after.hasConflicts()
+        || before.hasPruningCandidates() != after.hasPruningCandidates();
+  }
+
   /**
    * Like {@link #update}, for a write or merge of a live partition, which its {@link TermHistory}
    * records.

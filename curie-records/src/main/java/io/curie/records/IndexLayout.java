@@ -134,6 +134,10 @@ final class IndexLayout {
     return RecordKey.fromBytes(key);
   }
 
+  RecordKey decodeRecordKey(BlockReader posting) {
+    return RecordKey.fromBytes(posting.copyRecordKey(tablePrefix));
+  }
+
   CrdtRecord readRecord(StoreReader store, Posting posting, StepBudget budget) {
     CrdtRecord record = RecordStore.read(store, posting.getPartition(), decodeRecordKey(posting));
     budget.chargeRow(record.getSizeBytes());

@@ -128,11 +128,13 @@ public final class IndexPage implements IndexTask {
         isConflictRange
             ? ConflictPostings.openCursor(reader.getView(), range, reverse, budget)
             : PostingCursor.open(reader.getView(), range, reverse, budget);
+    AscendingCursor plainCursor =
+        cursor instanceof AscendingCursor ascending ? ascending.borrowBlocks() : null;
     if (after != null && !isOverflow) {
       cursor.skipTo(
           order == HitOrder.UNORDERED ? getEnd(after, after.partition()) : getStart(after.term()));
     }
-    for (Posting posting = cursor.next(); posting != null; posting = cursor.next()) {
+    for (Posting posting = cursor.next(); posting != null; posting = readNextPosting(cursor, plainCursor, budget)) {
       if (!reader.getPartitions().get(posting.getPartition())) {
         skipPartition(cursor, posting);
       } else if (isOverflow) {
@@ -150,6 +152,30 @@ public final class IndexPage implements IndexTask {
         return;
       }
     }
+  }
+
+  /**
+   * Like {@link PostingCursor#next}, but first adds the postings that simply continue the hits of an
+   * unordered page. It leaves the one that completes the page to {@link #visitPosting}.
+   */
+  private @Nullable Posting readNextPosting(
+      PostingCursor cursor, @Nullable AscendingCursor plainCursor, StepBudget budget) {
+    if (plainCursor == null || order != HitOrder.UNORDERED || hasMovedKeys || !isSorted || hits.isEmpty()) {
+      return cursor.next();
+    }
+    while (hits.size() + 1 < limit && hitBytes < MAX_BYTES && !budget.isExhausted()) {
+      BlockReader posting = plainCursor.findNext();
+      if (posting == null
+          || posting.getFlags() != 0
+          || !posting.hasTerm(term)
+          || !reader.getPartitions().get(posting.getPartition())) {
+        break;
+      }
+      addHit(new IndexHit(term, posting.getPartition(), reader.getLayout().decodeRecordKey(posting)));
+      posting.advance();
+      budget.chargePosting();
+    }
+    return cursor.next();
   }
 
   /** Returns false if all of {@code range} follows the cutoff. */

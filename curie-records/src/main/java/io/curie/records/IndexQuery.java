@@ -1,5 +1,6 @@
 package io.curie.records;
 
+import io.curie.crdt.TermRange;
 import io.curie.crdt.RecordAccess;
 import io.curie.crdt.TermGroups;
 import io.curie.crdt.TermQuery;
@@ -67,9 +68,10 @@ public final class IndexQuery {
   /** Makes the first step use {@code store}. The blocks at the ranges' ends load together. */
   public void setReader(NonBlockingReader store) {
     List<byte[]> blockKeys = new ArrayList<>();
-    getTermQuery().getRanges().stream()
-        .limit(MAX_PRELOADED_RANGE_COUNT)
-        .forEach(range -> tree.collectUncachedBlocks(range, blockKeys));
+    List<TermRange> ranges = getTermQuery().getRanges();
+    for (int index = 0; index < Math.min(ranges.size(), MAX_PRELOADED_RANGE_COUNT); index++) {
+      tree.collectUncachedBlocks(ranges.get(index), blockKeys);
+    }
     store.requireLoaded(StoreTable.POSTING_BLOCKS, blockKeys);
     reader.setView(tree.getView().withStore(store));
   }
@@ -166,7 +168,8 @@ public final class IndexQuery {
       throw CurieException.invalidRequest("cursor has baselines of other partitions");
     }
     var movedKeys = new MovedKeys(reader, order, maxFilterBytes, sortedRuns);
-    for (int partition : reader.getPartitions().stream().toArray()) {
+    BitSet partitions = reader.getPartitions();
+    for (int partition = partitions.nextSetBit(0); partition >= 0; partition = partitions.nextSetBit(partition + 1)) {
       TermHistory history = Objects.requireNonNull(histories.apply(partition));
       TermBaseline baseline =
           cursorBaselines.isEmpty()

@@ -1,5 +1,6 @@
 package io.curie.records;
 
+import io.curie.crdt.CrdtRecord;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.Encoded;
 import io.curie.protocol.Where;
@@ -290,6 +291,16 @@ public final class IndexStore {
 
   List<IndexLayout> listAllLayouts() {
     return writers.stream().map(IndexWriter::getLayout).toList();
+  }
+
+  /** Returns false only if both records have the same terms in every index. */
+  boolean mayChangeTerms(CrdtRecord before, CrdtRecord after) {
+    for (int index = 0; index < writers.size(); index++) {
+      if (writers.get(index).getLayout().getTerms().mayDiffer(before, after)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the indexes that follow the changes of the record with {@code storeKey}. */

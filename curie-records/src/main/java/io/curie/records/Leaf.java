@@ -127,9 +127,9 @@ final class Leaf {
   }
 
   /** Returns the postings of this leaf: its {@code block} with its changes. */
-  BlockMerger readPostings(byte[] block, TagStates tagStates) {
+  BlockMerger readPostings(BlockReader block, TagStates tagStates) {
     var postings = new BlockMerger(block, sortChanges());
-    return hasEndedTags(tagStates) ? tagStates.resolve(postings, block.length) : postings;
+    return hasEndedTags(tagStates) ? tagStates.resolve(postings, blockBytes) : postings;
   }
 
   /** Returns the merge whose result may replace this leaf. Only the tree's thread may call it. */
@@ -188,15 +188,15 @@ final class Leaf {
   }
 
   /** {@code entry} is the encoding of {@code change}. */
-  void addChange(Posting change, byte[] entry, long position) {
+  void addChange(Posting change, ByteWriter entry, long position) {
     if (firstChangePosition == NO_POSITION) {
       firstChangePosition = position;
     }
-    if (entry.length > unsortedChanges.length - unsortedBytes) {
-      unsortedChanges = Arrays.copyOf(unsortedChanges, 2 * (unsortedBytes + entry.length) + 64);
+    if (entry.size() > unsortedChanges.length - unsortedBytes) {
+      unsortedChanges = Arrays.copyOf(unsortedChanges, 2 * (unsortedBytes + entry.size()) + 64);
     }
-    System.arraycopy(entry, 0, unsortedChanges, unsortedBytes, entry.length);
-    unsortedBytes += entry.length;
+    System.arraycopy(entry.array(), 0, unsortedChanges, unsortedBytes, entry.size());
+    unsortedBytes += entry.size();
     addToSummary(change.getPartition(), change.flags());
     if (merge != null) {
       merge.getLaterChanges().add(new LeafMerge.LaterChange(change, position));
@@ -219,12 +219,9 @@ final class Leaf {
     if (unsortedBytes == 0) {
       return sortedChanges;
     }
-    byte[] recent = encodeNetEffect();
+    byte[] recent = new UnsortedChanges(unsortedChanges, unsortedBytes).sortNetEffect();
     unsortedBytes = 0;
-    sortedChanges =
-        sortedChanges.length == 0
-            ? recent
-            : new BlockWriter(sortedChanges.length + recent.length)
+    sortedChanges = new BlockWriter(sortedChanges.length + recent.length)
                 .appendAll(new BlockMerger(sortedChanges, recent))
                 .toBytes();
     sortedBytes = sortedChanges.length;
@@ -241,25 +238,5 @@ final class Leaf {
     flags |= postingFlags;
   }
 
-  private byte[] encodeNetEffect() {
-    List<Posting> changes = new ArrayList<>();
-    for (var reader = new BlockReader(unsortedChanges, unsortedBytes);
-        reader.isValid();
-        reader.advance()) {
-      changes.add(reader.toPosting());
-    }
-    // The sort is stable, so the changes of one posting still alternate, and cancel in pairs.
-    changes.sort(null);
-    var block = new BlockWriter(unsortedBytes);
-    int index = 0;
-    while (index < changes.size()) {
-      Posting change = changes.get(index++);
-      if (index < changes.size() && change.compareTo(changes.get(index)) == 0) {
-        index++;
-      } else {
-        block.append(change);
-      }
-    }
-    return block.toBytes();
-  }
+
 }

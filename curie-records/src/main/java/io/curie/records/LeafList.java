@@ -1,5 +1,6 @@
 package io.curie.records;
 
+import io.curie.crdt.ShortKeys;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -128,6 +129,6 @@ final class LeafList {
   }
 
   private int compareBound(int index, byte[] key) {
-    return Arrays.compareUnsigned(bounds, offsets[index], offsets[index + 1], key, 0, key.length);
+    return ShortKeys.compare(bounds, offsets[index], offsets[index + 1] - offsets[index], key, 0, key.length);
   }
 }

@@ -40,7 +40,7 @@ final class LeafMerge {
     byte[] block = source.getBlockBytes() == 0 ? new byte[0] : PostingView.requireBlock(row);
     byte[] postings =
         new BlockWriter(2 * maxBlockBytes)
-            .appendAll(source.readPostings(block, tagStates))
+            .appendAll(source.readPostings(new BlockReader(block), tagStates))
             .toBytes();
     blocks = LeafBlock.splitPostings(lowerBound, postings, maxBlockBytes, logPosition);
   }

@@ -77,16 +77,9 @@ record Posting(byte[] key, int termLength, int flags) implements Comparable<Post
     return (flags & PENDING_REMOVAL) == 0 ? withTag(0) : withTag(0).toRemoval();
   }
 
-  /** Returns an entry that {@link BlockReader} decodes without its predecessor. */
-  byte[] encode() {
-    int headerBytes =
-        1
-            + ByteWriter.getVarLongLength(key.length)
-            + ByteWriter.getVarLongLength(termLength)
-            + ByteWriter.getVarLongLength(flags);
-    var writer = new ByteWriter(headerBytes + key.length);
+  /** Appends an entry that {@link BlockReader} decodes without its predecessor. */
+  void encode(ByteWriter writer) {
     BlockWriter.writeEntry(key, 0, key.length, termLength, flags, writer);
-    return writer.array();
   }
 
   @Override

@@ -52,8 +52,8 @@ final class PostingLog {
   }
 
   /** Appends the result of {@link Posting#encode}. */
-  void append(byte[] entry) {
-    openChunk.writeRaw(entry);
+  void append(ByteWriter entry) {
+    openChunk.writeRaw(entry.array(), 0, entry.size());
     if (openChunk.size() >= CHUNK_BYTES) {
       flush();
     }

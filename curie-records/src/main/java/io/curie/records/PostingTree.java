@@ -1,5 +1,6 @@
 package io.curie.records;
 
+import io.curie.protocol.ByteWriter;
 import static io.curie.storage.StoreKeys.concatenate;
 
 import io.curie.crdt.TermRange;
@@ -64,6 +65,12 @@ final class PostingTree {
   /** The lower bounds of the leaves with changes, by the log position of their oldest change. */
   private final NavigableMap<Long, byte[]> changedLeaves = new TreeMap<>();
 
+  /** The first key of {@link #changedLeaves}, which each change would otherwise search for. */
+  private long oldestPosition = Long.MAX_VALUE;
+
+  /** The encoding of the last change that a leaf has received. */
+  private final ByteWriter lastEntry = new ByteWriter();
+
   /** The keys in {@link #changedLeaves} of the leaves that wait for a batch. */
   private final NavigableSet<Long> duePositions = new TreeSet<>();
 
@@ -98,7 +105,7 @@ final class PostingTree {
         (change, position) -> {
           int leafIndex = leaves.find(change.key());
           if (position >= leaves.get(leafIndex).getBlockPosition()) {
-            addToLeaf(leafIndex, change, change.encode(), position);
+            addToLeaf(leafIndex, change, position);
           }
         });
   }
@@ -132,9 +139,8 @@ final class PostingTree {
   /** Adds a posting that is absent, or applies the removal of one that is present. */
   void applyChange(Posting change) {
     int leafIndex = leaves.find(change.key());
-    byte[] entry = change.encode();
-    Leaf leaf = addToLeaf(leafIndex, change, entry, log.getEndPosition());
-    log.append(entry);
+    Leaf leaf = addToLeaf(leafIndex, change, log.getEndPosition());
+    log.append(lastEntry);
     LeafMerge merge = leaf.getMerge();
     int changeBytes = leaf.getSortedBytes();
     boolean isUrgent = false;
@@ -295,7 +301,7 @@ final class PostingTree {
         || duePositions.isEmpty()
         || !(isUrgent
             || duePositions.size() >= BATCH_LEAF_COUNT
-            || duePositions.first() < urgentPosition)) {
+            || (hasChangeBelow(urgentPosition) && duePositions.first() < urgentPosition))) {
       return;
     }
     List<byte[]> lowerBounds = new ArrayList<>();
@@ -349,7 +355,7 @@ final class PostingTree {
     replaceLeaf(leafIndex, merge.getBlocks());
     for (LeafMerge.LaterChange later : merge.getLaterChanges()) {
       Posting change = later.change();
-      addToLeaf(leaves.find(change.key()), change, change.encode(), later.position());
+      addToLeaf(leaves.find(change.key()), change, later.position());
     }
     if (merge.getBlocks().size() == 1 && needsJoin(leaves.get(leafIndex).getBlockBytes())) {
       joinLeaves(Math.max(0, leafIndex - 1));
@@ -369,16 +375,19 @@ final class PostingTree {
     }
   }
 
-  private Leaf addToLeaf(int leafIndex, Posting change, byte[] entry, long position) {
+  private Leaf addToLeaf(int leafIndex, Posting change, long position) {
     Leaf current = leaves.get(leafIndex);
     Leaf leaf = current.toWritable(generation);
     if (!leaf.equals(current)) {
       leaves.set(leafIndex, leaf);
     }
-    leaf.addChange(change, entry, position);
+    lastEntry.truncate(0);
+    change.encode(lastEntry);
+    leaf.addChange(change, lastEntry, position);
     leaves.addPartition(change.getPartition());
     if (leaf.getFirstChangePosition() == position) {
       changedLeaves.put(position, leaves.getLowerBound(leafIndex));
+      oldestPosition = Math.min(oldestPosition, position);
     }
     if (leaf.getUnsortedBytes() > maxBlockBytes / 4) {
       leaf.sortChanges();
@@ -391,11 +400,11 @@ final class PostingTree {
     for (int leafCount = 0; leafCount < maxLeafCount && hasChangeBelow(position); leafCount++) {
       rewriteLeaf(leaves.find(changedLeaves.sequencedValues().getFirst()));
     }
-    log.truncate(changedLeaves.isEmpty() ? log.getEndPosition() : changedLeaves.firstKey());
+    log.truncate(Math.min(log.getEndPosition(), oldestPosition));
   }
 
   private boolean hasChangeBelow(long position) {
-    return !changedLeaves.isEmpty() && changedLeaves.firstKey() < position;
+    return oldestPosition < position;
   }
 
   /** Rewrites a leaf, and returns true, if it has tags of an ended generation. */
@@ -461,6 +470,9 @@ final class PostingTree {
     long position = leaves.get(leafIndex).getFirstChangePosition();
     changedLeaves.remove(position);
     duePositions.remove(position);
+    if (position == oldestPosition) {
+      oldestPosition = changedLeaves.isEmpty() ? Long.MAX_VALUE : changedLeaves.firstKey();
+    }
   }
 
   private void writeBlock(LeafBlock block) {

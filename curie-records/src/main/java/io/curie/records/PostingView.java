@@ -35,7 +35,16 @@ record PostingView(
 
   /** Returns the postings of a leaf: its block with its changes. */
   BlockMerger readLeaf(int leafIndex) {
-    return leaves.get(leafIndex).readPostings(readBlock(leafIndex), tagStates);
+    return leaves.get(leafIndex).readPostings(new BlockReader(readBlock(leafIndex)), tagStates);
+  }
+
+  /** Like {@link #readLeaf}, but valid only until the next call on any live view. */
+  BlockMerger borrowLeaf(int leafIndex) {
+    BlockReader block =
+        cache == null || leaves.get(leafIndex).getBlockBytes() == 0
+            ? null
+            : cache.borrow(encodeBlockKey(leaves.getLowerBound(leafIndex)));
+    return block == null ? readLeaf(leafIndex) : leaves.get(leafIndex).readPostings(block, tagStates);
   }
 
   boolean hasEndedTags(int leafIndex) {

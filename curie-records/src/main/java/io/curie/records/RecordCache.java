@@ -1,5 +1,8 @@
 package io.curie.records;
 
+import java.util.ArrayList;
+import java.util.List;
+import com.google.common.collect.Lists;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordBuffer;
 import io.curie.crdt.RecordKey;
@@ -55,7 +58,7 @@ final class RecordCache {
   }
 
   @Nullable CrdtRecord get(RecordKey key) {
-    DeltaChain chain = objects.get(key);
+    DeltaChain chain = findObject(key);
     if (chain != null) {
       return chain.record();
     }
@@ -71,19 +74,19 @@ final class RecordCache {
 
   /** Returns the size of the record, or -1 if it is not cached. */
   int getSizeBytes(RecordKey key) {
-    DeltaChain chain = objects.get(key);
+    DeltaChain chain = findObject(key);
     return chain == null ? encodedRecords.getLength(key.toBytes()) : chain.record().getSizeBytes();
   }
 
   /** Returns the {@link DeltaChain#weight} of {@code key}, or 0 if it is empty or not cached. */
   int getWeight(RecordKey key) {
-    DeltaChain chain = objects.get(key);
+    DeltaChain chain = findObject(key);
     return chain == null ? encodedRecords.getTag(key.toBytes()) & ~IS_PREPARED : chain.weight();
   }
 
   /** Returns whether {@code key} is cached with {@link DeltaChain#hasHiddenChange}. */
   boolean isPrepared(RecordKey key) {
-    DeltaChain chain = objects.get(key);
+    DeltaChain chain = findObject(key);
     return chain == null
         ? (encodedRecords.getTag(key.toBytes()) & IS_PREPARED) != 0
         : chain.hasHiddenChange();
@@ -122,7 +125,7 @@ final class RecordCache {
     } else {
       removePrepared(key);
     }
-    DeltaChain chain = objects.get(key);
+    DeltaChain chain = findObject(key);
     if (chain == null) {
       encodedRecords.setTagBits(key.toBytes(), IS_PREPARED);
     } else {
@@ -172,12 +175,33 @@ final class RecordCache {
   }
 
   boolean contains(RecordKey key) {
-    return objects.containsKey(key) || encodedRecords.contains(key.toBytes());
+    return encodedRecords.contains(key.toBytes()) || objects.containsKey(key);
+  }
+
+  /** Returns nearly all of {@code keys} that are not cached; see {@link ValueCache#findMissing}. */
+  List<RecordKey> listMissing(List<RecordKey> keys) {
+    List<RecordKey> missingKeys = new ArrayList<>();
+    for (int start = 0; start < keys.size(); start += Long.SIZE) {
+      List<RecordKey> batch = keys.subList(start, Math.min(keys.size(), start + Long.SIZE));
+      long missing = encodedRecords.findMissing(Lists.transform(batch, RecordKey::toBytes));
+      for (; missing != 0; missing &= missing - 1) {
+        RecordKey key = batch.get(Long.numberOfTrailingZeros(missing));
+        if (!objects.containsKey(key)) {
+          missingKeys.add(key);
+        }
+      }
+    }
+    return missingKeys;
   }
 
   void remove(RecordKey key) {
     encodedRecords.remove(key.toBytes());
     removeObject(key);
+  }
+
+  /** Asks {@link #encodedRecords} first, which has most keys, and remembers the last one. */
+  private @Nullable DeltaChain findObject(RecordKey key) {
+    return encodedRecords.contains(key.toBytes()) ? null : objects.get(key);
   }
 
   private void putObject(RecordKey key, DeltaChain chain) {

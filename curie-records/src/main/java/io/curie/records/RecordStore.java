@@ -110,6 +110,14 @@ public final class RecordStore {
         || store.isInMemory(StoreTable.RECORDS, RecordKeys.encode(partition, key));
   }
 
+  /** Returns those of {@code keys} that fail {@link #isInMemory}, but for rare omissions. */
+  public List<RecordKey> listKeysOnDisk(int partition, List<RecordKey> keys) {
+    List<RecordKey> candidates =
+        hasOneVersion(partition) ? cache.listMissing(keys) : new ArrayList<>(keys);
+    candidates.removeIf(key -> isInMemory(partition, key));
+    return candidates;
+  }
+
   /** Prepares a {@link #get} of each of {@code keys}; see {@link Store#load}. */
   public void load(int partition, List<RecordKey> keys, Runnable onLoaded) {
     store.load(StoreTable.RECORDS, listUncachedKeys(partition, keys), onLoaded);
@@ -188,7 +196,7 @@ public final class RecordStore {
       derived.applyChange(storeKey, plan.derivedChange);
       derived.recordHistory(
           storeKey, RecordVersions.of(before), RecordVersions.of(after), plan.derivedChange);
-    } else {
+    } else if (derived.mayChange(before, after)) {
       derived.updateWithHistory(storeKey, RecordVersions.of(before), RecordVersions.of(after));
     }
     return after;

@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Locations of an {@link EntryTable} in key order, as a sorted list of sorted blocks. Not
+ * Locations of an {@link EntryTable} in key order, as a sorted list of sorted blocks. It keeps the first location of an entry that has moved. Not
  * thread-safe, but any number of threads may read it.
  */
 final class EntryOrder {
@@ -85,7 +85,7 @@ final class EntryOrder {
       location = blocks.get(blockIndex).getLocation(index);
       byte[] bound = reverse ? range.from() : range.toExclusive();
       return bound == null || (entries.compareKey(location, bound) < 0) != reverse
-          ? location
+          ? entries.resolveLocation(location)
           : EntryTable.NO_ENTRY;
     }
 
@@ -127,11 +127,7 @@ final class EntryOrder {
     }
   }
 
-  /** Records that the present {@code key} has moved to {@code location}. */
-  void move(byte[] key, int location) {
-    Block block = blocks.get(findBlock(key));
-    block.setSlot(findCeiling(block, key), key, location);
-  }
+
 
   /** Removes the present {@code key}. */
   void remove(byte[] key) {

@@ -2,13 +2,12 @@ package io.curie.storage;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.nio.ByteOrder;
 
 /**
- * The layout of key-value entries inside large buffers, on the heap or outside it. They hold no
- * references, so the garbage collector neither traces nor copies their entries. A value that is
- * passed as a buffer must wrap an array.
+ * The layout of key-value entries inside large arrays. They hold no
+ * references, so the garbage collector neither traces nor copies their entries. 
  *
  * <pre>
  * entry = state(4) keyLength(4) valueLength(4) valueCapacity(4) key value padding
@@ -20,100 +19,72 @@ final class Slab {
   /** With its array header, a slab fills whole pages of the garbage collector. */
   static final int MAX_BYTES = (1 << OFFSET_BITS) - 64;
 
-  private static final VarHandle KEY_WORD =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle INT_VIEW =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
+
   private static final int KEY_LENGTH = 4;
   private static final int VALUE_LENGTH = 8;
   private static final int VALUE_CAPACITY = 12;
-  private static final int KEY = 16;
+  static final int HEADER_BYTES = 16;
 
   private Slab() {}
 
-  /** Returns the size of an entry, with room for its value to grow a little. */
-  static int getEntryBytes(byte[] key, ByteBuffer value) {
-    return KEY + key.length + getCapacity(value);
+  /** Returns a capacity with room for a value of {@code valueLength} to grow a little. */
+  static int addSlack(int valueLength) {
+    return valueLength + valueLength / 16 + 4;
   }
 
-  static void writeEntry(ByteBuffer slab, int offset, byte[] key, ByteBuffer value) {
-    slab.putInt(offset + KEY_LENGTH, key.length);
-    slab.putInt(offset + VALUE_CAPACITY, getCapacity(value));
-    slab.put(offset + KEY, key);
-    replaceValue(slab, offset, value);
+  /** Writes an entry with an empty value. */
+  static void writeKey(byte[] slab, int offset, byte[] key, int valueCapacity) {
+    INT_VIEW.set(slab, offset + KEY_LENGTH, key.length);
+    INT_VIEW.set(slab, offset + VALUE_CAPACITY, valueCapacity);
+    setValueLength(slab, offset, 0);
+    System.arraycopy(key, 0, slab, offset + HEADER_BYTES, key.length);
   }
 
-  /** Overwrites the value, and returns true, if {@code value} fits the entry. */
-  static boolean replaceValue(ByteBuffer slab, int offset, ByteBuffer value) {
-    if (value.remaining() > slab.getInt(offset + VALUE_CAPACITY)) {
-      return false;
-    }
-    slab.putInt(offset + VALUE_LENGTH, value.remaining());
-    slab.put(
-        getKeyEnd(slab, offset),
-        value.array(),
-        value.arrayOffset() + value.position(),
-        value.remaining());
-    return true;
+  static int getState(byte[] slab, int offset) {
+    return (int) INT_VIEW.get(slab, offset);
   }
 
-  static int getState(ByteBuffer slab, int offset) {
-    return slab.getInt(offset);
-  }
-
-  static void setState(ByteBuffer slab, int offset, int state) {
-    slab.putInt(offset, state);
+  static void setState(byte[] slab, int offset, int state) {
+    INT_VIEW.set(slab, offset, state);
   }
 
   /** Compares the entry's key with {@code key} as unsigned bytes. */
-  static int compareKey(ByteBuffer slab, int offset, byte[] key) {
-    int length = slab.getInt(offset + KEY_LENGTH);
-    int commonLength = Math.min(length, key.length);
-    int index = 0;
-    for (; index + Long.BYTES <= commonLength; index += Long.BYTES) {
-      long word = slab.getLong(offset + KEY + index);
-      long keyWord = (long) KEY_WORD.get(key, index);
-      if (word != keyWord) {
-        return Long.compareUnsigned(word, keyWord);
-      }
-    }
-    for (; index < commonLength; index++) {
-      int order = Byte.compareUnsigned(slab.get(offset + KEY + index), key[index]);
-      if (order != 0) {
-        return order;
-      }
-    }
-    return length - key.length;
+  static int compareKey(byte[] slab, int offset, byte[] key) {
+    return Arrays.compareUnsigned(
+        slab, offset + HEADER_BYTES, getValueOffset(slab, offset), key, 0, key.length);
   }
 
-  static byte[] copyKey(ByteBuffer slab, int offset) {
-    return copyBytes(slab, offset + KEY, slab.getInt(offset + KEY_LENGTH));
+  /** It reads no more of {@code slab} than an entry with {@code key} has before its value. */
+  static boolean hasKey(byte[] slab, int offset, byte[] key) {
+    int start = offset + HEADER_BYTES;
+    return getValueOffset(slab, offset) == start + key.length
+        && Arrays.equals(slab, start, start + key.length, key, 0, key.length);
   }
 
-  static byte[] copyValue(ByteBuffer slab, int offset) {
-    return copyBytes(slab, getKeyEnd(slab, offset), getValueLength(slab, offset));
+  static byte[] copyKey(byte[] slab, int offset) {
+    return Arrays.copyOfRange(slab, offset + HEADER_BYTES, getValueOffset(slab, offset));
   }
 
-  /** Copies the value to the start of {@code target}, and returns its length. */
-  static int copyValue(ByteBuffer slab, int offset, byte[] target) {
-    int length = getValueLength(slab, offset);
-    slab.get(getKeyEnd(slab, offset), target, 0, length);
-    return length;
+  static byte[] copyValue(byte[] slab, int offset) {
+    int start = getValueOffset(slab, offset);
+    return Arrays.copyOfRange(slab, start, start + getValueLength(slab, offset));
   }
 
-  static int getValueLength(ByteBuffer slab, int offset) {
-    return slab.getInt(offset + VALUE_LENGTH);
+  static int getValueOffset(byte[] slab, int offset) {
+    return offset + HEADER_BYTES + (int) INT_VIEW.get(slab, offset + KEY_LENGTH);
   }
 
-  private static byte[] copyBytes(ByteBuffer slab, int start, int length) {
-    byte[] bytes = new byte[length];
-    slab.get(start, bytes);
-    return bytes;
+  static int getValueLength(byte[] slab, int offset) {
+    return (int) INT_VIEW.get(slab, offset + VALUE_LENGTH);
   }
 
-  private static int getKeyEnd(ByteBuffer slab, int offset) {
-    return offset + KEY + slab.getInt(offset + KEY_LENGTH);
+  static void setValueLength(byte[] slab, int offset, int length) {
+    INT_VIEW.set(slab, offset + VALUE_LENGTH, length);
   }
 
-  private static int getCapacity(ByteBuffer value) {
-    return value.remaining() + value.remaining() / 16 + 4;
+  static int getValueCapacity(byte[] slab, int offset) {
+    return (int) INT_VIEW.get(slab, offset + VALUE_CAPACITY);
   }
 }

@@ -78,12 +78,11 @@ final class TableBuffer {
     if (entry == NO_ENTRY ? deletedRanges.contains(key) : !isSuffix(entry)) {
       return false;
     }
-    write(
-        key,
-        hash,
-        entry == NO_ENTRY ? suffix : entries.concatenateValue(entry, suffix),
-        SUFFIX,
-        false);
+    if (entry == NO_ENTRY) {
+      order.add(key, entries.put(key, hash, suffix, SUFFIX));
+    } else {
+      entries.write(entry, key, hash, entries.getValueLength(entry), suffix, SUFFIX);
+    }
     return true;
   }
 
@@ -177,11 +176,7 @@ final class TableBuffer {
       return entry;
     }
     releaseDeferredValue(previous);
-    int entry = entries.put(key, hash, value, kind | (entries.getState(previous) & IS_NEW));
-    if (entry != previous) {
-      order.move(key, entry);
-    }
-    return entry;
+    return entries.write(previous, key, hash, 0, value, kind | (entries.getState(previous) & IS_NEW));
   }
 
   private void cancel(int entry) {

@@ -1,5 +1,6 @@
 package io.curie.storage;
 
+import java.util.List;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -33,9 +34,22 @@ public final class ValueCache {
   /** The number of the slab that receives appends. It starts high enough for 0 to be invalid. */
   private long slabNumber;
 
+  /**
+   * A copy of the entry at {@link #currentSlot}, up to its value. Consecutive calls mostly name one
+   * key, and only the first then hashes it or reads a slab.
+   */
+  private byte[] current = new byte[128];
+
+  private long currentSlot;
+  private int currentIndex;
+
   private int appendOffset;
   private long hitCount;
   private long missCount;
+
+  /** Keeps the compiler from dropping the loads that only fill the processor's cache. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchSink;
 
   /** Creates a cache that is full with entries of about {@code expectedEntryBytes}. */
   public ValueCache(long heapBytes, int expectedEntryBytes) {
@@ -58,34 +72,25 @@ public final class ValueCache {
 
   /** Returns a copy of the value of {@code key}, or null if it is not cached. */
   public byte @Nullable [] get(byte[] key) {
-    long hash = KeyHash.compute(key);
-    int index = findSlot(key, hash);
-    if (index < 0) {
+    if (!selectEntry(key)) {
       missCount++;
       return null;
     }
-    byte[] value = Slab.copyValue(getSlab(slots[index]), getOffset(slots[index]));
-    retainEntry(index, hash, key, value, value.length);
+    byte[] value = new byte[Slab.getValueLength(current, 0)];
+    readValue(key, value);
     return value;
   }
 
   /** Like {@link #get}, into {@code target}. Returns the length, or -1 if no value fits. */
   public int read(byte[] key, byte[] target) {
-    long hash = KeyHash.compute(key);
-    int index = findSlot(key, hash);
-    if (index < 0
-        || Slab.getValueLength(getSlab(slots[index]), getOffset(slots[index])) > target.length) {
-      return -1;
-    }
-    int length = Slab.copyValue(getSlab(slots[index]), getOffset(slots[index]), target);
-    retainEntry(index, hash, key, target, length);
-    return length;
+    return selectEntry(key) && Slab.getValueLength(current, 0) <= target.length
+        ? readValue(key, target)
+        : -1;
   }
 
   /** Returns the length of the value of {@code key}, or -1 if it is not cached. */
   public int getLength(byte[] key) {
-    int index = findSlot(key, KeyHash.compute(key));
-    return index < 0 ? -1 : Slab.getValueLength(getSlab(slots[index]), getOffset(slots[index]));
+    return selectEntry(key) ? Slab.getValueLength(current, 0) : -1;
   }
 
   public Statistics getStatistics() {
@@ -93,22 +98,39 @@ public final class ValueCache {
   }
 
   public boolean contains(byte[] key) {
-    return findSlot(key, KeyHash.compute(key)) >= 0;
+    return selectEntry(key);
+  }
+
+  /**
+   * Returns a bit set of the indexes of those of up to 64 {@code keys} that are not cached, except
+   * for about one in 8,000. It reads no entry, and the cache misses of all keys overlap.
+   */
+  public long findMissing(List<byte[]> keys) {
+    long[] hashes = new long[keys.size()];
+    for (int index = 0; index < hashes.length; index++) {
+      hashes[index] = KeyHash.compute(keys.get(index));
+    }
+    // A set may span two cache lines.
+    for (long hash : hashes) {
+      prefetchSink += slots[getSetStart(hash)] + slots[getSetStart(hash) + SET_SIZE - 1];
+    }
+    long missing = 0;
+    for (int index = 0; index < hashes.length; index++) {
+      missing |= findCandidate(hashes[index], getSetStart(hashes[index])) < 0 ? 1L << index : 0;
+    }
+    return missing;
   }
 
   /** Returns the tag that {@code key} was cached with, or 0 if it is not cached. */
   public int getTag(byte[] key) {
-    int index = findSlot(key, KeyHash.compute(key));
-    return index < 0 ? 0 : Slab.getState(getSlab(slots[index]), getOffset(slots[index]));
+    return selectEntry(key) ? Slab.getState(current, 0) : 0;
   }
 
   /** Sets {@code bits} in the tag of {@code key}, if it is cached. */
   public void setTagBits(byte[] key, int bits) {
-    int index = findSlot(key, KeyHash.compute(key));
-    if (index >= 0) {
-      ByteBuffer slab = getSlab(slots[index]);
-      int offset = getOffset(slots[index]);
-      Slab.setState(slab, offset, Slab.getState(slab, offset) | bits);
+    if (selectEntry(key)) {
+      Slab.setState(current, 0, Slab.getState(current, 0) | bits);
+      getSlab(currentSlot).put(getOffset(currentSlot), current, 0, Slab.HEADER_BYTES);
     }
   }
 
@@ -119,72 +141,116 @@ public final class ValueCache {
 
   /** Like {@link #put(byte[], byte[])}, with a number for {@link #getTag}. */
   public void put(byte[] key, byte[] value, int tag) {
-    long hash = KeyHash.compute(key);
-    int index = findSlot(key, hash);
-    if (index < 0) {
-      append(findOldestSlot(hash), hash, key, ByteBuffer.wrap(value), tag);
+    if (selectEntry(key)) {
+      replaceValue(key, ByteBuffer.wrap(value), tag);
     } else {
-      replaceEntry(index, hash, key, ByteBuffer.wrap(value), tag);
+      long hash = KeyHash.compute(key);
+      append(findOldestSlot(hash), hash, key, ByteBuffer.wrap(value), tag);
     }
   }
 
-  /** Like {@link #put}, but only if {@code key} is cached. */
+  /** Like {@link #put}, but only if {@code key} is cached. {@code value} must wrap an array. */
   public void replace(byte[] key, ByteBuffer value, int tag) {
-    long hash = KeyHash.compute(key);
-    int index = findSlot(key, hash);
-    if (index >= 0) {
-      replaceEntry(index, hash, key, value, tag);
+    if (selectEntry(key)) {
+      replaceValue(key, value, tag);
     }
   }
 
   public void remove(byte[] key) {
-    int index = findSlot(key, KeyHash.compute(key));
-    if (index >= 0) {
-      slots[index] = 0;
+    if (selectEntry(key)) {
+      slots[currentIndex] = 0;
+      currentSlot = 0;
     }
   }
 
-  /** Appends an entry again if it is about to be overwritten. */
-  private void retainEntry(int index, long hash, byte[] key, byte[] value, int length) {
+  /** Makes the entry of {@code key} the {@link #current} one, or returns false if there is none. */
+  private boolean selectEntry(byte[] key) {
+    if (currentSlot != 0 && Slab.hasKey(current, 0, key)) {
+      return true;
+    }
+    long hash = KeyHash.compute(key);
+    for (int index = findCandidate(hash, getSetStart(hash));
+        index >= 0;
+        index = findCandidate(hash, index + 1)) {
+      int offset = getOffset(slots[index]);
+      clearCurrent(key);
+      getSlab(slots[index])
+          .get(offset, current, 0, Math.min(Slab.HEADER_BYTES + key.length, slabBytes - offset));
+      if (Slab.hasKey(current, 0, key)) {
+        currentIndex = index;
+        currentSlot = slots[index];
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void clearCurrent(byte[] nextKey) {
+    currentSlot = 0;
+    if (current.length < Slab.HEADER_BYTES + nextKey.length) {
+      current = new byte[Slab.HEADER_BYTES + nextKey.length];
+    }
+  }
+
+  /** Returns the value's length. It appends the entry again if that is about to be overwritten. */
+  private int readValue(byte[] key, byte[] target) {
     hitCount++;
-    long slot = slots[index];
-    if (getAge(slot) >= slabs.length - slabs.length / 4) {
-      int tag = Slab.getState(getSlab(slot), getOffset(slot));
-      append(index, hash, key, ByteBuffer.wrap(value, 0, length), tag);
+    int length = Slab.getValueLength(current, 0);
+    getSlab(currentSlot).get(getOffset(currentSlot) + Slab.getValueOffset(current, 0), target, 0, length);
+    if (getAge(currentSlot) >= slabs.length - slabs.length / 4) {
+      append(currentIndex, currentSlot, key, ByteBuffer.wrap(target, 0, length), Slab.getState(current, 0));
     }
+    return length;
   }
 
-  private void replaceEntry(int index, long hash, byte[] key, ByteBuffer value, int tag) {
-    if (Slab.replaceValue(getSlab(slots[index]), getOffset(slots[index]), value)) {
-      Slab.setState(getSlab(slots[index]), getOffset(slots[index]), tag);
+  private void replaceValue(byte[] key, ByteBuffer value, int tag) {
+    if (value.remaining() <= Slab.getValueCapacity(current, 0)) {
+      writeCurrent(value, tag);
     } else {
-      append(index, hash, key, value, tag);
+      append(currentIndex, currentSlot, key, value, tag);
     }
   }
 
+  private void writeCurrent(ByteBuffer value, int tag) {
+    Slab.setState(current, 0, tag);
+    Slab.setValueLength(current, 0, value.remaining());
+    int keyEnd = Slab.getValueOffset(current, 0);
+    getSlab(currentSlot)
+        .put(getOffset(currentSlot), current, 0, keyEnd)
+        .put(getOffset(currentSlot) + keyEnd, value.array(), value.arrayOffset() + value.position(), value.remaining());
+  }
+
+  /** Only the {@link #CHECK_BITS} of {@code hash} matter, which the key's slot has too. */
   private void append(int index, long hash, byte[] key, ByteBuffer value, int tag) {
-    int entryBytes = Slab.getEntryBytes(key, value);
+    clearCurrent(key);
+    int capacity = Slab.addSlack(value.remaining());
+    int entryBytes = Slab.HEADER_BYTES + key.length + capacity;
     if (entryBytes > slabBytes) {
       slots[index] = 0;
       return;
     }
     if (entryBytes > slabBytes - appendOffset) {
-      appendOffset = 0;
-      int slabIndex = (int) (++slabNumber % slabs.length);
-      if (slabs[slabIndex] == null) {
-        allocateSlab(slabIndex);
-      }
+      startNextSlab();
+    }
+    currentIndex = index;
+    currentSlot = (slabNumber << Slab.OFFSET_BITS | appendOffset) << CHECK_BITS | (hash & CHECK_MASK);
+    slots[index] = currentSlot;
+    Slab.writeKey(current, 0, key, capacity);
+    writeCurrent(value, tag);
+    appendOffset += entryBytes;
+  }
+
+  private void startNextSlab() {
+    appendOffset = 0;
+    int slabIndex = (int) (++slabNumber % slabs.length);
+    if (slabs[slabIndex] == null) {
+      allocateSlab(slabIndex);
     }
     // When the slab number outgrows its bits, after some 100 TB of appends, the cache starts empty.
     if (slabNumber >>> (Long.SIZE - 1 - CHECK_BITS - Slab.OFFSET_BITS) != 0) {
       Arrays.fill(slots, 0);
       slabNumber = slabNumber % slabs.length + slabs.length;
     }
-    long slot = (slabNumber << Slab.OFFSET_BITS | appendOffset) << CHECK_BITS | (hash & CHECK_MASK);
-    Slab.writeEntry(getSlab(slot), appendOffset, key, value);
-    Slab.setState(getSlab(slot), appendOffset, tag);
-    slots[index] = slot;
-    appendOffset += entryBytes;
   }
 
   private void allocateSlab(int index) {
@@ -192,13 +258,10 @@ public final class ValueCache {
         index < heapSlabCount ? ByteBuffer.allocate(slabBytes) : NativeMemory.allocate(slabBytes);
   }
 
-  private int findSlot(byte[] key, long hash) {
-    int start = getSetStart(hash);
-    for (int index = start; index < start + SET_SIZE; index++) {
-      long slot = slots[index];
-      if (((slot ^ hash) & CHECK_MASK) == 0
-          && getAge(slot) < slabs.length
-          && Slab.compareKey(getSlab(slot), getOffset(slot), key) == 0) {
+  /** Returns the first valid slot from {@code fromIndex} that may belong to {@code hash}, or -1. */
+  private int findCandidate(long hash, int fromIndex) {
+    for (int index = fromIndex, end = getSetStart(hash) + SET_SIZE; index < end; index++) {
+      if (((slots[index] ^ hash) & CHECK_MASK) == 0 && getAge(slots[index]) < slabs.length) {
         return index;
       }
     }

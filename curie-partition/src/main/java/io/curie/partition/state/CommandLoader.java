@@ -78,11 +78,11 @@ final class CommandLoader {
             ? deltas.getStagedSequence(actor) - deltas.getAppliedSequences().get(actor)
             : 0;
     if (stagedCount < MAX_LOADED_DELTA_COUNT) {
-      List<RecordKey> missingKeys =
-          run.entries().stream()
-              .map(entry -> StreamEntry.readKey(new ByteReader(entry)))
-              .filter(key -> !records.isInMemory(partition, key))
-              .toList();
+      List<RecordKey> keys = new ArrayList<>(run.entries().size());
+      for (byte[] entry : run.entries()) {
+        keys.add(StreamEntry.readKey(new ByteReader(entry)));
+      }
+      List<RecordKey> missingKeys = records.listKeysOnDisk(partition, keys);
       long loadedSequence =
           Math.max(loadedSequences.get(actor), deltas.getAppliedSequences().get(actor));
       if (missingKeys.isEmpty() && run.firstSequence() == loadedSequence + 1) {
