@@ -35,10 +35,8 @@ final class ContentDigest {
   static long compute(EntryReader reader) {
     long sum = 0;
     for (int segmentIndex = 0; segmentIndex < reader.getSegmentCount(); segmentIndex++) {
-      Segment segment = reader.getSegment(segmentIndex);
-      for (int index = 0; index < segment.size(); index++) {
-        int offset = segment.getKeyOffset(index);
-        sum += hashBytes(segment.getBytes(), offset, segment.getEndOffset(index) - offset);
+      for (long hash : reader.getSegment(segmentIndex).getContentHashes()) {
+        sum += hash;
       }
     }
     return sum;

@@ -14,7 +14,6 @@ import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.RecordContent;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -424,6 +423,11 @@ public final class CrdtRecord {
         && (segmentList == other.segmentList || Arrays.equals(toBytes(), other.toBytes()));
   }
 
+  /** Returns this record, or a copy if it borrows a buffer. */
+  CrdtRecord toOwned() {
+    return buffer == null ? this : fromBytes(toBytes());
+  }
+
   /** Returns the entries that replicate: the visible and the suppressed ones. */
   List<Entry> listStoredEntries() {
     return getSuppressedEntries().addTo(openReader().listAll());
@@ -642,7 +646,8 @@ public final class CrdtRecord {
 
   private CrdtRecord create(
       SegmentList list, EntryReader listReader, SuppressedEntries suppressed, long fieldMask) {
-    byte[] header = writeHeader(0, listReader.getActors(), suppressed, new ByteWriter()).toByteArray();
+    byte[] header =
+        writeHeader(0, listReader.getActors(), suppressed, new ByteWriter()).toByteArray();
     var result = new CrdtRecord(header, header.length, null, list, identity, fieldMask);
     result.reader = listReader;
     result.initializeFlags();

@@ -1,10 +1,10 @@
 package io.curie.crdt;
 
-import io.curie.protocol.MalformedDataException;
 import com.google.common.collect.ImmutableSet;
 import io.curie.crdt.RemovedEntries.EntryId;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import io.curie.protocol.MalformedDataException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -210,7 +210,12 @@ public final class Delta {
 
   Entry getEntry(int ordinal) {
     return Entry.wrap(
-        bytes, getKeyOffset(ordinal), getKeyLength(ordinal), getValueLength(ordinal), stamp, ordinal);
+        bytes,
+        getKeyOffset(ordinal),
+        getKeyLength(ordinal),
+        getValueLength(ordinal),
+        stamp,
+        ordinal);
   }
 
   List<byte[]> listClearedPrefixes() {
@@ -295,7 +300,8 @@ public final class Delta {
       int keyOffset = reader.skip(keyLength + rows[row + VALUE_LENGTH]);
       rows[row + OFFSET] = keyOffset;
       rows[row + PATH_LENGTH] = EntryKey.getPathLength(bytes, keyOffset, keyLength);
-      if (EntryKey.compare(bytes, previousOffset, previousLength, bytes, keyOffset, keyLength) >= 0) {
+      if (EntryKey.compare(bytes, previousOffset, previousLength, bytes, keyOffset, keyLength)
+          >= 0) {
         throw new MalformedDataException("entries of a delta are not sorted");
       }
       previousOffset = keyOffset;

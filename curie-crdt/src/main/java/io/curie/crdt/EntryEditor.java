@@ -5,7 +5,9 @@ abstract sealed class EntryEditor permits SlotTable, SegmentListEdit {
   /** Removes what {@code delta} clears under one prefix; returns whether there was any. */
   abstract boolean clearPrefix(Delta delta, int prefixIndex);
 
-  /** Adds an entry of {@code delta}; returns false if a counter entry with its key supersedes it. */
+  /**
+   * Adds an entry of {@code delta}; returns false if a counter entry with its key supersedes it.
+   */
   abstract boolean mergeEntry(Delta delta, int ordinal);
 
   /**
@@ -22,7 +24,8 @@ abstract sealed class EntryEditor permits SlotTable, SegmentListEdit {
     boolean isChanged = false;
     int prefixIndex = 0;
     // In key order, so that each search can start where the last one has ended.
-    for (int ordinal = 0; ordinal < delta.getEntryCount() || prefixIndex < delta.getPrefixCount(); ) {
+    for (int ordinal = 0;
+        ordinal < delta.getEntryCount() || prefixIndex < delta.getPrefixCount(); ) {
       boolean isPrefixNext =
           ordinal == delta.getEntryCount()
               || (prefixIndex < delta.getPrefixCount() && !isBelow(delta, ordinal, prefixIndex));

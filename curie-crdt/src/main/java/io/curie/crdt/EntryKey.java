@@ -6,9 +6,6 @@ import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.MalformedDataException;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -47,8 +44,6 @@ final class EntryKey {
   static final byte[] ERASURE_KEY = {ERASURE};
   static final byte[] TOMBSTONE_KEY = {TOMBSTONE};
 
-  
-
   private EntryKey() {}
 
   /** See {@link ShortKeys#compare}. */
@@ -59,7 +54,9 @@ final class EntryKey {
 
   /** Returns whether both keys belong to the same top-level field. */
   static boolean shareTopLevelField(byte[] left, int leftOffset, byte[] right, int rightOffset) {
-    if (left[leftOffset] != CHILD || right[rightOffset] != CHILD) {
+    if (left[leftOffset] != CHILD
+        || right[rightOffset] != CHILD
+        || left[leftOffset + 1] != right[rightOffset + 1]) {
       return false;
     }
     int leftEnd = skipName(left, leftOffset);

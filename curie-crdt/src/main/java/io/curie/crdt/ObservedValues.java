@@ -158,7 +158,7 @@ final class ObservedValues {
 
   /** Returns whether the field displayed a set of exactly the sorted {@code elements}. */
   boolean containsSet(byte[] path, List<Entry> elements) {
-    long sum = Arrays.stream(hashElements(elements)).sum();
+    long sum = sumHashes(hashElements(elements));
     return contains(hashContent(hashType(path, EntryKey.ELEMENT), sum));
   }
 
@@ -192,6 +192,14 @@ final class ObservedValues {
     return count == hashes.length ? hashes : Arrays.copyOf(hashes, count);
   }
 
+  private static long sumHashes(long[] hashes) {
+    long sum = 0;
+    for (long hash : hashes) {
+      sum += hash;
+    }
+    return sum;
+  }
+
   private static long hashType(byte[] path, int kind) {
     return hashContent(hashBytes(path, 0, path.length), kind);
   }
@@ -202,9 +210,11 @@ final class ObservedValues {
 
   /** Visits the displayed values of fields. */
   private static final class Collector {
+    private static final int EXPECTED_BYTES = 32 * Long.BYTES;
+
     private final long maxBytes;
     private final boolean hasConflicts;
-    private final ByteWriter fields = new ByteWriter(256);
+    private final ByteWriter fields = new ByteWriter(EXPECTED_BYTES);
     private final List<long[]> sets = new ArrayList<>();
     private final Mutation.Rules rules;
     private long elementCount;
@@ -213,7 +223,7 @@ final class ObservedValues {
      * The further fingerprints of registers and conflicts, which do not count toward {@link
      * #maxBytes}.
      */
-    private final ByteWriter details = new ByteWriter(256);
+    private final ByteWriter details = new ByteWriter(EXPECTED_BYTES);
 
     Collector(int maxCount, boolean hasConflicts, Mutation.Rules rules) {
       this.rules = rules;
@@ -232,10 +242,12 @@ final class ObservedValues {
         Segment segment = reader.getSegment(segmentIndex);
         long plain = reader.getPlainEntries(segmentIndex);
         others.addAll(segment.selectNonPlain(plain));
+        long[] hashes = segment.getContentHashes();
         for (; plain != 0; plain &= plain - 1) {
           int index = Long.numberOfTrailingZeros(plain);
           int offset = segment.getKeyOffset(index);
-          addRegister(
+          fields.writeLong(hashes[index]);
+          addRegisterDetails(
               segment.getBytes(), offset, segment.getKeyLength(index), segment.getEndOffset(index));
         }
         if (isFull()) {
@@ -291,7 +303,8 @@ final class ObservedValues {
         }
       }
       if (value.getKind() == EntryKey.REGISTER) {
-        addRegister(
+        fields.writeLong(hashRegister(first));
+        addRegisterDetails(
             first.bytes(), first.offset(), first.keyLength(), first.offset() + first.getLength());
         return;
       }
@@ -302,14 +315,13 @@ final class ObservedValues {
         fields.writeLong(hashContent(typeHash, memberCount));
       } else if (value.getKind() == EntryKey.ELEMENT) {
         long[] elements = hashElements(value.entries());
-        fields.writeLong(hashContent(typeHash, Arrays.stream(elements).sum()));
+        fields.writeLong(hashContent(typeHash, sumHashes(elements)));
         sets.add(elements);
         elementCount += elements.length;
       }
     }
 
-    private void addRegister(byte[] bytes, int offset, int keyLength, int endOffset) {
-      fields.writeLong(hashBytes(bytes, offset, endOffset - offset));
+    private void addRegisterDetails(byte[] bytes, int offset, int keyLength, int endOffset) {
       if (rules.isLegacy()) {
         return;
       }

@@ -1,7 +1,5 @@
 package io.curie.crdt;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +13,7 @@ public final class ReadCache {
 
   private static final int MAX_RECORD_BYTES = CAPACITY_BYTES / 32;
   private static final int ENTRY_OVERHEAD_BYTES = 2 << 10;
-  private static final int RECENT_KEY_COUNT = 1021;
+  private static final int SLOT_COUNT = 1021;
 
   /** The results of {@link CrdtRecord#render} and {@link CrdtRecord#getContext}. */
   public record Result(byte[] body, ReadContext context) {}
@@ -28,15 +26,18 @@ public final class ReadCache {
   }
 
   private final List<String> siteNames;
-  private final Cache<RecordKey, CachedResult> results =
-      CacheBuilder.newBuilder()
-          .concurrencyLevel(1)
-          .maximumWeight(CAPACITY_BYTES)
-          .<RecordKey, CachedResult>weigher((_, cached) -> cached.estimateHeapBytes())
-          .build();
 
-  /** A direct-mapped set of the hashes of uncached keys. A key is cached at its second read. */
-  private final int[] recentKeyHashes = new int[RECENT_KEY_COUNT];
+  /** Direct-mapped by key. Equal records have equal results, so a slot needs no key. */
+  private final @Nullable CachedResult[] results = new CachedResult[SLOT_COUNT];
+
+  /** The hash of each result's key, which spares other keys a look at the result. */
+  private final int[] cachedKeyHashes = new int[SLOT_COUNT];
+
+  /** The hash of each slot's last missed key. A key is cached at its second miss in a row. */
+  private final int[] missedKeyHashes = new int[SLOT_COUNT];
+
+  private int cachedBytes;
+  private int evictedSlot;
 
   public ReadCache(List<String> siteNames) {
     this.siteNames = List.copyOf(siteNames);
@@ -51,25 +52,43 @@ public final class ReadCache {
     if (fields != null || record.getSizeBytes() > MAX_RECORD_BYTES) {
       return computeResult(record, sequences, fields);
     }
-    CachedResult cached = results.getIfPresent(key);
-    if (cached != null && cached.record.hasSameEncoding(record)) {
-      return new Result(cached.result.body, cached.result.context.withSequences(sequences));
+    Result cached = findResult(key, record);
+    if (cached != null) {
+      return new Result(cached.body, cached.context.withSequences(sequences));
     }
-    Result result = computeResult(record, sequences, null);
-    int slot = Math.floorMod(key.hashCode(), RECENT_KEY_COUNT);
-    if (cached != null || recentKeyHashes[slot] == key.hashCode()) {
-      results.put(key, new CachedResult(record, result));
+    int slot = Math.floorMod(key.hashCode(), SLOT_COUNT);
+    if (missedKeyHashes[slot] != key.hashCode()) {
+      missedKeyHashes[slot] = key.hashCode();
+      return computeResult(record, sequences, null);
     }
-    recentKeyHashes[slot] = key.hashCode();
-    return result;
+    CrdtRecord owned = record.toOwned();
+    var computed = new CachedResult(owned, computeResult(owned, sequences, null));
+    removeResult(slot);
+    for (cachedBytes += computed.estimateHeapBytes(); cachedBytes > CAPACITY_BYTES; ) {
+      evictedSlot = (evictedSlot + 1) % SLOT_COUNT;
+      removeResult(evictedSlot);
+    }
+    results[slot] = computed;
+    cachedKeyHashes[slot] = key.hashCode();
+    return computed.result;
   }
 
   /** Like {@link #read}, for the body alone. It adds nothing to the cache. */
   public byte[] readBody(RecordKey key, CrdtRecord record, @Nullable Projection fields) {
-    CachedResult cached = fields == null ? results.getIfPresent(key) : null;
-    return cached != null && cached.record.hasSameEncoding(record)
-        ? cached.result.body
-        : record.render(fields, siteNames);
+    Result cached = fields == null ? findResult(key, record) : null;
+    return cached != null ? cached.body : record.render(fields, siteNames);
+  }
+
+  private @Nullable Result findResult(RecordKey key, CrdtRecord record) {
+    int slot = Math.floorMod(key.hashCode(), SLOT_COUNT);
+    CachedResult cached = cachedKeyHashes[slot] == key.hashCode() ? results[slot] : null;
+    return cached != null && cached.record.hasSameEncoding(record) ? cached.result : null;
+  }
+
+  private void removeResult(int slot) {
+    CachedResult cached = results[slot];
+    cachedBytes -= cached == null ? 0 : cached.estimateHeapBytes();
+    results[slot] = null;
   }
 
   private Result computeResult(

@@ -19,6 +19,9 @@ final class Renderer {
    */
   private record Conflict(Field field, List<Field> values, boolean isNested) {}
 
+  private static final int MAX_REUSED_BYTES = 64 << 10;
+  private static final ThreadLocal<ByteWriter> BUFFERS = ThreadLocal.withInitial(ByteWriter::new);
+
   private final RecordBodyWriter writer;
   private final List<Conflict> conflicts = new ArrayList<>();
 
@@ -38,8 +41,13 @@ final class Renderer {
 
   private boolean collectsConflicts;
 
+  /** A thread may use only one renderer at a time. */
   Renderer(int expectedBytes, boolean hasConflicts) {
-    writer = new RecordBodyWriter(Math.max(256, hasConflicts ? 2 * expectedBytes : expectedBytes));
+    ByteWriter buffer = BUFFERS.get();
+    if (expectedBytes > MAX_REUSED_BYTES / 2) {
+      buffer = new ByteWriter(hasConflicts ? 2 * expectedBytes : expectedBytes);
+    }
+    writer = new RecordBodyWriter(buffer);
     collectsConflicts = hasConflicts;
   }
 
@@ -54,9 +62,10 @@ final class Renderer {
     for (int segmentIndex = 0; segmentIndex < reader.getSegmentCount(); segmentIndex++) {
       Segment segment = reader.getSegment(segmentIndex);
       long plain = reader.getPlainEntries(segmentIndex);
-      for (int index = 0; index < segment.size(); index++) {
+      List<Entry> others = segment.selectNonPlain(plain);
+      for (int index = 0, otherIndex = 0; index < segment.size(); index++) {
         if ((plain >>> index & 1) == 0) {
-          run.add(segment.get(index));
+          run.add(others.get(otherIndex++));
         } else {
           run = writeRun(run, hasOrphanFloors);
           writePlainEntry(segment, index);
@@ -86,15 +95,17 @@ final class Renderer {
       }
       writer.endConflict();
     }
-    if (survivingEdit == null) {
-      return writer.finish(false, candidateIds, null, sharedPaths);
+    RecordBody.SurvivingEdit edit =
+        survivingEdit == null
+            ? null
+            : new RecordBody.SurvivingEdit(
+                getSiteName(siteNames, Actor.getSite(survivingEdit.dot().actor())),
+                survivingEdit.timestampMillis());
+    byte[] body = writer.finish(edit != null, candidateIds, edit, sharedPaths);
+    if (body.length > MAX_REUSED_BYTES) {
+      BUFFERS.remove();
     }
-    String site = getSiteName(siteNames, Actor.getSite(survivingEdit.dot().actor()));
-    return writer.finish(
-        true,
-        candidateIds,
-        new RecordBody.SurvivingEdit(site, survivingEdit.timestampMillis()),
-        sharedPaths);
+    return body;
   }
 
   private List<Field> listCandidates(Conflict conflict) {

@@ -1,7 +1,6 @@
 package io.curie.crdt;
 
 import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
 import io.curie.protocol.MalformedDataException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -69,13 +68,14 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
   private final int entryCount;
   private final int[] layout;
 
-  
-
   /** Computed on access; all bits are set before that. */
   private volatile long plainEntries = -1;
 
   /** Computed on access. */
   private volatile @Nullable List<Entry> nonPlainEntries;
+
+  /** Computed on access. */
+  private volatile long @Nullable [] contentHashes;
 
   /** Opens the segment from {@code offset} to the end of {@code bytes}. */
   Segment(byte[] bytes, int offset, VersionVector actors) {
@@ -195,7 +195,7 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
       position += header / 2 + valueLength;
       layout[row + END_OFFSET] = position;
       layout[row + ID] = ordinal << Byte.SIZE | stampIndex << 1 | (header & 1);
-      }
+    }
   }
 
   private ByteReader openReader(int position) {
@@ -211,7 +211,7 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
         continue;
       }
       // A register is the last kind of its field, so any other entry of the field is adjacent.
-      if (index > 0 && startsWith(index - 1, bytes, start, pathLength)) {
+      if (index > 0 && EntryKey.shareTopLevelField(bytes, getKeyOffset(index - 1), bytes, start)) {
         plain &= ~(1L << (index - 1));
       } else {
         plain |= 1L << index;
@@ -233,21 +233,24 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
     return plain;
   }
 
-  /** Returns the entries outside the bit set {@code plain}. A read needs them several times. */
+  /**
+   * Returns the entries outside the bit set {@code plain}, in a list that must not be modified. A
+   * read needs them several times.
+   */
   List<Entry> selectNonPlain(long plain) {
     if (plain != getPlainEntries()) {
       return select(~plain);
     }
     List<Entry> entries = nonPlainEntries;
     if (entries == null) {
-      entries = List.copyOf(select(~plain));
+      entries = select(~plain);
       nonPlainEntries = entries;
     }
     return entries;
   }
 
   /** Returns the entries whose indexes are in the bit set {@code indexes}. */
-  List<Entry> select(long indexes) {
+  private List<Entry> select(long indexes) {
     long existing = indexes & (-1L >>> (Long.SIZE - size()));
     List<Entry> selected = new ArrayList<>(Long.bitCount(existing));
     for (long remaining = existing; remaining != 0; remaining &= remaining - 1) {
@@ -299,6 +302,20 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
     return index < size() && startsWith(index, prefix, offset, length);
   }
 
+  /** Returns the hash of each entry's key and value. The array must not be modified. */
+  long[] getContentHashes() {
+    long[] hashes = contentHashes;
+    if (hashes == null) {
+      hashes = new long[entryCount];
+      for (int index = 0; index < entryCount; index++) {
+        int offset = getKeyOffset(index);
+        hashes[index] = ContentDigest.hashBytes(bytes, offset, getEndOffset(index) - offset);
+      }
+      contentHashes = hashes;
+    }
+    return hashes;
+  }
+
   /** Returns each actor's lowest sequence among the entries. */
   VersionVector getOldestSequences() {
     var oldest = new long[actors.size()];
@@ -329,14 +346,6 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
   int getEndOffset(int index) {
     return getCell(index, END_OFFSET);
   }
-
-
-
-
-
-
-
-
 
   void copyLayout(int[] target) {
     System.arraycopy(layout, 0, target, 0, entryCount * COLUMN_COUNT);

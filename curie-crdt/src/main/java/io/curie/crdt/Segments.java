@@ -42,8 +42,11 @@ final class Segments {
 
   /** Writes any number of entries as a list of segments. */
   static void encodeList(List<Entry> entries, VersionVector actors, ByteWriter writer) {
-    writer.writeList(
-        encodeSegments(entries, actors), (segment, output) -> output.writeBytes(segment));
+    List<byte[]> segments = encodeSegments(entries, actors);
+    writer.writeVarInt(segments.size());
+    for (byte[] segment : segments) {
+      writer.writeBytes(segment);
+    }
   }
 
   static List<Entry> decodeList(ByteReader reader, VersionVector actors) {

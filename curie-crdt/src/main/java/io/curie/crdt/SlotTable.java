@@ -61,7 +61,8 @@ final class SlotTable extends EntryEditor {
     for (int index = 0; index < entries.size(); index++) {
       Entry entry = entries.get(index);
       int id = Segment.packId(table.stamps.findOrAdd(entry.stamp()), entry.ordinal());
-      table.setSlot(index, entry.bytes(), entry.offset(), entry.keyLength(), entry.valueLength(), id);
+      table.setSlot(
+          index, entry.bytes(), entry.offset(), entry.keyLength(), entry.valueLength(), id);
     }
     table.size = entries.size();
     return table;
@@ -368,7 +369,8 @@ final class SlotTable extends EntryEditor {
   }
 
   private boolean isBelow(int index, byte[] key, int offset, int length) {
-    return EntryKey.compare(getBytes(), getKeyOffset(index), getKeyLength(index), key, offset, length)
+    return EntryKey.compare(
+            getBytes(), getKeyOffset(index), getKeyLength(index), key, offset, length)
         < 0;
   }
 
@@ -384,7 +386,8 @@ final class SlotTable extends EntryEditor {
     }
   }
 
-  private void setSlot(int index, byte[] bytes, int offset, int keyLength, int valueLength, int id) {
+  private void setSlot(
+      int index, byte[] bytes, int offset, int keyLength, int valueLength, int id) {
     int row = index * COLUMN_COUNT;
     slots[row + KEY_OFFSET] = heap.size();
     slots[row + VALUE_OFFSET] = heap.size() + keyLength;

@@ -96,7 +96,8 @@ final class StampTable {
     int dotWidth = Long.BYTES - Long.numberOfLeadingZeros(sequenceBits << actorBits) / Byte.SIZE;
     for (int number = 0; number < numberedCount; number++) {
       int index = numberedStamps[number];
-      writer.writeFixed(getSequence(index) << actorBits | actors.indexOf(getActor(index)), dotWidth);
+      writer.writeFixed(
+          getSequence(index) << actorBits | actors.indexOf(getActor(index)), dotWidth);
       writer.writeFixed(cells[index * COLUMN_COUNT + TIMESTAMP], Segment.TIMESTAMP_BYTES);
     }
     writer.array()[headerOffset + 1] = (byte) numberedCount;

@@ -35,12 +35,16 @@ record Summary(
     List<Entry> decoded = entries;
     if (entries instanceof Segment segment) {
       decoded = segment.selectNonPlain(segment.getPlainEntries());
+      int stamp = -1;
+      long dotHash = 0;
       for (long plain = segment.getPlainEntries(); plain != 0; plain &= plain - 1) {
         int index = Long.numberOfTrailingZeros(plain);
-        int stamp = segment.getStampIndex(index);
+        if (stamp != segment.getStampIndex(index)) {
+          stamp = segment.getStampIndex(index);
+          dotHash = hashDot(segment.getActor(stamp), segment.getSequence(stamp));
+        }
         dataSize += segment.getEndOffset(index) - segment.getKeyOffset(index);
-        idDigest +=
-            hashId(segment.getActor(stamp), segment.getSequence(stamp), segment.getOrdinal(index));
+        idDigest += mixBits(dotHash + segment.getOrdinal(index));
       }
     }
     for (Entry entry : decoded) {
@@ -96,7 +100,11 @@ record Summary(
   }
 
   static long hashId(int actor, long sequence, int ordinal) {
-    return mixBits(mixBits(sequence) + ((long) actor << 32 | ordinal));
+    return mixBits(hashDot(actor, sequence) + ordinal);
+  }
+
+  private static long hashDot(int actor, long sequence) {
+    return mixBits(sequence) + ((long) actor << 32);
   }
 
   /** The finalizer of SplitMix64. */

@@ -47,6 +47,16 @@ public final class TermQuery {
     if (matchers.isEmpty()) {
       return List.of(TermCodec.ALL);
     }
+    List<TermRange> singles = new ArrayList<>(matchers.size());
+    for (FieldMatcher matcher : matchers) {
+      List<TermRange> values = matcher.ranges();
+      if (values.size() == 1 && values.getFirst().from().length <= IndexTerms.MAX_TERM_BYTES) {
+        singles.add(values.getFirst());
+      }
+    }
+    if (singles.size() == matchers.size()) {
+      return List.of(concatenateRanges(singles));
+    }
     List<List<TermRange>> factors = new ArrayList<>(matchers.size());
     for (FieldMatcher leading : matchers.subList(0, matchers.size() - 1)) {
       List<TermRange> values = new ArrayList<>(leading.ranges());

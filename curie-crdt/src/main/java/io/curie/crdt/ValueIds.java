@@ -1,7 +1,5 @@
 package io.curie.crdt;
 
-import com.google.common.hash.Hasher;
-import com.google.common.hash.Hashing;
 import io.curie.protocol.CurieException;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -9,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
 
 /**
  * The ids by which a client names conflicting values. That of a register or an object names its
@@ -96,13 +95,15 @@ final class ValueIds {
   }
 
   private static String hashContent(Field value) {
-    Set<Dot> dots = Set.of(value.getStamp().dot());
-    Hasher hasher = Hashing.crc32c().newHasher();
-    for (Entry entry : value.entries()) {
-      if (Field.isHidden(entry, dots)) {
-        hasher.putBytes(entry.bytes(), entry.offset(), entry.getLength());
+    Dot dot = value.getStamp().dot();
+    var checksum = new CRC32C();
+    for (int index = 0; index < value.entries().size(); index++) {
+      Entry entry = value.entries().get(index);
+      if (entry.getDot().compareTo(dot) == 0 && Field.canHide(entry)) {
+        checksum.update(entry.bytes(), entry.offset(), entry.getLength());
       }
     }
-    return hasher.hash().toString();
+    // Released ids have the lowest byte first.
+    return HexFormat.of().toHexDigits(Integer.reverseBytes((int) checksum.getValue()));
   }
 }

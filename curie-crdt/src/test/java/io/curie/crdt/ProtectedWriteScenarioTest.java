@@ -285,7 +285,8 @@ final class ProtectedWriteScenarioTest {
     siteA.update(builder().set("c", 2));
     assertFailure(
         ErrorCode.PRECONDITION_FAILED, () -> siteA.save(builder().form(Map.of("c", 1)), context));
-    assertThat(siteA.save(builder().form(Map.of("a", 1, "b", 3)), context).listEntries()).hasSize(1);
+    assertThat(siteA.save(builder().form(Map.of("a", 1, "b", 3)), context).listEntries())
+        .hasSize(1);
     assertFields(siteA, Map.of("a", 1, "b", 3, "c", 2));
   }
 

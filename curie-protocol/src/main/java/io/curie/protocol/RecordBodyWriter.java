@@ -21,7 +21,13 @@ public final class RecordBodyWriter {
   private final ByteWriter writer;
 
   public RecordBodyWriter(int initialCapacity) {
-    writer = new ByteWriter(initialCapacity).writeByte(ValueCodec.OBJECT);
+    this(new ByteWriter(initialCapacity));
+  }
+
+  /** Replaces the content of {@code buffer}, which the caller may reuse after {@link #finish}. */
+  public RecordBodyWriter(ByteWriter buffer) {
+    buffer.truncate(0);
+    writer = buffer.writeByte(ValueCodec.OBJECT);
   }
 
   public void writeName(String name) {
@@ -52,7 +58,9 @@ public final class RecordBodyWriter {
   }
 
   public void writeCounter(BigInteger value) {
-    writer.writeByte(ValueCodec.COUNTER).writeString(value.toString());
+    String text =
+        value.bitLength() < Long.SIZE ? Long.toString(value.longValue()) : value.toString();
+    writer.writeByte(ValueCodec.COUNTER).writeString(text);
   }
 
   /** Ends the innermost object or set. */

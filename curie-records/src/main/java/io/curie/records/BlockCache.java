@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 record BlockCache(ValueCache values, byte[] buffer) {
   private static final int BUFFER_BYTES = 6 << 10;
+
   /** No table's name starts with this byte, which is not valid in UTF-8. */
   private static final byte[] KEY_PREFIX = {(byte) 0xFE};
 

@@ -21,6 +21,7 @@ final class BlockReader {
 
   /** What the last key that {@link #countBelow} has skipped shares with its target. */
   private int matchedLength;
+
   private byte[] key = new byte[64];
   private int sharedLength;
   private int keyLength;
@@ -68,7 +69,8 @@ final class BlockReader {
     while (isValid && ShortKeys.compare(key, 0, keyLength, target, 0, targetLength) < 0) {
       // A key that keeps the first byte in which this one differs from target is below it too. The
       // next other key shares only earlier bytes, so no suffix is needed but for its partition.
-      matchedLength = ShortKeys.countSharedBytes(key, 0, target, 0, Math.min(keyLength, targetLength));
+      matchedLength =
+          ShortKeys.countSharedBytes(key, 0, target, 0, Math.min(keyLength, targetLength));
       boolean isSelected = partitions == null || partitions.get(getPartition());
       while (true) {
         if (isSelected) {
@@ -121,8 +123,6 @@ final class BlockReader {
     return keyLength;
   }
 
-
-
   Posting toPosting() {
     return new Posting(Arrays.copyOf(key, keyLength), termLength, flags);
   }
@@ -149,10 +149,9 @@ final class BlockReader {
     }
   }
 
-
-
   boolean hasTerm(byte[] term) {
-    return termLength == term.length && ShortKeys.countSharedBytes(key, 0, term, 0, termLength) == termLength;
+    return termLength == term.length
+        && ShortKeys.countSharedBytes(key, 0, term, 0, termLength) == termLength;
   }
 
   /** Returns {@code prefix}, followed by what the key has after its term and partition. */

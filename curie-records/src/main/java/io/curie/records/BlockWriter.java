@@ -33,7 +33,8 @@ final class BlockWriter {
   }
 
   void append(byte[] key, int keyLength, int termLength, int flags) {
-    int sharedLength = ShortKeys.countSharedBytes(key, 0, lastKey, 0, Math.min(keyLength, lastKeyLength));
+    int sharedLength =
+        ShortKeys.countSharedBytes(key, 0, lastKey, 0, Math.min(keyLength, lastKeyLength));
     writeEntry(key, sharedLength, keyLength, termLength, flags, output);
     setLastKey(key, keyLength);
   }

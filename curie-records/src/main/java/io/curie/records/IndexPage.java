@@ -134,7 +134,9 @@ public final class IndexPage implements IndexTask {
       cursor.skipTo(
           order == HitOrder.UNORDERED ? getEnd(after, after.partition()) : getStart(after.term()));
     }
-    for (Posting posting = cursor.next(); posting != null; posting = readNextPosting(cursor, plainCursor, budget)) {
+    for (Posting posting = cursor.next();
+        posting != null;
+        posting = readNextPosting(cursor, plainCursor, budget)) {
       if (!reader.getPartitions().get(posting.getPartition())) {
         skipPartition(cursor, posting);
       } else if (isOverflow) {
@@ -155,12 +157,16 @@ public final class IndexPage implements IndexTask {
   }
 
   /**
-   * Like {@link PostingCursor#next}, but first adds the postings that simply continue the hits of an
-   * unordered page. It leaves the one that completes the page to {@link #visitPosting}.
+   * Like {@link PostingCursor#next}, but first adds the postings that simply continue the hits of
+   * an unordered page. It leaves the one that completes the page to {@link #visitPosting}.
    */
   private @Nullable Posting readNextPosting(
       PostingCursor cursor, @Nullable AscendingCursor plainCursor, StepBudget budget) {
-    if (plainCursor == null || order != HitOrder.UNORDERED || hasMovedKeys || !isSorted || hits.isEmpty()) {
+    if (plainCursor == null
+        || order != HitOrder.UNORDERED
+        || hasMovedKeys
+        || !isSorted
+        || hits.isEmpty()) {
       return cursor.next();
     }
     while (hits.size() + 1 < limit && hitBytes < MAX_BYTES && !budget.isExhausted()) {
@@ -171,7 +177,8 @@ public final class IndexPage implements IndexTask {
           || !reader.getPartitions().get(posting.getPartition())) {
         break;
       }
-      addHit(new IndexHit(term, posting.getPartition(), reader.getLayout().decodeRecordKey(posting)));
+      addHit(
+          new IndexHit(term, posting.getPartition(), reader.getLayout().decodeRecordKey(posting)));
       posting.advance();
       budget.chargePosting();
     }

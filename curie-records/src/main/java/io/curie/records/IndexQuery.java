@@ -1,9 +1,9 @@
 package io.curie.records;
 
-import io.curie.crdt.TermRange;
 import io.curie.crdt.RecordAccess;
 import io.curie.crdt.TermGroups;
 import io.curie.crdt.TermQuery;
+import io.curie.crdt.TermRange;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Grouping;
@@ -68,7 +68,7 @@ public final class IndexQuery {
   /** Makes the first step use {@code store}. The blocks at the ranges' ends load together. */
   public void setReader(NonBlockingReader store) {
     List<byte[]> blockKeys = new ArrayList<>();
-    List<TermRange> ranges = getTermQuery().getRanges();
+    List<TermRange> ranges = reader.getMatchingRanges();
     for (int index = 0; index < Math.min(ranges.size(), MAX_PRELOADED_RANGE_COUNT); index++) {
       tree.collectUncachedBlocks(ranges.get(index), blockKeys);
     }
@@ -169,7 +169,9 @@ public final class IndexQuery {
     }
     var movedKeys = new MovedKeys(reader, order, maxFilterBytes, sortedRuns);
     BitSet partitions = reader.getPartitions();
-    for (int partition = partitions.nextSetBit(0); partition >= 0; partition = partitions.nextSetBit(partition + 1)) {
+    for (int partition = partitions.nextSetBit(0);
+        partition >= 0;
+        partition = partitions.nextSetBit(partition + 1)) {
       TermHistory history = Objects.requireNonNull(histories.apply(partition));
       TermBaseline baseline =
           cursorBaselines.isEmpty()

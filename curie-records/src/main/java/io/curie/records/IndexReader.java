@@ -29,6 +29,7 @@ final class IndexReader implements AutoCloseable {
 
   private final BitSet partitions;
   private final TermQuery query;
+  private final List<TermRange> matches;
   private final boolean includesConflicts;
 
   /** The number of fields that the filter restricts. */
@@ -48,6 +49,7 @@ final class IndexReader implements AutoCloseable {
     this.view = view;
     this.partitions = (BitSet) partitions.clone();
     query = layout.getTerms().createQuery(where);
+    matches = query.getRanges();
     whereFieldCount = where.conditions().size();
     fixedFieldCount = where.countFixedFields(layout.getDefinition().fields());
     includesConflicts = where.includesConflicts();
@@ -84,6 +86,11 @@ final class IndexReader implements AutoCloseable {
 
   TermQuery getQuery() {
     return query;
+  }
+
+  /** Returns {@link TermQuery#getRanges}. */
+  List<TermRange> getMatchingRanges() {
+    return matches;
   }
 
   /** Returns the ranges of the matching terms in one direction, then any overflow postings. */
@@ -160,7 +167,6 @@ final class IndexReader implements AutoCloseable {
   }
 
   private RangeQueue createRangeQueue(boolean reverse, boolean includesOverflow) {
-    List<TermRange> matches = query.getRanges();
     Iterator<TermRange> ranges = (reverse ? matches.reversed() : matches).iterator();
     return new RangeQueue(
         includesOverflow

@@ -4,10 +4,8 @@ import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.storage.StoreCorruptedException;
 import io.curie.storage.StoreKeys;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -221,9 +219,10 @@ final class Leaf {
     }
     byte[] recent = new UnsortedChanges(unsortedChanges, unsortedBytes).sortNetEffect();
     unsortedBytes = 0;
-    sortedChanges = new BlockWriter(sortedChanges.length + recent.length)
-                .appendAll(new BlockMerger(sortedChanges, recent))
-                .toBytes();
+    sortedChanges =
+        new BlockWriter(sortedChanges.length + recent.length)
+            .appendAll(new BlockMerger(sortedChanges, recent))
+            .toBytes();
     sortedBytes = sortedChanges.length;
     return sortedChanges;
   }
@@ -237,6 +236,4 @@ final class Leaf {
     }
     flags |= postingFlags;
   }
-
-
 }

@@ -129,6 +129,7 @@ final class LeafList {
   }
 
   private int compareBound(int index, byte[] key) {
-    return ShortKeys.compare(bounds, offsets[index], offsets[index + 1] - offsets[index], key, 0, key.length);
+    return ShortKeys.compare(
+        bounds, offsets[index], offsets[index + 1] - offsets[index], key, 0, key.length);
   }
 }

@@ -1,9 +1,9 @@
 package io.curie.records;
 
-import io.curie.protocol.ByteWriter;
 import static io.curie.storage.StoreKeys.concatenate;
 
 import io.curie.crdt.TermRange;
+import io.curie.protocol.ByteWriter;
 import io.curie.storage.KeySnapshot;
 import io.curie.storage.Store;
 import io.curie.storage.StoreCursor;

@@ -44,7 +44,9 @@ record PostingView(
         cache == null || leaves.get(leafIndex).getBlockBytes() == 0
             ? null
             : cache.borrow(encodeBlockKey(leaves.getLowerBound(leafIndex)));
-    return block == null ? readLeaf(leafIndex) : leaves.get(leafIndex).readPostings(block, tagStates);
+    return block == null
+        ? readLeaf(leafIndex)
+        : leaves.get(leafIndex).readPostings(block, tagStates);
   }
 
   boolean hasEndedTags(int leafIndex) {

@@ -1,7 +1,5 @@
 package io.curie.records;
 
-import java.util.ArrayList;
-import java.util.List;
 import com.google.common.collect.Lists;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordBuffer;
@@ -10,7 +8,9 @@ import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.storage.StoreKeys;
 import io.curie.storage.ValueCache;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Objects;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;

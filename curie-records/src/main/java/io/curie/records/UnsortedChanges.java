@@ -74,7 +74,13 @@ final class UnsortedChanges {
 
   private int compareRows(int left, int right) {
     int order =
-        ShortKeys.compare(bytes, rows[left + KEY_OFFSET], rows[left + KEY_LENGTH], bytes, rows[right + KEY_OFFSET], rows[right + KEY_LENGTH]);
+        ShortKeys.compare(
+            bytes,
+            rows[left + KEY_OFFSET],
+            rows[left + KEY_LENGTH],
+            bytes,
+            rows[right + KEY_OFFSET],
+            rows[right + KEY_LENGTH]);
     return order != 0 ? order : rows[left + FLAGS] - rows[right + FLAGS];
   }
 

@@ -5,8 +5,9 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Locations of an {@link EntryTable} in key order, as a sorted list of sorted blocks. It keeps the first location of an entry that has moved. Not
- * thread-safe, but any number of threads may read it.
+ * Locations of an {@link EntryTable} in key order, as a sorted list of sorted blocks. It keeps the
+ * first location of an entry that has moved. Not thread-safe, but any number of threads may read
+ * it.
  */
 final class EntryOrder {
   private static final int BLOCK_CAPACITY = 64;
@@ -126,8 +127,6 @@ final class EntryOrder {
       blocks.add(blockIndex + 1, split(block));
     }
   }
-
-
 
   /** Removes the present {@code key}. */
   void remove(byte[] key) {

@@ -5,7 +5,8 @@ import java.util.Arrays;
 
 /**
  * A growing hash table of key-value entries in {@link Slab slabs}. An entry is named by a positive
- * location, and is never freed. A value that is passed as a buffer must wrap an array. Not thread-safe, but any number of threads may read it.
+ * location, and is never freed. A value that is passed as a buffer must wrap an array. Not
+ * thread-safe, but any number of threads may read it.
  */
 final class EntryTable {
   static final int NO_ENTRY = 0;

@@ -2,12 +2,12 @@ package io.curie.storage;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.util.Arrays;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /**
- * The layout of key-value entries inside large arrays. They hold no
- * references, so the garbage collector neither traces nor copies their entries. 
+ * The layout of key-value entries inside large arrays. They hold no references, so the garbage
+ * collector neither traces nor copies their entries.
  *
  * <pre>
  * entry = state(4) keyLength(4) valueLength(4) valueCapacity(4) key value padding

@@ -176,7 +176,8 @@ final class TableBuffer {
       return entry;
     }
     releaseDeferredValue(previous);
-    return entries.write(previous, key, hash, 0, value, kind | (entries.getState(previous) & IS_NEW));
+    return entries.write(
+        previous, key, hash, 0, value, kind | (entries.getState(previous) & IS_NEW));
   }
 
   private void cancel(int entry) {

@@ -1,8 +1,8 @@
 package io.curie.storage;
 
-import java.util.List;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -196,9 +196,15 @@ public final class ValueCache {
   private int readValue(byte[] key, byte[] target) {
     hitCount++;
     int length = Slab.getValueLength(current, 0);
-    getSlab(currentSlot).get(getOffset(currentSlot) + Slab.getValueOffset(current, 0), target, 0, length);
+    getSlab(currentSlot)
+        .get(getOffset(currentSlot) + Slab.getValueOffset(current, 0), target, 0, length);
     if (getAge(currentSlot) >= slabs.length - slabs.length / 4) {
-      append(currentIndex, currentSlot, key, ByteBuffer.wrap(target, 0, length), Slab.getState(current, 0));
+      append(
+          currentIndex,
+          currentSlot,
+          key,
+          ByteBuffer.wrap(target, 0, length),
+          Slab.getState(current, 0));
     }
     return length;
   }
@@ -217,7 +223,11 @@ public final class ValueCache {
     int keyEnd = Slab.getValueOffset(current, 0);
     getSlab(currentSlot)
         .put(getOffset(currentSlot), current, 0, keyEnd)
-        .put(getOffset(currentSlot) + keyEnd, value.array(), value.arrayOffset() + value.position(), value.remaining());
+        .put(
+            getOffset(currentSlot) + keyEnd,
+            value.array(),
+            value.arrayOffset() + value.position(),
+            value.remaining());
   }
 
   /** Only the {@link #CHECK_BITS} of {@code hash} matter, which the key's slot has too. */
@@ -233,7 +243,8 @@ public final class ValueCache {
       startNextSlab();
     }
     currentIndex = index;
-    currentSlot = (slabNumber << Slab.OFFSET_BITS | appendOffset) << CHECK_BITS | (hash & CHECK_MASK);
+    currentSlot =
+        (slabNumber << Slab.OFFSET_BITS | appendOffset) << CHECK_BITS | (hash & CHECK_MASK);
     slots[index] = currentSlot;
     Slab.writeKey(current, 0, key, capacity);
     writeCurrent(value, tag);
