@@ -1,5 +1,7 @@
 # The memory of a large admission
 
+This mechanism was replaced by [bounded admissions](bounded-admissions.md).
+
 ## Problem
 
 While one partition of a site has no majority, all writes to its other partitions share one epoch. The other sites admit that epoch whole, in all partitions at once.

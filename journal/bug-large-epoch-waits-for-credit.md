@@ -1,5 +1,7 @@
 # A large epoch waited for replay credit after a leader change
 
+This mechanism was replaced by [bounded admissions](bounded-admissions.md).
+
 - **Found by** an independent tester of large admissions.
 - **Symptom:** Epochs of 133,000 and 40,000 changes took 69 s and 34 s to be admitted after leaders had moved, against 2 s.
 - **Cause:** A new leader counts all staged deltas as backlog, so `AdmissionWindow` first obtained credit for each of them. That takes three times the estimated merge time, divided by the background share.

@@ -1,5 +1,7 @@
 # A salvage during a large merge could exhaust the heap
 
+This mechanism was replaced by [bounded admissions](bounded-admissions.md).
+
 - **Found by** a developer's review of the steps without a bound, and reproduced in the simulator.
 - **Symptom:** the write buffer grew by the whole rest of the admission.
 - **Cause:** a stopped shard finishes its admissions, but writes no checkpoint.

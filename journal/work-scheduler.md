@@ -86,7 +86,6 @@ Classes that have work divide the share by weight. They load their data from the
 | --- | --- | --- |
 | `log_apply`, `remote_apply` | Foreground | Local writes; changes that other sites stream |
 | `long_request` | 16 | The later steps of a scan, a large count or a verification |
-| `replay` | 16 | The expected time to merge a backlog, which later counts as `remote_apply` too |
 | `catch_up_receive`, `catch_up_send` | 16, 8 | A heal, first sync or restore |
 | `snapshot_install`, `snapshot_send` | 16, 16 | Moving or refilling a replica |
 | `index_build` | 8 | |

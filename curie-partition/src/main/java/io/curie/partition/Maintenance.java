@@ -22,9 +22,6 @@ public interface Maintenance {
   /** Stages a validated chunk of a restore. After false, it may be sent again to any replica. */
   void stageRestoredChunk(RowChunk chunk, Consumer<Boolean> callback);
 
-  /** Returns whether a replica is merging an admission that may not fit in memory. */
-  boolean isMergingLargeAdmission();
-
   /** See {@link GroupHost#stop}. */
   List<StoppedReplica> stopReplicas();
 

@@ -29,10 +29,7 @@ public interface Partition {
    * Like {@link #CURRENT_EPOCH}, for a read of records but not of postings or lists. It need not
    * wait for a running admission, because it merges the keys that it reads.
    */
-  long CURRENT_RECORDS = CURRENT_EPOCH - 2;
-
-  /** Like {@link #CURRENT_RECORDS}, for a scan of only the system table. */
-  long CURRENT_CATALOG = CURRENT_EPOCH - 1;
+  long CURRENT_RECORDS = CURRENT_EPOCH - 1;
 
   boolean isLeader();
 
@@ -45,13 +42,6 @@ public interface Partition {
   /** Like {@link #isIntact}, for reads of more than single keys. */
   default boolean isScannable() {
     return isIntact();
-  }
-
-  /**
-   * Like {@link #isScannable}, for a read with {@link #CURRENT_CATALOG}, which uses no postings.
-   */
-  default boolean isCatalogReadable() {
-    return isScannable();
   }
 
   /** Returns whether this leader's writes wait for a slow store, but none has waited too long. */

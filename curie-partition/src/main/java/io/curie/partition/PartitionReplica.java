@@ -21,7 +21,6 @@ import io.curie.partition.leader.WriteHolds;
 import io.curie.partition.scrub.ReplicaScrub;
 import io.curie.partition.state.ApplyResult;
 import io.curie.partition.state.Command;
-import io.curie.partition.state.DeferredMerges;
 import io.curie.partition.state.DetachedWrites;
 import io.curie.partition.state.EncodedWrite;
 import io.curie.partition.state.PartitionSnapshot;
@@ -66,7 +65,6 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
   private PartitionState state;
   private final SalvagedRemovals salvagedRemovals = new SalvagedRemovals();
   private final DetachedWrites detachedWrites = new DetachedWrites();
-  private final DeferredMerges deferredMerges;
   private ReadGate readGate;
   private @Nullable PartitionLeader leader;
 
@@ -84,13 +82,11 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
   PartitionReplica(
       ShardServices services,
       PlanPool plans,
-      DeferredMerges deferredMerges,
       Group<Optional<ApplyResult>> group,
       Runnable onChanged,
       Consumer<PartitionReplica> onClosed) {
     this.services = services;
     this.plans = plans;
-    this.deferredMerges = deferredMerges;
     this.group = group;
     this.onClosed = onClosed;
     this.onChanged = onChanged;
@@ -120,15 +116,11 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
     return detachedWrites;
   }
 
-  /** A later pin or catch-up would need all merges. On a full disk, they would never end. */
-  boolean shouldMergeBeforeStop() {
-    return isIntact()
-        && state.hasUnloadedDeltas()
-        && (group.hasDiskSpace() || state.isBetweenEpochs());
-  }
-
   BackupPage readSalvagePage(@Nullable RecordKey after) {
-    return deferredMerges.readPage(state, after);
+    return BackupPage.readVisible(
+        state.getRows().listKeys(after, BackupPage.MAX_ROW_COUNT),
+        state.getRows()::read,
+        getSequences());
   }
 
   ReplicaScrub getScrub() {
@@ -237,9 +229,6 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
     if (isInReplacedSuffix) {
       return Optional.empty();
     }
-    if (!group.hasState()) {
-      deferredMerges.prepareCommand(state, command);
-    }
     ApplyResult result = null;
     switch (command) {
       case Command.Advance(Epoch epoch, _) -> {
@@ -290,7 +279,6 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
 
   @Override
   public void onCommandDetached(byte[] bytes) {
-    deferredMerges.prepareRead(state);
     switch (Command.fromBytes(bytes)) {
       case Command.Write write -> detachedWrites.addWrite(state, write);
       case Command.StartBranch _ -> detachedWrites.addBranch();
@@ -316,11 +304,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
 
   @Override
   public void continueCommand(BooleanSupplier hasTime) {
-    if (group.hasState()) {
-      runPart(() -> state.continueCommand(hasTime));
-    } else {
-      deferredMerges.finishCommand(state);
-    }
+    runPart(() -> state.continueCommand(hasTime));
   }
 
   @Override
@@ -333,13 +317,9 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
   private void runPart(IntSupplier part) {
     onChanged.run();
     long startNanos = getNowNanos();
-    boolean wasListing = state.isListingKeys();
     int deltaCount = part.getAsInt();
-    if (wasListing && !state.isListingKeys()) {
-      releaseReads.run();
-    }
-    if (leader != null && deltaCount > 0) {
-      leader.recordMerge(deltaCount, getNowNanos() - startNanos);
+    if (deltaCount > 0) {
+      services.admissionBudget().recordMerge(deltaCount, getNowNanos() - startNanos);
     }
     if (!state.hasRemainingWork()) {
       releaseReads.run();
@@ -446,12 +426,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
 
   @Override
   public boolean isScannable() {
-    return isCatalogReadable() && !state.hasPartlyMergedKey();
-  }
-
-  @Override
-  public boolean isCatalogReadable() {
-    return isIntact() && !state.getRows().hasUnjoinedRows() && !state.isListingKeys();
+    return isIntact() && !state.getRows().hasUnjoinedRows();
   }
 
   @Override

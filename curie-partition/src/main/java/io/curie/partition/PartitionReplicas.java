@@ -13,7 +13,6 @@ import io.curie.partition.catchup.SweepPacer;
 import io.curie.partition.purge.Purger;
 import io.curie.partition.scrub.ReplicaScrub;
 import io.curie.partition.scrub.ScrubDigest;
-import io.curie.partition.state.DeferredMerges;
 import io.curie.partition.state.PartitionView;
 import io.curie.partition.state.PlanPool;
 import io.curie.partition.stream.StreamMessage;
@@ -44,7 +43,6 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
 
   private final ShardServices services;
   private final PlanPool plans;
-  private final DeferredMerges deferredMerges = new DeferredMerges();
   private final @Nullable PartitionReplica[] replicasByPartition;
   private final Map<Integer, PartitionReplica> replicas = new TreeMap<>();
 
@@ -97,7 +95,6 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
         new PartitionReplica(
             services,
             plans,
-            deferredMerges,
             group.withResultType(),
             () -> changeListener.accept(partition),
             closed -> {
@@ -189,11 +186,6 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
                 replica.stageRestoredChunk(chunk, callback);
               }
             });
-  }
-
-  @Override
-  public boolean isMergingLargeAdmission() {
-    return replicas.values().stream().anyMatch(PartitionReplica::shouldMergeBeforeStop);
   }
 
   @Override

@@ -135,9 +135,7 @@ final class ReadGate {
   }
 
   private static boolean readsPostings(@Nullable RecordKey key, long minEpoch) {
-    return key == null
-        && minEpoch != Partition.CURRENT_RECORDS
-        && minEpoch != Partition.CURRENT_CATALOG;
+    return key == null && minEpoch != Partition.CURRENT_RECORDS;
   }
 
   private boolean lacksAdmission(@Nullable RecordKey key, @Nullable Epoch currentEpoch) {
@@ -153,12 +151,9 @@ final class ReadGate {
       @Nullable Epoch currentEpoch,
       long requiredEpochNumber) {
     return lacksAdmission(key, currentEpoch)
-        || state.isListingKeys()
         || (state.hasUnfinishedCommand()
             && (requiredEpochNumber > previousEpochNumber || state.isBetweenEpochs())
-            && (readsPostings(key, minEpoch)
-                || !state.mayMergeInAnyOrder()
-                || (minEpoch == Partition.CURRENT_RECORDS && state.hasUnloadedDeltas())));
+            && (readsPostings(key, minEpoch) || !state.mayMergeInAnyOrder()));
   }
 
   /**
@@ -167,7 +162,6 @@ final class ReadGate {
    */
   private boolean includesEpoch(long minEpoch) {
     if (minEpoch >= Partition.CURRENT_RECORDS
-        || state.isListingKeys()
         || state.getRows().getPhase() == StagedRows.Phase.STAGED) {
       return false;
     }

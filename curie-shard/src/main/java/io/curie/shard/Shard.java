@@ -97,7 +97,7 @@ public final class Shard {
             new LargeMessageLimit(environment.clock()),
             statusPacer,
             new StreamOutbox(environment, statusPacer::getLeaderCount),
-            new AdmissionBudget(),
+            new AdmissionBudget(environment.clock(), environment.tuning(), work::getShare),
             new AppliedEpoch());
     replicas = new PartitionReplicas(services, this::stopGroups);
     groups =

@@ -42,15 +42,14 @@ final class HealImageWriter implements PartitionState.Listener {
     Map<String, Predicate<PartitionState>> conditions = new TreeMap<>();
     conditions.put("stream-backlog", state -> state.getDeltas().getByteCount() > 4096);
     conditions.put("stream-staged", HealImageWriter::hasStagedDeltas);
-    conditions.put(
-        "stream-admitting", state -> state.hasUnfinishedCommand() && !state.hasUnloadedDeltas());
+    conditions.put("stream-admitting", state -> state.hasUnfinishedCommand());
     writeImages(STREAM_BOUNDS, conditions);
   }
 
   @Test
   void writeLargeAdmissionImage() throws IOException {
     Map<String, Predicate<PartitionState>> conditions = new TreeMap<>();
-    conditions.put("stream-admitting-unloaded", PartitionState::hasUnloadedDeltas);
+
     writeImages(createTuning(1 << 20, 1 << 20, 32), conditions);
   }
 

@@ -11,12 +11,16 @@ import io.curie.records.RecordStore;
 import io.curie.runtime.Tuning;
 import io.curie.simulator.SimulatedNetwork.LinkFault;
 import io.curie.storage.Store;
+import io.curie.storage.StoreKeys;
+import io.curie.storage.StoreTable;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class LargeAdmissionTest {
   private static final int KEY_COUNT = 3000;
@@ -42,35 +46,23 @@ final class LargeAdmissionTest {
     assertThat(sites.scan(0)).hasSize(keyCount + 1);
   }
 
-  @Test
-  void salvageKeepsALargeAdmissionOutOfTheHeap() {
-    verifySalvageOnceMerging(3, /* fillsDisks= */ false);
-  }
-
-  @Test
-  void salvageDoesNotWaitForAMergeOnAFullDisk() {
-    verifySalvageOnceMerging(3, /* fillsDisks= */ true);
-  }
-
-  @Test
-  void salvageKeepsAnUnappliedAdmissionOutOfTheHeap() {
-    verifySalvageOnceMerging(1, /* fillsDisks= */ false);
-  }
-
-  /** Stops site 0 as soon as {@code nodeCount} of its nodes have started to merge a large epoch. */
-  private static void verifySalvageOnceMerging(int nodeCount, boolean fillsDisks) {
-    // The backlog is large enough to stream the epoch.
+  /**
+   * Stops site 0 as soon as {@code nodeCount} of its nodes store, or show, a record of the epoch.
+   */
+  @ParameterizedTest(name = "nodeCount={0} isVisible={1} fillsDisks={2}")
+  @CsvSource({
+    "1, false, false",
+    "3, false, true",
+    "1, true, false",
+    "3, true, false",
+    "3, true, true"
+  })
+  void salvageKeepsAnOversizedEpochOutOfTheHeap(
+      int nodeCount, boolean isVisible, boolean fillsDisks) {
+    // The backlog is large enough to stream the epoch, but the heap is too small to admit it.
     var tuning =
         new Tuning(
-            32 << 10,
-            1 << 20,
-            1 << 20,
-            1 << 20,
-            64 << 10,
-            256,
-            2000,
-            128 << 20,
-            Duration.ofDays(1));
+            32 << 10, 1 << 20, 1 << 20, 1 << 20, 64 << 10, 256, 2000, 32 << 20, Duration.ofDays(1));
     var sites = new ScriptedCluster(1, ClusterSettings.of(2, 3, 1, 1, tuning));
     var operator = new SiteOperator(sites, 0);
     List<SimulatedNode> nodes = sites.cluster.getNodes(0);
@@ -92,14 +84,21 @@ final class LargeAdmissionTest {
             new LinkFault((from, _) -> from.site() == 0, GroupMessage.class, 0, 0, 1, 100_000_000));
     resumeEpochs.run();
     List<Store> stores = nodes.stream().flatMap(node -> node.getStores().stream()).toList();
-    Predicate<Store> isMerging =
-        store -> RecordStore.read(store, 0, RecordKey.of(Schema.TABLE, "case-10")).isPresent();
+    var key = RecordKey.of(Schema.TABLE, "case-10");
+    Predicate<Store> hasRecord =
+        store ->
+            isVisible
+                ? RecordStore.read(store, 0, key).isPresent()
+                : store.get(
+                        StoreTable.RECORDS,
+                        StoreKeys.concatenate(StoreKeys.getPartitionPrefix(0), key.toBytes()))
+                    != null;
     assertThat(
             sites
                 .cluster
                 .getEvents()
                 .runUntil(
-                    () -> stores.stream().filter(isMerging).count() >= nodeCount,
+                    () -> stores.stream().filter(hasRecord).count() >= nodeCount,
                     Duration.ofSeconds(30)))
         .isTrue();
 

@@ -13,7 +13,6 @@ import io.curie.runtime.Tuning;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Site 0 has a tenth of its CPU, and site 1 writes a burst while it is cut off. */
 final class SaturatedHealTest {
@@ -40,7 +39,6 @@ final class SaturatedHealTest {
   }
 
   @Test
-  @ExpectedToFail("an admission is bounded by deltas, not by time, and queries wait for its merge")
   void queriesTakeUnderASecondDuringTheHeal() {
     sites.heal();
 

@@ -14,7 +14,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Site 0 takes writes that cannot leave it, and the slow site 1 needs seconds to merge them. */
 final class StalledEpochTest {
@@ -38,7 +37,6 @@ final class StalledEpochTest {
   }
 
   @Test
-  @ExpectedToFail("one epoch is merged after its admission, and queries wait for that")
   void queriesSucceedWhileTheWritesOfAStalledEpochArrive() {
     startSites(Tuning.DEFAULT);
     List<SimulatedNode> stoppedNodes = sites.cluster.getNodes(0).subList(3, 5);

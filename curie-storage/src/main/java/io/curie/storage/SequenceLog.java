@@ -201,23 +201,6 @@ public final class SequenceLog {
     return 0;
   }
 
-  /**
-   * Returns the end of the chunk with which the chunks that start after {@code sequence} reach
-   * {@code maxBytes}, or {@code Long.MAX_VALUE} if they are smaller.
-   */
-  public long findEnd(long sequence, long maxBytes) {
-    long seenBytes = 0;
-    if (byteCount >= maxBytes) {
-      for (Chunk chunk : chunks.tailMap(sequence, false).values()) {
-        seenBytes += chunk.byteCount;
-        if (seenBytes >= maxBytes) {
-          return chunk.getLastSequence();
-        }
-      }
-    }
-    return Long.MAX_VALUE;
-  }
-
   /** Removes the entries up to and including {@code sequence}. */
   public void truncatePrefix(long sequence) {
     while (!chunks.isEmpty() && chunks.firstEntry().getValue().firstSequence <= sequence) {

@@ -137,18 +137,6 @@ final class SequenceLogTest {
     assertThat(log.readHead(1).readByte()).isEqualTo(7);
   }
 
-  @Test
-  void endIsTheChunkThatReachesTheRequestedBytes() {
-    var log = new SequenceLog(new MemoryStorage().openStore(Runnable::run), KEY_PREFIX, 40);
-    for (long sequence = 1; sequence <= 4; sequence++) {
-      log.append(sequence, new byte[100]);
-    }
-
-    assertThat(log.findEnd(1, 1)).isEqualTo(2);
-    assertThat(log.findEnd(1, 101)).isEqualTo(3);
-    assertThat(log.findEnd(1, 301)).isEqualTo(Long.MAX_VALUE);
-  }
-
   private static void verifyContents(
       SequenceLog log, TreeMap<Long, byte[]> expected, long point, String description) {
     long byteCount = 0;

@@ -74,12 +74,6 @@ public record PartitionProgress(
    */
   public record PeerMatch(@Fixed int peerActor, VersionVector epochs) {}
 
-  /**
-   * {@code admissibleEpochs} exceeds the last applied epoch by more than this only if the epochs in
-   * between hold few deltas.
-   */
-  public static final int WINDOW_EPOCH_COUNT = 16;
-
   /** Encodes a fraction in basis points. */
   interface FractionCodec {
     double SCALE = 10_000;

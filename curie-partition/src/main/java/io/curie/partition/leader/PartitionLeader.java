@@ -27,7 +27,6 @@ import io.curie.partition.state.PartitionView;
 import io.curie.partition.stream.Acknowledgment;
 import io.curie.partition.stream.BatchPart;
 import io.curie.partition.stream.DeltaRun;
-import io.curie.partition.stream.ReplayCredit;
 import io.curie.partition.stream.StreamExchange;
 import io.curie.partition.stream.StreamMessage;
 import io.curie.protocol.ErrorCode;
@@ -56,7 +55,6 @@ public final class PartitionLeader implements ChunkProposer.Host {
   private final EpochGrant grant;
   private final FloorPruner floorPruner;
   private final StepProposer stepProposer;
-  private final ReplayCredit replayCredit;
   private final Runnable update;
   private final WriteHolds writeHolds;
   private final ProposalQueue proposals;
@@ -92,7 +90,6 @@ public final class PartitionLeader implements ChunkProposer.Host {
     grant = new EpochGrant(services.epochs(), latestEpoch, update);
     proposals = new ProposalQueue(services, group, grant, restartDetector, this::proposeAdvance);
 
-    replayCredit = new ReplayCredit(services.work(), services.admissionBudget(), update);
     sealer = new Sealer(group, update);
     delayedCommands =
         new DelayedCommands(
@@ -125,6 +122,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
             services.directory(),
             services.largeMessages(),
             services.outbox(),
+            services.admissionBudget(),
             group.getId(),
             latestEpoch.actor(),
             state.getDeltas(),
@@ -138,7 +136,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
     isClosed = true;
     services.statusPacer().removeLeader(group.getId(), streams);
     catchUpSource.closeSenders();
-    replayCredit.close();
+    streams.close();
     proposals.close();
     writeHolds.releaseAll();
   }
@@ -235,11 +233,6 @@ public final class PartitionLeader implements ChunkProposer.Host {
     }
   }
 
-  /** Called after each part of an admission is merged. */
-  public void recordMerge(int deltaCount, long durationNanos) {
-    replayCredit.recordMerge(deltaCount, durationNanos);
-  }
-
   /** Called after each command is applied. */
   public void recordApplied(Command command) {
     proposals.releaseWrites();
@@ -275,8 +268,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
     VersionVector delivered = streams.getDeliveredSequences();
     List<VersionVector> pruning =
         List.of(acknowledged, delivered, state.getDeltas().getAppliedSequences());
-    // Every later entry would wait behind a pruning that waits for the admission.
-    if (!pruning.equals(lastPruning) && !state.hasUnloadedDeltas()) {
+    if (!pruning.equals(lastPruning)) {
       lastPruning = pruning;
       delayedCommands.addCommand(
           new Command.PruneBacklog(acknowledged, delivered), /* sizeBytes= */ 0);
@@ -413,10 +405,13 @@ public final class PartitionLeader implements ChunkProposer.Host {
 
   private PartitionProgress getProgress() {
     StagedRowsView rows = state.getRows();
-    VersionVector windowEpochs = streams.pollAdmissibleEpochs(replayCredit);
+    VersionVector windowEpochs = streams.pollAdmissibleEpochs(latestEpoch);
     // A further admission would make every later entry wait for the rest of the running one.
+    // A new leader would also combine it with one that is not in the log yet.
     VersionVector admissibleEpochs =
-        state.hasUnfinishedCommand() ? VersionVector.EMPTY : windowEpochs;
+        state.hasUnfinishedCommand() || state.isChangedBy(latestEpoch)
+            ? VersionVector.EMPTY
+            : windowEpochs;
     boolean hasWork =
         state.getLastWriteEpoch() >= latestEpoch.number()
             || streams.isAwaitingAdmission()

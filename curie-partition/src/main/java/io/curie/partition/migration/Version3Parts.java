@@ -6,12 +6,13 @@ import com.google.common.collect.Maps;
 import io.curie.control.migration.Version3Epoch;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
+import io.curie.partition.migration.Version3Admission.Listing;
+import io.curie.partition.migration.Version3Admission.Unloaded;
 import io.curie.partition.stream.KeySketch;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.Encoded;
 import io.curie.protocol.Encoded.Fixed;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -72,11 +73,6 @@ final class Version3Parts {
 
   @Encoded
   record Admission(Map<RecordKey, List<byte[]>> deltasByKey, List<Unloaded> unloaded) {}
-
-  record Unloaded(@Fixed int actor, long firstSequence, BitSet remaining) {}
-
-  @Encoded
-  record Listing(VersionVector after, VersionVector through, long reportedCount) {}
 
   private final ByteReader row;
   private final Map<String, ByteWriter> parts = new TreeMap<>();
@@ -192,7 +188,9 @@ final class Version3Parts {
     Admission admitted = Version3PartsAdmissionCodec.decode(row);
     writeAdmission(
         admitted,
-        admitted.unloaded().isEmpty() ? null : row.readNullable(Version3PartsListingCodec::decode));
+        admitted.unloaded().isEmpty()
+            ? null
+            : row.readNullable(Version3AdmissionListingCodec::decode));
     boolean hasPendingAdvance = row.readBoolean();
     epoch.writeBoolean(hasPendingAdvance);
     if (hasPendingAdvance) {
@@ -212,6 +210,6 @@ final class Version3Parts {
 
   private void writeAdmission(Admission admitted, @Nullable Listing listing) {
     Version3PartsAdmissionCodec.encode(admitted, admission)
-        .writeNullable(listing, Version3PartsListingCodec::encode);
+        .writeNullable(listing, Version3AdmissionListingCodec::encode);
   }
 }

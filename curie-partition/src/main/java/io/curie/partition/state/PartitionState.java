@@ -21,6 +21,7 @@ import io.curie.partition.stream.BranchTip;
 import io.curie.partition.stream.DeltaLog;
 import io.curie.partition.stream.DeltaLogView;
 import io.curie.partition.stream.DeltaRun;
+import io.curie.partition.stream.StreamEntry;
 import io.curie.protocol.Encoded;
 import io.curie.records.MergeResult;
 import io.curie.records.PlannedChange;
@@ -42,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * holds it; all other code gets a {@link PartitionView}.
  */
 public final class PartitionState implements PartitionView {
-  private static final int MAX_LOADED_CHUNK_COUNT = 32;
+  private static final int MAX_DEFERRED_CHUNK_COUNT = 32;
 
   /** Receives the effects of commands on what is local to one replica. */
   public interface Listener {
@@ -86,9 +87,6 @@ public final class PartitionState implements PartitionView {
   private final AppliedBranches branches;
   private final AdmittedDeltas admittedDeltas;
 
-  /** The largest admission that is held in memory. One shard may have all partitions. */
-  private final long maxLoadedBytes;
-
   /**
    * The epoch of the current log position. It lags behind the site's while nothing happens here.
    */
@@ -110,17 +108,11 @@ public final class PartitionState implements PartitionView {
     store = records.getStore();
     SavedParts parts = SavedParts.read(store, partition);
     deltas = new DeltaLog(store, partition, tuning.chunkBytes(), parts.find(SavedParts.DELTAS));
-    admittedDeltas =
-        new AdmittedDeltas(
-            deltas,
-            new DeltaIndex(store, partition),
-            (long) MAX_LOADED_CHUNK_COUNT * tuning.chunkBytes(),
-            this::createListingEffects,
-            this::mergeDeltas);
-    maxLoadedBytes =
+    admittedDeltas = new AdmittedDeltas(deltas, new AdmissionEffects());
+    long maxDeferredBytes =
         Math.min(
             tuning.getMemory().getAdmittedDeltaBytes() / partitionCount,
-            (long) MAX_LOADED_CHUNK_COUNT * tuning.chunkBytes());
+            (long) MAX_DEFERRED_CHUNK_COUNT * tuning.chunkBytes());
     changes = new ChangeIndex(store, partition, tuning, deltas, parts.find(SavedParts.CHANGES));
     var feedMarks = new FeedMarks(store, partition, parts.find(SavedParts.FEED_MARKS));
     feed = new ChangeFeed(store, partition, tuning, feedMarks, parts.find(SavedParts.FEED));
@@ -129,7 +121,7 @@ public final class PartitionState implements PartitionView {
             records,
             partition,
             tuning.chunkBytes(),
-            maxLoadedBytes,
+            maxDeferredBytes,
             deltas,
             changes,
             new RowEffects(feed, listener),
@@ -158,7 +150,7 @@ public final class PartitionState implements PartitionView {
             .getIndexes()
             .openHistory(
                 partition, historyBounds, feed::getPosition, () -> !admittedDeltas.isEmpty());
-    admittedDeltas.load(parts.find(SavedParts.ADMISSION));
+    admittedDeltas.load(parts);
   }
 
   public void save() {
@@ -167,7 +159,7 @@ public final class PartitionState implements PartitionView {
     parts.put(SavedParts.DELTAS, deltas.save());
     parts.put(SavedParts.CHANGES, changes.save());
     parts.put(SavedParts.CATCH_UP, rows.save());
-    parts.put(SavedParts.ADMISSION, admittedDeltas.save());
+    parts.put(SavedParts.ADMITTED_DELTAS, admittedDeltas.save());
     parts.put(SavedParts.WRITES, writes.save());
     parts.put(SavedParts.IDEMPOTENCY, idempotency.save());
     parts.put(SavedParts.FEED, feed.save());
@@ -178,13 +170,10 @@ public final class PartitionState implements PartitionView {
 
   /**
    * Drops the backlog that {@code sequences} covers. This happens outside the log, and like a
-   * compaction of that log it affects no record and no command's result. It does nothing while
-   * {@link #hasUnloadedDeltas}.
+   * compaction of that log it affects no record and no command's result.
    */
   public void trimBacklog(VersionVector sequences) {
-    if (!hasUnloadedDeltas()) {
-      changes.dropBacklog(sequences);
-    }
+    changes.dropBacklog(sequences);
   }
 
   /** See {@link StagedRows#createDeferredTask}. */
@@ -195,24 +184,6 @@ public final class PartitionState implements PartitionView {
   @Override
   public boolean hasUnfinishedCommand() {
     return !admittedDeltas.isEmpty() || isBetweenEpochs();
-  }
-
-  @Override
-  public boolean hasUnloadedDeltas() {
-    return admittedDeltas.hasUnloadedDeltas();
-  }
-
-  @Override
-  public boolean isListingKeys() {
-    return admittedDeltas.isListingKeys();
-  }
-
-  AdmittedDeltas getAdmittedDeltas() {
-    return admittedDeltas;
-  }
-
-  public boolean hasPartlyMergedKey() {
-    return admittedDeltas.hasPartlyMergedKey();
   }
 
   @Override
@@ -237,8 +208,7 @@ public final class PartitionState implements PartitionView {
         (key, keyDeltas) -> {
           isAwaitingPlan =
               mayMergeInAnyOrder()
-                  && !planner.planMerge(
-                      key, keyDeltas, admittedDeltas::readNextDeltas, pool, onPlanned);
+                  && !planner.planMerge(key, keyDeltas, admittedDeltas::getDeltas, pool, onPlanned);
           return !isAwaitingPlan;
         });
   }
@@ -269,16 +239,11 @@ public final class PartitionState implements PartitionView {
     return !isVersion1Admission && !rows.hasUnjoinedRows();
   }
 
-  boolean allowsOvertaking() {
-    return mayMergeInAnyOrder()
-        && !isListingKeys()
-        && !isBetweenEpochs()
-        && !rows.hasUnfinishedStep();
-  }
-
   /** Returns whether the encoded {@code command} may precede the rest of the running admission. */
   public boolean mayOvertake(byte[] command) {
-    return allowsOvertaking()
+    return mayMergeInAnyOrder()
+        && !isBetweenEpochs()
+        && !rows.hasUnfinishedStep()
         && (Command.Write.isEncodedIn(command)
             || switch (Command.fromBytes(command)) {
               case Command.StartBranch _, Command.StageDeltas _ -> true;
@@ -293,10 +258,6 @@ public final class PartitionState implements PartitionView {
   public CrdtRecord getRecord(RecordKey key) {
     if (admittedDeltas.contains(key) && !mayMergeInAnyOrder()) {
       admittedDeltas.mergeAll();
-    }
-    if (isListingKeys()) {
-      // A merge would first put all remaining keys into the write buffer.
-      return admittedDeltas.readMerged(key, rows.read(key));
     }
     admittedDeltas.mergeKey(key);
     return rows.read(key);
@@ -534,7 +495,7 @@ public final class PartitionState implements PartitionView {
   }
 
   private void pruneBacklog(Command.PruneBacklog prune) {
-    admittedDeltas.runWhenLoaded(() -> changes.prune(prune.acknowledged(), prune.delivered()));
+    changes.prune(prune.acknowledged(), prune.delivered());
     writes.pruneRestarts(epoch == null ? 0 : prune.acknowledged().get(epoch.actor()));
   }
 
@@ -554,13 +515,10 @@ public final class PartitionState implements PartitionView {
     VersionVector vector = getVersion();
     for (int index = firstIndex; index < stages.size(); index++) {
       Stage stage = stages.get(index);
-      if (stage instanceof Stage.TakePin && admittedDeltas.isStopped()) {
-        continue; // A salvage reads no pin.
-      }
       // An advance that admits nothing may overtake the running admission, and must not wait.
       if (stage.vector().size() > 0) {
         vector = vector.max(stage.vector());
-        startAdmission(stage.vector());
+        admittedDeltas.admitDeltas(stage.vector());
         admittedDeltas.merge(hasBudget);
       }
       if ((stage.vector().size() > 0 && !admittedDeltas.isEmpty())
@@ -575,7 +533,7 @@ public final class PartitionState implements PartitionView {
       }
     }
     pendingAdvance = null;
-    startAdmission(next.vector());
+    admittedDeltas.admitDeltas(next.vector());
     if (!next.closedActors().equals(getClosedActors())) {
       dropUnapplied(next.closedActors());
     }
@@ -641,23 +599,6 @@ public final class PartitionState implements PartitionView {
     listener.onPinsChanged(next.pins());
   }
 
-  private void startAdmission(VersionVector epochs) {
-    // The change feed of format version 1 depends on the order of the merges.
-    admittedDeltas.admitDeltas(epochs, isVersion1Admission ? Long.MAX_VALUE : maxLoadedBytes);
-  }
-
-  private KeyListing.Listener createListingEffects() {
-    return new ListingEffects(deltas, rows, feed, termHistory, isVersion1Admission);
-  }
-
-  private void mergeDeltas(RecordKey key, List<Delta> keyDeltas) {
-    if (isVersion1Admission) {
-      applyAdmittedDeltas(key, keyDeltas);
-    } else {
-      termHistory.runMerge(() -> applyAdmittedDeltas(key, keyDeltas));
-    }
-  }
-
   private void applyAdmittedDeltas(RecordKey key, List<Delta> keyDeltas) {
     MergePlan plan = planner.takeMergePlan(key, keyDeltas);
     if (plan != null) {
@@ -694,5 +635,33 @@ public final class PartitionState implements PartitionView {
     MergeResult result = rows.applyDeltas(key, before, keyDeltas, plan);
     purges.purgeIfErased(key, result);
     return result.isChanged();
+  }
+
+  /** Format version 1 fills the change feed during the merges, so it depends on their order. */
+  private final class AdmissionEffects implements AdmittedDeltas.Listener {
+    @Override
+    public void onAdmitted(StreamEntry.Header header, boolean isFirstOfKey) {
+      deltas.releaseKey(header);
+      rows.recordDelta(header.key(), header.dot());
+      if (isFirstOfKey && !isVersion1Admission) {
+        feed.append(header.key());
+      }
+    }
+
+    @Override
+    public void onLoaded() {
+      if (!isVersion1Admission) {
+        termHistory.startAdmission();
+      }
+    }
+
+    @Override
+    public void mergeDeltas(RecordKey key, List<Delta> keyDeltas) {
+      if (isVersion1Admission) {
+        applyAdmittedDeltas(key, keyDeltas);
+      } else {
+        termHistory.runMerge(() -> applyAdmittedDeltas(key, keyDeltas));
+      }
+    }
   }
 }

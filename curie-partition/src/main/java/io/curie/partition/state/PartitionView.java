@@ -22,12 +22,6 @@ public interface PartitionView {
    */
   boolean isBetweenEpochs();
 
-  /** Returns whether the admission still reads the backlog. Pruning and scans then wait for it. */
-  boolean hasUnloadedDeltas();
-
-  /** Returns whether a large admission is still reading its keys. Reads should wait for that. */
-  boolean isListingKeys();
-
   /**
    * Returns whether replicas that merge the admitted keys in different orders reach the same state.
    * While a catch-up is being prepared, a merge can append to the change feed.

@@ -46,9 +46,9 @@ record SavedParts(Map<String, byte[]> partsByName) {
           StagedRowsSavedCodec::encode,
           StagedRowsSavedCodec::decode,
           Map.of(3, PartitionMigration::convertCatchUp));
-  static final StoredFormat<AdmittedDeltas.Saved> ADMISSION =
+  static final StoredFormat<AdmittedDeltas.Saved> ADMITTED_DELTAS =
       new StoredFormat<>(
-          "admission", 3, AdmittedDeltasSavedCodec::encode, AdmittedDeltasSavedCodec::decode);
+          "admitted_deltas", 4, AdmittedDeltasSavedCodec::encode, AdmittedDeltasSavedCodec::decode);
   static final StoredFormat<LocalWrites.Saved> WRITES =
       new StoredFormat<>("writes", 3, LocalWritesSavedCodec::encode, LocalWritesSavedCodec::decode);
   static final StoredFormat<IdempotencyTable.Saved> IDEMPOTENCY =

@@ -1,28 +1,88 @@
 package io.curie.partition.stream;
 
+import io.curie.runtime.Clock;
+import io.curie.runtime.Tuning;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.DoubleSupplier;
 
 /**
- * Bounds one admission of a shard, whose queries wait while it is merged. The leaders divide the
- * bound in proportion to their staged deltas, so each offers about as many epochs.
+ * What one admission of streams may cost a shard. It is held in memory, and queries wait while it
+ * is merged. All counts and sizes are those of the shard's leaders. See
+ * journal/bounded-admissions.md.
  */
 public final class AdmissionBudget {
-  private static final int MAX_DELTAS_PER_ACTOR = 4096;
+  /** A shard follows two partitions for each that it leads, and all admit the same epochs. */
+  private static final int REPLICAS_PER_LEADER = 3;
 
-  private final Map<Integer, Long> stagedCountsByActor = new HashMap<>();
+  /** Half of the bound on a partition's staged deltas, as a multiple of the backlog bound. */
+  private static final int MAX_BYTES_FACTOR = 512;
 
-  /** {@code deltaCount} is negative for deltas that are admitted, or whose leader has stopped. */
-  void addStagedDeltas(int actor, long deltaCount) {
-    stagedCountsByActor.merge(actor, deltaCount, Long::sum);
+  private static final int INITIAL_DELTA_COUNT = 16;
+  private static final long INITIAL_NANOS_PER_DELTA = 20_000;
+  private static final long AVERAGED_NANOS = Duration.ofMillis(500).toNanos();
+
+  /** A longer slice was probably interrupted, as by a garbage collection. */
+  private static final long MAX_SLICE_NANOS = Duration.ofMillis(20).toNanos();
+
+  private final Clock clock;
+  private final DoubleSupplier backgroundShare;
+  private final long maxBytes;
+  private final Map<Integer, StagedEpochs> stagedByActor = new HashMap<>();
+  private long mergedDeltaCount;
+  private long mergeNanos;
+
+  public AdmissionBudget(Clock clock, Tuning tuning, DoubleSupplier backgroundShare) {
+    this.clock = clock;
+    this.backgroundShare = backgroundShare;
+    maxBytes =
+        Math.min(
+            tuning.getMemory().getAdmittedDeltaBytes() / REPLICAS_PER_LEADER,
+            MAX_BYTES_FACTOR * tuning.backlogBytes());
+    resetEstimate();
   }
 
-  /** Returns the positive share of a leader that has added {@code stagedCount} deltas. */
-  long getShare(int actor, long stagedCount) {
-    return stagedCount == 0
-        ? 1
-        : Math.ceilDiv(
-            MAX_DELTAS_PER_ACTOR * stagedCount,
-            stagedCountsByActor.getOrDefault(actor, stagedCount));
+  /** Updates the expected cost of a delta with one slice of any replica's merges. */
+  public void recordMerge(int deltaCount, long durationNanos) {
+    mergedDeltaCount += deltaCount;
+    mergeNanos += Math.min(durationNanos, MAX_SLICE_NANOS);
+    if (mergeNanos > AVERAGED_NANOS) {
+      mergedDeltaCount = Math.ceilDiv(mergedDeltaCount, 2);
+      mergeNanos /= 2;
+    }
+  }
+
+  /** An estimate that leaves every epoch to a catch-up would otherwise never be corrected. */
+  void resetEstimate() {
+    mergedDeltaCount = INITIAL_DELTA_COUNT;
+    mergeNanos = INITIAL_DELTA_COUNT * INITIAL_NANOS_PER_DELTA;
+  }
+
+  StagedEpochs getStagedEpochs(int actor) {
+    return stagedByActor.computeIfAbsent(actor, _ -> new StagedEpochs(clock, actor, this));
+  }
+
+  /** Returns how many deltas the shard is expected to merge in {@code durationNanos}. */
+  long estimateDeltaCount(long durationNanos) {
+    return (long) ((double) durationNanos * mergedDeltaCount / mergeNanos / REPLICAS_PER_LEADER);
+  }
+
+  /** Like {@link #estimateDeltaCount}, for the background share of {@code durationNanos}. */
+  long estimateBackgroundDeltaCount(long durationNanos) {
+    return estimateDeltaCount((long) (durationNanos * backgroundShare.getAsDouble()));
+  }
+
+  long getMaxBytes() {
+    return maxBytes;
+  }
+
+  /** Returns the positive number of actors that divide an admission. */
+  int countCompetingActors() {
+    int actorCount = 0;
+    for (StagedEpochs staged : stagedByActor.values()) {
+      actorCount += staged.exceedsOneAdmission() ? 1 : 0;
+    }
+    return Math.max(1, actorCount);
   }
 }

@@ -1,128 +1,100 @@
 package io.curie.partition.stream;
 
-import io.curie.control.api.PartitionProgress;
-import io.curie.runtime.Clock;
-import java.time.Duration;
+import io.curie.control.api.Epoch;
+import io.curie.partition.stream.StagedEpochs.Size;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
- * Decides how many of one actor's staged deltas the next admission may cover. Requests wait for an
- * admitted delta, so a backlog can yield to them only before its admission. The window moves by as
- * many deltas as the origin writes now, and further only with {@link ReplayCredit}.
+ * One leader's part of its shard's {@link StagedEpochs}. It offers an epoch only after it has added
+ * its own deltas up to that epoch. An admission needs the offer of every leader, so the last of
+ * them has seen the size of all.
  */
 final class AdmissionWindow {
-  /** Two thirds of the shortest epoch. Epochs that arrive faster come from a backlog. */
-  private static final long LIVE_EPOCH_NANOS = Duration.ofMillis(67).toNanos();
+  /** The heap that an admitted delta takes besides its bytes. */
+  private static final int DELTA_OVERHEAD_BYTES = 256;
 
-  /** This many epochs may arrive together, because the network delays them unevenly. */
-  private static final int LIVE_BURST_EPOCH_COUNT = 4;
+  /** The limit is checked after this much, so little of an oversized epoch is read. */
+  private static final int MAX_SCAN_BYTES = 1 << 20;
 
-  /** Up to this many deltas, an admission may have any number of epochs. */
-  private static final int SMALL_ADMISSION_DELTA_COUNT = 64;
-
-  /** An admission holds its deltas in memory, so it ends with the epoch that reaches this size. */
-  private static final int MAX_ADMISSION_BYTES = 1 << 20;
-
-  private final Clock clock;
   private final int actor;
   private final DeltaLogView deltas;
+  private final StagedEpochs shardEpochs;
+  private final NavigableMap<Long, Size> addedSizesByEpoch = new TreeMap<>();
+  private long addedSequence;
+  private long knownSequence;
+  private long truncationCount;
 
-  /** An admission also ends with the epoch that reaches this count. */
-  private long maxDeltaCount;
-
-  /** The last delta in the window. */
-  private long endSequence;
-
-  /** The last epoch that is wholly in the window. */
-  private long endEpoch;
-
-  private long sealedEpoch;
-
-  /** The last staged delta when {@link #sealedEpoch} last changed. */
-  private long sealedSequence;
-
-  /** The time up to which live epochs have been counted. */
-  private long liveNanos = Long.MIN_VALUE;
-
-  private boolean isAwaitingCredit;
-
-  AdmissionWindow(Clock clock, int actor, DeltaLogView deltas) {
-    this.clock = clock;
+  AdmissionWindow(int actor, DeltaLogView deltas, AdmissionBudget budget) {
     this.actor = actor;
     this.deltas = deltas;
+    shardEpochs = budget.getStagedEpochs(actor);
   }
 
-  /** Returns the last epoch that the coordinator may admit, at most {@code newSealedEpoch}. */
-  long pollAdmissibleEpoch(long newSealedEpoch, ReplayCredit credit) {
-    maxDeltaCount =
-        credit.updateBudget(actor, deltas.getStagedSequence(actor) - getAppliedSequence());
-    if (newSealedEpoch > sealedEpoch) {
-      long liveCount = countLiveDeltas(newSealedEpoch - sealedEpoch);
-      sealedEpoch = newSealedEpoch;
-      sealedSequence = deltas.getStagedSequence(actor);
-      extend(isFull(1) ? 0 : liveCount);
+  /**
+   * Returns the last epoch that the coordinator may admit.
+   *
+   * @param sealedEpoch the last epoch that is wholly staged here
+   * @param sourceEpoch the last epoch that the stream's source has sealed, or 0
+   * @param sourceSequence the last delta that the source has applied, or 0
+   */
+  long pollAdmissibleEpoch(Epoch latest, long sealedEpoch, long sourceEpoch, long sourceSequence) {
+    long admittedEpoch = shardEpochs.learnEpoch(latest);
+    while (!addedSizesByEpoch.isEmpty() && addedSizesByEpoch.firstKey() <= admittedEpoch) {
+      addedSizesByEpoch.pollFirstEntry();
     }
-    // Queries wait while an admission is merged, so on a busy shard credit keeps it small.
-    if (endEpoch < sealedEpoch && !isAwaitingCredit && !isFull(credit.getShare())) {
-      isAwaitingCredit = true;
-      credit.request(
-          deltaCount -> {
-            isAwaitingCredit = false;
-            return extend(deltaCount);
-          });
+    if (truncationCount != deltas.getTruncationCount()) {
+      truncationCount = deltas.getTruncationCount();
+      removeAddedDeltas();
     }
-    long limitSequence = findLimitSequence();
-    return limitSequence > Math.min(endSequence, deltas.getStagedSequence(actor))
-        ? endEpoch
-        : Math.min(endEpoch, deltas.getEpoch(actor, limitSequence));
-  }
-
-  private long findLimitSequence() {
-    return Math.min(
-        deltas.findUnappliedEnd(actor, MAX_ADMISSION_BYTES), getAppliedSequence() + maxDeltaCount);
-  }
-
-  /** Returns how many of the deltas of {@code epochCount} newly sealed epochs are no backlog. */
-  private long countLiveDeltas(long epochCount) {
-    long nowNanos = clock.getMonotonicNanos();
-    liveNanos = Math.max(liveNanos, nowNanos - LIVE_BURST_EPOCH_COUNT * LIVE_EPOCH_NANOS);
-    long liveEpochCount = Math.min(epochCount, (nowNanos - liveNanos) / LIVE_EPOCH_NANOS);
-    liveNanos += liveEpochCount * LIVE_EPOCH_NANOS;
-    long deltaCount =
-        deltas.getStagedSequence(actor) - Math.max(sealedSequence, getAppliedSequence());
-    return Math.max(0, deltaCount) * liveEpochCount / epochCount;
-  }
-
-  /** Adds up to {@code deltaCount} staged deltas, and returns their number. */
-  private long extend(long deltaCount) {
+    long appliedSequence = deltas.getAppliedSequences().get(actor);
     long stagedSequence = deltas.getStagedSequence(actor);
-    long startSequence = Math.clamp(endSequence, getAppliedSequence(), stagedSequence);
-    endSequence = Math.min(stagedSequence, startSequence + deltaCount);
-    endEpoch =
-        endSequence == stagedSequence
-            ? sealedEpoch
-            : Math.min(sealedEpoch, deltas.getEpoch(actor, endSequence + 1) - 1);
-    if (endSequence - getAppliedSequence() >= maxDeltaCount) {
-      // An epoch is admitted whole, so credit for more than one admission would only delay it.
-      long firstEpoch = deltas.getEpoch(actor, getAppliedSequence() + 1);
-      endEpoch = Math.max(endEpoch, Math.min(sealedEpoch, firstEpoch));
-    }
-    return endSequence - startSequence;
+    long previousSequence = Math.max(knownSequence, appliedSequence);
+    knownSequence = Math.max(previousSequence, Math.max(sourceSequence, stagedSequence));
+    shardEpochs.recordSource(Math.max(sourceEpoch, sealedEpoch), knownSequence - previousSequence);
+    addedSequence = Math.max(addedSequence, appliedSequence);
+    long limitEpoch = addStagedDeltas(admittedEpoch, stagedSequence);
+    shardEpochs.updateVerdict();
+    return Math.min(sealedEpoch, isGap() ? admittedEpoch : limitEpoch);
   }
 
-  private long getAppliedSequence() {
-    return deltas.getAppliedSequences().get(actor);
+  /** See {@link StagedEpochs#isGap}. */
+  boolean isGap() {
+    return shardEpochs.isGap();
   }
 
-  /** The window stops growing while admissions stall, but always holds one whole epoch. */
-  private boolean isFull(double sizeFactor) {
-    long appliedSequence = getAppliedSequence();
-    long deltaCount = Math.min(endSequence, deltas.getStagedSequence(actor)) - appliedSequence;
-    if (deltaCount <= 0) {
-      return false;
+  /** Must be called when the leadership ends. */
+  void removeAddedDeltas() {
+    addedSizesByEpoch.forEach(shardEpochs::removeDeltas);
+    addedSizesByEpoch.clear();
+    addedSequence = 0;
+  }
+
+  /** Returns the last epoch that fits the next admission, and whose staged deltas are all added. */
+  private long addStagedDeltas(long admittedEpoch, long stagedSequence) {
+    long limitEpoch = shardEpochs.findLimitEpoch();
+    while (addedSequence < stagedSequence) {
+      long epoch = deltas.getEpoch(actor, addedSequence + 1);
+      // The log may not have applied the last admission yet, which can be a catch-up of any size.
+      if (epoch > limitEpoch || epoch <= admittedEpoch) {
+        return Math.min(limitEpoch, epoch - 1);
+      }
+      Size size = readNextDeltas(epoch, stagedSequence);
+      addedSizesByEpoch.merge(epoch, size, Size::plus);
+      shardEpochs.addDeltas(epoch, size);
+      limitEpoch = shardEpochs.findLimitEpoch();
     }
-    long epochCount = endEpoch - deltas.getEpoch(actor, appliedSequence + 1) + 1;
-    return (epochCount >= sizeFactor * PartitionProgress.WINDOW_EPOCH_COUNT
-            && deltaCount >= sizeFactor * SMALL_ADMISSION_DELTA_COUNT)
-        || (epochCount > 0 && endSequence >= findLimitSequence());
+    return limitEpoch;
+  }
+
+  private Size readNextDeltas(long epoch, long stagedSequence) {
+    long startSequence = addedSequence;
+    long heapBytes = 0;
+    do {
+      heapBytes += DELTA_OVERHEAD_BYTES + deltas.getSizeBytes(actor, ++addedSequence);
+    } while (addedSequence < stagedSequence
+        && heapBytes < MAX_SCAN_BYTES
+        && deltas.getEpoch(actor, addedSequence + 1) == epoch);
+    return new Size(addedSequence - startSequence, heapBytes);
   }
 }

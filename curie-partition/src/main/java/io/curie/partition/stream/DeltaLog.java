@@ -370,8 +370,8 @@ public final class DeltaLog implements DeltaLogView {
   }
 
   @Override
-  public long findUnappliedEnd(int actor, long maxBytes) {
-    return getLog(actor).findEnd(appliedSequences.get(actor), maxBytes);
+  public int getSizeBytes(int actor, long sequence) {
+    return getLog(actor).read(sequence).remaining();
   }
 
   @Override

@@ -57,8 +57,7 @@ public interface DeltaLogView {
 
   long getEpoch(int actor, long sequence);
 
-  /** Returns the sequence at which the unapplied entries reach about {@code maxBytes}, if ever. */
-  long findUnappliedEnd(int actor, long maxBytes);
+  int getSizeBytes(int actor, long sequence);
 
   /** Returns about {@code maxBytes} of applied or staged entries, or null if the first is gone. */
   @Nullable DeltaRun read(int actor, long firstSequence, long maxBytes);

@@ -181,6 +181,10 @@ public final class PeerLink {
     return status == null ? 0 : status.sealedEpochs().get(actor);
   }
 
+  long getAppliedSequence(int actor) {
+    return status == null ? 0 : status.appliedSequences().get(actor);
+  }
+
   private long getSilenceNanos() {
     return environment.clock().getMonotonicNanos() - lastHeardNanos;
   }

@@ -27,6 +27,7 @@ import java.util.function.ToLongFunction;
 public final class StreamExchange {
   private final Environment environment;
   private final SiteDirectory directory;
+  private final AdmissionBudget admissionBudget;
   private final int partition;
   private final int localActor;
   private final DeltaLogView deltas;
@@ -49,6 +50,7 @@ public final class StreamExchange {
       SiteDirectory directory,
       LargeMessageLimit largeMessages,
       StreamOutbox outbox,
+      AdmissionBudget admissionBudget,
       int partition,
       int localActor,
       DeltaLogView deltas,
@@ -58,6 +60,7 @@ public final class StreamExchange {
     this.restartSequence = restartSequence;
     this.environment = environment;
     this.directory = directory;
+    this.admissionBudget = admissionBudget;
     this.partition = partition;
     this.localActor = localActor;
     this.deltas = deltas;
@@ -72,6 +75,10 @@ public final class StreamExchange {
       }
     }
     List.copyOf(deltas.getActors()).forEach(this::addReceiver);
+  }
+
+  public void close() {
+    receivers.values().forEach(StreamReceiver::close);
   }
 
   public List<PeerLink> getLinks() {
@@ -177,8 +184,8 @@ public final class StreamExchange {
   }
 
   /** Returns, per remote actor, the last epoch that the coordinator may admit. */
-  public VersionVector pollAdmissibleEpochs(ReplayCredit credit) {
-    return collect(receiver -> receiver.pollAdmissibleEpoch(credit));
+  public VersionVector pollAdmissibleEpochs(Epoch latest) {
+    return collect(receiver -> receiver.pollAdmissibleEpoch(latest));
   }
 
   /** Returns {@link PartitionProgress#peerMatches}, without those that {@code admitted} covers. */
@@ -213,11 +220,11 @@ public final class StreamExchange {
     return false;
   }
 
-  /** Returns a site that has applied deltas which no stream can supply any more, or -1. */
+  /** Returns a site that has applied deltas of a gap, or -1. */
   public int findCatchUpSource() {
     for (StreamReceiver receiver : receivers.values()) {
-      PeerLink source = receiver.getSource();
-      if (source != null && receiver.isBlocked()) {
+      PeerLink source = receiver.findCatchUpSource(links);
+      if (source != null) {
         return source.getSite();
       }
     }
@@ -389,7 +396,7 @@ public final class StreamExchange {
 
   private void addReceiver(int actor) {
     if (actor != localActor && !receivers.containsKey(actor)) {
-      receivers.put(actor, new StreamReceiver(environment, actor, deltas, stager));
+      receivers.put(actor, new StreamReceiver(environment, actor, deltas, admissionBudget, stager));
     }
   }
 

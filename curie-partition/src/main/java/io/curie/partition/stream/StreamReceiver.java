@@ -1,5 +1,6 @@
 package io.curie.partition.stream;
 
+import io.curie.control.api.Epoch;
 import io.curie.partition.stream.StreamMessage.Status;
 import io.curie.partition.stream.StreamMessage.Unavailable;
 import io.curie.protocol.ByteReader;
@@ -56,12 +57,16 @@ final class StreamReceiver {
   private long waitingSinceNanos;
 
   StreamReceiver(
-      Environment environment, int actor, DeltaLogView deltas, ObjLongConsumer<DeltaRun> stager) {
+      Environment environment,
+      int actor,
+      DeltaLogView deltas,
+      AdmissionBudget budget,
+      ObjLongConsumer<DeltaRun> stager) {
     this.environment = environment;
     this.actor = actor;
     this.deltas = deltas;
     this.stager = stager;
-    window = new AdmissionWindow(environment.clock(), actor, deltas);
+    window = new AdmissionWindow(actor, deltas, budget);
     // A random start keeps the generations of successive leaders apart.
     generation = environment.random().nextInt(1 << 20);
   }
@@ -75,12 +80,29 @@ final class StreamReceiver {
     return link.equals(subscribedLink) ? generation : 0;
   }
 
-  /**
-   * Returns whether the source no longer holds a delta that is missing here, so that a catch-up is
-   * needed. That delta is not the next one if the source's last batches were lost.
-   */
-  boolean isBlocked() {
-    return source != null && unavailableSequence > deltas.getReceivedSequence(actor);
+  /** Returns a site that has applied the deltas of a gap, or null. */
+  @Nullable PeerLink findCatchUpSource(List<PeerLink> links) {
+    // The delta that the source no longer holds is not the next one if its last batches were lost.
+    if (source != null && unavailableSequence > deltas.getReceivedSequence(actor)) {
+      return source;
+    }
+    if (!window.isGap()) {
+      return null;
+    }
+    // A relay may only have staged the gap too.
+    PeerLink best = null;
+    long bestSequence = deltas.getAppliedSequences().get(actor);
+    for (PeerLink link : links) {
+      if (link.isUsable() && link.getAppliedSequence(actor) > bestSequence) {
+        best = link;
+        bestSequence = link.getAppliedSequence(actor);
+      }
+    }
+    return best;
+  }
+
+  void close() {
+    window.removeAddedDeltas();
   }
 
   /** Returns the last epoch whose deltas are all applied or staged. */
@@ -102,8 +124,12 @@ final class StreamReceiver {
   }
 
   /** Returns the last epoch that the coordinator may admit. */
-  long pollAdmissibleEpoch(ReplayCredit credit) {
-    return window.pollAdmissibleEpoch(getSealedEpoch(), credit);
+  long pollAdmissibleEpoch(Epoch latest) {
+    return window.pollAdmissibleEpoch(
+        latest,
+        getSealedEpoch(),
+        source == null ? 0 : source.getSealedEpoch(actor),
+        source == null ? 0 : source.getAppliedSequence(actor));
   }
 
   /**

@@ -14,7 +14,6 @@ import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.CatchUpMessage.Position;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.state.Command;
-import io.curie.partition.state.DeferredMerges;
 import io.curie.partition.state.PartitionSnapshot;
 import io.curie.partition.state.PartitionState;
 import io.curie.partition.stream.DeltaRun;
@@ -58,7 +57,7 @@ final class ResumedCommandTest implements PartitionState.Listener {
   }
 
   @Test
-  void largeEpochStaysInTheDeltaLogAndServesReads() {
+  void admissionServesReadsAndSurvivesATrimAndARestart() {
     for (int sequence = 1; sequence <= 100; sequence++) {
       stageDelta(sequence, 1);
     }
@@ -66,9 +65,7 @@ final class ResumedCommandTest implements PartitionState.Listener {
 
     advance(1, 1, List.of(), null);
     state.trimBacklog(state.getDeltas().getAppliedSequences());
-    state.save();
 
-    assertThat(store.getBufferedBytes()).isLessThan(1 << 20);
     assertThat(state.mayHavePendingChange(getKey(90))).isTrue();
     assertThat(state.getRecord(getKey(90)).isPresent()).isTrue();
     restart();
@@ -94,22 +91,6 @@ final class ResumedCommandTest implements PartitionState.Listener {
   }
 
   @Test
-  void batchOfLargeEpochHoldsNoDeltaBeyondItsShare() {
-    state = new PartitionState(new RecordStore(store, 1 << 16), 0, 4096, Tuning.DEFAULT, this);
-    Mutation small = Mutation.of(Update.builder().set("status", "open").build());
-    stageDelta(CrdtRecord.EMPTY.evaluate(small, null, new Dot(REMOTE_ACTOR, 1), 0), 1);
-    stageDelta(2, 1);
-    advance(1, 1, List.of(), null);
-    state.save();
-    store.checkpoint(() -> {});
-
-    assertThat(state.continueCommand(() -> false)).isEqualTo(1);
-    state.save();
-
-    assertThat(store.getBufferedBytes()).as("includes the loaded deltas").isLessThan(50_000);
-  }
-
-  @Test
   void largeEpochMergesAllDeltasOfAKeyInOneSlice() {
     for (int sequence = 1; sequence <= 60; sequence++) {
       stageDelta(createDelta(sequence), 1, getKey(sequence % 30));
@@ -122,43 +103,12 @@ final class ResumedCommandTest implements PartitionState.Listener {
   }
 
   @Test
-  void keyWithMegabytesOfDeltasIsFinishedFirstAfterARestart() {
-    for (int sequence = 1; sequence <= 30; sequence++) {
-      stageDelta(createDelta(sequence), 1, getKey(sequence % 2));
-    }
-    advance(1, 1, List.of(), null);
-    state.continueCommand(() -> false);
-    restart();
-
-    assertThat(state.hasPartlyMergedKey()).isTrue();
-    state.continueCommand(() -> false);
-    assertThat(state.hasPartlyMergedKey()).isFalse();
-    assertThat(state.mayHavePendingChange(getKey(1))).isFalse();
-  }
-
-  @Test
-  void largeEpochListsItsKeysInParts() {
-    Mutation mutation = Mutation.of(Update.builder().set("status", "open").build());
-    for (int sequence = 1; sequence <= 200_000; sequence++) {
-      stageDelta(CrdtRecord.EMPTY.evaluate(mutation, null, new Dot(REMOTE_ACTOR, sequence), 0), 1);
-    }
-    restart();
-
-    advance(1, 1, List.of(), null);
-
-    assertThat(state.getChangePosition()).as("the keys of one step").isLessThan(100_000);
-  }
-
-  @Test
-  void listingAcrossARestartGivesEachKeyOnePosition() {
+  void admissionAcrossARestartGivesEachKeyOnePosition() {
     for (int sequence = 1; sequence <= 30_000; sequence++) {
       stageDelta(createSmallDelta(sequence), sequence <= 29_000 ? 1 : 2, getKey(sequence % 28_800));
     }
     advance(1, 1, List.of(), null);
-    state.continueCommand(() -> false);
     restart();
-    assertThat(state.isListingKeys()).isTrue();
-    assertThat(state.mayOvertake(new Command.StartBranch(1, false, false).toBytes())).isFalse();
 
     assertThat(state.continueCommand(() -> true)).isEqualTo(29_000);
 
@@ -181,28 +131,6 @@ final class ResumedCommandTest implements PartitionState.Listener {
     assertThat(store.getWriteCount() - startCount).isLessThan(20_000);
     state.apply(pruning);
     assertThat(store.getWriteCount() - startCount).as("the indexed keys").isEqualTo(22_000);
-  }
-
-  @Test
-  void salvageReadsDeferredMergesOfSeveralEpochs() {
-    for (int sequence = 1; sequence <= 400; sequence++) {
-      Delta delta = sequence <= 40 ? createDelta(sequence) : createSmallDelta(sequence);
-      stageDelta(delta, 1 + sequence / 150, getKey(sequence % 300));
-    }
-    restart();
-    for (int epoch = 1; epoch <= 3; epoch++) {
-      advance(epoch, epoch, List.of(), null);
-      new DeferredMerges().finishCommand(state);
-      state.getRecord(getKey(epoch));
-    }
-
-    List<BackupPage> pages = readSalvagePages();
-
-    assertThat(store.getBufferedBytes()).isLessThan(1 << 20);
-    assertThat(pages.stream().mapToInt(BackupPage::rowCount).sum()).isEqualTo(300);
-    state.continueCommand(() -> true);
-    assertThat(pages.stream().map(BackupPage::rows))
-        .containsExactlyElementsOf(readSalvagePages().stream().map(BackupPage::rows).toList());
   }
 
   @Test
@@ -284,15 +212,6 @@ final class ResumedCommandTest implements PartitionState.Listener {
   private PartitionState openState() {
     store = storage.openStore(Runnable::run);
     return new PartitionState(new RecordStore(store, 1 << 16), 0, 1, Tuning.DEFAULT, this);
-  }
-
-  private List<BackupPage> readSalvagePages() {
-    var merges = new DeferredMerges();
-    List<BackupPage> pages = new ArrayList<>(List.of(merges.readPage(state, null)));
-    while (pages.getLast().lastKey() != null) {
-      pages.add(merges.readPage(state, pages.getLast().lastKey()));
-    }
-    return pages;
   }
 
   private static Delta createSmallDelta(int sequence) {

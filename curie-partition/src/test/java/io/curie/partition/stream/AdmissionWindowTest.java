@@ -2,115 +2,140 @@ package io.curie.partition.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.control.api.CatchUp;
+import io.curie.control.api.Epoch;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.ByteWriter;
 import io.curie.runtime.Clock;
-import io.curie.runtime.Scheduler;
-import io.curie.runtime.work.WorkClass;
-import io.curie.runtime.work.WorkScheduler;
+import io.curie.runtime.Tuning;
 import io.curie.storage.MemoryStorage;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** An origin writes 50 deltas in each epoch of 100 ms. */
+/** Two leaders of a shard that merges 5,000 of their deltas in 300 ms, and may hold 16 MiB. */
 final class AdmissionWindowTest implements Clock {
-  private static final int ACTOR = 16;
-  private static final int DELTAS_PER_EPOCH = 50;
-  private static final long EPOCH_NANOS = 100_000_000;
+  private static final int LOCAL_ACTOR = 16;
+  private static final int ACTOR = 17;
+  private static final Tuning TUNING =
+      Tuning.forHeap(768 << 20, Duration.ofDays(1), Duration.ofDays(1));
 
-  private final Scheduler scheduler = new Scheduler(this);
-  private boolean isCreditWithheld = true;
-  private final WorkScheduler work = new WorkScheduler(this, scheduler, () -> isCreditWithheld);
-  private final AdmissionBudget budget = new AdmissionBudget();
-  private final ReplayCredit credit = new ReplayCredit(work, budget, () -> {});
-  private final DeltaLog deltas =
-      new DeltaLog(new MemoryStorage().openStore(Runnable::run), 0, 4096, null);
-  private final AdmissionWindow window = new AdmissionWindow(this, ACTOR, deltas);
+  private final AdmissionBudget budget = new AdmissionBudget(this, TUNING, () -> 0.1);
+  private final List<Leader> leaders = List.of(new Leader(), new Leader());
   private long nowNanos;
   private long sealedEpoch;
+  private long admittedEpoch;
+  private CatchUp catchUp;
 
   @Test
-  void liveEpochsNeedNoCreditEvenInSmallBursts() {
+  void liveEpochsAreAdmittedAtOnceEvenInSmallBursts() {
     for (int burst = 0; burst < 30; burst++) {
-      int epochCount = 1 + burst % 3;
-      nowNanos += epochCount * EPOCH_NANOS;
-      stageEpochs(epochCount);
+      stageEpochs(1 + burst % 3, 500, 0);
 
       assertThat(admitEpochs()).isEqualTo(sealedEpoch);
     }
   }
 
   @Test
-  void backlogNeitherGrowsNorShrinksWithoutCredit() {
-    stageEpochs(500);
-    long backlogEpochCount = runLiveEpochs(5);
+  void lagOfAShortCutShrinksByTheBackgroundShare() {
+    stageEpochs(29, 100, 0);
+    List<Long> lags = new ArrayList<>();
 
-    assertThat(runLiveEpochs(50)).isEqualTo(backlogEpochCount).isGreaterThan(490);
-  }
-
-  @Test
-  void creditReplaysABacklogAndIsChargedForThreeReplicas() {
-    isCreditWithheld = false;
-    stageEpochs(500);
-
-    assertThat(runLiveEpochs(50)).isZero();
-    assertThat(work.getWorkNanos(WorkClass.REPLAY) / (500 * DELTAS_PER_EPOCH))
-        .isBetween(55_000L, 66_000L);
-  }
-
-  @Test
-  void newLeaderNeedsCreditForOnlyOneAdmissionOfALargeEpoch() {
-    isCreditWithheld = false;
-    sealedEpoch = 1000;
-    stageDeltas(1, 133_000);
-    // The leader first sees the epoch before its seal, so none of its deltas count as live.
-    assertThat(window.pollAdmissibleEpoch(sealedEpoch - 1, credit)).isLessThan(sealedEpoch);
-
-    while (window.pollAdmissibleEpoch(sealedEpoch, credit) < sealedEpoch) {
-      nowNanos += EPOCH_NANOS / 100;
-      scheduler.runTasks();
-      assertThat(nowNanos).isLessThan(10 * EPOCH_NANOS);
+    for (int count = 0; count < 6; count++) {
+      lags.add(sealedEpoch - admitEpochs());
+      stageEpochs(1, 100, 0);
     }
-    assertThat(work.getWorkNanos(WorkClass.REPLAY)).isGreaterThan(4096 * 40_000L);
+
+    assertThat(lags).containsExactly(28L, 25L, 22L, 19L, 16L, 13L);
   }
 
   @Test
-  void closedCreditDoesNotServeAPendingRequest() {
-    stageEpochs(500);
-    long epoch = window.pollAdmissibleEpoch(sealedEpoch, credit);
-    credit.close();
-    isCreditWithheld = false;
+  void longCutWithFewDeltasIsNoGap() {
+    stageEpochs(200, 1, 0);
 
-    for (int step = 0; step < 100; step++) {
-      nowNanos += EPOCH_NANOS;
-      scheduler.runTasks();
-      assertThat(window.pollAdmissibleEpoch(sealedEpoch, credit)).isEqualTo(epoch);
+    assertThat(List.of(admitEpochs(), admitEpochs(), admitEpochs()))
+        .containsExactly(32L, 160L, 200L);
+  }
+
+  @Test
+  void longCutIsAGapUntilItsCatchUpIsAdmitted() {
+    stageEpochs(100, 100, 0);
+    verifyGap();
+
+    catchUp = createCatchUp(0, 98);
+    nowNanos += Duration.ofMinutes(1).toNanos();
+    verifyGap();
+
+    catchUp = createCatchUp(9, 98);
+    applyAdmission(98);
+    assertThat(admitEpochs()).isEqualTo(100);
+  }
+
+  @Test
+  void lagThatGrowsDuringAdmissionsIsNoGap() {
+    for (int count = 1; count <= 25; count++) {
+      stageEpochs(3, 1500, 0);
+
+      assertThat(admitEpochs()).isEqualTo(count);
     }
   }
 
   @Test
-  void windowStopsGrowingWhileAdmissionsStall() {
-    for (int count = 0; count < 100; count++) {
-      runEpoch();
-    }
+  void slowEpochIsAdmittedIfNoCatchUpStarts() {
+    stageEpochs(1, 6000, 0);
+    verifyGap();
 
-    assertThat(admitEpochs()).isEqualTo(16);
-  }
-
-  @Test
-  void leadersOfALargeShardDivideOneAdmission() {
-    var otherLeaders = new ReplayCredit(work, budget, () -> {});
-    otherLeaders.updateBudget(ACTOR, 340 * 500 * DELTAS_PER_EPOCH);
-    isCreditWithheld = false;
-    stageEpochs(500);
-    runEpoch();
+    nowNanos += Duration.ofSeconds(5).toNanos();
 
     assertThat(admitEpochs()).isEqualTo(1);
+  }
 
-    otherLeaders.close();
-    runEpoch();
-    assertThat(admitEpochs()).isEqualTo(17);
+  @Test
+  void slowEpochDoesNotWaitForACatchUpThatLacksIt() {
+    catchUp = createCatchUp(0, 0);
+    stageEpochs(1, 6000, 0);
+
+    assertThat(admitEpochs()).isEqualTo(1);
+  }
+
+  @Test
+  void measuredMergesDecideWhetherAnEpochIsSlow() {
+    budget.recordMerge(20, Duration.ofMillis(20).toNanos());
+    stageEpochs(1, 600, 0);
+
+    verifyGap();
+  }
+
+  @Test
+  void epochBeyondTheMemoryOfAllLeadersTogetherIsNeverAdmitted() {
+    stageEpochs(1, 1, 0);
+    stageEpochs(1, 9, 1 << 20);
+    assertThat(admitEpochs()).isEqualTo(1);
+    verifyGap();
+
+    nowNanos += Duration.ofHours(1).toNanos();
+
+    verifyGap();
+  }
+
+  @Test
+  void formerLeaderDoesNotCount() {
+    stageEpochs(1, 9, 1 << 20);
+    verifyGap();
+
+    leaders.getFirst().window.removeAddedDeltas();
+
+    assertThat(leaders.getLast().pollOffer()).isEqualTo(1);
+  }
+
+  @Test
+  void largeEpochsOfDifferentLeadersAreAdmittedInTurn() {
+    leaders.forEach(leader -> leader.stageDeltas(++sealedEpoch, 9, 1 << 20));
+
+    assertThat(List.of(admitEpochs(), admitEpochs())).containsExactly(1L, 2L);
   }
 
   @Override
@@ -123,42 +148,55 @@ final class AdmissionWindowTest implements Clock {
     return 0;
   }
 
-  /** Returns the number of epochs that remain to be admitted. */
-  private long runLiveEpochs(int epochCount) {
-    long admittedEpoch = 0;
+  private void verifyGap() {
+    long expectedEpoch = admittedEpoch;
+    assertThat(admitEpochs()).isEqualTo(expectedEpoch);
+    assertThat(leaders.getLast().window.isGap()).isTrue();
+  }
+
+  /** Stages and seals epochs with {@code deltaCount} deltas in each leader. */
+  private void stageEpochs(int epochCount, int deltaCount, int deltaBytes) {
     for (int count = 0; count < epochCount; count++) {
-      runEpoch();
-      admittedEpoch = admitEpochs();
+      sealedEpoch++;
+      leaders.forEach(leader -> leader.stageDeltas(sealedEpoch, deltaCount, deltaBytes));
     }
-    return sealedEpoch - admittedEpoch;
-  }
-
-  private void runEpoch() {
-    stageEpochs(1);
-    for (int step = 0; step < 100; step++) {
-      window.pollAdmissibleEpoch(sealedEpoch, credit);
-      nowNanos += EPOCH_NANOS / 100;
-      scheduler.runTasks();
-    }
-  }
-
-  private void stageEpochs(int epochCount) {
-    for (int count = 0; count < epochCount; count++) {
-      stageDeltas(sealedEpoch * DELTAS_PER_EPOCH + 1, DELTAS_PER_EPOCH);
-    }
-  }
-
-  /** Stages and seals the next epoch. */
-  private void stageDeltas(long firstSequence, int deltaCount) {
-    var header = new ByteWriter().writeVarLong(++sealedEpoch).writeVarLong(0);
-    RecordKey.of("cases", "case-1").encode(header);
-    deltas.stage(
-        new DeltaRun(ACTOR, firstSequence, Collections.nCopies(deltaCount, header.toByteArray())));
   }
 
   private long admitEpochs() {
-    long epoch = window.pollAdmissibleEpoch(sealedEpoch, credit);
-    deltas.closeGap(VersionVector.EMPTY.with(ACTOR, epoch * DELTAS_PER_EPOCH));
-    return epoch;
+    applyAdmission(leaders.stream().mapToLong(Leader::pollOffer).min().orElseThrow());
+    return admittedEpoch;
+  }
+
+  private void applyAdmission(long epoch) {
+    admittedEpoch = epoch;
+    leaders.forEach(leader -> leader.deltas.admit(createVector(epoch)));
+  }
+
+  private static CatchUp createCatchUp(long admittingEpoch, long pinnedEpoch) {
+    return new CatchUp(7, 1, admittingEpoch, VersionVector.EMPTY, createVector(pinnedEpoch));
+  }
+
+  private static VersionVector createVector(long epoch) {
+    return VersionVector.EMPTY.with(ACTOR, epoch);
+  }
+
+  private final class Leader {
+    final DeltaLog deltas =
+        new DeltaLog(new MemoryStorage().openStore(Runnable::run), 0, 4096, null);
+    final AdmissionWindow window = new AdmissionWindow(ACTOR, deltas, budget);
+
+    void stageDeltas(long epoch, int deltaCount, int deltaBytes) {
+      var entry = new ByteWriter().writeVarLong(epoch).writeVarLong(0);
+      RecordKey.of("cases", "case-1").encode(entry);
+      byte[] bytes = entry.writeRaw(new byte[deltaBytes]).toByteArray();
+      long sequence = deltas.getStagedSequence(ACTOR) + 1;
+      deltas.stage(new DeltaRun(ACTOR, sequence, Collections.nCopies(deltaCount, bytes)));
+    }
+
+    long pollOffer() {
+      VersionVector vector = createVector(admittedEpoch);
+      var latest = new Epoch(1, LOCAL_ACTOR, vector, List.of(), catchUp, List.of(), List.of(), 0);
+      return window.pollAdmissibleEpoch(latest, sealedEpoch, 0, 0);
+    }
   }
 }

@@ -85,10 +85,6 @@ public record MaintenanceExecutor(
   }
 
   public ReplicaReply stopReplicas() {
-    // A stopped shard writes no checkpoint, so the rest of the merge would stay in its heap.
-    if (replicas.isMergingLargeAdmission()) {
-      return new ReplicaReply.Failed(SalvageService.MERGING);
-    }
     return new ReplicaReply.Stopped(replicas.stopReplicas(), replicas.getVersion());
   }
 

@@ -29,31 +29,13 @@ import java.util.function.Consumer;
  */
 record SalvageService(SiteClient siteClient, SiteDirectory directory) {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(4);
-  private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
-
-  static final Response.Failure MERGING =
-      new Response.Failure(
-          ErrorCode.OVERLOADED,
-          "a node is still merging another site's changes, which needs free disk space; repeat the salvage");
 
   /** Answers with the {@link SalvageSources}. */
   void stopSite(Consumer<Response> callback) {
-    stopSite(siteClient.getDeadlineNanos(CALL_TIMEOUT), callback);
-  }
-
-  private void stopSite(long retryDeadlineNanos, Consumer<Response> callback) {
     siteClient.broadcast(
         _ -> new ReplicaRequest.StopReplicas(),
         CALL_TIMEOUT,
-        replies -> {
-          if (!replies.containsValue(new ReplicaReply.Failed(MERGING))) {
-            callback.accept(new Response.Admin(Value.from(describeReplicas(replies))));
-          } else if (siteClient.hasPassed(retryDeadlineNanos)) {
-            callback.accept(MERGING);
-          } else {
-            siteClient.schedule(RETRY_INTERVAL, () -> stopSite(retryDeadlineNanos, callback));
-          }
-        });
+        replies -> callback.accept(new Response.Admin(Value.from(describeReplicas(replies)))));
   }
 
   void readPage(AdminArguments arguments, Consumer<Response> callback) {

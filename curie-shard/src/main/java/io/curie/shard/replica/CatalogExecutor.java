@@ -60,7 +60,7 @@ public final class CatalogExecutor {
     partitions.set(Partitioner.SYSTEM_PARTITION);
     readBatcher.await(
         partitions,
-        Partition.CURRENT_CATALOG,
+        Partition.CURRENT_RECORDS,
         callback,
         replicas -> {
           Snapshot current = getSnapshot(replicas.get(Partitioner.SYSTEM_PARTITION));

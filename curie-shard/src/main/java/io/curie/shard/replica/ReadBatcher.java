@@ -37,8 +37,6 @@ public final class ReadBatcher {
     private final long replicasVersion;
     private final FreshnessSet results = new FreshnessSet();
 
-    private boolean isForCatalog;
-
     private Replicas(FreshnessCache cache) {
       this.cache = cache;
       replicas = cache.copyReplicas();
@@ -74,8 +72,7 @@ public final class ReadBatcher {
       }
       for (int id = unknown.nextSetBit(0); id >= 0; id = unknown.nextSetBit(id + 1)) {
         Partition replica = replicas[id];
-        if (replica == null
-            || !(isForCatalog ? replica.isCatalogReadable() : replica.isScannable())) {
+        if (replica == null || !replica.isScannable()) {
           unreadable.set(id);
         }
       }
@@ -96,7 +93,6 @@ public final class ReadBatcher {
 
     Round(long minEpoch) {
       this.minEpoch = minEpoch;
-      replicas.isForCatalog = minEpoch == Partition.CURRENT_CATALOG;
     }
 
     void start() {
@@ -220,9 +216,8 @@ public final class ReadBatcher {
 
     void finish() {
       for (PartitionKey key : keys) {
-        // If a large admission has started since the barrier, each key would need a search of it.
-        if (!unreadable.get(key.partition())
-            && !replicas.get(key.partition()).isCatalogReadable()) {
+        // A snapshot may have started to replace the state since the barrier.
+        if (!unreadable.get(key.partition()) && !replicas.get(key.partition()).isScannable()) {
           unreadable.set(key.partition());
         }
       }
