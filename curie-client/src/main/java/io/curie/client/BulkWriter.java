@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Collects updates and deletes for one request. Each is atomic by itself. Not thread-safe. */
+/** Collects the writes of one request. Each is atomic by itself. Not thread-safe. */
 public final class BulkWriter {
   private final CurieClient client;
   private final String table;
@@ -37,6 +37,12 @@ public final class BulkWriter {
   /** See {@link Table#forceDelete}. */
   public BulkWriter forceDelete(String key) {
     operations.add(new Request.DeleteRecord(table, key, null, Requirement.NONE, true, null));
+    return this;
+  }
+
+  /** See {@link Table#erase}. A bulk with an erasure must have only erasures. */
+  public BulkWriter erase(String key) {
+    operations.add(new Request.EraseRecord(table, key, null));
     return this;
   }
 

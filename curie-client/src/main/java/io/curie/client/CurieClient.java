@@ -1,5 +1,7 @@
 package io.curie.client;
 
+import java.util.stream.IntStream;
+import java.util.function.UnaryOperator;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
@@ -165,11 +167,8 @@ public final class CurieClient implements AutoCloseable {
     boolean hasCallerKey =
         (request instanceof Request.After after ? after.request() : request)
             instanceof Request.Keyed;
-    if ((isDefinition && !hasCallerKey)
-        || (operation instanceof Request.Write write && write.idempotencyKey() == null)) {
-      dispatcher.submit(idempotencyKeys.assignKey(request), timeoutNanos, false, callback);
-      return;
-    }
+    boolean needsKey = (isDefinition && !hasCallerKey)
+        || (operation instanceof Request.Write write && write.idempotencyKey() == null);
     long waitNanos =
         operation instanceof Request.ReadChanges changes
             ? TimeUnit.MILLISECONDS.toNanos(changes.waitMillis())
@@ -177,7 +176,15 @@ public final class CurieClient implements AutoCloseable {
     // A caller's own key may belong to an earlier write, which only the site that got it can
     // detect.
     boolean isBoundToFirstSite =
-        hasCallerKey || operation instanceof Request.Write || operation instanceof Request.Admin;
-    dispatcher.submit(request, timeoutNanos + waitNanos, isBoundToFirstSite, callback);
+        !needsKey && (hasCallerKey || operation instanceof Request.Write || operation instanceof Request.Admin);
+    UnaryOperator<Request> addKey = needsKey ? idempotencyKeys::assignKey : UnaryOperator.identity();
+    BulkSplit split = BulkSplit.trySplit(request, dispatcher.getLeaderNodeIds(isBoundToFirstSite));
+    if (split == null) {
+      dispatcher.submit(List.of(addKey.apply(request)), timeoutNanos + waitNanos, isBoundToFirstSite, (response, index) -> callback.accept(response));
+    } else {
+      dispatcher.submit(
+          IntStream.range(0, split.getPartCount()).mapToObj(split::createPart).map(addKey).toList(),
+          timeoutNanos, isBoundToFirstSite, (response, index) -> split.completePart(index, response, callback));
+    }
   }
 }

@@ -1,5 +1,6 @@
 package io.curie.client;
 
+import io.curie.protocol.Frames;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
@@ -12,6 +13,7 @@ import java.util.Queue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs each request to its end: admission, attempts, backoff and failover between sites. */
@@ -64,22 +66,39 @@ final class Dispatcher implements EventLoop.Handler {
     return currentSiteIndex;
   }
 
+  /** See {@link Site#getLeaderNodeIds}. */
+  int[] getLeaderNodeIds(boolean isBoundToFirstSite) {
+    return sites.get(isBoundToFirstSite ? 0 : currentSiteIndex).getLeaderNodeIds();
+  }
+
   /**
-   * Starts {@code request}; callable from any thread. {@code callback} runs exactly once.
+   * Starts {@code requests}, or throws and starts none; callable from any thread. {@code callback}
+   * runs exactly once for each of their indexes. Together they have the size limit of one request.
    *
-   * @param isBoundToFirstSite whether failover must not move the request
+   * @param isBoundToFirstSite whether failover must not move the requests
    */
   void submit(
-      Request request, long timeoutNanos, boolean isBoundToFirstSite, Consumer<Response> callback) {
-    var execution =
-        new Execution(request, System.nanoTime() + timeoutNanos, isBoundToFirstSite, callback);
-    if (execution.acquirePermits(loop.isCurrentThread() ? 0 : timeoutNanos)) {
-      loop.execute(execution);
-    } else {
-      callback.accept(
-          new Response.Failure(
-              ErrorCode.OVERLOADED,
-              "client has maxInFlightRequests=" + options.maxInFlightRequests() + " in flight"));
+      List<Request> requests, long timeoutNanos, boolean isBoundToFirstSite, ObjIntConsumer<Response> callback) {
+    long deadlineNanos = System.nanoTime() + timeoutNanos;
+    var executions = new Execution[requests.size()];
+    long totalBytes = 0;
+    for (int index = 0; index < executions.length; index++) {
+      int requestIndex = index;
+      executions[index] = new Execution(requests.get(index), deadlineNanos, isBoundToFirstSite, response -> callback.accept(response, requestIndex));
+      totalBytes += executions[index].plainCall.getSizeBytes();
+    }
+    if (executions.length > 1 && totalBytes > Frames.MAX_REQUEST_BYTES) {
+      throw CurieException.tooLarge("request has " + totalBytes + " bytes; the limit is " + Frames.MAX_REQUEST_BYTES);
+    }
+    for (Execution execution : executions) {
+      if (execution.acquirePermits(loop.isCurrentThread() ? 0 : deadlineNanos - System.nanoTime())) {
+        loop.execute(execution);
+      } else {
+        execution.callback.accept(
+            new Response.Failure(
+                ErrorCode.OVERLOADED,
+                "client has maxInFlightRequests=" + options.maxInFlightRequests() + " in flight"));
+      }
     }
   }
 

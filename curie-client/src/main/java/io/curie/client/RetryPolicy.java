@@ -86,7 +86,7 @@ final class RetryPolicy {
     return new Response.BulkResults(results);
   }
 
-  private static Response getResult(Response response, int index) {
+  static Response getResult(Response response, int index) {
     return response instanceof Response.BulkResults bulk ? bulk.results().get(index) : response;
   }
 

@@ -47,6 +47,7 @@ final class Site {
    */
   private int[] unkeyedPartitions = {0};
 
+  private volatile int[] leaderNodeIds = {-1};
   private int shardCount = 1;
   private int rotation = ThreadLocalRandom.current().nextInt();
   private boolean isRefreshing;
@@ -69,8 +70,8 @@ final class Site {
    * @return the chosen node, or null if none is up, in which case the call is not sent
    */
   @Nullable Node send(Call call, @Nullable Node avoidedNode) {
-    int partition =
-        call.getRequest() instanceof Request.RecordRequest request
+    Request routed = call.getRequest() instanceof Request.Bulk bulk && !bulk.operations().isEmpty() ? bulk.operations().get(0) : call.getRequest();
+    int partition = routed instanceof Request.RecordRequest request
             ? Partitioner.getPartition(request.table(), request.key(), leadersByPartition.length)
             : unkeyedPartitions[ThreadLocalRandom.current().nextInt(unkeyedPartitions.length)];
     Node node = leadersByPartition[partition];
@@ -81,6 +82,11 @@ final class Site {
       node.getConnection(partition % shardCount).send(call);
     }
     return node;
+  }
+
+  /** Returns {@link Topology#leaderNodeIds} of the last topology. Thread-safe. */
+  int[] getLeaderNodeIds() {
+    return leaderNodeIds;
   }
 
   /** Explains why {@link #send} found no node. */
@@ -163,6 +169,7 @@ final class Site {
     }
     members = List.copyOf(nodesById.values());
     shardCount = topology.shardCount();
+    leaderNodeIds = topology.leaderNodeIds();
     leadersByPartition = new Node[topology.getPartitionCount()];
     for (int partition = 0; partition < leadersByPartition.length; partition++) {
       leadersByPartition[partition] = nodesById.get(topology.leaderNodeIds()[partition]);

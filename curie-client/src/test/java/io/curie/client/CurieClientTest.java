@@ -87,6 +87,38 @@ final class CurieClientTest {
   }
 
   @Test
+  void sendsEachOperationOfABulkToItsLeader() throws InterruptedException {
+    site.waitUntilTopologyIsApplied();
+    site.handler =
+        exchange -> {
+          if (exchange.node() == site.nodes.get(0)) {
+            exchange.fail(ErrorCode.TOO_LARGE);
+            return;
+          }
+          List<Response.WriteResult> results = new ArrayList<>();
+          for (Request.RecordWrite write : ((Request.Bulk) exchange.request()).operations()) {
+            results.add(MockSite.createWritten(Integer.parseInt(write.key())));
+          }
+          exchange.respond(new Response.BulkResults(results));
+        };
+    BulkWriter bulk = table.bulk();
+    IntStream.range(0, 100).forEach(index -> bulk.update("" + index, UPDATE));
+
+    List<Response.WriteResult> results = bulk.execute().results();
+
+    assertThat(site.getRequests()).map(request -> ((Request.Bulk) request).idempotencyKey()).hasSize(3).doesNotHaveDuplicates();
+    for (int index = 0; index < 100; index++) {
+      if (site.getLeader("cases", "" + index) == site.nodes.get(0)) {
+        assertThat(((Response.Failure) results.get(index)).code()).isEqualTo(ErrorCode.TOO_LARGE);
+      } else {
+        assertThat(((Response.Written) results.get(index)).version()).containsExactly(index);
+      }
+    }
+    site.handler = exchange -> exchange.fail(ErrorCode.UNKNOWN_TABLE);
+    assertThatThrownBy(bulk::execute).isInstanceOf(CurieException.class);
+  }
+
+  @Test
   void routesToCurrentLeaderAndShard() throws InterruptedException {
     for (int leaderOffset = 0; leaderOffset < 2; leaderOffset++) {
       site.leaderOffset = leaderOffset;

@@ -293,13 +293,25 @@ public sealed interface Request {
       Limits.checkItemCount("operation count", operations.size());
       operations = List.copyOf(operations);
       for (RecordWrite operation : operations) {
-        if (operation instanceof EraseRecord
-            || !operation.table().equals(table)
+        // The audit log names one operation for all keys of a request.
+        if ((operation instanceof EraseRecord) != (operations.get(0) instanceof EraseRecord)) {
+          throw CurieException.invalidRequest("a bulk with an erasure must have only erasures");
+        }
+        if (!operation.table().equals(table)
             || operation.idempotencyKey() != null) {
           throw CurieException.invalidRequest(
-              "operations must be updates or deletes in the bulk's table, without idempotency keys");
+              "operations must be in the bulk's table, without idempotency keys");
         }
       }
+    }
+
+    /** Returns whether the operations are erasures. */
+ public boolean isErasure() {
+ return !operations.isEmpty() && operations.get(0) instanceof EraseRecord; }
+
+    /** Returns whether an update has {@link Update#isRestore}. */
+    public boolean hasRestore() {
+      return operations.stream().anyMatch(operation -> operation instanceof UpdateRecord write && write.update().isRestore());
     }
   }
 

@@ -151,13 +151,13 @@ final class ValidationTest {
   }
 
   @Test
-  void confinesBulkToUpdatesAndDeletesInItsTable() {
+  void refusesBulkWithAnotherTableOrWithErasuresAmongOtherWrites() {
     assertInvalid(
         () ->
             new Request.Bulk(
                 "t", List.of(new Request.DeleteRecord("other", "a", null, null)), null));
     assertInvalid(
-        () -> new Request.Bulk("t", List.of(new Request.EraseRecord("t", "a", null)), null));
+        () -> new Request.Bulk("t", List.of(new Request.DeleteRecord("t", "b", null, null), new Request.EraseRecord("t", "a", null)), null));
   }
 
   @Test

@@ -345,7 +345,7 @@ final class RequestDispatcher {
 
   /** A dropped table accepts erasures, because files and other sites may still hold its records. */
   private static Catalog.Table getTable(Catalog catalog, Request.TableRequest request) {
-    return request instanceof Request.EraseRecord
+    return (request instanceof Request.EraseRecord || (request instanceof Request.Bulk bulk && bulk.isErasure()))
             && catalog.getDroppedTables().contains(request.table())
         ? new Catalog.Table(request.table(), /* requiresContext= */ true)
         : catalog.getTable(request.table());

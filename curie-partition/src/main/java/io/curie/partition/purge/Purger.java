@@ -46,6 +46,12 @@ public final class Purger {
   /** The pause after a purge, as a multiple of the time that it spent rewriting files. */
   private static final int PAUSE_FACTOR = 4;
 
+  /** A purge has a fixed cost, so erasures that keep arriving share one per interval. */
+  private static final long SUSTAINED_INTERVAL_NANOS = Duration.ofSeconds(15).toNanos();
+
+  /** The purges that may run ahead of {@link #SUSTAINED_INTERVAL_NANOS} after an idle time. */
+  private static final int MAX_BURST_COUNT = 3;
+
   /** After this, a site or replica that still lacks old entries gets a catch-up or a snapshot. */
   private static final long GRACE_NANOS = Duration.ofSeconds(15).toNanos();
 
@@ -69,6 +75,7 @@ public final class Purger {
   private final WriteAheadLog log;
   private long lastMoveNanos;
   private long lastSettledNanos;
+  private long nextStartNanos = Long.MIN_VALUE;
 
   public Purger(
       Environment environment,
@@ -96,11 +103,12 @@ public final class Purger {
 
   private void startPurge() {
     boolean isSettled = pollMoveQuiescence();
-    List<Integer> partitions = queue.startBatch(partition -> isReady(partition, isSettled));
+    List<Integer> partitions = getNowNanos() < nextStartNanos ? List.of() : queue.startBatch(partition -> isReady(partition, isSettled));
     if (partitions.isEmpty()) {
       start();
       return;
     }
+    nextStartNanos = Math.max(nextStartNanos, getNowNanos() - MAX_BURST_COUNT * SUSTAINED_INTERVAL_NANOS) + SUSTAINED_INTERVAL_NANOS;
     List<Target> targets = new ArrayList<>();
     for (int partition : partitions) {
       PartitionView state = replicas.findState(partition);

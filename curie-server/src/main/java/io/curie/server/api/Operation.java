@@ -43,15 +43,15 @@ enum Operation {
   static Operation of(Request request) {
     return switch (request) {
       case Request.Get _ -> GET;
-      case Request.UpdateRecord write -> isRestore(write) ? RESTORE : UPDATE;
+      case Request.UpdateRecord write -> write.update().isRestore() ? RESTORE : UPDATE;
       case Request.Query _ -> QUERY;
       case Request.Count _ -> COUNT;
       case Request.DeleteRecord _ -> DELETE;
       case Request.ImportRecord _ -> IMPORT;
       case Request.PreviewImports _ -> PREVIEW_IMPORTS;
       case Request.MultiGet _ -> MULTI_GET;
-      case Request.Bulk bulk ->
-          bulk.operations().stream().anyMatch(Operation::isRestore) ? RESTORE : BULK;
+      case Request.Bulk bulk when bulk.isErasure() -> ERASE;
+      case Request.Bulk bulk -> bulk.hasRestore() ? RESTORE : BULK;
       case Request.Scan _ -> SCAN;
       case Request.ListConflicts _ -> CONFLICTS;
       case Request.ReadChanges _ -> CHANGES;
@@ -71,9 +71,7 @@ enum Operation {
     };
   }
 
-  private static boolean isRestore(Request.RecordWrite write) {
-    return write instanceof Request.UpdateRecord request && request.update().isRestore();
-  }
+  
 
   /** {@code table} is null for a request about the whole cluster. */
   boolean isAllowed(Credential credential, @Nullable String table) {

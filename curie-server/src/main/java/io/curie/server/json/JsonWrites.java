@@ -36,7 +36,7 @@ public final class JsonWrites {
           "require",
           "overwrite");
   private static final List<String> BULK_UPDATE_MEMBERS =
-      Stream.concat(Stream.of("key", "delete"), UPDATE_MEMBERS.stream()).toList();
+      Stream.concat(Stream.of("key", "delete", "erase"), UPDATE_MEMBERS.stream()).toList();
   private static final List<String> BULK_DELETE_MEMBERS =
       List.of("key", "delete", "context", "require", "overwrite");
 
@@ -59,6 +59,10 @@ public final class JsonWrites {
   public static Request.RecordWrite parseBulkOperation(String table, Value operation) {
     var object = new JsonObject("operation", operation, BULK_UPDATE_MEMBERS);
     String key = JsonObject.toString("key", object.get("key"));
+    if (object.getFlag("erase")) {
+      var _ = new JsonObject("operation with erase", operation, List.of("key", "erase"));
+      return new Request.EraseRecord(table, key, null);
+    }
     if (!object.getFlag("delete")) {
       return new Request.UpdateRecord(table, key, parseEdits(object, parseCondition(object)), null);
     }

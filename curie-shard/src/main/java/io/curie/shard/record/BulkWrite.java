@@ -163,7 +163,7 @@ final class BulkWrite {
           getPartition(failedIndex), Scatter::createNoQuorumFailure);
     }
     var skipped =
-        new Failure(skippedCode, "not attempted: operation " + failedIndex + " on its key failed");
+        new Failure(skippedCode, "not attempted: an earlier operation on its key failed");
     for (int index = successors[failedIndex]; index != NO_SUCCESSOR; index = successors[index]) {
       results[index] = skipped;
     }
