@@ -1,17 +1,19 @@
 package io.curie.client;
 
-import java.util.HashMap;
-import org.jspecify.annotations.Nullable;
-import io.curie.protocol.Request;
 import io.curie.protocol.IdempotencyKey;
-import java.util.ArrayList;
 import io.curie.protocol.Partitioner;
-import java.util.Arrays;
+import io.curie.protocol.Request;
 import io.curie.protocol.Response;
+import io.curie.protocol.Update;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The parts of one bulk, one for each node that leads some of its keys. A node then forwards no
  * operation to another. All operations on one key are in one part, in their order.
@@ -42,7 +44,7 @@ final class BulkSplit {
       return null;
     }
     // A token without role admin must get none of such a bulk's operations applied.
-    if ( bulk.hasRestore()) {
+    if (bulk.operations().stream().anyMatch(Update::isRestoreWrite)) {
       return null;
     }
     Map<Integer, List<Integer>> indexesByNodeId = new HashMap<>();
@@ -67,7 +69,9 @@ final class BulkSplit {
             bulk.table(),
             indexesByPart.get(partIndex).stream().map(bulk.operations()::get).toList(),
             bulk.idempotencyKey());
-    return request instanceof Request.After after ? new Request.After(after.versions(), part) : part;
+    return request instanceof Request.After after
+        ? new Request.After(after.versions(), part)
+        : part;
   }
 
   /** Passes the bulk's response to {@code callback} once all parts have one. Thread-safe. */
@@ -82,14 +86,17 @@ final class BulkSplit {
   private Response combineResponses() {
     if (responses[0] instanceof Response.Failure first
         && Arrays.stream(responses)
-            .allMatch(other -> other instanceof Response.Failure failure && failure.code() == first.code())) {
+            .allMatch(
+                other ->
+                    other instanceof Response.Failure failure && failure.code() == first.code())) {
       return first;
     }
     var results = new Response.WriteResult[bulk.operations().size()];
     for (int partIndex = 0; partIndex < responses.length; partIndex++) {
       List<Integer> indexes = indexesByPart.get(partIndex);
       for (int offset = 0; offset < indexes.size(); offset++) {
-        results[indexes.get(offset)] = (Response.WriteResult) RetryPolicy.getResult(responses[partIndex], offset);
+        results[indexes.get(offset)] =
+            (Response.WriteResult) RetryPolicy.getResult(responses[partIndex], offset);
       }
     }
     return new Response.BulkResults(List.of(results));

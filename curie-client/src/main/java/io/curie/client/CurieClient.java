@@ -1,7 +1,5 @@
 package io.curie.client;
 
-import java.util.stream.IntStream;
-import java.util.function.UnaryOperator;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
@@ -16,6 +14,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * A thread-safe client with one I/O thread, meant to be shared by a whole application.
@@ -167,8 +167,9 @@ public final class CurieClient implements AutoCloseable {
     boolean hasCallerKey =
         (request instanceof Request.After after ? after.request() : request)
             instanceof Request.Keyed;
-    boolean needsKey = (isDefinition && !hasCallerKey)
-        || (operation instanceof Request.Write write && write.idempotencyKey() == null);
+    boolean needsKey =
+        (isDefinition && !hasCallerKey)
+            || (operation instanceof Request.Write write && write.idempotencyKey() == null);
     long waitNanos =
         operation instanceof Request.ReadChanges changes
             ? TimeUnit.MILLISECONDS.toNanos(changes.waitMillis())
@@ -176,15 +177,25 @@ public final class CurieClient implements AutoCloseable {
     // A caller's own key may belong to an earlier write, which only the site that got it can
     // detect.
     boolean isBoundToFirstSite =
-        !needsKey && (hasCallerKey || operation instanceof Request.Write || operation instanceof Request.Admin);
-    UnaryOperator<Request> addKey = needsKey ? idempotencyKeys::assignKey : UnaryOperator.identity();
+        !needsKey
+            && (hasCallerKey
+                || operation instanceof Request.Write
+                || operation instanceof Request.Admin);
+    UnaryOperator<Request> addKey =
+        needsKey ? idempotencyKeys::assignKey : UnaryOperator.identity();
     BulkSplit split = BulkSplit.trySplit(request, dispatcher.getLeaderNodeIds(isBoundToFirstSite));
     if (split == null) {
-      dispatcher.submit(List.of(addKey.apply(request)), timeoutNanos + waitNanos, isBoundToFirstSite, (response, index) -> callback.accept(response));
+      dispatcher.submit(
+          List.of(addKey.apply(request)),
+          timeoutNanos + waitNanos,
+          isBoundToFirstSite,
+          (response, index) -> callback.accept(response));
     } else {
       dispatcher.submit(
           IntStream.range(0, split.getPartCount()).mapToObj(split::createPart).map(addKey).toList(),
-          timeoutNanos, isBoundToFirstSite, (response, index) -> split.completePart(index, response, callback));
+          timeoutNanos,
+          isBoundToFirstSite,
+          (response, index) -> split.completePart(index, response, callback));
     }
   }
 }

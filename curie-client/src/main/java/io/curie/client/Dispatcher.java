@@ -1,8 +1,8 @@
 package io.curie.client;
 
-import io.curie.protocol.Frames;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Frames;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import java.util.ArrayList;
@@ -78,20 +78,30 @@ final class Dispatcher implements EventLoop.Handler {
    * @param isBoundToFirstSite whether failover must not move the requests
    */
   void submit(
-      List<Request> requests, long timeoutNanos, boolean isBoundToFirstSite, ObjIntConsumer<Response> callback) {
+      List<Request> requests,
+      long timeoutNanos,
+      boolean isBoundToFirstSite,
+      ObjIntConsumer<Response> callback) {
     long deadlineNanos = System.nanoTime() + timeoutNanos;
     var executions = new Execution[requests.size()];
     long totalBytes = 0;
     for (int index = 0; index < executions.length; index++) {
       int requestIndex = index;
-      executions[index] = new Execution(requests.get(index), deadlineNanos, isBoundToFirstSite, response -> callback.accept(response, requestIndex));
+      executions[index] =
+          new Execution(
+              requests.get(index),
+              deadlineNanos,
+              isBoundToFirstSite,
+              response -> callback.accept(response, requestIndex));
       totalBytes += executions[index].plainCall.getSizeBytes();
     }
     if (executions.length > 1 && totalBytes > Frames.MAX_REQUEST_BYTES) {
-      throw CurieException.tooLarge("request has " + totalBytes + " bytes; the limit is " + Frames.MAX_REQUEST_BYTES);
+      throw CurieException.tooLarge(
+          "request has " + totalBytes + " bytes; the limit is " + Frames.MAX_REQUEST_BYTES);
     }
     for (Execution execution : executions) {
-      if (execution.acquirePermits(loop.isCurrentThread() ? 0 : deadlineNanos - System.nanoTime())) {
+      if (execution.acquirePermits(
+          loop.isCurrentThread() ? 0 : deadlineNanos - System.nanoTime())) {
         loop.execute(execution);
       } else {
         execution.callback.accept(

@@ -70,8 +70,12 @@ final class Site {
    * @return the chosen node, or null if none is up, in which case the call is not sent
    */
   @Nullable Node send(Call call, @Nullable Node avoidedNode) {
-    Request routed = call.getRequest() instanceof Request.Bulk bulk && !bulk.operations().isEmpty() ? bulk.operations().get(0) : call.getRequest();
-    int partition = routed instanceof Request.RecordRequest request
+    Request routed =
+        call.getRequest() instanceof Request.Bulk bulk && !bulk.operations().isEmpty()
+            ? bulk.operations().get(0)
+            : call.getRequest();
+    int partition =
+        routed instanceof Request.RecordRequest request
             ? Partitioner.getPartition(request.table(), request.key(), leadersByPartition.length)
             : unkeyedPartitions[ThreadLocalRandom.current().nextInt(unkeyedPartitions.length)];
     Node node = leadersByPartition[partition];

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldEdit;
 import io.curie.protocol.FieldPath;
@@ -101,12 +102,15 @@ final class CurieClientTest {
           }
           exchange.respond(new Response.BulkResults(results));
         };
-    BulkWriter bulk = table.bulk();
+    BulkWriter bulk = table.createBulk();
     IntStream.range(0, 100).forEach(index -> bulk.update("" + index, UPDATE));
 
     List<Response.WriteResult> results = bulk.execute().results();
 
-    assertThat(site.getRequests()).map(request -> ((Request.Bulk) request).idempotencyKey()).hasSize(3).doesNotHaveDuplicates();
+    assertThat(site.getRequests())
+        .map(request -> ((Request.Bulk) request).idempotencyKey())
+        .hasSize(3)
+        .doesNotHaveDuplicates();
     for (int index = 0; index < 100; index++) {
       if (site.getLeader("cases", "" + index) == site.nodes.get(0)) {
         assertThat(((Response.Failure) results.get(index)).code()).isEqualTo(ErrorCode.TOO_LARGE);

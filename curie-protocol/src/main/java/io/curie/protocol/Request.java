@@ -297,8 +297,7 @@ public sealed interface Request {
         if ((operation instanceof EraseRecord) != (operations.get(0) instanceof EraseRecord)) {
           throw CurieException.invalidRequest("a bulk with an erasure must have only erasures");
         }
-        if (!operation.table().equals(table)
-            || operation.idempotencyKey() != null) {
+        if (!operation.table().equals(table) || operation.idempotencyKey() != null) {
           throw CurieException.invalidRequest(
               "operations must be in the bulk's table, without idempotency keys");
         }
@@ -306,12 +305,8 @@ public sealed interface Request {
     }
 
     /** Returns whether the operations are erasures. */
- public boolean isErasure() {
- return !operations.isEmpty() && operations.get(0) instanceof EraseRecord; }
-
-    /** Returns whether an update has {@link Update#isRestore}. */
-    public boolean hasRestore() {
-      return operations.stream().anyMatch(operation -> operation instanceof UpdateRecord write && write.update().isRestore());
+    public boolean isErasure() {
+      return !operations.isEmpty() && operations.get(0) instanceof EraseRecord;
     }
   }
 

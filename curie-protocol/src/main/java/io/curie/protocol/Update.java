@@ -71,6 +71,11 @@ public record Update(
     this(edits, keep, context, require, false, false);
   }
 
+  /** Returns whether {@code write} has an update with {@link #isRestore}. */
+  public static boolean isRestoreWrite(Request.RecordWrite write) {
+    return write instanceof Request.UpdateRecord request && request.update().isRestore();
+  }
+
   public Update asRestore() {
     return new Update(edits, keep, context, require, overwrite, true);
   }

@@ -157,7 +157,13 @@ final class ValidationTest {
             new Request.Bulk(
                 "t", List.of(new Request.DeleteRecord("other", "a", null, null)), null));
     assertInvalid(
-        () -> new Request.Bulk("t", List.of(new Request.DeleteRecord("t", "b", null, null), new Request.EraseRecord("t", "a", null)), null));
+        () ->
+            new Request.Bulk(
+                "t",
+                List.of(
+                    new Request.DeleteRecord("t", "b", null, null),
+                    new Request.EraseRecord("t", "a", null)),
+                null));
   }
 
   @Test

@@ -20,6 +20,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -50,9 +51,15 @@ public final class IndexStore {
   /** A small buffer collects few changes per block, so its blocks are smaller. */
   private static final int MIN_BLOCKS_PER_BUFFER = 32;
 
+  private static final int BLOCKS_PER_BUILD_BATCH = 512;
   private static final int BUFFER_BYTES_PER_TERM_LOG_ENTRY = 128;
 
   private static final int DEFAULT_SORTED_RUN_BYTES = 4 << 20;
+
+  /** Runs a read on another thread, and passes its result on in the store's thread. */
+  public interface BuildExecutor {
+    <T> void execute(Supplier<T> read, Consumer<T> onRead);
+  }
 
   /** The row {@link #STATE_KEY} in {@link StoreTable#METADATA}. */
   @Encoded
@@ -160,6 +167,19 @@ public final class IndexStore {
   public boolean isReady(IndexDefinition definition) {
     IndexWriter writer = findWriter(definition);
     return writer != null && writer.getBuildPosition() == null;
+  }
+
+  /**
+   * Reads and decodes the records of the next {@link #buildStep}s through {@code executor}. No step
+   * may run before {@code onLoaded}. A step that was not prepared reads its records itself.
+   */
+  public void loadBuildStep(BuildExecutor executor, Runnable onLoaded) {
+    IndexWriter writer = findBuildingWriter();
+    if (writer == null) {
+      onLoaded.run();
+    } else {
+      writer.loadBuildStep(executor, onLoaded);
+    }
   }
 
   /**
@@ -307,7 +327,7 @@ public final class IndexStore {
   List<IndexLayout> listLayouts(byte[] storeKey) {
     List<IndexLayout> layouts = new ArrayList<>(writers.size());
     for (IndexWriter writer : writers) {
-      if (writer.covers(storeKey)) {
+      if (writer.registerChange(storeKey)) {
         layouts.add(writer.getLayout());
       }
     }
@@ -405,7 +425,8 @@ public final class IndexStore {
     byte[] idPrefix = new ByteWriter().writeVarInt(layout.getId()).toByteArray();
     int blockBytes = Math.clamp(bufferBytes / MIN_BLOCKS_PER_BUFFER, 64, MAX_BLOCK_BYTES);
     var tree = new PostingTree(store, blockCache, idPrefix, blockBytes, tagStates);
-    return new IndexWriter(layout, store, tree, termLog, buildPosition);
+    return new IndexWriter(
+        layout, store, tree, termLog, BLOCKS_PER_BUILD_BATCH * blockBytes, buildPosition);
   }
 
   private void divideBuffer() {

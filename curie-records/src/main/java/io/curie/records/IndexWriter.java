@@ -4,11 +4,10 @@ import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.IndexTerms;
 import io.curie.crdt.TermRange;
 import io.curie.storage.Store;
-import io.curie.storage.StoreCursor;
 import io.curie.storage.StoreKeys;
-import io.curie.storage.StoreTable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class IndexWriter {
   private final IndexLayout layout;
   private final Store store;
+  private final int buildBatchBytes;
   private final PostingTree tree;
   private final TermLog termLog;
   private final List<IndexPrefix> loggedPrefixes = new ArrayList<>();
@@ -26,12 +26,16 @@ final class IndexWriter {
   /** The lowest store key that is not indexed yet, or null when the build is complete. */
   private byte @Nullable [] buildPosition;
 
+  private @Nullable IndexScan scan;
+
   IndexWriter(
       IndexLayout layout,
       Store store,
       PostingTree tree,
       TermLog termLog,
+      int buildBatchBytes,
       byte @Nullable [] buildPosition) {
+    this.buildBatchBytes = buildBatchBytes;
     this.termLog = termLog;
     this.layout = layout;
     this.store = store;
@@ -51,9 +55,19 @@ final class IndexWriter {
     return buildPosition;
   }
 
-  /** Returns whether the index follows the changes of the record with {@code storeKey}. */
-  boolean covers(byte[] storeKey) {
-    return layout.isInTable(storeKey) && StoreKeys.isBelow(storeKey, buildPosition);
+  /**
+   * Returns whether the index follows the changes of the record with {@code storeKey}. Each change
+   * must ask, because that makes the build read the record again.
+   */
+  boolean registerChange(byte[] storeKey) {
+    if (!layout.isInTable(storeKey)) {
+      return false;
+    }
+    boolean isCovered = StoreKeys.isBelow(storeKey, buildPosition);
+    if (!isCovered && scan != null) {
+      scan.markChanged(storeKey);
+    }
+    return isCovered;
   }
 
   void applyChanges(PostingChanges changes) {
@@ -67,30 +81,35 @@ final class IndexWriter {
     }
   }
 
-  /** Advances the build over a bounded number of records, or past those of other tables. */
+  /** See {@link IndexStore#loadBuildStep}. */
+  void loadBuildStep(IndexStore.BuildExecutor executor, Runnable onLoaded) {
+    openScan().loadBatch(Objects.requireNonNull(buildPosition), executor, onLoaded);
+  }
+
+  /** Advances the unfinished build over a bounded number of records. */
   void buildStep() {
-    if (buildPosition == null) {
-      return;
-    }
-    store.readAhead(StoreTable.RECORDS, buildPosition);
     StepBudget budget = StepBudget.createForWrites(store);
-    try (StoreCursor cursor = store.openCursor(StoreTable.RECORDS, buildPosition, null, false)) {
-      while (!budget.isExhausted()) {
-        if (!cursor.next()) {
-          buildPosition = null;
-          return;
-        }
-        byte[] storeKey = cursor.getKey();
-        if (!layout.isInTable(storeKey)) {
-          buildPosition = getNextTableStart(storeKey);
-          return;
-        }
-        byte[] row = cursor.getValue();
-        listPostings(layout, storeKey, DeltaChain.decodeVersions(store, storeKey, row))
-            .forEach(tree::applyChange);
-        buildPosition = StoreKeys.getSuccessor(storeKey);
-        budget.chargeRow(row.length);
-      }
+    buildPosition =
+        openScan().advance(Objects.requireNonNull(buildPosition), budget, tree::applyChange);
+    if (buildPosition == null) {
+      closeScan();
+    }
+  }
+
+  private IndexScan openScan() {
+    if (scan != null && scan.isExpired()) {
+      closeScan();
+    }
+    if (scan == null) {
+      scan = new IndexScan(layout, store, buildBatchBytes);
+    }
+    return scan;
+  }
+
+  private void closeScan() {
+    if (scan != null) {
+      scan.close();
+      scan = null;
     }
   }
 
@@ -114,6 +133,7 @@ final class IndexWriter {
   }
 
   void drop() {
+    closeScan();
     tree.drop();
     if (!loggedPrefixes.isEmpty()) {
       termLog.clear(); // Its readers would not notice that these prefixes are no longer logged.
@@ -160,15 +180,8 @@ final class IndexWriter {
     }
   }
 
-  private static List<Posting> listPostings(
-      IndexLayout layout, byte[] storeKey, RecordVersions versions) {
+  static List<Posting> listPostings(IndexLayout layout, byte[] storeKey, RecordVersions versions) {
     return PostingChanges.compute(layout, storeKey, RecordVersions.of(CrdtRecord.EMPTY), versions)
         .changes();
-  }
-
-  private byte[] getNextTableStart(byte[] storeKey) {
-    int partition = StoreKeys.readPartition(storeKey, 0);
-    byte[] start = layout.encodeRecordPrefix(partition);
-    return StoreKeys.isBelow(storeKey, start) ? start : layout.encodeRecordPrefix(partition + 1);
   }
 }

@@ -47,7 +47,7 @@ final class Reindexer implements IndexMigration.Target {
       updateListEntry(partition, storeKey, visibility);
     }
     for (IndexWriter writer : derived.indexes().getWriters()) {
-      if (writer.covers(storeKey)) {
+      if (writer.registerChange(storeKey)) {
         writer.applyKeyLimit(storeKey, versions);
         if (visibility != Visibility.NEITHER) {
           writer.addConflictPostings(storeKey, versions);

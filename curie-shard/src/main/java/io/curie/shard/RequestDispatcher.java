@@ -26,6 +26,7 @@ import io.curie.shard.catalog.Catalog;
 import io.curie.shard.catalog.cache.CatalogCache;
 import io.curie.shard.query.ChangeFeedRead;
 import io.curie.shard.query.FeedWatcher;
+import io.curie.shard.query.IndexSelection;
 import io.curie.shard.query.QueryService;
 import io.curie.shard.record.GetService;
 import io.curie.shard.record.MultiGet;
@@ -307,11 +308,11 @@ final class RequestDispatcher {
       case Request.Get get -> gets.getRecord(get, callback);
       case Request.RecordWrite write -> writes.write(table, write, origin.size(), callback);
       case Request.Query query ->
-          queries.query(
-              getIndex(catalog, table, query.index()), query, origin.allowsStaleness(), callback);
+          selectIndex(catalog, table, query.index())
+              .query(query, origin.allowsStaleness(), callback);
       case Request.Count count ->
-          queries.count(
-              getIndex(catalog, table, count.index()), count, origin.allowsStaleness(), callback);
+          selectIndex(catalog, table, count.index())
+              .count(count, origin.allowsStaleness(), callback);
       case Request.Bulk bulk -> writes.writeBulk(table, bulk, callback);
       case Request.PreviewImports preview -> writes.previewImports(table, preview, callback);
       case Request.MultiGet get -> new MultiGet(siteClient, epochs, get, callback).startAttempt();
@@ -345,10 +346,16 @@ final class RequestDispatcher {
 
   /** A dropped table accepts erasures, because files and other sites may still hold its records. */
   private static Catalog.Table getTable(Catalog catalog, Request.TableRequest request) {
-    return (request instanceof Request.EraseRecord || (request instanceof Request.Bulk bulk && bulk.isErasure()))
+    return (request instanceof Request.EraseRecord
+                || (request instanceof Request.Bulk bulk && bulk.isErasure()))
             && catalog.getDroppedTables().contains(request.table())
         ? new Catalog.Table(request.table(), /* requiresContext= */ true)
         : catalog.getTable(request.table());
+  }
+
+  private IndexSelection selectIndex(Catalog catalog, Catalog.Table table, String name) {
+    return new IndexSelection(
+        queries, catalogs.getReplacedIndexes(), getIndex(catalog, table, name));
   }
 
   private static IndexDefinition getIndex(Catalog catalog, Catalog.Table table, String name) {

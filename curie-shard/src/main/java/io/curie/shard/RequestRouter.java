@@ -113,7 +113,7 @@ public final class RequestRouter {
             new ReplicaSelector(environment, directory, partitions, calls),
             new ReplyBudget(limits, memory.getGatewayReadLimit()),
             new AdmissionControl(memory.getRequestLimit()));
-    indexBuilder = new IndexBuilder(scheduler, work, records.getIndexes());
+    indexBuilder = new IndexBuilder(siteClient, work, records.getIndexes());
     catalogs =
         new CatalogCache(
             siteClient, directory, epochs, watermark, store, checkpointRequester, indexBuilder);
@@ -138,7 +138,7 @@ public final class RequestRouter {
             new TermExecutor(environment, epochs, readBatcher, records.getIndexes()),
             new ChangeExecutor(readBatcher, records, renderer, limits, environment),
             new CatalogExecutor(readBatcher, store, siteNames, catalogs, indexBuilder),
-            new ShardVerifier(work, readBatcher, store, records.getIndexes()),
+            new ShardVerifier(work, readBatcher, store, records.getIndexes(), catalogs),
             new MaintenanceExecutor(
                 maintenance, readBatcher, new ChunkUploads(environment, partitions, maintenance)),
             new RefusalClassifier(environment, partitions, epochs));

@@ -13,6 +13,7 @@ import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.protocol.Where;
+import io.curie.records.IndexStore;
 import io.curie.records.RecordStore;
 import io.curie.shard.catalog.Credential;
 import io.curie.shard.catalog.Role;
@@ -69,15 +70,37 @@ final class CatalogTest {
   }
 
   @Test
-  void gatewayThatMissedAReplacementDoesNotReportAnUnknownIndex() {
+  void replacedIndexServesUntilItsSuccessorIsReady() {
+    site.putIndex("index", "a");
+    IntStream.range(0, 30).forEach(id -> site.update("key" + id, Update.builder().set("a", 1)));
+    IndexStore indexes = site.getRecords(1, 0).getIndexes();
+    site.stoppedNodes.add(4);
+    site.submit(0, new Request.PutIndex(TABLE, "index", FieldPath.parseAll(List.of("a", "b"))));
+    site.runFor(Duration.ofMillis(100));
+    // The stopped node delays the switch. A reset index stays unbuilt until the catalog changes.
+    var successor = site.getRouter(1).getCatalog().findIndex(TABLE, "index");
+    IntStream.range(0, 4).forEach(node -> site.getRecords(node, 0).getIndexes().reset(successor));
+    site.stoppedNodes.clear();
+
+    assertThat(indexes.getDefinitions()).map(indexes::isReady).containsExactly(true, false);
+    assertThat(((Response.Counts) site.execute(1, COUNT_ALL)).count()).isEqualTo(30);
+    site.execute(new Request.PutTable("other", false), Response.Done.class);
+    site.runFor(Duration.ofSeconds(5));
+    assertThat(site.execute(new Request.GetIndex(TABLE, "index"), Response.IndexInfo.class).ready())
+        .isTrue();
+    site.runFor(Duration.ofSeconds(60));
+    assertThat(indexes.getDefinitions()).map(index -> index.fields().size()).containsExactly(2);
+  }
+
+  @Test
+  void gatewayThatMissedAReplacementUsesTheReplacedIndex() {
     site.putIndex("index", "a");
     site.stoppedNodes.add(4);
     site.submit(0, new Request.PutIndex(TABLE, "index", FieldPath.parseAll(List.of("b"))));
     site.runFor(Duration.ofMillis(100));
     site.stoppedNodes.clear();
 
-    assertThat(((Response.Failure) site.execute(4, COUNT_ALL)).code())
-        .isEqualTo(ErrorCode.INDEX_BUILDING);
+    assertThat(site.execute(4, COUNT_ALL)).isInstanceOf(Response.Counts.class);
   }
 
   @Test

@@ -99,7 +99,10 @@ final class ValueLayoutBenchmark {
     benchmark.runWrites(Integer.parseInt(arguments[2]), Integer.parseInt(arguments[3]));
     benchmark.scanPartition("cached", 1);
     String eviction = "sync -f .; for f in *; do dd if=$f iflag=nocache count=0 status=none; done";
-    new ProcessBuilder("sh", "-c", eviction).directory(benchmark.directory.toFile()).start().waitFor();
+    new ProcessBuilder("sh", "-c", eviction)
+        .directory(benchmark.directory.toFile())
+        .start()
+        .waitFor();
     benchmark.scanPartition("evicted", 2);
     benchmark.database.close();
   }
@@ -240,7 +243,10 @@ final class ValueLayoutBenchmark {
 
   private void appendValue(int id, byte[] compressed, byte[] row) throws RocksDBException {
     segmentBuffer.putInt(compressed.length).putInt(id);
-    ByteBuffer.wrap(row).putInt(segmentCount).putInt(segmentBuffer.position()).putInt(compressed.length);
+    ByteBuffer.wrap(row)
+        .putInt(segmentCount)
+        .putInt(segmentBuffer.position())
+        .putInt(compressed.length);
     segmentBuffer.put(compressed);
     batch.put(createKey(id), row);
   }
@@ -266,7 +272,8 @@ final class ValueLayoutBenchmark {
     Segment victim =
         Collections.max(
             segments.values(),
-            Comparator.comparingDouble(segment -> (double) segment.garbageBytes / segment.sizeBytes));
+            Comparator.comparingDouble(
+                segment -> (double) segment.garbageBytes / segment.sizeBytes));
     Path path = directory.resolve(victim.number + ".segment");
     ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(path));
     while (content.hasRemaining()) {
@@ -340,6 +347,7 @@ final class ValueLayoutBenchmark {
   }
 
   private static long getProcessCpuNanos() {
-    return ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getProcessCpuTime();
+    return ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
+        .getProcessCpuTime();
   }
 }

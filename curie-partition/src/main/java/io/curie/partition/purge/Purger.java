@@ -103,12 +103,17 @@ public final class Purger {
 
   private void startPurge() {
     boolean isSettled = pollMoveQuiescence();
-    List<Integer> partitions = getNowNanos() < nextStartNanos ? List.of() : queue.startBatch(partition -> isReady(partition, isSettled));
+    List<Integer> partitions =
+        getNowNanos() < nextStartNanos
+            ? List.of()
+            : queue.startBatch(partition -> isReady(partition, isSettled));
     if (partitions.isEmpty()) {
       start();
       return;
     }
-    nextStartNanos = Math.max(nextStartNanos, getNowNanos() - MAX_BURST_COUNT * SUSTAINED_INTERVAL_NANOS) + SUSTAINED_INTERVAL_NANOS;
+    nextStartNanos =
+        Math.max(nextStartNanos, getNowNanos() - MAX_BURST_COUNT * SUSTAINED_INTERVAL_NANOS)
+            + SUSTAINED_INTERVAL_NANOS;
     List<Target> targets = new ArrayList<>();
     for (int partition : partitions) {
       PartitionView state = replicas.findState(partition);

@@ -2,6 +2,7 @@ package io.curie.server.api;
 
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.Request;
+import io.curie.protocol.Update;
 import io.curie.shard.catalog.Credential;
 import io.curie.shard.catalog.Role;
 import java.util.Locale;
@@ -51,7 +52,8 @@ enum Operation {
       case Request.PreviewImports _ -> PREVIEW_IMPORTS;
       case Request.MultiGet _ -> MULTI_GET;
       case Request.Bulk bulk when bulk.isErasure() -> ERASE;
-      case Request.Bulk bulk -> bulk.hasRestore() ? RESTORE : BULK;
+      case Request.Bulk bulk ->
+          bulk.operations().stream().anyMatch(Update::isRestoreWrite) ? RESTORE : BULK;
       case Request.Scan _ -> SCAN;
       case Request.ListConflicts _ -> CONFLICTS;
       case Request.ReadChanges _ -> CHANGES;
@@ -70,8 +72,6 @@ enum Operation {
       case Request.Keyed keyed -> of(keyed.request());
     };
   }
-
-  
 
   /** {@code table} is null for a request about the whole cluster. */
   boolean isAllowed(Credential credential, @Nullable String table) {

@@ -93,7 +93,9 @@ public record CatalogPublisher(
     }
   }
 
-  /** Calls back with the indexes that some shard is building, and whether all have answered. */
+  /**
+   * Calls back with the indexes that some shard does not use yet, and whether all have answered.
+   */
   void syncAllShards(boolean awaitsBuild, BiConsumer<Set<IndexDefinition>, Boolean> callback) {
     siteClient.broadcast(
         _ -> new ReplicaRequest.SyncCatalog(awaitsBuild),
@@ -103,6 +105,7 @@ public record CatalogPublisher(
           for (ReplicaReply reply : replies.values()) {
             if (reply instanceof ReplicaReply.CatalogSynced synced) {
               building.addAll(synced.buildingIndexes());
+              building.addAll(synced.unusedSuccessors());
             }
           }
           callback.accept(

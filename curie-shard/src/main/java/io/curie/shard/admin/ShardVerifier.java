@@ -10,6 +10,7 @@ import io.curie.records.IndexDefinition;
 import io.curie.records.IndexStore;
 import io.curie.runtime.work.WorkClass;
 import io.curie.runtime.work.WorkScheduler;
+import io.curie.shard.catalog.cache.CatalogCache;
 import io.curie.shard.replica.ReadBatcher;
 import io.curie.shard.rpc.CallClient;
 import io.curie.shard.rpc.ReplicaReply;
@@ -33,10 +34,16 @@ public final class ShardVerifier {
   private final ReadBatcher readBatcher;
   private final Store store;
   private final IndexStore indexes;
+  private final CatalogCache catalogs;
   private @Nullable Verification running;
 
   public ShardVerifier(
-      WorkScheduler work, ReadBatcher readBatcher, Store store, IndexStore indexes) {
+      WorkScheduler work,
+      ReadBatcher readBatcher,
+      Store store,
+      IndexStore indexes,
+      CatalogCache catalogs) {
+    this.catalogs = catalogs;
     this.work = work;
     this.readBatcher = readBatcher;
     this.store = store;
@@ -87,7 +94,9 @@ public final class ShardVerifier {
 
     Verification(ReplicaRequest.VerifyShard request, ReadBatcher.Replicas replicas) {
       for (IndexDefinition index : indexes.getDefinitions()) {
-        if (!request.tables().isEmpty() && !request.tables().contains(index.table())) {
+        boolean isReplaced = !index.equals(catalogs.get().findIndex(index.table(), index.name()));
+        if (isReplaced
+            || (!request.tables().isEmpty() && !request.tables().contains(index.table()))) {
           continue;
         }
         if (indexes.isReady(index)) {

@@ -103,18 +103,27 @@ public final class QueryService {
     }
   }
 
+  /** Returns whether the cursor of {@code request} came from a query of {@code index}. */
+  boolean hasCursorOf(IndexDefinition index, Request.Query request) {
+    var source = new PageSource.Matches(index, request.where(), getHitOrder(request));
+    return tokens.findPayload(getScope(source), Objects.requireNonNull(request.cursor())) != null;
+  }
+
+  private static HitOrder getHitOrder(Request.Query request) {
+    return switch (request.order()) {
+      case ANY -> HitOrder.UNORDERED;
+      case ASCENDING -> HitOrder.ASCENDING;
+      case DESCENDING -> HitOrder.DESCENDING;
+    };
+  }
+
   private void readMatches(
       IndexDefinition index,
       Request.Query request,
       BitSet partitions,
       Bound bound,
       Consumer<Response> callback) {
-    HitOrder order =
-        switch (request.order()) {
-          case ANY -> HitOrder.UNORDERED;
-          case ASCENDING -> HitOrder.ASCENDING;
-          case DESCENDING -> HitOrder.DESCENDING;
-        };
+    HitOrder order = getHitOrder(request);
     boolean includesRecords = request.fields() != null;
     var source = new PageSource.Matches(index, request.where(), order);
     boolean isRouted =

@@ -162,8 +162,7 @@ final class BulkWrite {
       failuresByPartition.computeIfAbsent(
           getPartition(failedIndex), Scatter::createNoQuorumFailure);
     }
-    var skipped =
-        new Failure(skippedCode, "not attempted: an earlier operation on its key failed");
+    var skipped = new Failure(skippedCode, "not attempted: an earlier operation on its key failed");
     for (int index = successors[failedIndex]; index != NO_SUCCESSOR; index = successors[index]) {
       results[index] = skipped;
     }

@@ -134,7 +134,11 @@ public final class CatalogExecutor {
 
   public void syncCatalog(ReplicaRequest.SyncCatalog request, Consumer<ReplicaReply> callback) {
     Runnable reply =
-        () -> callback.accept(new ReplicaReply.CatalogSynced(indexBuilder.listBuildingIndexes()));
+        () ->
+            callback.accept(
+                new ReplicaReply.CatalogSynced(
+                    indexBuilder.listBuildingIndexes(),
+                    indexBuilder.getReplacedIndexes().listUnusedSuccessors()));
     catalogs.refresh(
         isCurrent -> {
           if (!isCurrent) {

@@ -104,7 +104,8 @@ public final class Tokens {
     return payload;
   }
 
-  private @Nullable ByteReader findPayload(byte[] scope, byte[] token) {
+  /** Like {@link #verify}, but returns null instead of throwing. */
+  public @Nullable ByteReader findPayload(byte[] scope, byte[] token) {
     if (cipher != null) {
       ByteReader payload = cipher.decrypt(scope, token);
       return payload != null || alternate == null ? payload : alternate.findPayload(scope, token);

@@ -55,6 +55,15 @@ public record ClientCallback(
         && client.isClosed.getAsBoolean();
   }
 
+  /** Returns {@code replacement} with the client of {@code callback}, if that has one. */
+  public static Consumer<Response> wrap(
+      Consumer<Response> callback, Consumer<Response> replacement) {
+    return unwrapCallback(callback) instanceof ClientCallback client
+        ? new ClientCallback(
+            replacement, client.isClosed, client.isTokenInvalid, client.restriction)
+        : replacement;
+  }
+
   private static Consumer<?> unwrapCallback(Consumer<?> callback) {
     return callback instanceof ClientRequest request ? request.callback() : callback;
   }

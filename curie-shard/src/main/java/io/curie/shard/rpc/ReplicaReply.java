@@ -271,7 +271,9 @@ public interface ReplicaReply {
 
   /** The indexes that the shard has yet to build. */
   @Tag(14)
-  record CatalogSynced(List<IndexDefinition> buildingIndexes) implements ReplicaReply {}
+  record CatalogSynced(
+      List<IndexDefinition> buildingIndexes, List<IndexDefinition> unusedSuccessors)
+      implements ReplicaReply {}
 
   /** A page of a pinned state. */
   @Tag(20)

@@ -256,6 +256,10 @@ public final class CatalogCache {
     return catalog;
   }
 
+  public ReplacedIndexes getReplacedIndexes() {
+    return indexBuilder.getReplacedIndexes();
+  }
+
   /**
    * Calls back with true once the copy has every definition that the site had before this call, or
    * with false if the system table is unavailable. Concurrent calls share one read.

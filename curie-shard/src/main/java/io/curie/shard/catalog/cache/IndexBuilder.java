@@ -7,11 +7,15 @@ import io.curie.runtime.Scheduler;
 import io.curie.runtime.work.WorkClass;
 import io.curie.runtime.work.WorkScheduler;
 import io.curie.shard.catalog.Catalog;
+import io.curie.shard.rpc.SiteClient;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Builds and flushes this shard's indexes as background work. */
 public final class IndexBuilder {
@@ -22,12 +26,14 @@ public final class IndexBuilder {
   private final Scheduler scheduler;
   private final WorkScheduler work;
   private final IndexStore indexes;
+  private final ReplacedIndexes replaced;
   private final Set<Runnable> waiters = new LinkedHashSet<>();
   private List<IndexDefinition> definitions = List.of();
   private boolean isRunning;
 
-  public IndexBuilder(Scheduler scheduler, WorkScheduler work, IndexStore indexes) {
-    this.scheduler = scheduler;
+  public IndexBuilder(SiteClient siteClient, WorkScheduler work, IndexStore indexes) {
+    scheduler = siteClient.environment().scheduler();
+    replaced = new ReplacedIndexes(siteClient, indexes, this::applyDefinitions);
     this.work = work;
     this.indexes = indexes;
     scheduler.schedule(FLUSH_INTERVAL, this::startFlush);
@@ -49,7 +55,17 @@ public final class IndexBuilder {
         catalog.getIndexes().stream()
             .filter(index -> !dropped.contains(index.table()) || retained.contains(index))
             .toList();
-    indexes.setDefinitions(definitions);
+    replaced.setDefinitions(definitions);
+    applyDefinitions();
+  }
+
+  public ReplacedIndexes getReplacedIndexes() {
+    return replaced;
+  }
+
+  private void applyDefinitions() {
+    indexes.setDefinitions(
+        Stream.concat(definitions.stream(), replaced.listPredecessors().stream()).toList());
     startBuilding();
   }
 
@@ -61,7 +77,26 @@ public final class IndexBuilder {
   private void startBuilding() {
     if (!isRunning) {
       isRunning = true;
-      work.submitUntilDone(WorkClass.INDEX_BUILD, indexes::buildStep, this::finishBuilding);
+      work.submit(WorkClass.INDEX_BUILD, this::loadStep);
+    }
+  }
+
+  private void loadStep() {
+    indexes.loadBuildStep(
+        this::readOffThread, () -> work.submit(WorkClass.INDEX_BUILD, this::runStep));
+  }
+
+  private <T> void readOffThread(Supplier<T> read, Consumer<T> onRead) {
+    work.runOffThread(WorkClass.INDEX_BUILD, indexes.getStore()::readInBackground, read, onRead);
+  }
+
+  private void runStep() {
+    isRunning = !indexes.buildStep();
+    replaced.pollSite();
+    if (isRunning) {
+      loadStep();
+    } else if (replaced.listUnusedSuccessors().isEmpty()) {
+      List.copyOf(waiters).forEach(this::notifyWaiter);
     }
   }
 
@@ -69,19 +104,14 @@ public final class IndexBuilder {
     return definitions.stream().filter(index -> !indexes.isReady(index)).toList();
   }
 
-  /** Runs {@code callback} when nothing is left to build, or after {@code timeout}. */
+  /** Runs {@code callback} when all definitions are built and serve, or after {@code timeout}. */
   public void awaitBuild(Duration timeout, Runnable callback) {
-    if (!isRunning) {
+    if (!isRunning && replaced.listUnusedSuccessors().isEmpty()) {
       callback.run();
       return;
     }
     waiters.add(callback);
     scheduler.schedule(timeout, () -> notifyWaiter(callback));
-  }
-
-  private void finishBuilding() {
-    isRunning = false;
-    List.copyOf(waiters).forEach(this::notifyWaiter);
   }
 
   private void startFlush() {

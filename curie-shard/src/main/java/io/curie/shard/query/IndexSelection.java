@@ -1,0 +1,72 @@
+package io.curie.shard.query;
+
+import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.records.IndexDefinition;
+import io.curie.shard.catalog.cache.ReplacedIndexes;
+import io.curie.shard.rpc.ClientCallback;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Sends a query or count to the definition of its index that serves; see {@link ReplacedIndexes}.
+ */
+public record IndexSelection(
+    QueryService queries, ReplacedIndexes replaced, IndexDefinition index) {
+  public void query(Request.Query request, boolean allowsStaleness, Consumer<Response> callback) {
+    execute(
+        predecessor ->
+            request.cursor() == null
+                ? replaced.isPredecessorServing(index)
+                : queries.hasCursorOf(predecessor, request),
+        (selected, onResponse) -> queries.query(selected, request, allowsStaleness, onResponse),
+        callback);
+  }
+
+  public void count(Request.Count request, boolean allowsStaleness, Consumer<Response> callback) {
+    execute(
+        _ -> replaced.isPredecessorServing(index),
+        (selected, onResponse) -> queries.count(selected, request, allowsStaleness, onResponse),
+        callback);
+  }
+
+  private void execute(
+      Predicate<IndexDefinition> usesPredecessor,
+      BiConsumer<IndexDefinition, Consumer<Response>> operation,
+      Consumer<Response> callback) {
+    IndexDefinition predecessor = replaced.findPredecessor(index);
+    if (predecessor == null
+        || !usesPredecessor.test(predecessor)
+        || predecessor.fields().stream()
+            .anyMatch(ClientCallback.getRestriction(callback)::hidesField)) {
+      operation.accept(index, callback);
+      return;
+    }
+    Consumer<Response> onResponse =
+        response -> {
+          // The other shards may have dropped the predecessor while this one was down.
+          boolean isDropped =
+              response instanceof Response.Failure failure
+                  && failure.code() == ErrorCode.INDEX_BUILDING;
+          if (!isDropped || !tryStart(() -> operation.accept(index, callback))) {
+            callback.accept(response);
+          }
+        };
+    if (!tryStart(() -> operation.accept(predecessor, ClientCallback.wrap(callback, onResponse)))) {
+      operation.accept(index, callback);
+    }
+  }
+
+  /** Returns false if the definition that {@code operation} uses cannot answer its request. */
+  private static boolean tryStart(Runnable operation) {
+    try {
+      operation.run();
+      return true;
+    } catch (CurieException _) {
+      return false;
+    }
+  }
+}
