@@ -7,6 +7,7 @@ import io.curie.bench.run.Workload;
 import io.curie.bench.trace.TraceWorkload;
 import io.curie.bench.workload.ClassesWorkload;
 import io.curie.bench.workload.FailoverWorkload;
+import io.curie.bench.workload.FeedWorkload;
 import io.curie.bench.workload.HealWorkload;
 import io.curie.bench.workload.HotRecordWorkload;
 import io.curie.bench.workload.HotTermWorkload;
@@ -123,6 +124,7 @@ public final class Benchmark {
       case "patterns" -> new PatternsWorkload(workloadOptions);
       case "heal" -> new HealWorkload(workloadOptions);
       case "hot-term" -> new HotTermWorkload(workloadOptions);
+      case "feed" -> new FeedWorkload(workloadOptions);
       case "mass-delete" -> new MassDeleteWorkload(workloadOptions);
       case "node-changes" -> new NodeChangesWorkload(workloadOptions);
       case "failover" -> new FailoverWorkload(workloadOptions);
@@ -130,7 +132,7 @@ public final class Benchmark {
       case "large-set" -> new LargeSetWorkload(workloadOptions);
       default ->
           throw new IllegalArgumentException(
-              "--workload is %s, but must be registry, classes, patterns, heal, failover, hot-term, mass-delete, hot-record, large-set or node-changes"
+              "--workload is %s, but must be registry, classes, patterns, heal, failover, hot-term, mass-delete, hot-record, large-set, feed or node-changes"
                   .formatted(options.workloadName));
     };
   }

@@ -3,8 +3,10 @@ package io.curie.bench.driver;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.common.base.Joiner;
 import io.curie.protocol.Condition;
 import io.curie.protocol.ErrorCode;
+import io.curie.protocol.FeedOptions;
 import io.curie.protocol.FieldEdit;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Order;
@@ -23,6 +25,7 @@ import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.QueryStringEncoder;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -73,6 +76,7 @@ final class HttpCodec {
                 .formatted(scan.limit(), scan.segment().index(), scan.segment().count(), cursor);
         yield createMessage(HttpMethod.GET, getTablePath(scan) + "/records" + query, null);
       }
+      case Request.ReadChanges read -> createMessage(HttpMethod.GET, formatChangesUri(read), null);
       case Request.Count count -> {
         Map<String, Object> body = new HashMap<>(Map.of("where", encodeWhere(count.where())));
         if (count.groupBy() != null) {
@@ -110,6 +114,9 @@ final class HttpCodec {
               decodeCursor(body),
               getMember(body, "indexing").asBoolean(),
               Map.of());
+      case Request.ReadChanges _ ->
+          new Response.ChangePage(
+              decodeList(body, "changes", HttpCodec::decodeChange), decodeOpaque(body, "cursor"));
       case Request.Scan _ ->
           new Response.RecordPage(
               decodeList(body, "records", HttpCodec::decodeRecord), decodeCursor(body));
@@ -140,6 +147,29 @@ final class HttpCodec {
             HttpVersion.HTTP_1_1, method, uri, Unpooled.wrappedBuffer(content.toByteArray()));
     HttpUtil.setContentLength(message, content.size());
     return message;
+  }
+
+  private static String formatChangesUri(Request.ReadChanges read) {
+    FeedOptions options = read.options();
+    var uri = new QueryStringEncoder(getTablePath(read) + "/changes");
+    uri.addParam("limit", String.valueOf(read.limit()));
+    uri.addParam("wait_s", String.valueOf(read.waitMillis() / 1e3));
+    uri.addParam("segment", String.valueOf(options.segment().index()));
+    uri.addParam("segment_count", String.valueOf(options.segment().count()));
+    uri.addParam("omit_context", String.valueOf(options.omitsContext()));
+    if (options.fields() != null) {
+      uri.addParam("fields", Joiner.on(',').join(options.fields()));
+    }
+    if (read.cursor() != null) {
+      uri.addParam("cursor", JsonValues.formatOpaque(read.cursor()));
+    }
+    return uri.toString();
+  }
+
+  private static Response.Change decodeChange(Value change) {
+    Value record = getMember(change, "record");
+    return new Response.Change(
+        getMember(change, "key").asString(), record.isScalar() ? null : decodeRecord(record));
   }
 
   private static String getTablePath(Request.TableRequest request) {
