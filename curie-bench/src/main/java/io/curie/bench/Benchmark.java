@@ -42,18 +42,19 @@ public final class Benchmark {
     WorkloadOptions.checkRange("--bulks-in-flight", options.bulksInFlight, 1, 1e4);
     WorkloadOptions.checkRange("--convergence-timeout", options.timeoutSeconds, 1, 1e6);
     workload = createWorkload(options);
-    if (options.hasSeveralProcesses()
-        && (!(workload instanceof RegistryWorkload || workload instanceof HealWorkload)
-            || options.table == null)) {
+    boolean isScalable = workload instanceof RegistryWorkload || workload instanceof HealWorkload;
+    if (options.hasSeveralProcesses() && (!isScalable || options.table == null)) {
       throw new IllegalArgumentException(
           "--process-count needs --table, and --workload registry or heal");
     }
-    if (options.workloadOptions.reusesTable()
-        && (!(workload instanceof RegistryWorkload)
-            || options.table == null
-            || options.hasSeveralProcesses())) {
+    if (options.workloadOptions.samplesCases() && !isScalable) {
       throw new IllegalArgumentException(
-          "--reuse-table needs --table, --workload registry and one process");
+          "--reuse-table and --checked-records need --workload registry or heal");
+    }
+    if (options.workloadOptions.reusesTable()
+        && (options.table == null || (options.hasSeveralProcesses() && options.seed == null))) {
+      throw new IllegalArgumentException(
+          "--reuse-table needs --table, and with --process-count a new --seed that all processes share");
     }
     seed = Objects.requireNonNullElse(options.seed, ThreadLocalRandom.current().nextLong(1L << 48));
     table =

@@ -115,6 +115,27 @@ final class BenchCommandTest extends TlsClusterFixture {
   }
 
   @Test
+  void severalProcessesHealASampleOfALoadedTable() throws IOException {
+    String common =
+        " --table sampled --records 2000 --checked-records 100 --warmup 0 --duration 1 --split 0";
+    runBenchmark("--workload registry --rate 100" + common);
+    String options =
+        "--workload heal --reuse-table --seed 7 --changed-keys 400 --process-count 2" + common;
+
+    List<JsonNode> phases =
+        Parallel.callWhileRunning(
+            () -> runBenchmark(options + " --process-index 0"),
+            () -> execute("bench " + options + " --process-index 1").assertSuccess());
+
+    assertThat(phases)
+        .extracting(phase -> phase.path("name").asText())
+        .containsExactly("sample", "cohort", "changes", "heal", "verify");
+    // About 100 cases of the even sample, and 100 busy ones.
+    assertThat(phases.getFirst().path("operation_count").asLong()).isBetween(150L, 210L);
+    execute("bench " + options).assertFailure(2, "table sampled has already had a heal");
+  }
+
+  @Test
   void refusesProcessesWithDifferentOptions() throws IOException {
     Parallel.runForRange(
         2,

@@ -102,14 +102,17 @@ public final class Convergence {
   void awaitIndex(String index, List<Integer> sites) throws IOException, InterruptedException {
     long deadlineNanos = Clock.getNanos() + settings.timeout().toNanos();
     var request = new Request.GetIndex(settings.table(), index);
-    for (int site : sites) {
-      waitUntil(
-          () ->
-              connections.get(site).send(request).join() instanceof Response.IndexInfo info
-                  && info.ready(),
-          deadlineNanos,
-          "index " + index + " is not ready in site " + site);
-    }
+    Parallel.runForEachIndex(
+        sites,
+        position -> {
+          int site = sites.get(position);
+          waitUntil(
+              () ->
+                  connections.get(site).send(request).join() instanceof Response.IndexInfo info
+                      && info.ready(),
+              deadlineNanos,
+              "index " + index + " is not ready in site " + site);
+        });
     indexes.add(index);
   }
 

@@ -29,10 +29,10 @@ final class ProcessGroup {
   private final String table;
   private int barrierNumber;
 
-  ProcessGroup(Run.Settings settings, Driver.Connection connection) {
+  ProcessGroup(Run.Settings settings, String table, Driver.Connection connection) {
     this.settings = settings;
     this.connection = connection;
-    table = settings.table() + "_barriers";
+    this.table = table;
   }
 
   /** Waits for all processes; throws {@link IllegalArgumentException} if their options differ. */

@@ -29,6 +29,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -96,6 +97,7 @@ public final class Run implements AutoCloseable {
   private volatile boolean isPhaseOpen;
   private volatile boolean hasCutLinks;
   private long healNanos;
+  private boolean checksAllKeys = true;
   private CostMeter.@Nullable Measurement costMeasurement;
 
   /** Creates a run that reports status lines to {@code progress}, from any thread. */
@@ -108,17 +110,16 @@ public final class Run implements AutoCloseable {
     this.testbed = testbed;
     this.settings = settings;
     // The probes of an earlier run carry the times of another clock.
-    probeTable =
-        settings.table()
-            + "_probe"
-            + (settings.reusesTable()
-                ? Long.toString(System.currentTimeMillis(), Character.MAX_RADIX)
-                : "");
+    long runId = settings.process().isAlone() ? System.currentTimeMillis() : settings.seed();
+    String runSuffix =
+        settings.reusesTable() ? Long.toUnsignedString(runId, Character.MAX_RADIX) : "";
+    probeTable = settings.table() + "_probe" + runSuffix;
     this.progress = progress;
     this.resultListener = resultListener;
     random = new SplittableRandom(settings.seed() + settings.process().index());
     visibility = new Visibility(testbed.siteCount());
-    cpu = new CpuAccount(testbed.cpuMeter());
+    // Scrapes of every node by every process would disturb a large cluster.
+    cpu = new CpuAccount(settings.process().isFirst() ? testbed.cpuMeter() : Map::of);
     phase = new Phase("setup", false, cpu);
     oracle = new Oracle(visibility, settings.checkedHitsPerPage(), this::reportWrongResult);
     for (int site = 0; site < testbed.siteCount(); site++) {
@@ -128,7 +129,9 @@ public final class Run implements AutoCloseable {
         new VisibilityProbe(
             probeTable, settings.process(), setupConnections, visibility, this::getPhase);
     convergence = new Convergence(settings, setupConnections, visibility, probe);
-    processGroup = new ProcessGroup(settings, setupConnections.getFirst());
+    processGroup =
+        new ProcessGroup(
+            settings, settings.table() + "_barriers" + runSuffix, setupConnections.getFirst());
   }
 
   /** Declares the table in all sites, and starts probing and reporting progress. */
@@ -170,6 +173,7 @@ public final class Run implements AutoCloseable {
   /** See {@link Oracle#restrictKeys}. */
   public void restrictCheckedKeys(Predicate<String> isExclusive) {
     oracle.restrictKeys(isExclusive);
+    checksAllKeys = false;
   }
 
   /** See {@link Oracle#addExistingRecord}. The sites must have converged before its read. */
@@ -326,16 +330,18 @@ public final class Run implements AutoCloseable {
   public void defineIndex(String index, List<FieldPath> fields)
       throws IOException, InterruptedException {
     var definition = new Request.PutIndex(getTable(), index, fields);
-    List<Integer> sites = new ArrayList<>();
-    for (int site = 0; site < getSiteCount(); site++) {
-      if (settings.process().isFirst()
-          && setupConnections.get(site).send(definition).join()
-              instanceof Response.Failure failure) {
-        reportError(failure);
-      } else {
-        sites.add(site);
-      }
-    }
+    List<Integer> sites = new CopyOnWriteArrayList<>();
+    Parallel.runForEachIndex(
+        setupConnections,
+        site -> {
+          if (settings.process().isFirst()
+              && setupConnections.get(site).send(definition).join()
+                  instanceof Response.Failure failure) {
+            reportError(failure);
+          } else {
+            sites.add(site);
+          }
+        });
     if (sites.isEmpty()) {
       throw new IOException("no site accepted the definition of index " + index);
     }
@@ -517,7 +523,7 @@ public final class Run implements AutoCloseable {
 
   /** A process that checks only some of the keys reads only those. */
   private void checkFinalRecords() {
-    if (settings.process().isAlone() && !settings.reusesTable()) {
+    if (checksAllKeys) {
       checkScan(setupConnections.get(getHomeSite()), (_, _) -> {});
     } else {
       oracle.checkScan(

@@ -56,10 +56,11 @@ final class CasePopulation {
 
   /** Adds the cases below {@code idLimit}, which exist already. Their statuses are guesses. */
   void addExistingCases(int idLimit, RandomGenerator random) {
-    ownedCount.set(idLimit);
-    for (int id = 0; id < idLimit; id++) {
-      drawInitialStatus(id, random);
-    }
+    ownedCount.set(process.countOwnedNumbers(idLimit));
+    IntStream.concat(
+            IntStream.range(0, sharedCount),
+            IntStream.range(0, ownedCount.get()).map(process::getOwnedNumber))
+        .forEach(id -> drawInitialStatus(id, random));
   }
 
   /** Returns the cases that now have the first {@code count} ranks. */
@@ -135,16 +136,23 @@ final class CasePopulation {
   }
 
   private int getStatus(int id) {
-    return getChunk(id)[id % (1 << CHUNK_BITS)];
+    int slot = getSlot(id);
+    return getChunk(slot)[slot % (1 << CHUNK_BITS)];
   }
 
   private int setStatus(int id, int status) {
-    getChunk(id)[id % (1 << CHUNK_BITS)] = (byte) status;
+    int slot = getSlot(id);
+    getChunk(slot)[slot % (1 << CHUNK_BITS)] = (byte) status;
     return status;
   }
 
-  private byte[] getChunk(int id) {
-    int index = id >> CHUNK_BITS;
+  /** Numbers the cases that this process accesses densely, so that it stores no others. */
+  private int getSlot(int id) {
+    return isShared(id) ? id : sharedCount + id / process.count();
+  }
+
+  private byte[] getChunk(int slot) {
+    int index = slot >> CHUNK_BITS;
     if (statusChunks.get(index) == null) {
       statusChunks.compareAndSet(index, null, new byte[1 << CHUNK_BITS]);
     }

@@ -27,6 +27,7 @@ final class Cohort {
   private static final Value POSTCODE = Value.of("00000");
   private static final Value CLOSED = Value.of("closed");
   private static final String KEY_INFIX = "-cohort-";
+  static final String FIRST_KEY = Registry.getKey(0) + KEY_INFIX + 0;
   private static final int NO_SIDE = -1;
 
   /**

@@ -46,6 +46,10 @@ public final class HealWorkload implements Workload {
   @Override
   public void checkPreconditions(Run run) {
     Steps.checkCanSplit(run);
+    if (options.reusesTable && ReusedTable.hasCohort(run)) {
+      throw new IllegalArgumentException(
+          "table %s has already had a heal".formatted(run.getTable()));
+    }
   }
 
   @Override

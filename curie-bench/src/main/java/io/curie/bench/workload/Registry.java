@@ -87,7 +87,6 @@ public final class Registry {
   private final String table;
   private final Mix mix;
   private final boolean hasUniformKeys;
-  private final boolean isFirstProcess;
   private final int notesLength;
   private final CasePopulation population;
   private final List<Value> postcodes;
@@ -100,7 +99,6 @@ public final class Registry {
     population =
         new CasePopulation(options.recordCount, options.getProcess(), new SplittableRandom(~seed));
     hasUniformKeys = options.hasUniformKeys;
-    isFirstProcess = options.getProcess().isFirst();
     int postcodeCount = Math.max(10, options.recordCount / RECORDS_PER_POSTCODE);
     postcodes = listValues(postcodeCount, rank -> Integer.toString(30_000 + rank));
     postcodeRanks = new Zipf(postcodeCount, POSTCODE_EXPONENT);
@@ -138,11 +136,6 @@ public final class Registry {
       }
     }
     return edits;
-  }
-
-  /** Returns whether only this process writes {@code key}. */
-  boolean isExclusiveKey(String key) {
-    return Cohort.isMember(key) ? isFirstProcess : population.isExclusive(parseId(key));
   }
 
   /** Checks a read of a case that all processes edit, but that none deletes. */

@@ -3,17 +3,16 @@ package io.curie.bench.workload;
 import io.curie.bench.measure.Phase;
 import io.curie.bench.run.Run;
 import java.io.IOException;
-import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Continues on the registry that earlier runs left. It reads a sample of the cases, from which the
  * oracle then checks every answer about them, so its time and memory follow the sample's size.
  */
 final class ReusedTable {
-  private static final int CHECKED_BUSIEST_CASE_COUNT = 4096;
 
   /** Runs delete a small share of the cases, so this many absent ones mark the end of the ids. */
   private static final int PROBED_CASE_COUNT = 256;
@@ -21,7 +20,7 @@ final class ReusedTable {
   private ReusedTable() {}
 
   /** Runs the phase that replaces the load. */
-  static void readSample(Run run, CasePopulation population, WorkloadOptions options)
+  static void readSample(Run run, Registry registry, WorkloadOptions options)
       throws IOException, InterruptedException {
     Phase phase = run.beginPhase("sample", false);
     run.getConvergence().awaitAllSites();
@@ -33,19 +32,15 @@ final class ReusedTable {
     Registry.defineIndexes(run);
     var random = new SplittableRandom(run.getSeed());
     int idLimit = findIdLimit(run, options.recordCount);
-    population.addExistingCases(idLimit, random);
+    registry.getPopulation().addExistingCases(idLimit, random);
 
-    var checkedIds = new BitSet();
-    population.streamBusiestCases(CHECKED_BUSIEST_CASE_COUNT).forEach(checkedIds::set);
-    int stride = Math.ceilDiv(idLimit, options.checkedRecordCount);
     // The sample includes ids that this run will create. Reading them proves that they are absent.
-    for (long id = random.nextInt(stride);
-        id < Math.min(2L * idLimit, Integer.MAX_VALUE);
-        id += stride) {
-      checkedIds.set((int) id);
-    }
-    run.restrictCheckedKeys(key -> !Cohort.isMember(key) && checkedIds.get(Registry.parseId(key)));
-    run.readRecords(checkedIds.stream().mapToObj(Registry::getKey))
+    int sampledIdLimit = (int) Math.min(2L * idLimit, Integer.MAX_VALUE);
+    var sample =
+        new CaseSample(
+            run, registry.getPopulation(), options.getCheckStride(idLimit), sampledIdLimit);
+    Steps.restrictChecks(run, registry, sample, /* checksCohort= */ !hasCohort(run));
+    run.readRecords(sample.streamKeys())
         .flatMap(List::stream)
         .forEach(
             record -> {
@@ -55,6 +50,11 @@ final class ReusedTable {
     run.getConvergence().awaitAllSites();
     Steps.recordDiskBytes(run);
     run.endPhase();
+  }
+
+  /** Returns whether an earlier heal has left its {@link Cohort} in the table. */
+  static boolean hasCohort(Run run) {
+    return run.readRecords(Stream.of(Cohort.FIRST_KEY)).anyMatch(page -> !page.isEmpty());
   }
 
   /** Returns the first id from {@code minimumId} on that no earlier run has used. */

@@ -26,6 +26,7 @@ import java.util.stream.LongStream;
 final class Steps {
   private static final int BULK_BYTES = 200_000;
   private static final int MAX_BULK_SIZE = 1000;
+  private static final int WARMUP_STEP_COUNT = 5;
 
   /** Creates the write with a given number. */
   interface WriteFactory {
@@ -44,13 +45,14 @@ final class Steps {
       throws IOException, InterruptedException {
     var registry = new Registry(run.getTable(), run.getSeed(), options);
     if (options.reusesTable) {
-      ReusedTable.readSample(run, registry.getPopulation(), options);
+      ReusedTable.readSample(run, registry, options);
       return registry;
     }
     ProcessSlot process = run.getProcess();
-    if (!process.isAlone()) {
-      run.restrictCheckedKeys(registry::isExclusiveKey);
-      run.setAnswerCheck(registry::findSharedCaseFault);
+    int stride = options.getCheckStride(options.recordCount);
+    if (!process.isAlone() || stride > 1) {
+      var sample = new CaseSample(run, registry.getPopulation(), stride, Integer.MAX_VALUE);
+      restrictChecks(run, registry, sample, /* checksCohort= */ true);
     }
     Registry.defineIndexes(run);
     runBulkPhase(
@@ -60,6 +62,12 @@ final class Steps {
         options.recordBytes,
         (position, random) -> registry.createCase(process.getOwnedNumber((int) position), random));
     return registry;
+  }
+
+  static void restrictChecks(Run run, Registry registry, CaseSample sample, boolean checksCohort) {
+    boolean ownsCohort = checksCohort && run.getProcess().isFirst();
+    run.restrictCheckedKeys(key -> sample.containsKey(key) || (ownsCohort && Cohort.isMember(key)));
+    run.setAnswerCheck(registry::findSharedCaseFault);
   }
 
   /** Runs a phase that sends {@code writeCount} writes in bulks and ends at convergence. */
@@ -103,7 +111,17 @@ final class Steps {
       throws IOException, InterruptedException {
     if (options.warmupSeconds > 0) {
       run.beginPhase("warmup", false);
-      applyLoad(run, source, options.getPacing(), options.warmupSeconds);
+      // Cold JVMs would fall so far behind the full rate that the warm-up could not recover.
+      int stepSeconds = options.rate > 0 ? options.warmupSeconds / (WARMUP_STEP_COUNT + 1) : 0;
+      for (int step = 1; step < WARMUP_STEP_COUNT && stepSeconds > 0; step++) {
+        applyLoad(
+            run,
+            source,
+            Pacing.createOpenLoop(options.rate * step / WARMUP_STEP_COUNT),
+            stepSeconds);
+      }
+      int remainingSeconds = options.warmupSeconds - (WARMUP_STEP_COUNT - 1) * stepSeconds;
+      applyLoad(run, source, options.getPacing(), remainingSeconds);
       run.getConvergence().awaitAllSites();
       run.endPhase();
     }

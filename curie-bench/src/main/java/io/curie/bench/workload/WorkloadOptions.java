@@ -4,10 +4,15 @@ import io.curie.bench.run.Pacing;
 import io.curie.bench.run.ProcessSlot;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The command-line options of the built-in workloads. */
 public final class WorkloadOptions {
+
+  private static final int REUSED_SAMPLE_SIZE = 200_000;
+
   @Option(
       names = "--rate",
       paramLabel = "N",
@@ -28,15 +33,16 @@ public final class WorkloadOptions {
 
   @Option(
       names = "--reuse-table",
-      description = "registry: use the --table that an earlier run loaded with the same --records.")
+      description =
+          "registry, heal: use the --table that an earlier run loaded with the same --records.")
   boolean reusesTable;
 
   @Option(
       names = "--checked-records",
       paramLabel = "N",
       description =
-          "With --reuse-table, check the answers about this many cases (default: ${DEFAULT-VALUE}).")
-  int checkedRecordCount = 200_000;
+          "registry, heal: check the answers about this many cases (default: all; 200000 with --reuse-table).")
+  @Nullable Integer checkedRecordCount;
 
   @Option(
       names = "--record-bytes",
@@ -169,6 +175,21 @@ public final class WorkloadOptions {
     return reusesTable;
   }
 
+  /** Returns whether only some of the cases may be checked. */
+  public boolean samplesCases() {
+    return reusesTable || checkedRecordCount != null;
+  }
+
+  /** Returns how many of {@code caseCount} cases there are for each checked one. */
+  int getCheckStride(int caseCount) {
+    return Math.ceilDiv(caseCount, getCheckedRecordCount());
+  }
+
+  private int getCheckedRecordCount() {
+    return Objects.requireNonNullElse(
+        checkedRecordCount, reusesTable ? REUSED_SAMPLE_SIZE : recordCount);
+  }
+
   public int getRecordCount() {
     return recordCount;
   }
@@ -191,7 +212,7 @@ public final class WorkloadOptions {
     checkRange("--rate", rate, 0, 1e9);
     checkRange("--concurrency", concurrency, 1, 1e6);
     checkRange("--records", recordCount, 1, 1e9);
-    checkRange("--checked-records", checkedRecordCount, 1, 1e9);
+    checkRange("--checked-records", getCheckedRecordCount(), 1, 1e9);
     checkRange("--record-bytes", recordBytes, 848, 4e6);
     checkRange("--warmup", warmupSeconds, 0, 1e6);
     checkRange("--duration", durationSeconds, 1, 1e6);

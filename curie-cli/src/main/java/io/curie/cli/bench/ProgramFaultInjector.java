@@ -52,9 +52,14 @@ final class ProgramFaultInjector implements FaultInjector {
 
   @Override
   public Map<Link, Long> readLinkBytes() {
+    return readLinkBytes(sites, metrics);
+  }
+
+  static Map<Link, Long> readLinkBytes(List<ClusterFile.Site> sites, NodeMetrics metrics) {
     Map<Link, Long> bytesByLink = new HashMap<>();
     for (int source = 0; source < sites.size(); source++) {
-      String series = "curie_peer_received_bytes_total{peer_site=\"" + getName(source) + "\"}";
+      String series =
+          "curie_peer_received_bytes_total{peer_site=\"" + sites.get(source).name() + "\"}";
       for (int target = 0; target < sites.size(); target++) {
         if (target != source) {
           bytesByLink.put(

@@ -15,7 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 
 /** Presents the cluster of a directory to the benchmark. */
 public final class Testbeds {
@@ -25,10 +25,14 @@ public final class Testbeds {
 
   /**
    * Opens the cluster in {@code cluster.json}. One that `curie dev` does not run can have faults
-   * only through {@code faultProgram}.
+   * only through {@code faultOptions}.
    */
   public static Testbed open(
-      Path directory, BenchOptions options, CostOptions costOptions, @Nullable Path faultProgram)
+      Path directory,
+      BenchOptions options,
+      CostOptions costOptions,
+      FaultOptions faultOptions,
+      Consumer<String> output)
       throws IOException {
     ClusterFile cluster = ClusterFile.read(directory);
     Endpoints endpoints = toEndpoints(cluster);
@@ -38,8 +42,12 @@ public final class Testbeds {
     var verificationMethod =
         options.hasSeveralProcesses() ? Verifier.Method.NODE_DIGESTS : Verifier.Method.CLIENT_SCAN;
     FaultInjector faultInjector = null;
-    if (faultProgram != null) {
-      faultInjector = new ProgramFaultInjector(faultProgram, cluster.sites(), metrics);
+    if (faultOptions.isExternal && faultOptions.program != null) {
+      throw new IllegalArgumentException("set either --external-faults or --fault-program");
+    } else if (faultOptions.isExternal) {
+      faultInjector = new ExternalFaultInjector(cluster, metrics, output);
+    } else if (faultOptions.program != null) {
+      faultInjector = new ProgramFaultInjector(faultOptions.program, cluster.sites(), metrics);
     } else if (isLocal) {
       faultInjector = new DevFaultInjector(DevCluster.open(directory));
     }
