@@ -7,6 +7,7 @@ import io.curie.crdt.VersionVector;
 import io.curie.partition.leader.WriteHolds;
 import io.curie.partition.state.ApplyResult;
 import io.curie.partition.state.EncodedWrite;
+import io.curie.partition.state.FeedEpochs;
 import io.curie.partition.stream.BranchTip;
 import io.curie.records.RecordBatch;
 import io.curie.storage.StoreReader;

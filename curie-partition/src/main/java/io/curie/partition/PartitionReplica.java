@@ -23,6 +23,7 @@ import io.curie.partition.state.ApplyResult;
 import io.curie.partition.state.Command;
 import io.curie.partition.state.DetachedWrites;
 import io.curie.partition.state.EncodedWrite;
+import io.curie.partition.state.FeedEpochs;
 import io.curie.partition.state.PartitionSnapshot;
 import io.curie.partition.state.PartitionState;
 import io.curie.partition.state.PartitionView;

@@ -1,7 +1,6 @@
 package io.curie.partition.state;
 
 import io.curie.crdt.VersionVector;
-import io.curie.partition.FeedEpochs;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.Encoded;
 import io.curie.protocol.Encoded.Fixed;

@@ -1,4 +1,4 @@
-package io.curie.partition;
+package io.curie.partition.state;
 
 import io.curie.crdt.VersionVector;
 
