@@ -117,29 +117,44 @@ final class QueryCommands {
 
   @Command(name = "count", description = "Count the records that match an index filter.")
   static final class Count extends FilterCommand {
-    private static final Pattern BUCKETED_FIELD = Pattern.compile("(.+):(day|week|month)");
+    private static final Pattern BUCKETED_FIELD =
+        Pattern.compile("(.+):(day|week|mmwr_week|month|\\[.*])");
 
     @Option(
         names = "--group-by",
         paramLabel = "FIELD",
         description = {
           "One of the index's fields; at most twice.",
-          "FIELD:day, FIELD:week and FIELD:month group dates by period."
+          "FIELD:day, :week, :mmwr_week and :month group dates by period, and FIELD:[0,18,65] numbers by band."
         })
     private List<String> groupBy = new ArrayList<>();
+
+    @Option(
+        names = "--aggregate",
+        paramLabel = "FIELD",
+        description = "Add the sum, minimum, maximum and average of this field's numbers.")
+    private @Nullable String aggregatedField;
+
+    @Option(names = "--top", paramLabel = "N", description = "Print only the N largest groups.")
+    private @Nullable Integer topCount;
 
     @Override
     void run() throws IOException {
       printResponse(
           addOptions(ApiRequest.countIndex(table, index, parseWhere()))
+              .withParameter("aggregate", aggregatedField)
+              .withParameter("top", topCount)
               .withParameter("group_by", groupBy.stream().map(Count::parseGrouping).toList()));
     }
 
-    private static Map<String, String> parseGrouping(String text) {
+    private static Map<String, Object> parseGrouping(String text) {
       Matcher matcher = BUCKETED_FIELD.matcher(text);
-      return matcher.matches()
-          ? Map.of("field", matcher.group(1), "bucket", matcher.group(2))
-          : Map.of("field", text);
+      if (!matcher.matches()) {
+        return Map.of("field", text);
+      }
+      return matcher.group(2).startsWith("[")
+          ? Map.of("field", matcher.group(1), "bounds", Json.parse(matcher.group(2)))
+          : Map.of("field", matcher.group(1), "bucket", matcher.group(2));
     }
   }
 }

@@ -139,6 +139,14 @@ public final class Index {
     return client.await(() -> countAsync(where, groupBy));
   }
 
+  public Response.Counts count(Request.Count request) {
+    return client.await(() -> countAsync(request));
+  }
+
+  public CompletableFuture<Response.Counts> countAsync(Request.Count request) {
+    return client.submit(request, Response.Counts.class, counts -> counts);
+  }
+
   public CompletableFuture<Response.Counts> countAsync(Where where, @Nullable String groupBy) {
     return groupBy == null
         ? countGroupsAsync(where)
@@ -151,9 +159,14 @@ public final class Index {
   }
 
   public CompletableFuture<Response.Counts> countGroupsAsync(Where where, Grouping... groupings) {
-    return client.submit(
-        new Request.Count(table.getName(), name, List.of(groupings), where),
-        Response.Counts.class,
-        counts -> counts);
+    return countAsync(createCount(where, groupings));
+  }
+
+  /**
+   * Returns a request for {@link #count(Request.Count)}, which can also aggregate and select the
+   * top groups.
+   */
+  public Request.Count createCount(Where where, Grouping... groupings) {
+    return new Request.Count(table.getName(), name, List.of(groupings), where);
   }
 }

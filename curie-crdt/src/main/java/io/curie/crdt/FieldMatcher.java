@@ -1,82 +1,91 @@
 package io.curie.crdt;
 
 import io.curie.protocol.Condition;
-import io.curie.protocol.Value;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.SortedSet;
-import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.apache.commons.text.similarity.DamerauLevenshteinDistance;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A condition on one field.
  *
- * @param ranges the matching values as ascending, disjoint ranges
+ * @param ranges the values that may match, as ascending, disjoint ranges
+ * @param valueTest null if all of those values match
  */
-record FieldMatcher(byte[] path, List<TermRange> ranges) {
-  static FieldMatcher of(byte[] path, Condition condition) {
-    return new FieldMatcher(path, createRanges(condition));
+record FieldMatcher(
+    IndexedField field, List<TermRange> ranges, @Nullable Predicate<byte[]> valueTest) {
+  static FieldMatcher of(IndexedField field, Condition condition) {
+    return new FieldMatcher(
+        field,
+        new ConditionRanges(field).createRanges(condition),
+        condition.needsValueTest() ? createValueTest(field, condition) : null);
   }
 
-  /** Returns the field's matching values in ascending order. */
+  /**
+   * Returns the field's values in {@link #ranges}, in ascending order. Without any at all, its
+   * value is {@link FieldTerms#MISSING}.
+   */
   List<byte[]> listValues(EntryReader reader, boolean includesConflicts) {
     if (ranges.isEmpty()) {
       return List.of();
     }
     var span = new TermRange(ranges.getFirst().from(), ranges.getLast().toExclusive());
-    List<byte[]> values =
-        includesConflicts
-            ? FieldTerms.listConcurrent(reader, path, span, Integer.MAX_VALUE)
-            : FieldTerms.list(reader, path, span, Integer.MAX_VALUE);
+    List<byte[]> values = field.listTerms(reader, includesConflicts, span, Integer.MAX_VALUE);
+    if (values.isEmpty()
+        && span.from()[0] == TermCodec.MISSING
+        && field.listTerms(reader, includesConflicts, TermCodec.ALL, 1).isEmpty()) {
+      return FieldTerms.MISSING;
+    }
     if (ranges.size() > 1) {
       values.removeIf(value -> !containsValue(value));
     }
     return values;
   }
 
+  /** A conflicting value does not make a field present that is displayed as absent. */
+  boolean matchesRecord(CrdtRecord record, boolean includesConflicts) {
+    return !retainMatches(listValues(record.openReader(), false)).isEmpty()
+        || (includesConflicts
+            && record.hasConflicts()
+            && !retainMatches(listValues(record.openReader(), true)).isEmpty());
+  }
+
+  /** Returns the {@code values} that pass the {@link #valueTest}. */
+  List<byte[]> retainMatches(List<byte[]> values) {
+    return valueTest == null ? values : values.stream().filter(valueTest).toList();
+  }
+
+  boolean matchesValue(byte[] value) {
+    return containsValue(value) && (valueTest == null || valueTest.test(value));
+  }
+
   boolean containsValue(byte[] value) {
-    // Only an "in" has several ranges, each of which starts at its one value.
-    return ranges.size() == 1
-        ? ranges.getFirst().contains(value)
-        : Collections.binarySearch(
-                ranges,
-                new TermRange(value, value),
-                (left, right) -> Arrays.compareUnsigned(left.from(), right.from()))
-            >= 0;
+    if (ranges.size() == 1) {
+      return ranges.getFirst().contains(value);
+    }
+    int index =
+        Collections.binarySearch(
+            ranges,
+            new TermRange(value, value),
+            (left, right) -> Arrays.compareUnsigned(left.from(), right.from()));
+    return index >= 0 || (index < -1 && ranges.get(-index - 2).contains(value));
   }
 
-  private static List<TermRange> createRanges(Condition condition) {
-    return switch (condition) {
-      case Condition.Equal equal -> createPointRanges(List.of(equal.value()));
-      case Condition.In in -> createPointRanges(in.values());
-      case Condition.Range range -> createBoundedRanges(range.lower(), range.upper());
+  private static Predicate<byte[]> createValueTest(IndexedField field, Condition condition) {
+    if (condition instanceof Condition.InGroup group) {
+      var labels = new GroupLabels(group.bucket(), group.bounds());
+      byte[] expected = TermCodec.encode(group.label());
+      return value -> Arrays.equals(labels.getLabel(value), expected);
+    }
+    var similar = (Condition.Similar) condition;
+    String text = field.applyFunction(similar.text());
+    var distance = new DamerauLevenshteinDistance(similar.maxEditCount());
+    return value -> {
+      String candidate = TermCodec.decode(value).asString();
+      return Math.abs(candidate.length() - text.length()) <= similar.maxEditCount()
+          && distance.apply(text, candidate) >= 0;
     };
-  }
-
-  private static List<TermRange> createPointRanges(List<Value> values) {
-    SortedSet<byte[]> terms = new TreeSet<>(Arrays::compareUnsigned);
-    values.forEach(value -> terms.add(TermCodec.encode(value)));
-    List<TermRange> ranges = new ArrayList<>(terms.size());
-    terms.forEach(term -> ranges.add(new TermRange(term, EntryKey.getSuccessor(term))));
-    return ranges;
-  }
-
-  private static List<TermRange> createBoundedRanges(
-      Condition.@Nullable Bound lower, Condition.@Nullable Bound upper) {
-    Condition.Bound anyBound = lower != null ? lower : upper;
-    TermRange type =
-        anyBound != null && anyBound.value() instanceof Value.StringValue
-            ? TermCodec.createTagRange(TermCodec.STRING, TermCodec.STRING)
-            : TermCodec.createTagRange(TermCodec.NEGATIVE, TermCodec.POSITIVE);
-    byte[] from = lower == null ? type.from() : encodeBound(lower.value(), !lower.inclusive());
-    byte[] to = upper == null ? type.toExclusive() : encodeBound(upper.value(), upper.inclusive());
-    return Arrays.compareUnsigned(from, to) < 0 ? List.of(new TermRange(from, to)) : List.of();
-  }
-
-  private static byte[] encodeBound(Value value, boolean isAfterValue) {
-    byte[] term = TermCodec.encode(value);
-    return isAfterValue ? EntryKey.getSuccessor(term) : term;
   }
 }

@@ -52,7 +52,7 @@ public final class IndexTerms {
   private static final RecordTerms NO_TERMS = new RecordTerms(List.of(), List.of());
 
   private final List<FieldPath> fields;
-  private final List<byte[]> paths = new ArrayList<>();
+  private final List<IndexedField> paths = new ArrayList<>();
   private final long[] pathMasks;
   private final long fieldMask;
 
@@ -61,10 +61,11 @@ public final class IndexTerms {
     pathMasks = new long[fields.size()];
     long mask = 0;
     for (FieldPath field : fields) {
-      byte[] path = EntryKey.encodePath(field);
+      IndexedField indexed = IndexedField.of(field);
+      byte[] path = indexed.path();
       pathMasks[paths.size()] = EntryKey.getFieldMask(path, 0, path.length);
       mask |= pathMasks[paths.size()];
-      paths.add(path);
+      paths.add(indexed);
     }
     fieldMask = mask;
   }
@@ -122,8 +123,10 @@ public final class IndexTerms {
   }
 
   private Versions listVersions(CrdtRecord record, int fieldIndex) {
-    return FieldTerms.listVersions(
-        record.openReader(), paths.get(fieldIndex), record.hasConflicts(), MAX_TERM_COUNT + 1);
+    IndexedField field = paths.get(fieldIndex);
+    return field.applyFunction(
+        FieldTerms.listVersions(
+            record.openReader(), field.path(), record.hasConflicts(), MAX_TERM_COUNT + 1));
   }
 
   private static RecordTerms combineVersions(
@@ -148,10 +151,9 @@ public final class IndexTerms {
    */
   public List<byte[]> listValues(
       CrdtRecord record, int fieldIndex, boolean includesHidden, int limit) {
-    byte[] path = paths.get(fieldIndex);
-    return includesHidden
-        ? FieldTerms.listConcurrent(record.openReader(), path, TermCodec.ALL, limit)
-        : FieldTerms.list(record.openReader(), path, TermCodec.ALL, limit);
+    return paths
+        .get(fieldIndex)
+        .listTerms(record.openReader(), includesHidden, TermCodec.ALL, limit);
   }
 
   private static boolean isOverflow(List<byte[]> terms) {

@@ -29,7 +29,9 @@ public final class RecordAccess {
   public RecordAccess(Restriction restriction) {
     for (Restriction.Limit limit : restriction.limits()) {
       matchers.add(
-          FieldMatcher.of(EntryKey.encodePath(limit.field()), new Condition.In(limit.values())));
+          FieldMatcher.of(
+              new IndexedField(EntryKey.encodePath(limit.field()), null),
+              new Condition.In(limit.values())));
     }
     restriction.hiddenFields().forEach(field -> hiddenPaths.add(EntryKey.encodePath(field)));
   }
@@ -153,7 +155,7 @@ public final class RecordAccess {
 
   private static List<byte[]> listValues(CrdtRecord record, FieldMatcher matcher) {
     return FieldTerms.listConcurrent(
-        record.openReader(), matcher.path(), TermCodec.ALL, Integer.MAX_VALUE);
+        record.openReader(), matcher.field().path(), TermCodec.ALL, Integer.MAX_VALUE);
   }
 
   /**

@@ -34,6 +34,8 @@ final class TermCodec {
   /** Encloses all terms. */
   static final TermRange ALL = createTagRange(MISSING, STRING);
 
+  static final TermRange NUMBERS = createTagRange(NEGATIVE, POSITIVE);
+
   private static final int EXPONENT_BIAS = 1 << 15;
   private static final int MAX_PLAIN_NUMBER_LENGTH = 40;
 
@@ -141,6 +143,17 @@ final class TermCodec {
     };
   }
 
+  /** Returns the number at {@code offset} of {@code term}, or null if that is another scalar. */
+  static @Nullable BigDecimal decodeNumber(byte[] term, int offset) {
+    var reader = new ByteReader(term, offset, term.length - offset);
+    return switch (reader.readByte()) {
+      case ZERO -> BigDecimal.ZERO;
+      case NEGATIVE -> decodeMagnitude(reader, 0xFF).negate();
+      case POSITIVE -> decodeMagnitude(reader, 0);
+      default -> null;
+    };
+  }
+
   private static BigDecimal decodeMagnitude(ByteReader reader, int mask) {
     int exponent = (reader.readShort() ^ (mask << 8 | mask)) - EXPONENT_BIAS;
     var digits = new StringBuilder("0.");
@@ -151,7 +164,7 @@ final class TermCodec {
   }
 
   /** Prefers plain notation, and else the shortest, which is within the limits on numbers. */
-  private static Value formatNumber(BigDecimal number) {
+  static Value formatNumber(BigDecimal number) {
     // Plain notation can have 10,000 zeros, so it is measured before it is created.
     int length =
         (number.signum() < 0 ? 1 : 0)

@@ -3,17 +3,14 @@ package io.curie.crdt;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Bytes;
 import io.curie.protocol.CurieException;
-import io.curie.protocol.DateBucket;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Grouping;
 import io.curie.protocol.Limits;
-import io.curie.protocol.Value;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Maps the terms of one index to the groups of a count. A group is one encoded scalar per {@link
@@ -21,18 +18,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TermGroups {
   /** A {@link Grouping} by the index's field at {@code fieldIndex}. */
-  public record Dimension(int fieldIndex, @Nullable DateBucket bucket) {
-    private byte[] applyBucket(byte[] value) {
-      if (bucket == null) {
-        return value;
-      }
-      String label =
-          value[0] == TermCodec.STRING
-              ? bucket.findLabel(TermCodec.decode(value).asString())
-              : null;
-      return TermCodec.encode(Value.from(label));
-    }
-  }
+  public record Dimension(int fieldIndex, Grouping grouping) {}
+
+  /** One for each of {@link #dimensions}. */
+  private final List<GroupLabels> labelers = new ArrayList<>();
 
   private final List<Dimension> dimensions = new ArrayList<>();
 
@@ -48,7 +37,8 @@ public final class TermGroups {
         throw CurieException.invalidRequest(
             "group_by must be one of the index's fields " + indexFields);
       }
-      dimensions.add(new Dimension(fieldIndex, grouping.bucket()));
+      dimensions.add(new Dimension(fieldIndex, grouping));
+      labelers.add(new GroupLabels(grouping.bucket(), grouping.bounds()));
     }
   }
 
@@ -58,10 +48,9 @@ public final class TermGroups {
 
   public byte[] getGroup(byte[] term) {
     byte[] group = {};
-    for (Dimension dimension : dimensions) {
-      group =
-          EntryKey.concatenate(
-              group, dimension.applyBucket(IndexTerms.getGroup(term, dimension.fieldIndex)));
+    for (int index = 0; index < dimensions.size(); index++) {
+      byte[] value = IndexTerms.getGroup(term, dimensions.get(index).fieldIndex);
+      group = EntryKey.concatenate(group, labelers.get(index).getLabel(value));
     }
     return group;
   }
@@ -91,7 +80,7 @@ public final class TermGroups {
     for (Dimension dimension : dimensions) {
       SortedSet<byte[]> labels = new TreeSet<>(Arrays::compareUnsigned);
       for (byte[] value : valuesByField.get(dimension.fieldIndex)) {
-        labels.add(dimension.applyBucket(IndexTerms.getGroup(value, 0)));
+        labels.add(labelers.get(factors.size()).getLabel(IndexTerms.getGroup(value, 0)));
       }
       long labelBytes = labels.stream().mapToLong(label -> label.length).sum();
       groupBytes = groupBytes * labels.size() + groupCount * labelBytes;

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 public final class TermQuery {
-  private final List<byte[]> paths;
+  private final List<IndexedField> paths;
 
   /** One for each leading field of the index that has a condition. */
   private final List<FieldMatcher> matchers = new ArrayList<>();
@@ -25,8 +25,11 @@ public final class TermQuery {
   private final List<FieldMatcher> filter = new ArrayList<>();
   private final boolean includesConflicts;
 
+  /** For each of {@link #filter}, the field of the index that determines its result, or -1. */
+  private final int[] filterFieldIndexes;
+
   /** {@code conditions} are those of {@code where}, in the order of {@code paths}. */
-  TermQuery(List<byte[]> paths, List<Condition> conditions, Where where) {
+  TermQuery(List<IndexedField> paths, List<Condition> conditions, Where where) {
     this.paths = paths;
     for (Condition condition : conditions) {
       matchers.add(FieldMatcher.of(paths.get(matchers.size()), condition));
@@ -34,9 +37,25 @@ public final class TermQuery {
     where
         .filter()
         .forEach(
-            (field, condition) ->
-                filter.add(FieldMatcher.of(EntryKey.encodePath(field), condition)));
+            (field, condition) -> filter.add(FieldMatcher.of(IndexedField.of(field), condition)));
     includesConflicts = where.includesConflicts();
+    if (!matchers.isEmpty() && matchers.getLast().valueTest() != null) {
+      filter.add(matchers.getLast());
+    }
+    filterFieldIndexes = new int[filter.size()];
+    for (int index = 0; index < filter.size(); index++) {
+      filterFieldIndexes[index] = findFieldIndex(filter.get(index).field());
+    }
+  }
+
+  private int findFieldIndex(IndexedField field) {
+    for (int index = 0; index < paths.size() && !includesConflicts; index++) {
+      if (paths.get(index).function() == field.function()
+          && Arrays.equals(paths.get(index).path(), field.path())) {
+        return index;
+      }
+    }
+    return -1;
   }
 
   /**
@@ -94,7 +113,61 @@ public final class TermQuery {
 
   /** Returns whether the whole {@link Where} selects the record. */
   public boolean matches(CrdtRecord record) {
-    return matchesFilter(record) && !listValues(record, includesConflicts).isEmpty();
+    return matchesFilter(record)
+        && (!retainMatches(listValues(record, false)).isEmpty()
+            || (includesConflicts && !retainMatches(listValues(record, true)).isEmpty()));
+  }
+
+  /** Returns whether one of the record's terms is in {@link #getRanges}. */
+  public boolean isInRanges(CrdtRecord record) {
+    return !listValues(record, false).isEmpty()
+        || (includesConflicts && !listValues(record, true).isEmpty());
+  }
+
+  /** Returns false if the filter rejects a record whose only term starts {@code term}. */
+  public boolean mayPassFilter(byte[] term) {
+    for (int index = 0; index < filterFieldIndexes.length; index++) {
+      int fieldIndex = filterFieldIndexes[index];
+      if (fieldIndex >= 0
+          && !filter
+              .get(index)
+              .matchesValue(
+                  Arrays.copyOfRange(
+                      term,
+                      IndexTerms.getPrefixLength(term, fieldIndex),
+                      IndexTerms.getPrefixLength(term, fieldIndex + 1)))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Returns whether {@link #mayPassFilter} is exact, because the index has all fields of the
+   * filter.
+   */
+  public boolean isFilterIndexed() {
+    return Arrays.stream(filterFieldIndexes).allMatch(fieldIndex -> fieldIndex >= 0);
+  }
+
+  /** Removes the values that fail their condition's test from a result of {@link #listValues}. */
+  public List<List<byte[]>> retainMatches(List<List<byte[]>> valuesByField) {
+    if (matchers.isEmpty() || matchers.getLast().valueTest() == null || valuesByField.isEmpty()) {
+      return valuesByField;
+    }
+    int lastIndex = matchers.size() - 1;
+    List<List<byte[]>> retained = new ArrayList<>(valuesByField);
+    retained.set(lastIndex, matchers.getLast().retainMatches(retained.get(lastIndex)));
+    return retained.get(lastIndex).isEmpty() ? List.of() : retained;
+  }
+
+  /**
+   * Returns the matching values of the index's field at {@code fieldIndex} if the record lacks it.
+   */
+  public List<byte[]> listAbsentValues(int fieldIndex) {
+    return containsValue(fieldIndex, FieldTerms.MISSING.getFirst())
+        ? FieldTerms.MISSING
+        : List.of();
   }
 
   public boolean hasFilter() {
@@ -103,9 +176,7 @@ public final class TermQuery {
 
   public boolean matchesFilter(CrdtRecord record) {
     for (FieldMatcher matcher : filter) {
-      if (matcher
-          .listValues(record.openReader(), includesConflicts && record.hasConflicts())
-          .isEmpty()) {
+      if (!matcher.matchesRecord(record, includesConflicts)) {
         return false;
       }
     }
@@ -145,10 +216,10 @@ public final class TermQuery {
     List<List<byte[]>> valuesByField = new ArrayList<>(paths.size());
     for (int index = 0; index < paths.size(); index++) {
       List<byte[]> values = matchingValues.apply(index);
-      if (values.isEmpty() && (index < matchers.size() || index == 0)) {
+      if (values.isEmpty() || (index == 0 && values.getFirst()[0] == TermCodec.MISSING)) {
         return List.of();
       }
-      valuesByField.add(values.isEmpty() ? FieldTerms.MISSING : values);
+      valuesByField.add(values);
     }
     return valuesByField;
   }
@@ -168,7 +239,7 @@ public final class TermQuery {
   private FieldMatcher getMatcher(int fieldIndex) {
     return fieldIndex < matchers.size()
         ? matchers.get(fieldIndex)
-        : new FieldMatcher(paths.get(fieldIndex), List.of(TermCodec.ALL));
+        : new FieldMatcher(paths.get(fieldIndex), List.of(TermCodec.ALL), null);
   }
 
   /** All but the last of {@code ranges} have one value. */

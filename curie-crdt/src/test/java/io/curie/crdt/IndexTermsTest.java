@@ -191,6 +191,7 @@ final class IndexTermsTest {
       case Condition.Range range ->
           (range.lower() == null || isWithin(scalar, range.lower(), 1))
               && (range.upper() == null || isWithin(scalar, range.upper(), -1));
+      default -> throw new IllegalArgumentException("QueryModelTest covers condition=" + condition);
     };
   }
 

@@ -56,4 +56,81 @@ public sealed interface Condition {
       values.forEach(Condition::checkScalar);
     }
   }
+
+  /** Matches the strings that start with {@code text}. */
+  @Tag(4)
+  record Prefix(String text) implements Condition {
+    public Prefix {
+      Utf8.checkEncodable("prefix", text);
+    }
+  }
+
+  /**
+   * Matches every scalar but null or, if not {@code isExpected}, null and a field without scalars.
+   */
+  @Tag(5)
+  record Exists(boolean isExpected) implements Condition {}
+
+  /** Matches every scalar but {@code value}, and a field without scalars. */
+  @Tag(6)
+  record NotEqual(Value value) implements Condition {
+    public NotEqual {
+      checkScalar(value);
+    }
+  }
+
+  /**
+   * Matches the strings that {@code maxEditCount} insertions, deletions, substitutions or swaps of
+   * adjacent characters turn into {@code text}.
+   */
+  @Tag(7)
+  record Similar(String text, int maxEditCount) implements Condition {
+    public static final int MAX_EDIT_COUNT = 3;
+    private static final int MAX_LENGTH = 128;
+
+    public Similar {
+      Utf8.checkEncodable("similar", text);
+      if (text.length() > MAX_LENGTH || maxEditCount < 1 || maxEditCount > MAX_EDIT_COUNT) {
+        throw CurieException.invalidRequest(
+            "similar must have at most %d characters, and max_edits must be from 1 to %d"
+                .formatted(MAX_LENGTH, MAX_EDIT_COUNT));
+      }
+    }
+  }
+
+  /**
+   * Matches what a {@link Grouping} with {@code bucket} or {@code bounds} counts under {@code
+   * label}.
+   */
+  @Tag(8)
+  record InGroup(@Nullable DateBucket bucket, List<Value> bounds, Value label)
+      implements Condition {
+    public InGroup {
+      bounds = Grouping.copyBounds(bucket, bounds);
+      checkScalar(label);
+      boolean isKnown =
+          bucket == null
+              ? bounds.stream().anyMatch(bound -> Value.compareScalars(bound, label) == 0)
+              : label instanceof Value.StringValue text
+                  && bucket.findFirstDay(text.value()) != null;
+      if ((bucket == null && bounds.isEmpty()) || !(isKnown || label instanceof Value.NullValue)) {
+        throw CurieException.invalidRequest(
+            "group must be null, a label of its bucket, or one of its bounds");
+      }
+    }
+  }
+
+  /**
+   * Returns whether this matches only listed values, so that later fields of an index can follow.
+   */
+  default boolean isEnumerable() {
+    return this instanceof Equal
+        || this instanceof In
+        || (this instanceof Exists exists && !exists.isExpected());
+  }
+
+  /** Returns whether the matches are no ranges of an index, so that each value needs a test. */
+  default boolean needsValueTest() {
+    return this instanceof Similar || (this instanceof InGroup group && group.bucket() != null);
+  }
 }

@@ -1,8 +1,11 @@
 package io.curie.protocol;
 
 import java.time.DateTimeException;
+import java.time.DayOfWeek;
 import java.time.LocalDate;
-import java.time.format.DateTimeFormatter;
+import java.time.YearMonth;
+import java.time.temporal.WeekFields;
+import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +17,16 @@ public enum DateBucket {
   /** The ISO 8601 week, which starts on Monday. Labeled like {@code 2026-W53}. */
   WEEK,
   /** Labeled like {@code 2027-01}. */
-  MONTH;
+  MONTH,
+
+  /**
+   * The epidemiological week of the CDC's MMWR, which starts on Sunday. Labeled like {@link #WEEK}.
+   */
+  MMWR_WEEK;
+
+  public static final int DATE_LENGTH = 10;
+
+  private static final Pattern WEEK_LABEL = Pattern.compile("(-?\\d{4,5})-W(\\d\\d)");
 
   private static final String TIME =
       "([01]\\d|2[0-3])(:?[0-5]\\d(:?([0-5]\\d|60))?)?([.,]\\d+)?|24(:?00){1,2}";
@@ -32,7 +44,9 @@ public enum DateBucket {
       case "day" -> DAY;
       case "week" -> WEEK;
       case "month" -> MONTH;
-      default -> throw CurieException.invalidRequest("bucket must be day, week or month");
+      case "mmwr_week" -> MMWR_WEEK;
+      default ->
+          throw CurieException.invalidRequest("bucket must be day, week, mmwr_week or month");
     };
   }
 
@@ -41,24 +55,72 @@ public enum DateBucket {
    * the date that it is written with, whatever its offset.
    */
   public @Nullable String findLabel(String text) {
-    Matcher timestamp = TIMESTAMP.matcher(text);
-    if (!timestamp.matches()) {
+    if (!hasDateSyntax(text)) {
       return null;
     }
-    String day = timestamp.group(1);
     try {
-      LocalDate date = LocalDate.parse(day);
-      return switch (this) {
-        case DAY -> day;
-        case WEEK -> removeDay(DateTimeFormatter.ISO_WEEK_DATE.format(date));
-        case MONTH -> removeDay(day);
-      };
+      return formatLabel(LocalDate.parse(text.substring(0, DATE_LENGTH)));
     } catch (DateTimeException e) {
       return null;
     }
   }
 
-  private static String removeDay(String date) {
-    return date.substring(0, date.lastIndexOf('-'));
+  /**
+   * Returns whether the label of {@code text} is that of its first {@link #DATE_LENGTH} characters.
+   */
+  public static boolean hasDateSyntax(String text) {
+    return TIMESTAMP.matcher(text).matches();
+  }
+
+  /** Returns the first day that has {@code label}, or null if none has. */
+  public @Nullable LocalDate findFirstDay(String label) {
+    try {
+      LocalDate day =
+          switch (this) {
+            case DAY -> LocalDate.parse(label);
+            case MONTH -> LocalDate.parse(label + "-01");
+            case WEEK, MMWR_WEEK -> parseWeek(label);
+          };
+      return day != null && formatLabel(day).equals(label) ? day : null;
+    } catch (DateTimeException e) {
+      return null;
+    }
+  }
+
+  public LocalDate getLastDay(LocalDate firstDay) {
+    return switch (this) {
+      case DAY -> firstDay;
+      case MONTH -> firstDay.plusMonths(1).minusDays(1);
+      case WEEK, MMWR_WEEK -> firstDay.plusWeeks(1).minusDays(1);
+    };
+  }
+
+  /** In both systems, the first week of a year is that of January 4. */
+  private @Nullable LocalDate parseWeek(String label) {
+    Matcher week = WEEK_LABEL.matcher(label);
+    return week.matches()
+        ? LocalDate.of(Integer.parseInt(week.group(1)), 1, 4)
+            .with(getWeekFields().dayOfWeek(), 1)
+            .plusWeeks(Long.parseLong(week.group(2)) - 1)
+        : null;
+  }
+
+  private String formatLabel(LocalDate date) {
+    return switch (this) {
+      case DAY -> date.toString();
+      case MONTH -> YearMonth.from(date).toString();
+      case WEEK, MMWR_WEEK -> {
+        int year = date.get(getWeekFields().weekBasedYear());
+        yield String.format(
+            Locale.ROOT,
+            year < 0 ? "%05d-W%02d" : "%04d-W%02d",
+            year,
+            date.get(getWeekFields().weekOfWeekBasedYear()));
+      }
+    };
+  }
+
+  private WeekFields getWeekFields() {
+    return this == MMWR_WEEK ? WeekFields.of(DayOfWeek.SUNDAY, 4) : WeekFields.ISO;
   }
 }

@@ -162,11 +162,6 @@ public sealed interface Request {
       boolean overwrite,
       @With(IdempotencyKeyCodec.class) @Nullable IdempotencyKey idempotencyKey)
       implements RecordWrite {
-    private static final int CONTEXT_FLAG = 1;
-    private static final int OVERWRITE_FLAG = 2;
-    private static final int REQUIREMENT_SHIFT = 2;
-    private static final List<Requirement> REQUIREMENTS = List.of(Requirement.values());
-
     // Explicit, because a compact constructor loses @Nullable on arrays in the class file.
     public DeleteRecord(
         String table,
@@ -195,31 +190,11 @@ public sealed interface Request {
     }
 
     void encodeFields(ByteWriter writer) {
-      writer.writeString(table).writeString(key);
-      writer.writeByte(
-          (context != null ? CONTEXT_FLAG : 0)
-              | (overwrite ? OVERWRITE_FLAG : 0)
-              | (REQUIREMENTS.indexOf(require) << REQUIREMENT_SHIFT));
-      if (context != null) {
-        writer.writeBytes(context);
-      }
-      IdempotencyKeyCodec.encode(idempotencyKey, writer);
+      RequestLayouts.encodeDeleteRecord(this, writer);
     }
 
     static DeleteRecord decodeFields(ByteReader reader) {
-      String table = reader.readString();
-      String key = reader.readString();
-      int flags = reader.readByte();
-      if (flags >>> REQUIREMENT_SHIFT >= REQUIREMENTS.size()) {
-        throw new MalformedDataException("delete has an unknown flag");
-      }
-      return new DeleteRecord(
-          table,
-          key,
-          (flags & CONTEXT_FLAG) != 0 ? reader.readBytes() : null,
-          REQUIREMENTS.get(flags >>> REQUIREMENT_SHIFT),
-          (flags & OVERWRITE_FLAG) != 0,
-          IdempotencyKeyCodec.decode(reader));
+      return RequestLayouts.decodeDeleteRecord(reader);
     }
   }
 
@@ -383,9 +358,6 @@ public sealed interface Request {
   @Tag(8)
   record ListConflicts(String table, int limit, byte @Nullable [] cursor, @Nullable FieldPath field)
       implements TableRequest {
-    private static final int CURSOR_FLAG = 1;
-    private static final int FIELD_FLAG = 2;
-
     public ListConflicts(String table, int limit, byte @Nullable [] cursor) {
       this(table, limit, cursor, null);
     }
@@ -401,28 +373,11 @@ public sealed interface Request {
     }
 
     void encodeFields(ByteWriter writer) {
-      writer.writeString(table).writeVarInt(limit);
-      writer.writeByte((cursor != null ? CURSOR_FLAG : 0) | (field != null ? FIELD_FLAG : 0));
-      if (cursor != null) {
-        writer.writeBytes(cursor);
-      }
-      if (field != null) {
-        FieldPathCodec.encode(field, writer);
-      }
+      RequestLayouts.encodeListConflicts(this, writer);
     }
 
     static ListConflicts decodeFields(ByteReader reader) {
-      String table = reader.readString();
-      int limit = reader.readVarInt();
-      int flags = reader.readByte();
-      if (flags > (CURSOR_FLAG | FIELD_FLAG)) {
-        throw new MalformedDataException("conflict list has an unknown flag");
-      }
-      return new ListConflicts(
-          table,
-          limit,
-          (flags & CURSOR_FLAG) != 0 ? reader.readBytes() : null,
-          (flags & FIELD_FLAG) != 0 ? FieldPathCodec.decode(reader) : null);
+      return RequestLayouts.decodeListConflicts(reader);
     }
   }
 
@@ -539,13 +494,33 @@ public sealed interface Request {
     }
   }
 
-  /** Returns {@link Response.Counts}. */
+  /**
+   * Returns {@link Response.Counts}.
+   *
+   * @param aggregatedField unless null, the result and each group have an aggregate of its numbers
+   * @param topCount unless 0, only that many groups are returned, the largest first
+   */
   @Tag(11)
-  record Count(String table, String index, List<Grouping> groupings, Where where)
+  record Count(
+      String table,
+      String index,
+      List<Grouping> groupings,
+      Where where,
+      @Nullable FieldPath aggregatedField,
+      int topCount)
       implements TableRequest {
     public Count {
       checkIndex(table, index);
       groupings = List.copyOf(groupings);
+      if (topCount < 0
+          || topCount > Limits.MAX_GROUP_COUNT
+          || (topCount > 0 && groupings.isEmpty())) {
+        throw CurieException.invalidRequest(
+            "top must be from 1 to " + Limits.MAX_GROUP_COUNT + ", and needs group_by");
+      }
+      if (aggregatedField != null && TextFunction.find(aggregatedField) != null) {
+        throw CurieException.invalidRequest("aggregate cannot name a function");
+      }
       if (groupings.size() > Limits.MAX_GROUPING_COUNT
           || (groupings.size() > 1 && groupings.get(0).field().equals(groupings.get(1).field()))) {
         throw CurieException.invalidRequest(
@@ -553,9 +528,21 @@ public sealed interface Request {
       }
     }
 
+    public Count(String table, String index, List<Grouping> groupings, Where where) {
+      this(table, index, groupings, where, null, 0);
+    }
+
     /** Groups by the values of {@code groupBy}, unless that is null. */
     public Count(String table, String index, Where where, @Nullable FieldPath groupBy) {
       this(table, index, groupBy == null ? List.of() : List.of(new Grouping(groupBy, null)), where);
+    }
+
+    public Count withAggregate(String dottedName) {
+      return new Count(table, index, groupings, where, FieldPath.parse(dottedName), topCount);
+    }
+
+    public Count withTop(int groupCount) {
+      return new Count(table, index, groupings, where, aggregatedField, groupCount);
     }
 
     /** Returns the field of the first grouping, or null if there is none. */
@@ -564,28 +551,11 @@ public sealed interface Request {
     }
 
     void encodeFields(ByteWriter writer) {
-      writer.writeString(table).writeString(index);
-      where.encode(writer);
-      if (groupings.isEmpty()) {
-        writer.writeByte(0);
-      } else if (groupings.size() == 1 && groupings.get(0).bucket() == null) {
-        FieldPathCodec.encode(groupings.get(0).field(), writer.writeByte(1));
-      } else {
-        writer.writeByte(2).writeList(groupings, GroupingCodec::encode);
-      }
+      RequestLayouts.encodeCount(this, writer);
     }
 
     static Count decodeFields(ByteReader reader) {
-      String table = reader.readString();
-      String index = reader.readString();
-      Where where = Where.decode(reader);
-      int tag = reader.readByte();
-      return switch (tag) {
-        case 0 -> new Count(table, index, where, null);
-        case 1 -> new Count(table, index, where, FieldPathCodec.decode(reader));
-        case 2 -> new Count(table, index, reader.readList(GroupingCodec::decode), where);
-        default -> throw MalformedDataException.unknownTag("groupings", tag);
-      };
+      return RequestLayouts.decodeCount(reader);
     }
   }
 
@@ -619,6 +589,7 @@ public sealed interface Request {
     public PutIndex {
       checkIndex(table, index);
       fields = List.copyOf(fields);
+      fields.forEach(TextFunction::checkVersion);
       if (fields.isEmpty()
           || fields.size() > Limits.MAX_INDEX_FIELD_COUNT
           || new HashSet<>(fields).size() < fields.size()) {

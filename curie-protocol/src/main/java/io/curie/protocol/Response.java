@@ -1,6 +1,7 @@
 package io.curie.protocol;
 
 import io.curie.protocol.Encoded.Tag;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -126,14 +127,87 @@ public sealed interface Response
       implements Response {}
 
   /** The number of matching records with {@code value}, which is an array for two groupings. */
-  record Group(Value value, long count) {}
+  record Group(Value value, long count, @Nullable Aggregate aggregate) {
+    public Group(Value value, long count) {
+      this(value, count, null);
+    }
+  }
+
+  /**
+   * Describes the {@code count} numbers of a field. Without any, {@code min}, {@code max} and
+   * {@code avg} are {@link Value#NULL}.
+   */
+  @Encoded
+  record Aggregate(long count, Value sum, Value min, Value max, Value avg) {}
 
   /**
    * The result of a count; {@code groups} is empty without {@code group_by}. See {@link QueryPage}.
+   *
+   * @param suppressed whether small groups were omitted, because the token may only count
    */
-  @Tag(11)
-  record Counts(long count, List<Group> groups, boolean indexing, Map<String, Long> asOfMillis)
-      implements Response {}
+  @Tag({11, 60})
+  record Counts(
+      long count,
+      List<Group> groups,
+      boolean indexing,
+      Map<String, Long> asOfMillis,
+      @Nullable Aggregate aggregate,
+      boolean suppressed)
+      implements Response {
+    public Counts(long count, List<Group> groups, boolean indexing, Map<String, Long> asOfMillis) {
+      this(count, groups, indexing, asOfMillis, null, false);
+    }
+
+    /** Tag 11 has no aggregates and suppresses nothing. */
+    int getTag() {
+      boolean isExtended = aggregate != null || suppressed;
+      for (Group group : groups) {
+        isExtended |= group.aggregate() != null;
+      }
+      return isExtended ? 60 : 11;
+    }
+
+    void encodeFields(ByteWriter writer) {
+      boolean isExtended = getTag() != 11;
+      writer.writeVarLong(count).writeVarInt(groups.size());
+      for (Group group : groups) {
+        group.value().encode(writer);
+        writer.writeVarLong(group.count());
+        if (isExtended) {
+          writer.writeNullable(group.aggregate(), ResponseAggregateCodec::encode);
+        }
+      }
+      writer.writeBoolean(indexing).writeVarInt(asOfMillis.size());
+      asOfMillis.forEach((site, millis) -> writer.writeString(site).writeVarLong(millis));
+      if (isExtended) {
+        writer.writeNullable(aggregate, ResponseAggregateCodec::encode).writeBoolean(suppressed);
+      }
+    }
+
+    static Counts decodeFields(ByteReader reader, int tag) {
+      return new Counts(
+          reader.readVarLong(),
+          reader.readList(
+              input ->
+                  new Group(Value.decode(input), input.readVarLong(), readAggregate(input, tag))),
+          reader.readBoolean(),
+          readTimes(reader),
+          readAggregate(reader, tag),
+          tag != 11 && reader.readBoolean());
+    }
+
+    private static Map<String, Long> readTimes(ByteReader reader) {
+      Map<String, Long> times = new LinkedHashMap<>();
+      for (int remaining = reader.readCount(); remaining > 0; remaining--) {
+        times.put(reader.readString(), reader.readVarLong());
+      }
+      return times;
+    }
+
+    private static @Nullable Aggregate readAggregate(ByteReader reader, int tag) {
+      return tag == 11 ? null : reader.readNullable(ResponseAggregateCodec::decode);
+    }
+  }
 
   /** A table's definition. */
   @Tag(12)

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * The records that an index query selects. The {@code and} methods take dotted names and values for
  * {@link Value#from}, and return a new instance.
  *
- * @param conditions equality or a list on a prefix of the index's fields, the last of which may
- *     instead have a range
+ * @param conditions on a prefix of the index's fields; all but the last are {@linkplain
+ *     Condition#isEnumerable enumerable}
  * @param filter conditions on any fields, which are tested on each record that the index yields
  * @param includesConflicts whether a field in conflict matches by any of its values, and not only
  *     by the displayed one
@@ -60,6 +60,11 @@ public record Where(
             upper == null ? null : new Condition.Bound(Value.from(upper), false)));
   }
 
+  /** Adds any {@code condition}, such as {@code new Condition.Prefix("smi")}. */
+  public Where and(String path, Condition condition) {
+    return and(FieldPath.parse(path), condition);
+  }
+
   public Where and(FieldPath path, Condition condition) {
     return new Where(merge(conditions, Map.of(path, condition)), filter, includesConflicts);
   }
@@ -81,8 +86,7 @@ public record Where(
   }
 
   /**
-   * Returns the conditions in the order of {@code indexFields}. Only the last can be a {@link
-   * Condition.Range}.
+   * Returns the conditions in the order of {@code indexFields}. All but the last are enumerable.
    *
    * @throws CurieException if the index cannot serve them, or they have too many combinations
    */
@@ -98,9 +102,13 @@ public record Where(
                 + indexFields
                 + "; filter takes any field");
       }
-      if (index < conditions.size() - 1 && condition instanceof Condition.Range) {
+      if (index < conditions.size() - 1 && !condition.isEnumerable()) {
         throw CurieException.invalidRequest(
-            "only the last field of where may have a range; move the later fields to filter");
+            "only the last field of where may have a range, prefix, similar, ne, group or exists: true; move the later fields to filter");
+      }
+      if (index == 0 && condition instanceof Condition.Exists exists && !exists.isExpected()) {
+        throw CurieException.invalidRequest(
+            "exists: false cannot test the first field of an index, which omits the records without it");
       }
       if (condition instanceof Condition.In in) {
         combinationCount *= in.values().size();
@@ -109,6 +117,16 @@ public record Where(
       resolved.add(condition);
     }
     return resolved;
+  }
+
+  /** Returns whether any number of index entries may be tested for each match. */
+  public boolean hasFilter() {
+    for (Condition condition : conditions.values()) {
+      if (condition.needsValueTest()) {
+        return true;
+      }
+    }
+    return !filter.isEmpty();
   }
 
   /** Returns the number of leading {@code indexFields} that are restricted to one value. */
@@ -163,7 +181,16 @@ public record Where(
       throw CurieException.invalidRequest(
           parameter + " has more than " + Limits.MAX_INDEX_FIELD_COUNT + " fields");
     }
+    conditions.forEach(Where::checkFunction);
     return conditions.isEmpty() ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(conditions));
+  }
+
+  private static void checkFunction(FieldPath field, Condition condition) {
+    TextFunction.checkVersion(field);
+    if (TextFunction.find(field) == TextFunction.PHONETIC_1
+        && !(condition instanceof Condition.Equal || condition instanceof Condition.In)) {
+      throw CurieException.invalidRequest("the condition of a phonetic code must be a name, or in");
+    }
   }
 
   private static Map<FieldPath, Condition> merge(

@@ -1,15 +1,20 @@
 package io.curie.records;
 
 import io.curie.crdt.IndexTerms;
+import io.curie.crdt.NumberSummary;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.Limits;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** Record counts by {@linkplain IndexTerms#decodeGroup group}, of a shard or of a whole site. */
 public final class GroupCounts {
+  public static final long SUMMARY_BYTES = 256;
+
   private final SortedMap<byte[], Long> counts = new TreeMap<>(Arrays::compareUnsigned);
+  private final Map<byte[], NumberSummary> summaries = new TreeMap<>(Arrays::compareUnsigned);
   private long sizeBytes;
 
   /**
@@ -28,6 +33,19 @@ public final class GroupCounts {
     if (counts.size() > groupCount) {
       sizeBytes += IndexTask.ENTRY_OVERHEAD_BYTES + group.length;
     }
+  }
+
+  /** Adds the numbers of records that {@link #add} has counted in {@code group}. */
+  public void addNumbers(byte[] group, NumberSummary numbers) {
+    if (numbers.count() > 0) {
+      int groupCount = summaries.size();
+      summaries.merge(group, numbers, NumberSummary::add);
+      sizeBytes += (summaries.size() - groupCount) * SUMMARY_BYTES;
+    }
+  }
+
+  public NumberSummary getNumbers(byte[] group) {
+    return summaries.getOrDefault(group, NumberSummary.EMPTY);
   }
 
   public SortedMap<byte[], Long> asMap() {

@@ -1,14 +1,14 @@
 package io.curie.records;
 
-import static java.util.Objects.requireNonNull;
-
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.IndexTerms;
+import io.curie.crdt.NumberSummary;
 import io.curie.crdt.RecordAccess;
 import io.curie.crdt.TermGroups;
 import io.curie.crdt.TermQuery;
 import io.curie.crdt.TermRange;
 import io.curie.protocol.CurieException;
+import io.curie.protocol.FieldPath;
 import io.curie.storage.StoreKeys;
 import java.util.Arrays;
 import java.util.Collections;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * An exact count of the records that match a filter, each once in the total and once in each of its
  * groups. It decodes the leaves at the ends of each group, and sums the summaries of those between.
  * Only postings that could repeat a record are examined one by one, unless the query has a {@code
- * filter}, which needs every record.
+ * filter}. A record is read only for a field that its posting lacks.
  */
 public final class IndexCount implements IndexTask {
 
@@ -28,7 +28,14 @@ public final class IndexCount implements IndexTask {
   private final TermQuery query;
   private final TermGroups termGroups;
   private final @Nullable RecordAccess access;
+  private final @Nullable FieldPath aggregatedField;
+  private final CountCells cells;
+  private final @Nullable CellCounter cellCounter;
+  private final boolean readsAllRecords;
+
+  /** Whether each posting is examined. */
   private final boolean hasFilter;
+
   private final boolean isGrouped;
   private final int examinedFlags;
   private final int prefixFieldCount;
@@ -44,27 +51,46 @@ public final class IndexCount implements IndexTask {
   private int recordFlags = Posting.OVERFLOW;
 
   private long total;
+  private NumberSummary numbers = NumberSummary.EMPTY;
 
   IndexCount(
       IndexReader reader,
       TermGroups termGroups,
+      @Nullable FieldPath aggregatedField,
       @Nullable RecordAccess access,
       long maxFilteredCount) {
     this.access = access;
     this.reader = reader;
     this.termGroups = termGroups;
     query = reader.getQuery();
-    hasFilter = query.hasFilter() || access != null;
+    this.aggregatedField = aggregatedField;
+    List<FieldPath> fields = reader.getLayout().getDefinition().fields();
+    cells =
+        new CountCells(termGroups, aggregatedField == null ? -1 : fields.indexOf(aggregatedField));
+    readsAllRecords =
+        access != null
+            || (query.hasFilter() && !query.isFilterIndexed())
+            || (aggregatedField != null && cells.aggregatedIndex() < 0);
+    hasFilter = query.hasFilter() || readsAllRecords;
     isGrouped = !termGroups.getDimensions().isEmpty();
-    prefixFieldCount = countPrefixFields(reader, termGroups);
+    // A PrefixCounter subtracts removed postings, which a minimum cannot.
+    prefixFieldCount = aggregatedField == null ? countPrefixFields(reader, termGroups) : 0;
+    for (int index = 0; aggregatedField != null && index < fields.size(); index++) {
+      recordFlags |=
+          Posting.getEarlierValueFlag(index, false) | Posting.getEarlierValueFlag(index, true);
+    }
     for (TermGroups.Dimension dimension : termGroups.getDimensions()) {
       int flag = Posting.getEarlierValueFlag(dimension.fieldIndex(), false);
       groupedFieldFlags |= flag;
-      if (dimension.bucket() != null) {
+      if (!dimension.grouping().isByValue()) {
         recordFlags |= flag | Posting.getEarlierValueFlag(dimension.fieldIndex(), true);
       }
     }
     examinedFlags = reader.getRepetitionFlags(false) | recordFlags;
+    cellCounter =
+        !hasFilter && cells.hasScatteredCells(reader.getFixedFieldCount())
+            ? new CellCounter(cells, examinedFlags, this::addCell)
+            : null;
     remainingRanges = reader.listRanges(false);
     remainingConflictRanges = reader.listConflictRanges(false);
     filterLimit = hasFilter ? new FilterLimit(reader, maxFilteredCount) : null;
@@ -84,6 +110,9 @@ public final class IndexCount implements IndexTask {
     }
     while (!remainingRanges.isEmpty() && !budget.isExhausted()) {
       TermRange rest = countPrefixes(remainingRanges.removeFirst(budget), budget);
+      if (rest != null && cellCounter != null) {
+        rest = countFirstLeaf(cellCounter, rest, budget);
+      }
       if (rest != null) {
         countRange(rest, budget);
       }
@@ -103,6 +132,15 @@ public final class IndexCount implements IndexTask {
     return groups.asMap();
   }
 
+  /** Returns the aggregated field's numbers in all matching records. */
+  public NumberSummary getNumbers() {
+    return numbers;
+  }
+
+  public GroupCounts getGroupCounts() {
+    return groups;
+  }
+
   @Override
   public long getHeldBytes() {
     return groups.getSizeBytes() + reader.getHeldBytes();
@@ -120,7 +158,7 @@ public final class IndexCount implements IndexTask {
   private static int countPrefixFields(IndexReader reader, TermGroups termGroups) {
     int fieldCount = reader.getFixedFieldCount();
     for (TermGroups.Dimension dimension : termGroups.getDimensions()) {
-      if (dimension.bucket() != null) {
+      if (!dimension.grouping().isByValue()) {
         return 0;
       }
       fieldCount = Math.max(fieldCount, dimension.fieldIndex() + 1);
@@ -147,11 +185,14 @@ public final class IndexCount implements IndexTask {
     for (Posting posting = cursor.next(); posting != null; posting = cursor.next()) {
       boolean isSelected = reader.getPartitions().get(posting.getPartition());
       if ((posting.flags() & examinedFlags) == 0 && !hasFilter) {
-        byte[] groupEnd = StoreKeys.getMinimum(getGroupEnd(posting), range.toExclusive());
+        byte[] groupEnd = StoreKeys.getMinimum(cells.getRunEnd(posting.key()), range.toExclusive());
         long recordCount =
             (isSelected ? 1 : 0)
                 + cursor.countBelow(groupEnd, examinedFlags, reader.getPartitions());
         addRecords(posting.key(), recordCount);
+        if (cellCounter != null || aggregatedField != null) {
+          budget.chargeValueTest();
+        }
       } else if (isSelected) {
         examinePosting(posting, budget);
       }
@@ -165,32 +206,56 @@ public final class IndexCount implements IndexTask {
     }
   }
 
-  /** Returns a key up to which the postings that follow {@code posting} are in its group. */
-  private byte[] getGroupEnd(Posting posting) {
-    if (!isGrouped) {
-      return IndexTerms.OVERFLOW_TERM;
-    }
-    int length = termGroups.getPrefixLength(posting.key());
-    return requireNonNull(StoreKeys.getPrefixEnd(Arrays.copyOf(posting.key(), length)));
-  }
-
   private void examinePosting(Posting posting, StepBudget budget) {
+    if (hasFilter) {
+      budget.chargeValueTest();
+    }
     boolean isFirst = reader.isFirstMatch(posting, false, 0, budget);
-    if ((posting.flags() & recordFlags) != 0 || hasFilter) {
+    if (readsAllRecords || (posting.flags() & (hasFilter ? ~0 : recordFlags)) != 0) {
       if (isFirst) {
         countDisplayedValues(reader.readRecord(posting, budget), budget);
       }
-      return;
+    } else if (isFirst) {
+      addRecords(posting.key(), 1);
+    } else if (isGrouped
+        && !hasFilter
+        && reader.isFirstMatch(posting, false, groupedFieldFlags, budget)) {
+      groups.add(termGroups.getGroup(posting.key()), 1);
     }
-    total += isFirst ? 1 : 0;
-    if (isGrouped && (isFirst || reader.isFirstMatch(posting, false, groupedFieldFlags, budget))) {
-      addToGroup(posting.key(), 1);
+  }
+
+  /**
+   * Counts the first leaf of {@code range} by its summary if it can, and requeues the rest. Returns
+   * the part that needs a cursor, or null.
+   */
+  private @Nullable TermRange countFirstLeaf(
+      CellCounter counter, TermRange range, StepBudget budget) {
+    PostingView view = reader.getView();
+    LeafList leaves = view.leaves();
+    int leafIndex = leaves.find(range.from());
+    if (IndexReader.isOverflow(range) || !leaves.startsBelow(leafIndex + 1, range.toExclusive())) {
+      return range;
     }
+    boolean isCounted =
+        !leaves.startsBelow(leafIndex, range.from())
+            && counter.tryCountLeaf(view, leafIndex, reader.getPartitions(), budget);
+    byte[] end = leaves.getLowerBound(leafIndex + 1);
+    Posting first =
+        isCounted
+            ? null
+            : new AscendingCursor(view, new TermRange(range.from(), end), budget).next();
+    if (first != null && StoreKeys.isBelow(end, cells.getRunEnd(first.key()))) {
+      end = StoreKeys.getMinimum(cells.getRunEnd(first.key()), range.toExclusive());
+    }
+    if (StoreKeys.isBelow(end, range.toExclusive())) {
+      remainingRanges.addFirst(new TermRange(end, range.toExclusive()));
+    }
+    return isCounted ? null : new TermRange(range.from(), end);
   }
 
   private void countDisplayedValues(CrdtRecord record, StepBudget budget) {
     if (matchesFilter(record)) {
-      countValues(query.listValues(record, false), List.of(), budget);
+      countValues(record, query.listValues(record, false), List.of(), budget);
     }
   }
 
@@ -219,33 +284,56 @@ public final class IndexCount implements IndexTask {
         posting.hasTerm(IndexTerms.OVERFLOW_TERM)
             || Arrays.equals(posting.copyTerm(), TermQuery.selectFirstTerm(values, false));
     if (isFirst && matchesFilter(record)) {
-      countValues(values, query.listValues(record, false), budget);
+      countValues(record, values, query.listValues(record, false), budget);
     }
   }
 
   /**
-   * Counts a record with the matching {@code values}, except where its {@code counted} ones did.
+   * Counts a record with the {@code candidates} in range, except where its {@code displayed} ones
+   * did.
    */
   private void countValues(
-      List<List<byte[]>> values, List<List<byte[]>> counted, StepBudget budget) {
-    total += !values.isEmpty() && counted.isEmpty() ? 1 : 0;
+      CrdtRecord record,
+      List<List<byte[]>> candidates,
+      List<List<byte[]>> displayed,
+      StepBudget budget) {
+    List<List<byte[]>> values = query.retainMatches(candidates);
+    List<List<byte[]>> counted = query.retainMatches(displayed);
+    NumberSummary recordNumbers =
+        aggregatedField == null
+            ? NumberSummary.EMPTY
+            : NumberSummary.ofField(record, aggregatedField);
+    if (!values.isEmpty() && counted.isEmpty()) {
+      total++;
+      numbers = numbers.add(recordNumbers);
+    }
     List<byte[]> countedGroups = termGroups.listGroups(counted);
     for (byte[] group : termGroups.listGroups(values)) {
       budget.chargeSeek(group.length);
       if (Collections.binarySearch(countedGroups, group, Arrays::compareUnsigned) < 0) {
         groups.add(group, 1);
+        groups.addNumbers(group, recordNumbers);
       }
     }
   }
 
   private void addRecords(byte[] term, long recordCount) {
-    total += recordCount;
-    addToGroup(term, recordCount);
+    if (recordCount != 0) {
+      addCell(cells.getCell(term), recordCount);
+    }
   }
 
-  private void addToGroup(byte[] term, long recordCount) {
+  private void addCell(byte[] cell, long recordCount) {
+    int groupLength = cells.getGroupLength(cell);
+    boolean hasValue = groupLength < cell.length;
+    NumberSummary added =
+        hasValue ? NumberSummary.ofTerm(cell, groupLength, recordCount) : NumberSummary.EMPTY;
+    total += recordCount;
+    numbers = numbers.add(added);
     if (isGrouped && recordCount != 0) {
-      groups.add(termGroups.getGroup(term), recordCount);
+      byte[] group = hasValue ? Arrays.copyOf(cell, groupLength) : cell;
+      groups.add(group, recordCount);
+      groups.addNumbers(group, added);
     }
   }
 }

@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +65,15 @@ public final class IndexPage implements IndexTask {
     reverse = order == HitOrder.DESCENDING;
     remainingRanges = reader.listRanges(reverse);
     remainingConflictRanges = reader.listConflictRanges(reverse);
+    if (after != null) {
+      Predicate<TermRange> isPassed =
+          range ->
+              reverse
+                  ? !StoreKeys.isBelow(range.from(), getTermEnd(after.term()))
+                  : !StoreKeys.isBelow(after.term(), range.toExclusive());
+      remainingRanges.skipRanges(isPassed);
+      remainingConflictRanges.skipRanges(isPassed);
+    }
     this.movedKeys = movedKeys;
     hasMovedKeys = movedKeys != null && !movedKeys.isEmpty();
   }
@@ -122,6 +132,7 @@ public final class IndexPage implements IndexTask {
     TermRange range = ranges.removeFirst(budget);
     boolean isOverflow = IndexReader.isOverflow(range);
     if (!isOverflow && !isNeeded(range)) {
+      ranges.skipRanges(_ -> true);
       return;
     }
     PostingCursor cursor =
@@ -165,6 +176,7 @@ public final class IndexPage implements IndexTask {
     if (plainCursor == null
         || order != HitOrder.UNORDERED
         || hasMovedKeys
+        || reader.getQuery().hasFilter()
         || !isSorted
         || hits.isEmpty()) {
       return cursor.next();

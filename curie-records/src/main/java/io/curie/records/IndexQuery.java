@@ -6,6 +6,7 @@ import io.curie.crdt.TermQuery;
 import io.curie.crdt.TermRange;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
+import io.curie.protocol.FieldPath;
 import io.curie.protocol.Grouping;
 import io.curie.protocol.Response;
 import io.curie.protocol.Where;
@@ -143,22 +144,29 @@ public final class IndexQuery {
   }
 
   /**
-   * Like {@link #startCount(List)}, for the records that {@code access} allows. Its limit is
+   * Like {@link #startCount(List)}, for the records that {@code access} allows. Its limit is then
    * random, because ranges could bisect an exact one, and so find the values of other records.
    */
   public IndexCount startCount(
-      List<Grouping> groupings, RecordAccess access, RandomGenerator random) {
-    return startCount(groupings, access, MAX_FILTERED_COUNT + random.nextLong(MAX_FILTERED_COUNT));
+      List<Grouping> groupings,
+      @Nullable FieldPath aggregatedField,
+      @Nullable RecordAccess access,
+      RandomGenerator random) {
+    long extraCount = access == null ? 0 : random.nextLong(MAX_FILTERED_COUNT);
+    return startCount(groupings, aggregatedField, access, MAX_FILTERED_COUNT + extraCount);
   }
 
   IndexCount startCount(List<Grouping> groupings, long maxFilteredCount) {
-    return startCount(groupings, null, maxFilteredCount);
+    return startCount(groupings, null, null, maxFilteredCount);
   }
 
   private IndexCount startCount(
-      List<Grouping> groupings, @Nullable RecordAccess access, long maxFilteredCount) {
+      List<Grouping> groupings,
+      @Nullable FieldPath aggregatedField,
+      @Nullable RecordAccess access,
+      long maxFilteredCount) {
     var termGroups = new TermGroups(reader.getLayout().getDefinition().fields(), groupings);
-    return start(new IndexCount(reader, termGroups, access, maxFilteredCount));
+    return start(new IndexCount(reader, termGroups, aggregatedField, access, maxFilteredCount));
   }
 
   private MovedKeys openMovedKeys(HitOrder order, List<TermBaseline> cursorBaselines) {

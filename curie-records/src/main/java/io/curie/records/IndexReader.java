@@ -1,6 +1,5 @@
 package io.curie.records;
 
-import com.google.common.collect.Iterators;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.IndexTerms;
 import io.curie.crdt.RecordKey;
@@ -10,9 +9,7 @@ import io.curie.protocol.Where;
 import io.curie.storage.StoreKeys;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -102,7 +99,7 @@ final class IndexReader implements AutoCloseable {
   RangeQueue listConflictRanges(boolean reverse) {
     return includesConflicts
         ? createRangeQueue(reverse, /* includesOverflow= */ true)
-        : new RangeQueue(Collections.emptyIterator());
+        : new RangeQueue(List.of(), /* includesOverflow= */ false);
   }
 
   void setView(PostingView newView) {
@@ -116,11 +113,15 @@ final class IndexReader implements AutoCloseable {
 
   /**
    * Returns whether the matching {@code posting} is the first match of its record in the direction.
-   * It reads the record only if that has an earlier value in a field with a range or an {@code in}.
+   * It is also false if the term shows that the record fails the filter. It reads the record only
+   * if that has an earlier value in a field with a range or an {@code in}.
    *
    * @param ignoredFlags the flags of the fields in which only matches with the same value count
    */
   boolean isFirstMatch(Posting posting, boolean reverse, int ignoredFlags, StepBudget budget) {
+    if (posting.flags() == 0) {
+      return query.mayPassFilter(posting.key());
+    }
     int flags = posting.flags() & ~ignoredFlags;
     if (flags == 0 || (flags & getRepetitionFlags(reverse)) == 0) {
       return true;
@@ -167,11 +168,8 @@ final class IndexReader implements AutoCloseable {
   }
 
   private RangeQueue createRangeQueue(boolean reverse, boolean includesOverflow) {
-    Iterator<TermRange> ranges = (reverse ? matches.reversed() : matches).iterator();
     return new RangeQueue(
-        includesOverflow
-            ? Iterators.concat(ranges, Iterators.singletonIterator(OVERFLOW_RANGE))
-            : ranges);
+        reverse ? query.getRanges().reversed() : query.getRanges(), includesOverflow);
   }
 
   /** A task has one direction, so {@code reverse} is the same in all calls. */

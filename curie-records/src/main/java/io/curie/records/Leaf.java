@@ -48,6 +48,9 @@ final class Leaf {
   /** Of the block. It is immutable and can be recomputed, so readers of snapshots may race. */
   private PrefixCounter.@Nullable Summary prefixSummary;
 
+  /** Like {@link #prefixSummary}. */
+  private CellCounter.@Nullable Summary cellSummary;
+
   private @Nullable LeafMerge merge;
 
   private Leaf(long blockPosition, int blockBytes, int flags, int[] counts) {
@@ -158,6 +161,14 @@ final class Leaf {
     prefixSummary = summary;
   }
 
+  CellCounter.@Nullable Summary getCellSummary() {
+    return cellSummary;
+  }
+
+  void setCellSummary(CellCounter.Summary summary) {
+    cellSummary = summary;
+  }
+
   int getPostingCount() {
     return postingCount;
   }
@@ -180,6 +191,7 @@ final class Leaf {
     copy.sortedBytes = copy.sortedChanges.length;
     copy.firstChangePosition = firstChangePosition;
     copy.prefixSummary = prefixSummary;
+    copy.cellSummary = cellSummary;
     copy.merge = merge;
     copy.generation = treeGeneration;
     return copy;

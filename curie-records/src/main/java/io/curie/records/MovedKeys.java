@@ -249,7 +249,7 @@ final class MovedKeys {
   }
 
   private boolean matchesRecord(CrdtRecord record) {
-    return !reader.getQuery().listValues(record, reader.includesConflicts()).isEmpty();
+    return reader.getQuery().isInRanges(record);
   }
 
   private void addRemovalCursors(HistoryReader changed, TermRange keys) {

@@ -1,5 +1,7 @@
 package io.curie.records;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.SortedMultiset;
 import com.google.common.collect.TreeMultiset;
 import io.curie.crdt.CrdtRecord;
@@ -64,6 +66,10 @@ final class OverflowValues {
 
   private final TermQuery query;
   private final Map<Byte, SortedMultiset<byte[]>> valuesByTag = new HashMap<>();
+
+  /** Has a tag once for each of its values, matching or not. */
+  private final Multiset<Byte> presentTags = HashMultiset.create();
+
   private boolean isKnown = true;
 
   OverflowValues(TermQuery query) {
@@ -126,6 +132,7 @@ final class OverflowValues {
       isKnown = false;
     } else {
       getValues(entry.key()[1]).remove(copyValue(entry));
+      presentTags.remove(entry.key()[1]);
     }
   }
 
@@ -138,6 +145,9 @@ final class OverflowValues {
   List<List<byte[]>> listFirstValues(boolean isConflict, boolean reverse) {
     return query.collectValues(
         fieldIndex -> {
+          if (!presentTags.contains(getTag(fieldIndex, isConflict))) {
+            return query.listAbsentValues(fieldIndex);
+          }
           NavigableSet<byte[]> values = getValues(getTag(fieldIndex, isConflict)).elementSet();
           return values.isEmpty()
               ? List.of()
@@ -146,6 +156,7 @@ final class OverflowValues {
   }
 
   private void addValue(byte tag, byte[] value) {
+    presentTags.add(tag);
     if (query.containsValue(tag / 2, value)) {
       getValues(tag).add(value);
     }

@@ -40,6 +40,11 @@ final class StepBudget {
     chargePostings(1);
   }
 
+  /** Accounts for decoding and parsing a value of a term. */
+  void chargeValueTest() {
+    chargePostings(8);
+  }
+
   void chargePostings(long postingCount) {
     remainingBytes -= postingCount * POSTING_COST_BYTES;
   }

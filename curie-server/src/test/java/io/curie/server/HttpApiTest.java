@@ -124,7 +124,7 @@ final class HttpApiTest {
       POST   | T/indexes/i/query             | {"where":{"a":{"gt":1,"lte":2}}} | text=1], inclusive=false], upper=Bound[value=NumberValue[text=2], inclusive=true]
       POST   | T/indexes/i/count             | {"where":{"a":{"in":[]}}}        | groupings=[], where=Where[conditions={a=In[values=[]]}, filter={}, includesConflicts=false]
       POST   | T/indexes/i/query             | {"filter":{"a":{"in":[]}},"include_conflicts":true} | filter={a=In[values=[]]}, includesConflicts=true
-      POST   | T/indexes/i/count             | {"group_by":["a",{"field":"b","bucket":"week"}]} | [Grouping[field=a, bucket=null], Grouping[field=b, bucket=WEEK]]
+      POST   | T/indexes/i/count             | {"group_by":["a",{"field":"b","bucket":"week"}]} | [Grouping[field=a, bucket=null, bounds=[]], Grouping[field=b, bucket=WEEK, bounds=[]]]
       GET    | /v1/status                    |                                  | Admin[operation=status,
       """)
   void mapsRequests(String method, String path, String body, String expected) throws Exception {
@@ -160,11 +160,11 @@ final class HttpApiTest {
       DELETE | T/records/k?context=     |                                      | 400 | context is not
       DELETE | T/records/k              | {"context":"AQI"}                    | 400 | unknown member
       POST   | T/indexes/i/query        | {"where":{"a":{"gt":1,"gte":1}}}     | 400 | both gt and gte
-      POST   | T/indexes/i/query        | {"where":{"a":{"in":[],"lt":1}}}     | 400 | in cannot be combined
+      POST   | T/indexes/i/query        | {"where":{"a":{"in":[],"lt":1}}}     | 400 | cannot be combined
       POST   | T/indexes/i/count        | {"group_by":["a","b","c"]}           | 400 | at most 2 fields
       POST   | T/indexes/i/count        | {"group_by":["a","a"]}               | 400 | each once
       POST   | T/indexes/i/count        | {"group_by":1}                       | 400 | group_by must be a string
-      POST   | T/indexes/i/count        | {"group_by":{"field":"a","bucket":"hour"}} | 400 | day, week or month
+      POST   | T/indexes/i/count        | {"group_by":{"field":"a","bucket":"hour"}} | 400 | day, week, mmwr_week or month
       POST   | T/multi-get              | {"keys":[1]}                         | 400 | keys must be an array of strings
       GET    | /v1/tables/_system/records|                                     | 400 | is reserved
       PUT    | T/records/k              | {}                                   | 405 | GET, PATCH, DELETE

@@ -184,7 +184,7 @@ final class ServerTest {
             "{'group_by': 'ward'}",
             200,
             "{'group_by': 'patient', 'include_conflicts': true}",
-            403,
+            200,
             "{'filter': {'patient': 'patient-3'}}",
             403,
             "{'where': {'ward': {'in': ['north']}, 'patient': {'lt': 'patient-3'}}}",
@@ -198,7 +198,7 @@ final class ServerTest {
             "{'where': {'ward': 'north', 'patient': 'absent'}}",
             403,
             "{'where': {'ward': 'north'}, 'group_by': 'patient'}",
-            403,
+            200,
             "{'where': {'ward': 'north', 'patient': {'lt': 'patient-3'}}}",
             403);
 
@@ -219,8 +219,18 @@ final class ServerTest {
     // Small groups of two fields need a token with both.
     for (String fields : List.of("\"ward\", \"patient\"", "\"patient\", \"ward\"")) {
       String body = "{\"group_by\": [" + fields + "]}";
-      assertThat(send(0, "count-patients", "POST", path, body).statusCode()).isEqualTo(403);
-      assertThat(send(0, "read", "POST", path, body).statusCode()).isEqualTo(200);
+      assertThat(send(0, "count-patients", "POST", path, body).body())
+          .startsWith("{\"count\":5,\"suppressed\":true,\"groups\":[]");
+      assertThat(send(0, "read", "POST", path, body).body())
+          .contains("patient-3")
+          .doesNotContain("suppressed");
+    }
+    for (String body :
+        List.of(
+            "{\"aggregate\": \"patient\"}",
+            "{\"group_by\": {\"field\": \"patient\", \"bounds\": [1]}}")) {
+      assertThat(send(0, "count", "POST", path, body).statusCode()).isEqualTo(403);
+      assertThat(send(0, "count-patients", "POST", path, body).statusCode()).isEqualTo(200);
     }
   }
 

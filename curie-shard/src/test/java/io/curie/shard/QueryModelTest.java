@@ -8,6 +8,7 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
+import io.curie.protocol.Condition;
 import io.curie.protocol.DateBucket;
 import io.curie.protocol.FieldEdit;
 import io.curie.protocol.FieldPath;
@@ -24,6 +25,7 @@ import io.curie.protocol.Where;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -31,6 +33,9 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -39,9 +44,13 @@ import org.junit.jupiter.params.provider.ValueSource;
  * arrays of objects, overflowing terms, and conflicts between all types.
  */
 final class QueryModelTest {
-  private static final List<String> FIELDS = List.of("a", "b", "c.d", "c.e.f");
+  private static final List<String> FIELDS = List.of("a", "b", "c.d", "c.e.f", "b.$fold1");
   private static final List<List<String>> INDEXES =
-      List.of(List.of("a", "b", "c.d"), List.of("c.d", "a"), List.of("c.e.f", "c.d", "b"));
+      List.of(
+          List.of("a", "b", "c.d"),
+          List.of("c.d", "a"),
+          List.of("c.e.f", "c.d", "b"),
+          List.of("b.$fold1", "a", "c.d.$fold1"));
   private static final List<Object> SCALARS =
       List.of(
           "2026-12-31",
@@ -96,7 +105,8 @@ final class QueryModelTest {
     byte[] cursor = null;
     do {
       int limit = 1 + random.nextInt(30);
-      var request = new Request.Query(TABLE, fields.getFirst(), where, order, limit, cursor, null);
+      var request =
+          new Request.Query(TABLE, getIndexName(fields), where, order, limit, cursor, null);
       var page = site.execute(request, Response.QueryPage.class);
       assertThat(page.indexing()).as("%s reports indexing", request).isFalse();
       assertThat(page.keys()).allMatch(matching::contains);
@@ -117,7 +127,7 @@ final class QueryModelTest {
   private void createRecords(int seed) {
     random = new Random(seed);
     site = new FakeSite(seed % 2 == 0 ? 3 : 9, 1, 16, seed);
-    INDEXES.forEach(fields -> site.putIndex(fields.getFirst(), fields.toArray(String[]::new)));
+    INDEXES.forEach(fields -> site.putIndex(getIndexName(fields), fields.toArray(String[]::new)));
     for (int step = 0; step < 900; step++) {
       writeRandomly("case-" + random.nextInt(150));
     }
@@ -213,13 +223,17 @@ final class QueryModelTest {
           .forEach(group -> expectedGroups.merge(group, 1L, Long::sum));
     }
 
-    var request = new Request.Count(TABLE, fields.getFirst(), groupings, where);
+    var request = new Request.Count(TABLE, getIndexName(fields), groupings, where);
     var counts = site.execute(request, Response.Counts.class);
     assertThat(counts.count()).as("%s", request).isEqualTo(expected.size());
     assertThat(
             counts.groups().stream().collect(toMap(Response.Group::value, Response.Group::count)))
         .as("%s", request)
         .isEqualTo(expectedGroups);
+    if (random.nextInt(4) == 0) {
+      verifyAggregates(
+          request.withAggregate(pick(List.of("a", "b", "c.d"))), model, expected.values());
+    }
     assertThat(readAllKeys(request.index(), where))
         .as("%s", request)
         .containsExactlyInAnyOrderElementsOf(expected.keySet());
@@ -257,22 +271,90 @@ final class QueryModelTest {
   private Where createWhere(List<String> fields) {
     Where where = Where.ALL;
     for (String field : fields) {
+      Supplier<Value> operands =
+          () ->
+              field.endsWith("$fold1")
+                  ? QueryModel.foldValue(Value.from(pickScalar()))
+                  : Value.from(pickScalar());
+      String text = operands.get() instanceof Value.StringValue(String value) ? value : "2027";
       where =
-          switch (random.nextInt(field.equals(fields.getLast()) ? 5 : 3)) {
-            case 0 -> where.andEqual(field, pickScalar());
+          switch (random.nextInt(field.equals(fields.getLast()) ? 12 : 4)) {
+            case 0 -> where.andEqual(field, operands.get());
             case 1, 2 ->
-                where.andIn(field, Arrays.asList(pickScalar(), pickScalar(), pickScalar(), null));
-            case 3 -> where.andRange(field, pickScalar(), null);
-            default -> where.andRange(field, null, pickScalar());
+                where.andIn(
+                    field, Arrays.asList(operands.get(), operands.get(), operands.get(), null));
+            case 3 ->
+                field.equals(fields.getFirst())
+                    ? where.andEqual(field, operands.get())
+                    : where.and(field, new Condition.Exists(false));
+            case 4 -> where.andRange(field, operands.get(), null);
+            case 5 -> where.andRange(field, null, operands.get());
+            case 6 -> where.and(field, new Condition.NotEqual(operands.get()));
+            case 7 -> where.and(field, new Condition.Exists(true));
+            case 8 -> where.and(field, new Condition.Prefix(text));
+            case 9 -> where.and(field, new Condition.Similar(text, 1));
+            case 10 ->
+                where.and(
+                    field,
+                    Grouping.ofBands(field, 0, 2)
+                        .createCondition(pick(List.of(Value.NULL, Value.of(0), Value.of(2)))));
+            default -> {
+              DateBucket bucket = pick(List.of(DateBucket.values()));
+              yield where.and(
+                  field,
+                  Grouping.of(field, bucket).createCondition(Value.from(bucket.findLabel(text))));
+            }
           };
     }
     return where;
   }
 
   private Grouping createGrouping(String field) {
-    return random.nextBoolean()
-        ? Grouping.of(field)
-        : Grouping.of(field, pick(List.of(DateBucket.values())));
+    return switch (random.nextInt(5)) {
+      case 0 -> Grouping.ofBands(field, 2, 5);
+      case 1, 2 -> Grouping.of(field);
+      default -> Grouping.of(field, pick(List.of(DateBucket.values())));
+    };
+  }
+
+  private void verifyAggregates(
+      Request.Count request, QueryModel model, Collection<RecordBody> matches) {
+    var counts = site.execute(request, Response.Counts.class);
+    Function<Stream<RecordBody>, List<Value>> summarize =
+        bodies -> {
+          var numbers =
+              bodies
+                  .flatMapToLong(body -> model.listNumbers(body, request.aggregatedField()))
+                  .summaryStatistics();
+          boolean isEmpty = numbers.getCount() == 0;
+          return Value.from(
+                  Arrays.asList(
+                      numbers.getCount(),
+                      numbers.getSum(),
+                      isEmpty ? null : numbers.getMin(),
+                      isEmpty ? null : numbers.getMax()))
+              .asList();
+        };
+    assertThat(counts.count()).as("%s", request).isEqualTo(matches.size());
+    assertThat(listMembers(counts.aggregate()))
+        .as("%s", request)
+        .isEqualTo(summarize.apply(matches.stream()));
+    for (Response.Group group : counts.groups()) {
+      assertThat(listMembers(group.aggregate()))
+          .as("%s", request)
+          .isEqualTo(
+              summarize.apply(
+                  matches.stream()
+                      .filter(
+                          body ->
+                              model
+                                  .listGroups(body, request.groupings())
+                                  .contains(group.value()))));
+    }
+  }
+
+  private static List<Value> listMembers(Response.Aggregate aggregate) {
+    return List.of(Value.of(aggregate.count()), aggregate.sum(), aggregate.min(), aggregate.max());
   }
 
   /** Skewed, so that conjunctions have matches. */
@@ -282,5 +364,9 @@ final class QueryModelTest {
 
   private <T> T pick(List<T> choices) {
     return choices.get(random.nextInt(choices.size()));
+  }
+
+  private static String getIndexName(List<String> fields) {
+    return "index" + INDEXES.indexOf(fields);
   }
 }

@@ -3,10 +3,13 @@ package io.curie.shard;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.reflect.ClassPath;
+import io.curie.crdt.NumberSummary;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
+import io.curie.protocol.Condition;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.Grouping;
 import io.curie.protocol.RecordContent;
 import io.curie.protocol.TypedValue;
 import io.curie.protocol.Value;
@@ -55,6 +58,9 @@ final class RandomRecords {
 
   /** Retries until the constructor accepts the components. */
   private Object createRecord(Class<?> type) throws ReflectiveOperationException {
+    if (type == Condition.InGroup.class) {
+      return Grouping.ofBands("age", 0, 18).createCondition(Value.of(18));
+    }
     RecordComponent[] components = type.getRecordComponents();
     var constructor =
         type.getDeclaredConstructor(
@@ -92,6 +98,8 @@ final class RandomRecords {
       case "byte[]" -> Long.toString(random.nextLong()).getBytes(UTF_8);
       case "int[]" -> random.ints(2, -1, 3).toArray();
       case "BitSet" -> BitSet.valueOf(new long[] {random.nextLong()});
+      case "NumberSummary" ->
+          NumberSummary.ofTerm(new byte[] {7, -128, 1, 13, 0}, 0, random.nextInt(3));
       case "UUID" -> new UUID(random.nextLong(), random.nextLong());
       case "Value" -> Value.from(random.nextInt(1000));
       case "CurieException" -> CurieException.invalidRequest("message");

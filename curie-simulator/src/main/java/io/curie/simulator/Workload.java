@@ -3,6 +3,7 @@ package io.curie.simulator;
 import io.curie.crdt.Restriction;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldEdit;
+import io.curie.protocol.FieldPath;
 import io.curie.protocol.IdempotencyKey;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
@@ -122,7 +123,10 @@ final class Workload {
       startGet(client, key);
     } else if (random.nextBoolean(0.7)) {
       client.submit(
-          new Request.PutIndex(Schema.TABLE, SECOND_INDEX, List.of(Schema.SYMPTOMS, Schema.VISITS)),
+          new Request.PutIndex(
+              Schema.TABLE,
+              SECOND_INDEX,
+              List.of(Schema.SYMPTOMS, Schema.VISITS, FieldPath.parse("status.$phonetic1"))),
           _ -> {});
     } else {
       client.submit(new Request.DropIndex(Schema.TABLE, SECOND_INDEX), _ -> {});

@@ -115,6 +115,7 @@ public final class HistoryCheck {
   private CheckReport runPhases(@Nullable ManagedCluster cluster)
       throws IOException, InterruptedException {
     createTables();
+    SearchWorkload.createIndex(finalSessions.getFirst());
     var access = new AccessWorkload(http, recorder, findings);
     access.createToken(finalSessions.getFirst(), options.duration());
     FaultScheduler faultScheduler =
@@ -123,6 +124,7 @@ public final class HistoryCheck {
     List<Parallel.Action> tasks = createClients();
     for (int site = 0; site < siteCount; site++) {
       tasks.add(repeatStep(createSession(site, 0), access::runStep));
+      tasks.add(repeatStep(createSession(site, 1), SearchWorkload::runStep));
     }
     tasks.add(() -> injectFaults(faultScheduler));
     tasks.add(
@@ -159,6 +161,9 @@ public final class HistoryCheck {
         Polling.pollUntil(FEED_TIMEOUT, Objects.requireNonNull(movingFeed)::readFinalPages),
         () -> "the feed that moves between sites does not end");
     finalReader.recordFinalReads();
+    for (CheckSession session : finalSessions) {
+      SearchWorkload.compareWithScan(session, findings);
+    }
 
     History history = recorder.toHistory();
     recorder.printProgress("checking " + history.operations().size() + " operations");

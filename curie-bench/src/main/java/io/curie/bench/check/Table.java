@@ -14,6 +14,7 @@ enum Table {
   CONTEXTS,
   FORMS,
   REGIONS,
+  PATIENTS,
   BACKLOG;
 
   boolean hasSafeWrites() {

@@ -264,6 +264,12 @@ final class HttpCodec {
     return switch (condition) {
       case Condition.Equal equal -> equal.value();
       case Condition.In in -> Map.of("in", in.values());
+      case Condition.NotEqual other -> Map.of("ne", other.value());
+      case Condition.Prefix prefix -> Map.of("prefix", prefix.text());
+      case Condition.Exists exists -> Map.of("exists", exists.isExpected());
+      case Condition.Similar similar ->
+          Map.of("similar", similar.text(), "max_edits", similar.maxEditCount());
+      case Condition.InGroup _ -> throw new IllegalArgumentException("no workload lists a group");
       case Condition.Range range -> {
         Map<String, Value> bounds = new HashMap<>();
         if (range.lower() != null) {

@@ -3,9 +3,13 @@ package io.curie.cli.verify;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.DecimalNode;
+import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import io.curie.cli.api.Json;
+import io.curie.crdt.TextFunctions;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.TextFunction;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What an index should hold, computed from scanned records by the API's matching rules. It shares
- * no code with the server's term encoding. Records may be added concurrently.
+ * no code with the server's term encoding, other than the text functions. Records may be added
+ * concurrently.
  */
 final class ExpectedIndex {
   /** A field with more distinct values than this is queried with several values at a time. */
@@ -39,10 +44,17 @@ final class ExpectedIndex {
   private static final class Prefix {
     final List<String> keys = new ArrayList<>(1);
     @Nullable Map<JsonNode, Prefix> extensions;
+
+    /** A stored value that selects this prefix, because a query applies the field's function. */
+    final JsonNode operand;
+
+    Prefix(JsonNode operand) {
+      this.operand = operand;
+    }
   }
 
   private final List<FieldPath> fields;
-  private final Prefix root = new Prefix();
+  private final Prefix root = new Prefix(NullNode.instance);
 
   ExpectedIndex(List<String> dottedNames) {
     fields = FieldPath.parseAll(dottedNames);
@@ -66,7 +78,7 @@ final class ExpectedIndex {
     return probes;
   }
 
-  private static void addKey(Prefix prefix, String key, List<Set<JsonNode>> remainingValues) {
+  private void addKey(Prefix prefix, String key, List<Set<JsonNode>> remainingValues) {
     prefix.keys.add(key);
     if (remainingValues.isEmpty()) {
       return;
@@ -74,9 +86,17 @@ final class ExpectedIndex {
     if (prefix.extensions == null) {
       prefix.extensions = new HashMap<>(2);
     }
+    TextFunction function = TextFunction.find(fields.get(fields.size() - remainingValues.size()));
+    Set<JsonNode> terms = new HashSet<>();
     for (JsonNode value : remainingValues.getFirst()) {
-      Prefix extension = prefix.extensions.computeIfAbsent(value, _ -> new Prefix());
-      addKey(extension, key, remainingValues.subList(1, remainingValues.size()));
+      JsonNode term =
+          function != null && value.isTextual()
+              ? new TextNode(TextFunctions.applyFunction(function, value.asText()))
+              : value;
+      if (terms.add(term)) {
+        Prefix extension = prefix.extensions.computeIfAbsent(term, _ -> new Prefix(value));
+        addKey(extension, key, remainingValues.subList(1, remainingValues.size()));
+      }
     }
   }
 
@@ -91,9 +111,9 @@ final class ExpectedIndex {
       var probe = new Probe(where.deepCopy(), new ArrayList<>());
       ArrayNode values = probe.where().putObject(field).putArray("in");
       for (var entry : extensions.subList(start, Math.min(start + batchSize, extensions.size()))) {
-        values.add(entry.getKey());
+        values.add(entry.getValue().operand);
         probe.keyLists().add(entry.getValue().keys);
-        addProbes(entry.getValue(), where.deepCopy().set(field, entry.getKey()), probes);
+        addProbes(entry.getValue(), where.deepCopy().set(field, entry.getValue().operand), probes);
       }
       probes.add(probe);
     }
@@ -105,7 +125,7 @@ final class ExpectedIndex {
    */
   private static Set<JsonNode> extractValues(JsonNode recordFields, FieldPath path) {
     List<JsonNode> nodes = List.of(recordFields);
-    for (String segment : path.segments()) {
+    for (String segment : TextFunction.getArgument(path).segments()) {
       nodes =
           nodes.stream()
               .map(node -> node.path(segment))

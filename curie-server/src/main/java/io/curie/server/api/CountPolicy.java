@@ -8,6 +8,7 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Response.Failure;
 import io.curie.shard.catalog.Credential;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,7 @@ final class CountPolicy {
     for (Map.Entry<FieldPath, Condition> entry : count.where().conditions().entrySet()) {
       if (!(entry.getValue() instanceof Condition.Equal)
           && !credential.mayListValues(entry.getKey())) {
-        return createRefusal("a range or a list of values", entry.getKey());
+        return createRefusal("a condition other than equality", entry.getKey());
       }
     }
     for (FieldPath field : count.where().filter().keySet()) {
@@ -34,7 +35,15 @@ final class CountPolicy {
         return createRefusal("a filter", field);
       }
     }
-    return null;
+    for (Grouping grouping : count.groupings()) {
+      if (!grouping.bounds().isEmpty() && !credential.mayListValues(grouping.field())) {
+        return createRefusal("a choice of bounds", grouping.field());
+      }
+    }
+    FieldPath aggregated = count.aggregatedField();
+    return aggregated == null || credential.mayListValues(aggregated)
+        ? null
+        : createRefusal("an aggregate", aggregated);
   }
 
   static Response restrictResponse(
@@ -45,14 +54,19 @@ final class CountPolicy {
         return createRefusal("a count below " + MIN_GROUP_RECORD_COUNT, field);
       }
     }
-    for (Grouping grouping : count.groupings()) {
-      if (!credential.mayListValues(grouping.field())
-          && counts.groups().stream().anyMatch(group -> group.count() < MIN_GROUP_RECORD_COUNT)) {
-        return createRefusal(
-            "a group of fewer than " + MIN_GROUP_RECORD_COUNT + " records", grouping.field());
-      }
+    if (count.groupings().stream()
+        .allMatch(grouping -> credential.mayListValues(grouping.field()))) {
+      return counts;
     }
-    return counts;
+    List<Response.Group> groups =
+        counts.groups().stream().filter(group -> group.count() >= MIN_GROUP_RECORD_COUNT).toList();
+    return new Response.Counts(
+        counts.count(),
+        groups,
+        counts.indexing(),
+        counts.asOfMillis(),
+        counts.aggregate(),
+        /* suppressed= */ groups.size() < counts.groups().size());
   }
 
   private static Failure createRefusal(String cause, FieldPath field) {

@@ -57,9 +57,11 @@ final class JsonObject {
   }
 
   @Nullable Boolean findFlag(String name) {
-    return find(name) == null
-        ? null
-        : cast(name, get(name), Value.BooleanValue.class, "true or false").value();
+    return find(name) == null ? null : toFlag(name, get(name));
+  }
+
+  static boolean toFlag(String parameter, Value value) {
+    return cast(parameter, value, Value.BooleanValue.class, "true or false").value();
   }
 
   /** Returns a boolean member, which is false if absent. */

@@ -27,8 +27,23 @@ public final class JsonRequests {
           "omit_context",
           "order");
   private static final List<String> COUNT_MEMBERS =
-      List.of("where", "filter", "include_conflicts", "group_by");
-  private static final List<String> CONDITION_MEMBERS = List.of("gt", "gte", "lt", "lte", "in");
+      List.of("where", "filter", "include_conflicts", "group_by", "aggregate", "top");
+  private static final List<String> RANGE_MEMBERS = List.of("gt", "gte", "lt", "lte");
+  private static final List<String> CONDITION_MEMBERS =
+      List.of(
+          "gt",
+          "gte",
+          "lt",
+          "lte",
+          "in",
+          "ne",
+          "prefix",
+          "exists",
+          "similar",
+          "max_edits",
+          "group",
+          "bucket",
+          "bounds");
 
   private JsonRequests() {}
 
@@ -79,11 +94,14 @@ public final class JsonRequests {
           case Value.ArrayValue array -> array.elements();
           case Value single -> List.of(single);
         };
+    String aggregated = object.findString("aggregate");
     return new Request.Count(
         table,
         index,
         groupings.stream().map(JsonRequests::parseGrouping).toList(),
-        parseSelection(object));
+        parseSelection(object),
+        aggregated == null ? null : FieldPath.parse(aggregated),
+        parsePositive(object, "top", 0));
   }
 
   private static Grouping parseGrouping(Value value) {
@@ -91,13 +109,12 @@ public final class JsonRequests {
       return Grouping.of(field);
     }
     if (value instanceof Value.ObjectValue) {
-      var object = new JsonObject("group_by", value, List.of("field", "bucket"));
+      var object = new JsonObject("group_by", value, List.of("field", "bucket", "bounds"));
       String field = JsonObject.toString("field", object.get("field"));
-      String bucket = object.findString("bucket");
-      return bucket == null ? Grouping.of(field) : Grouping.of(field, DateBucket.parse(bucket));
+      return new Grouping(FieldPath.parse(field), parseBucket(object), parseBounds(object));
     }
     throw CurieException.invalidRequest(
-        "group_by must be a string, an object with field and bucket, or an array of those");
+        "group_by must be a string, an object with field and bucket or bounds, or an array of those");
   }
 
   private static Where parseSelection(JsonObject body) {
@@ -124,16 +141,54 @@ public final class JsonRequests {
     if (!(value instanceof Value.ObjectValue)) {
       return new Condition.Equal(value);
     }
-    var object = new JsonObject("condition of where", value, CONDITION_MEMBERS);
+    var object = new JsonObject("a condition", value, CONDITION_MEMBERS);
     Map<String, Value> operands = value.asMap();
-    if (!operands.containsKey("in")) {
+    if (RANGE_MEMBERS.containsAll(operands.keySet())) {
       return new Condition.Range(
           parseBound(operands, "gt", "gte"), parseBound(operands, "lt", "lte"));
     }
-    if (operands.size() > 1) {
-      throw CurieException.invalidRequest("in cannot be combined with a range");
+    Value operand = operands.getOrDefault("ne", operands.getOrDefault("group", Value.NULL));
+    // The members of an object are sorted by name.
+    return switch (String.join(" ", operands.keySet())) {
+      case "in" -> new Condition.In(JsonObject.toList("in", object.get("in")));
+      case "ne" -> new Condition.NotEqual(operand);
+      case "prefix" -> new Condition.Prefix(JsonObject.toString("prefix", object.get("prefix")));
+      case "exists" -> new Condition.Exists(JsonObject.toFlag("exists", object.get("exists")));
+      case "similar", "max_edits similar" ->
+          new Condition.Similar(
+              JsonObject.toString("similar", object.get("similar")),
+              parsePositive(object, "max_edits", 1));
+      case "bucket group", "bounds group" ->
+          new Condition.InGroup(parseBucket(object), parseBounds(object), operand);
+      default ->
+          throw CurieException.invalidRequest(
+              "a condition has a range or one of in, ne, prefix, exists, similar (with max_edits) and group (with bucket or bounds); they cannot be combined");
+    };
+  }
+
+  private static @Nullable DateBucket parseBucket(JsonObject object) {
+    String bucket = object.findString("bucket");
+    return bucket == null ? null : DateBucket.parse(bucket);
+  }
+
+  private static List<Value> parseBounds(JsonObject object) {
+    Value bounds = object.find("bounds");
+    if (bounds != null && JsonObject.toList("bounds", bounds).isEmpty()) {
+      throw CurieException.invalidRequest("bounds is empty");
     }
-    return new Condition.In(JsonObject.toList("in", object.get("in")));
+    return bounds == null ? List.of() : bounds.asList();
+  }
+
+  private static int parsePositive(JsonObject object, String name, int defaultCount) {
+    Value value = object.find(name);
+    if (value == null) {
+      return defaultCount;
+    }
+    long count = JsonObject.toLong(name, value);
+    if (count < 1) {
+      throw CurieException.invalidRequest(name + " must be positive");
+    }
+    return Math.clamp(count, 1, Integer.MAX_VALUE);
   }
 
   private static Condition.@Nullable Bound parseBound(

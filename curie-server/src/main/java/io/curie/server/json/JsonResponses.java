@@ -131,6 +131,10 @@ public final class JsonResponses {
 
   private void writeCountMembers(Response.Counts counts) throws IOException {
     json.writeNumberField("count", counts.count());
+    writeAggregate(counts.aggregate());
+    if (counts.suppressed()) {
+      json.writeBooleanField("suppressed", true);
+    }
     writeObjects(
         "groups",
         counts.groups(),
@@ -138,8 +142,29 @@ public final class JsonResponses {
           json.writeFieldName("value");
           JsonValues.write(group.value(), json);
           json.writeNumberField("count", group.count());
+          writeAggregate(group.aggregate());
         });
     writeFreshness(counts.indexing(), counts.asOfMillis());
+  }
+
+  private void writeAggregate(Response.@Nullable Aggregate aggregate) throws IOException {
+    if (aggregate != null) {
+      json.writeFieldName("aggregate");
+      JsonValues.write(
+          Value.from(
+              Map.of(
+                  "count",
+                  aggregate.count(),
+                  "sum",
+                  aggregate.sum(),
+                  "min",
+                  aggregate.min(),
+                  "max",
+                  aggregate.max(),
+                  "avg",
+                  aggregate.avg())),
+          json);
+    }
   }
 
   private void writeFreshness(boolean isIndexing, Map<String, Long> asOfMillis) throws IOException {

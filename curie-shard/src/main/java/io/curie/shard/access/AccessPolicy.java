@@ -38,8 +38,13 @@ public final class AccessPolicy {
     }
     return switch (request) {
       case Request.Get _, Request.MultiGet _, Request.Scan _, Request.ReadChanges _ -> null;
-      case Request.Query query -> findHiddenField(restriction, listFields(query.where()));
-      case Request.Count count -> findHiddenField(restriction, listFields(count.where()));
+      case Request.Query(_, _, Where where, _, _, _, _, _) ->
+          findHiddenField(restriction, listFields(where));
+      // The pattern names each component, so that a new one is not overlooked. Groupings are fields
+      // of the index.
+      case Request.Count(_, _, _, Where where, FieldPath aggregatedField, _) ->
+          findHiddenField(
+              restriction, Stream.concat(listFields(where), Stream.ofNullable(aggregatedField)));
       case Request.ListConflicts list ->
           findHiddenField(restriction, Stream.ofNullable(list.field()));
       case Request.UpdateRecord write ->

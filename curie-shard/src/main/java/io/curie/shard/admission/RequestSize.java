@@ -108,7 +108,13 @@ public final class RequestSize {
         addWhere(query.where());
         addFields(query.fields());
       }
-      case Request.Count count -> addWhere(count.where());
+      case Request.Count count -> {
+        addWhere(count.where());
+        count.groupings().forEach(grouping -> grouping.bounds().forEach(this::addValue));
+        if (count.aggregatedField() != null) {
+          addPath(count.aggregatedField());
+        }
+      }
       case Request.ListConflicts(_, _, _, FieldPath field) when field != null -> addPath(field);
       case Request.PutIndex index -> addFields(index.fields());
       default -> {}
@@ -217,6 +223,10 @@ public final class RequestSize {
       switch (condition) {
         case Condition.Equal equal -> addValue(equal.value());
         case Condition.In in -> in.values().forEach(this::addValue);
+        case Condition.NotEqual other -> addValue(other.value());
+        case Condition.Prefix prefix -> addValue(Value.of(prefix.text()));
+        case Condition.InGroup group -> group.bounds().forEach(this::addValue);
+        case Condition.Exists _, Condition.Similar _ -> {}
         case Condition.Range range -> {
           addBound(range.lower());
           addBound(range.upper());

@@ -6,6 +6,7 @@ import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Limits;
+import io.curie.protocol.TextFunction;
 import io.curie.protocol.Value;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,6 +51,9 @@ public record AccessRules(
               if (hiddenFields.stream().anyMatch(field::startsWith)) {
                 throw CurieException.invalidRequest(
                     "field " + field + " of where must not be hidden");
+              }
+              if (TextFunction.find(field) != null) {
+                throw CurieException.invalidRequest("a token's where cannot name a function");
               }
               Value claim = findOnlyMember(condition, "claim");
               if (claim != null) {

@@ -26,6 +26,7 @@ import io.curie.shard.rpc.SiteClient;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -201,8 +202,10 @@ public final class QueryService {
       Consumer<Response> callback) {
     request.where().resolve(index.fields());
     var _ = new TermGroups(index.fields(), request.groupings()); // Validates the fields.
-    var query = new CountQuery(index, request.where(), request.groupings());
-    Consumer<ReplicaReply> onReply = reply -> callback.accept(createResponse(query, reply));
+    var query =
+        new CountQuery(index, request.where(), request.groupings(), request.aggregatedField());
+    Consumer<ReplicaReply> onReply =
+        reply -> callback.accept(createResponse(query, request.topCount(), reply));
     Bound bound = epochs.selectBound(allowsStaleness);
     SiteClient client = siteClient.forClient(callback);
     if (!allowsStaleness || !isLargeSite() || !seesAllRecords()) {
@@ -220,23 +223,42 @@ public final class QueryService {
     }
   }
 
-  private Response createResponse(CountQuery query, ReplicaReply reply) {
+  private Response createResponse(CountQuery query, int topCount, ReplicaReply reply) {
     if (!(reply instanceof ReplicaReply.SiteCounts(var counts, List<Long> asOfMillis, _))) {
       return ((ReplicaReply.Failed) reply).failure();
     }
     if (isLargeSite() && seesAllRecords()) {
       router.recordResult(query.index(), query.where(), counts.total());
     }
-    List<Response.Group> groups = new ArrayList<>(counts.groups().size());
+    List<ReplicaReply.Group> selected = counts.groups();
+    if (topCount > 0) {
+      // The sort is stable, so groups of equal size stay in the order of their values.
+      selected =
+          selected.stream()
+              .sorted(Comparator.comparingLong(ReplicaReply.Group::count).reversed())
+              .limit(topCount)
+              .toList();
+    }
+    boolean isAggregated = query.aggregatedField() != null;
+    List<Response.Group> groups = new ArrayList<>(selected.size());
     try {
-      for (ReplicaReply.Group group : counts.groups()) {
-        groups.add(new Response.Group(IndexTerms.decodeGroup(group.term()), group.count()));
+      for (ReplicaReply.Group group : selected) {
+        groups.add(
+            new Response.Group(
+                IndexTerms.decodeGroup(group.term()),
+                group.count(),
+                isAggregated ? group.numbers().toAggregate() : null));
       }
+      return new Response.Counts(
+          counts.total(),
+          groups,
+          /* indexing= */ false,
+          nameSites(asOfMillis),
+          isAggregated ? counts.numbers().toAggregate() : null,
+          /* suppressed= */ false);
     } catch (CurieException e) {
       return Response.Failure.of(e); // A sum or a canonical text can exceed the longest number.
     }
-    return new Response.Counts(
-        counts.total(), groups, /* indexing= */ false, nameSites(asOfMillis));
   }
 
   /** Other requests can share only results that no restriction has filtered. */

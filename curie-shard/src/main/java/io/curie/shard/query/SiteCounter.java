@@ -3,6 +3,7 @@ package io.curie.shard.query;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import io.curie.control.api.EpochService;
+import io.curie.crdt.NumberSummary;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.Response.Failure;
@@ -55,6 +56,7 @@ public final class SiteCounter {
     final Consumer<ReplicaReply> callback;
     GroupCounts groups = new GroupCounts();
     long total;
+    NumberSummary numbers = NumberSummary.EMPTY;
 
     Sum(List<Long> asOfMillis, Reservation reservation, Consumer<ReplicaReply> callback) {
       this.asOfMillis = asOfMillis;
@@ -65,7 +67,11 @@ public final class SiteCounter {
     @Nullable Failure add(Counts part) {
       total += part.total();
       try {
-        part.groups().forEach(group -> groups.add(group.term(), group.count()));
+        numbers = numbers.add(part.numbers());
+        for (ReplicaReply.Group group : part.groups()) {
+          groups.add(group.term(), group.count());
+          groups.addNumbers(group.term(), group.numbers());
+        }
       } catch (CurieException e) {
         return Failure.of(e);
       }
@@ -73,7 +79,7 @@ public final class SiteCounter {
     }
 
     void complete() {
-      respond(new SiteCounts(Counts.of(total, groups.asMap()), asOfMillis, 0));
+      respond(new SiteCounts(Counts.of(total, numbers, groups), asOfMillis, 0));
     }
 
     void respond(ReplicaReply reply) {

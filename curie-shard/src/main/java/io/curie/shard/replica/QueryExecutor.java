@@ -119,14 +119,15 @@ public final class QueryExecutor {
     indexTasks.runTask(
         new Selection(query.index(), query.where(), request.partitions(), request.minEpoch()),
         indexQuery ->
-            access == null
-                ? indexQuery.startCount(query.groupings())
-                : indexQuery.startCount(query.groupings(), access, random),
+            indexQuery.startCount(query.groupings(), query.aggregatedField(), access, random),
         isCancelled,
         callback,
         result ->
             callback.accept(
-                ReplicaReply.Counts.of(result.task().getTotal(), result.task().getGroups())));
+                ReplicaReply.Counts.of(
+                    result.task().getTotal(),
+                    result.task().getNumbers(),
+                    result.task().getGroupCounts())));
   }
 
   /** Returns null if the request may read all records. */
@@ -317,10 +318,15 @@ public final class QueryExecutor {
 
     void start(long minEpoch) {
       int maxLimit = readsRecords ? MAX_SLICE_RECORD_COUNT : MAX_SLICE_KEY_COUNT;
-      int limit = hasFilter ? maxLimit : Math.min(request.limit(), maxLimit);
+
       indexTasks.runTask(
           new Selection(source.index(), source.where(), request.partitions(), minEpoch),
-          query -> query.startPage(source.order(), request.after(), limit, request.baselines()),
+          query ->
+              query.startPage(
+                  source.order(),
+                  request.after(),
+                  mayRejectHits(query) ? maxLimit : Math.min(request.limit(), maxLimit),
+                  request.baselines()),
           isCancelled,
           reply -> {
             // This replica may not have merged all changes of the baselines yet.
@@ -335,6 +341,11 @@ public final class QueryExecutor {
             setBaselines(result.query().getBaselines(), result.replicas());
             verifyHits(result.query(), result.task(), result.replicas(), result.isDelayed());
           });
+    }
+
+    /** A filter on indexed fields already applies to the postings. */
+    private boolean mayRejectHits(IndexQuery query) {
+      return hasFilter && (findRecordLimit() != null || !query.getTermQuery().isFilterIndexed());
     }
 
     private void setBaselines(List<TermBaseline> pageBaselines, Replicas replicas) {

@@ -42,7 +42,7 @@ public final class TermRouter {
     // A range, list or filter may match little although the fixed fields match much.
     if (prefix.fieldCount() == 0
         || prefix.fieldCount() < where.conditions().size()
-        || !where.filter().isEmpty()) {
+        || where.hasFilter()) {
       return;
     }
     int limit = Math.max(MIN_SELECTIVE_MATCH_COUNT, siteClient.selector().getCoverSize() / 3);

@@ -57,7 +57,7 @@ public sealed interface PageSource {
   record Matches(IndexDefinition index, Where where, HitOrder order) implements PageSource {
     @Override
     public boolean hasFilter() {
-      return !where.filter().isEmpty();
+      return where.hasFilter();
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.curie.shard.rpc;
 
+import io.curie.crdt.NumberSummary;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.multiraft.StoppedReplica;
@@ -16,6 +17,7 @@ import io.curie.protocol.RecordData;
 import io.curie.protocol.Response.Change;
 import io.curie.protocol.Response.Failure;
 import io.curie.protocol.Value;
+import io.curie.records.GroupCounts;
 import io.curie.records.IndexDefinition;
 import io.curie.records.IndexHit;
 import io.curie.records.TermBaseline;
@@ -174,20 +176,28 @@ public interface ReplicaReply {
   /**
    * The count of the records whose grouping field has the order-preserving encoding {@code term}.
    */
-  record Group(byte[] term, long count) {}
+  record Group(byte[] term, long count, NumberSummary numbers) {}
 
   /** The count of matching records, and the groups if the request asks for them. */
   @Tag(11)
-  record Counts(long total, List<Group> groups) implements ReplicaReply {
-    public static Counts of(long total, Map<byte[], Long> countsByTerm) {
+  record Counts(long total, NumberSummary numbers, List<Group> groups) implements ReplicaReply {
+    public static Counts of(long total, NumberSummary numbers, GroupCounts counts) {
+      Map<byte[], Long> countsByTerm = counts.asMap();
       List<Group> groups = new ArrayList<>(countsByTerm.size());
-      countsByTerm.forEach((term, count) -> groups.add(new Group(term, count)));
-      return new Counts(total, groups);
+      countsByTerm.forEach(
+          (term, count) -> groups.add(new Group(term, count, counts.getNumbers(term))));
+      return new Counts(total, numbers, groups);
     }
 
     @Override
     public long getSizeBytes() {
-      return groups.stream().mapToLong(group -> ROW_OVERHEAD_BYTES + group.term().length).sum();
+      return groups.stream()
+          .mapToLong(
+              group ->
+                  ROW_OVERHEAD_BYTES
+                      + group.term().length
+                      + (group.numbers().count() == 0 ? 0 : GroupCounts.SUMMARY_BYTES))
+          .sum();
     }
   }
 

@@ -1,0 +1,61 @@
+package io.curie.crdt;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.hash.Hashing;
+import io.curie.protocol.TextFunction;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class TextFunctionsTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      MÜLLER          | muller        | MLR
+      O'Brien         | obrien        | APRN
+      Smith           | smith         | SM0
+      Smyth           | smyth         | SM0
+      Weiß-Sørensen   | weiss sorensen | ASSRNS
+      Nguyễn          | nguyen        | NKN
+      Łukasz          | lukasz        | LKS
+      İPEK            | ipek          | APK
+      Παπαδόπουλος    | παπαδοπουλοσ  | παπαδοπουλοσ
+      शर्मा            | शर्मा          | शर्मा
+      김              | 김            | 김
+      12              | 12            | 12
+      """)
+  void foldsAndEncodesNames(String name, String expectedFolded, String expectedCode) {
+    assertThat(TextFunctions.applyFunction(TextFunction.FOLD_1, name)).isEqualTo(expectedFolded);
+    assertThat(TextFunctions.applyFunction(TextFunction.PHONETIC_1, name)).isEqualTo(expectedCode);
+  }
+
+  /** If a library or JDK changes this digest, stored indexes no longer match their records. */
+  @Test
+  void resultsOfVersion1NeverChange() {
+    var random = new Random(1);
+    var digest = Hashing.sha256().newHasher();
+    for (int index = 0; index < 20_000; index++) {
+      int[] codePoints =
+          IntStream.generate(
+                  () ->
+                      random.nextInt(12) == 0
+                          ? random.nextInt(0x20, 0x530)
+                          : random.nextInt('a', 'z' + 1))
+              .limit(index % 100 == 0 ? 300 : random.nextInt(10))
+              .toArray();
+      String text = new String(codePoints, 0, codePoints.length);
+      String folded = TextFunctions.applyFunction(TextFunction.FOLD_1, text);
+      assertThat(TextFunctions.applyFunction(TextFunction.FOLD_1, folded)).isEqualTo(folded);
+      digest.putString(
+          folded + "/" + TextFunctions.applyFunction(TextFunction.PHONETIC_1, text), UTF_8);
+    }
+    assertThat(digest.hash().toString()).startsWith("a053eb5bae36682a282a92fb9f53c9d7");
+  }
+}
