@@ -35,6 +35,7 @@ contexts. So the evaluator applies the delta to a copy and compares the limited 
 | A context's length shows hidden fields, set elements and counters. | The read is a projection, and hidden counters are removed. |
 | A delete after a partial read gets 412 only if a hidden value exists. | Tokens with hidden fields cannot delete or import. |
 | Filling a record to 4 MiB measures its hidden values to the byte. | The visible fields have their own limit of 2 MiB. |
+| Missed at first, and found by an independent tester: a multi-get's limit of 64 MiB counts whole records, so padding it measured hidden values and other records to the byte. Previews and filtered pages had such limits too. | Those limits are random, or a time. |
 | An index's order shows its later fields. | An index with a hidden field is refused whole. |
 | `type_mismatch` and 412 describe another region's record. | Access is checked first. |
 

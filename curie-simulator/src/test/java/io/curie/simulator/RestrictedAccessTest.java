@@ -24,6 +24,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A token for the region north, in two sites that also hold the records of other regions. */
@@ -237,6 +239,18 @@ final class RestrictedAccessTest {
         call(CLERK, createUpdate("k", Update.builder().set("text", "x".repeat(2 << 20))));
 
     assertThat(((Response.Failure) refusal).code()).isEqualTo(ErrorCode.TOO_LARGE);
+  }
+
+  @Test
+  void multiGetLimitDoesNotMeasureAnotherRegionsRecords() {
+    sites.isolate(0);
+    List<String> keys = IntStream.range(0, 17).mapToObj(index -> "k" + index).toList();
+    keys.forEach(
+        key -> sites.update(0, key, createCase("south").set("text", "x".repeat(3_950_000))));
+    var read = new Request.MultiGet(TABLE, keys, List.of(FieldPath.of("status")));
+
+    assertThat(findError(Restriction.NONE, read)).isEqualTo(ErrorCode.TOO_LARGE);
+    assertThat(Stream.generate(() -> findError(NORTH, read)).limit(3)).containsNull();
   }
 
   @Test

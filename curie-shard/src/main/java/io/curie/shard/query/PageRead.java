@@ -298,13 +298,16 @@ final class PageRead {
   }
 
   /**
-   * Counts a round that more hits follow, and returns whether it ends the page. For a token that is
-   * limited to some records, time decides: ranges could bisect a fixed number of other records, and
-   * so find their values.
+   * Counts a round that more hits follow, and returns whether it ends the page. For a restricted
+   * token, time decides: it could bisect a fixed number of rounds, and so find the values or sizes
+   * of what it cannot read.
    */
   private boolean hasSkippedEnough(boolean isSkipping) {
-    if (!siteClient.restriction().limitsRecords()) {
-      return isSkipping && ++roundCount == MAX_SKIPPING_ROUND_COUNT;
+    if (!isSkipping && !siteClient.restriction().limitsRecords()) {
+      return false;
+    }
+    if (siteClient.restriction().isEmpty()) {
+      return ++roundCount == MAX_SKIPPING_ROUND_COUNT;
     }
     if (++roundCount == 1) {
       skippingDeadlineNanos = siteClient.getDeadlineNanos(MAX_RESTRICTED_SKIPPING);

@@ -31,7 +31,11 @@ import org.jspecify.annotations.Nullable;
  * @param access null unless the token is restricted; it hides no field
  */
 record PreviewExecutor(
-    Worker worker, ReadBatcher readBatcher, ReplyLimits limits, @Nullable RecordAccess access) {
+    Worker worker,
+    ReadBatcher readBatcher,
+    ReplyLimits limits,
+    long maxStoredBytes,
+    @Nullable RecordAccess access) {
   /** What the evaluation of {@code row} needs from its replica. Any thread may read it. */
   private record Input(
       PreviewedRow row,
@@ -57,7 +61,7 @@ record PreviewExecutor(
       Partition replica = replicas.get(row.key().partition());
       CrdtRecord record = replica.getRecord(row.key().key());
       storedBytes += record.getSizeBytes();
-      if (exceedsLimit(request, storedBytes)) {
+      if (exceedsLimit(request, storedBytes, maxStoredBytes)) {
         callback.accept(new ReplicaReply.Failed(limits.createTooLargeFailure()));
         return;
       }
@@ -108,7 +112,7 @@ record PreviewExecutor(
       previews.add(preview);
       results.put(input.row().key(), evaluator.getResult());
       replyBytes += ReplicaReply.Previews.estimateBytes(previews.getLast());
-      if (exceedsLimit(request, replyBytes)) {
+      if (exceedsLimit(request, replyBytes, limits.maxResponseBytes())) {
         return new ReplicaReply.Failed(limits.createTooLargeFailure());
       }
     }
@@ -116,7 +120,8 @@ record PreviewExecutor(
   }
 
   /** Like a get, the preview of one row returns a record of any size. */
-  private boolean exceedsLimit(ReplicaRequest.PreviewImports request, long sizeBytes) {
-    return request.rows().size() > 1 && sizeBytes > limits.maxResponseBytes();
+  private static boolean exceedsLimit(
+      ReplicaRequest.PreviewImports request, long sizeBytes, long maxBytes) {
+    return request.rows().size() > 1 && sizeBytes > maxBytes;
   }
 }

@@ -28,6 +28,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Executes writes and reads of named records on this shard's replicas. */
@@ -42,6 +43,7 @@ public final class RecordExecutor {
   private final RecordRenderer renderer;
   private final ReplyLimits limits;
   private final LargeGetQueue largeGets;
+  private final RandomGenerator random;
 
   public RecordExecutor(
       Environment environment,
@@ -52,6 +54,7 @@ public final class RecordExecutor {
       ReplyLimits limits) {
     worker = environment.worker();
     largeGets = new LargeGetQueue(environment);
+    random = environment.random();
     this.monitor = monitor;
     this.partitions = partitions;
     this.readBatcher = readBatcher;
@@ -66,6 +69,7 @@ public final class RecordExecutor {
     readBatcher = shared.readBatcher;
     limits = shared.limits;
     largeGets = shared.largeGets;
+    random = shared.random;
     renderer = shared.renderer.withAccess(access);
   }
 
@@ -188,13 +192,14 @@ public final class RecordExecutor {
     List<StampedRecord> records = new ArrayList<>(request.keys().size());
     Projection projection = Projection.of(request.fields());
     long storedBytes = 0;
+    long maxStoredBytes = drawStoredLimit(Limits.MAX_MULTI_GET_STORED_BYTES);
     VersionVector version = VersionVector.EMPTY;
     long sizeBytes = 0;
     for (PartitionKey key : request.keys()) {
       Partition replica = replicas.apply(key.partition());
       CrdtRecord record = replica.getRecord(key.key());
       storedBytes += record.getSizeBytes();
-      if (storedBytes > Limits.MAX_MULTI_GET_STORED_BYTES) {
+      if (storedBytes > maxStoredBytes) {
         return new ReplicaReply.Failed(
             ErrorCode.TOO_LARGE,
             "the records have more than "
@@ -213,9 +218,22 @@ public final class RecordExecutor {
     return new ReplicaReply.Records(records, version);
   }
 
+  /**
+   * Returns a limit on whole records. It is random for a restricted token, which could otherwise
+   * bisect it, and so measure hidden fields and other records.
+   */
+  private long drawStoredLimit(long minBytes) {
+    return renderer.access() == null ? minBytes : minBytes + random.nextLong(minBytes / 2);
+  }
+
   public void previewImports(
       ReplicaRequest.PreviewImports request, Consumer<ReplicaReply> callback) {
-    new PreviewExecutor(worker, readBatcher, limits, renderer.access())
+    new PreviewExecutor(
+            worker,
+            readBatcher,
+            limits,
+            drawStoredLimit(limits.maxResponseBytes()),
+            renderer.access())
         .previewImports(request, callback);
   }
 
