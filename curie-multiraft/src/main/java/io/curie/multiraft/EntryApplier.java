@@ -185,7 +185,7 @@ final class EntryApplier<R> {
   }
 
   /** An entry that waits for the disk does not count, so that other groups do not wait too. */
-  private boolean hasNextEntry() {
+  boolean hasNextEntry() {
     return stored.appliedIndex < raft.getCommitIndex()
         && (loadingEntries.isEmpty()
             || !loadingEntries.contains(raft.getLog().getEntry(stored.appliedIndex + 1)));

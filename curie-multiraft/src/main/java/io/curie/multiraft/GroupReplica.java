@@ -29,11 +29,8 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   final Raft raft;
   final EntryApplier<R> applier;
 
-  // Membership in the host's work queues.
-  boolean isProgressQueued;
-  boolean isApplyQueued;
-  boolean isFlushQueued;
-  boolean isSyncQueued;
+  /** One bit for each {@link ReplicaQueue} that holds this replica. */
+  int queueBits;
 
   @Nullable SnapshotReceiver snapshotReceiver;
 

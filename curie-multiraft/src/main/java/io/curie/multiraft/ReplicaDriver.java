@@ -13,6 +13,9 @@ import java.util.Queue;
  * Runs the replicas that have work, in two stages at the end of each batch of events. The progress
  * stage applies entries and completes barriers. The flush stage follows the tasks that those
  * callbacks deferred, so that one log write and one message per peer carry the whole iteration.
+ *
+ * <p>The rest of a command that delays no later entry, such as the merges of an admission, is a
+ * continuation. It runs in slices of its own, after the iteration has sent its output.
  */
 final class ReplicaDriver {
   /**
@@ -22,16 +25,20 @@ final class ReplicaDriver {
 
   private static final int MAX_SLICE_STEP_COUNT = 1024;
 
+  /** Continuations reach their half of the shard after this time, well before the next epoch. */
+  private static final long CONTINUATION_RAMP_NANOS = Duration.ofMillis(50).toNanos();
+
   private final Clock clock;
   private final Scheduler scheduler;
   private final WorkScheduler work;
   private final ShardLog log;
   private final SharedRounds sharedRounds;
   private final Runnable afterFlush;
-  private final Queue<GroupReplica<?>> progressQueue = new ArrayDeque<>();
-  private final Queue<GroupReplica<?>> applyQueue = new ArrayDeque<>();
-  private final Queue<GroupReplica<?>> flushQueue = new ArrayDeque<>();
-  private final Queue<GroupReplica<?>> syncQueue = new ArrayDeque<>();
+  private final ReplicaQueue progressQueue = new ReplicaQueue(0);
+  private final ReplicaQueue applyQueue = new ReplicaQueue(1);
+  private final ReplicaQueue continuationQueue = new ReplicaQueue(2);
+  private final ReplicaQueue flushQueue = new ReplicaQueue(3);
+  private final ReplicaQueue syncQueue = new ReplicaQueue(4);
   private final Runnable progressTrigger;
   private final Runnable flushTrigger;
   private long sliceEndNanos;
@@ -41,6 +48,7 @@ final class ReplicaDriver {
   private long waitedNanos;
 
   private boolean isNextSliceScheduled;
+  private boolean isContinuationScheduled;
 
   ReplicaDriver(
       Environment environment,
@@ -68,15 +76,14 @@ final class ReplicaDriver {
    * membership or commit index needs this call, or peers would read by its former status.
    */
   void schedule(GroupReplica<?> replica) {
-    queueProgress(replica);
-    queueFlush(replica);
+    progressQueue.add(replica);
+    flushQueue.add(replica);
     requestRun();
   }
 
   void onDurable() {
     for (int count = syncQueue.size(); count > 0; count--) {
       GroupReplica<?> replica = syncQueue.remove();
-      replica.isSyncQueued = false;
       if (!replica.isDestroyed()) {
         replica.raft.onDurable(log.getDurablePosition());
         schedule(replica);
@@ -89,12 +96,15 @@ final class ReplicaDriver {
     sharedRounds.notifyListeners();
     updateReplicas();
     // A congested store is retried at the next tick, or when its checkpoint ends.
-    if (!applyQueue.isEmpty() && log.isStoreCongested()) {
+    if (!(applyQueue.isEmpty() && continuationQueue.isEmpty()) && log.isStoreCongested()) {
       log.recordStoreStall();
     }
-    if (!isNextSliceScheduled && hasApplicableReplica()) {
+    if (!isNextSliceScheduled && hasApplicableReplica(applyQueue)) {
       runApplySlice();
       updateReplicas();
+    }
+    if (!isContinuationScheduled && hasApplicableReplica(continuationQueue)) {
+      scheduleContinuations(clock.getMonotonicNanos());
     }
     flushTrigger.run();
   }
@@ -102,7 +112,6 @@ final class ReplicaDriver {
   private void updateReplicas() {
     for (int count = progressQueue.size(); count > 0; count--) {
       GroupReplica<?> replica = progressQueue.remove();
-      replica.isProgressQueued = false;
       SnapshotReceiver receiver = replica.snapshotReceiver;
       if (receiver != null && receiver.hasWork()) {
         queueSnapshotStep(replica, receiver);
@@ -113,22 +122,9 @@ final class ReplicaDriver {
     }
   }
 
-  /** Applies entries for one slice. The replicas take turns, so no backlog stops another group. */
   private void runApplySlice() {
-    sliceEndNanos =
-        clock.getMonotonicNanos()
-            + Math.clamp(waitedNanos, WorkScheduler.SLICE_NANOS, MAX_SLICE_NANOS);
-    sliceStepCount = 0;
+    runSlice(applyQueue, waitedNanos);
     waitedNanos = 0;
-    do {
-      GroupReplica<?> replica = applyQueue.remove();
-      replica.isApplyQueued = false;
-      if (mayApply(replica)) {
-        replica.applier.applyEntries(() -> hasTime() && mayApply(replica));
-      }
-      queueProgress(replica);
-      queueApply(replica);
-    } while (hasApplicableReplica() && hasTime());
     if (!applyQueue.isEmpty()) {
       isNextSliceScheduled = true;
       long endNanos = clock.getMonotonicNanos();
@@ -136,13 +132,47 @@ final class ReplicaDriver {
     }
   }
 
+  /** {@code startNanos} is the time since which continuations have been waiting. */
+  private void scheduleContinuations(long startNanos) {
+    isContinuationScheduled = true;
+    long dueNanos = clock.getMonotonicNanos();
+    scheduler.scheduleAfterOutput(dueNanos, () -> runContinuations(startNanos, dueNanos));
+  }
+
+  private void runContinuations(long startNanos, long dueNanos) {
+    isContinuationScheduled = false;
+    if (hasApplicableReplica(continuationQueue)) {
+      double urgency = Math.min(1, (double) (dueNanos - startNanos) / CONTINUATION_RAMP_NANOS);
+      runSlice(continuationQueue, (long) (urgency * (clock.getMonotonicNanos() - dueNanos)));
+      requestRun();
+    }
+    if (hasApplicableReplica(continuationQueue)) {
+      scheduleContinuations(startNanos);
+    }
+  }
+
+  /** The replicas of {@code queue} take turns, so that no backlog stops another group. */
+  private void runSlice(ReplicaQueue queue, long durationNanos) {
+    sliceEndNanos =
+        clock.getMonotonicNanos()
+            + Math.clamp(durationNanos, WorkScheduler.SLICE_NANOS, MAX_SLICE_NANOS);
+    sliceStepCount = 0;
+    do {
+      GroupReplica<?> replica = queue.remove();
+      if (mayApply(replica)) {
+        replica.applier.applyEntries(() -> hasTime() && mayApply(replica));
+      }
+      progressQueue.add(replica);
+      queueApply(replica);
+    } while (hasApplicableReplica(queue) && hasTime());
+  }
+
   private boolean hasTime() {
     return ++sliceStepCount < MAX_SLICE_STEP_COUNT && clock.getMonotonicNanos() < sliceEndNanos;
   }
 
-  private boolean hasApplicableReplica() {
-    return !applyQueue.isEmpty()
-        && (!log.isStoreCongested() || applyQueue.stream().anyMatch(this::mayApply));
+  private boolean hasApplicableReplica(ReplicaQueue queue) {
+    return !queue.isEmpty() && (!log.isStoreCongested() || queue.anyMatch(this::mayApply));
   }
 
   /** A read would otherwise wait for several checkpoints; see journal/apply-backpressure.md. */
@@ -172,8 +202,8 @@ final class ReplicaDriver {
   }
 
   private void runFlushStage() {
-    for (GroupReplica<?> replica; (replica = flushQueue.poll()) != null; ) {
-      replica.isFlushQueued = false;
+    while (!flushQueue.isEmpty()) {
+ GroupReplica<?> replica = flushQueue.remove();
       if (!replica.isDestroyed()) {
         flush(replica);
       }
@@ -184,35 +214,18 @@ final class ReplicaDriver {
   private void flush(GroupReplica<?> replica) {
     replica.raft.flush();
     replica.publishStatus();
-    if (replica.raft.hasPendingWrites() && !replica.isSyncQueued) {
-      replica.isSyncQueued = true;
+    if (replica.raft.hasPendingWrites() ) {
       syncQueue.add(replica);
     }
     // A sole voter confirms its reads in the flush itself.
-    if (replica.canCompleteBarriers() && !replica.isProgressQueued) {
-      queueProgress(replica);
-      requestRun();
-    }
-  }
-
-  private void queueProgress(GroupReplica<?> replica) {
-    if (!replica.isProgressQueued) {
-      replica.isProgressQueued = true;
-      progressQueue.add(replica);
+    if (replica.canCompleteBarriers() && progressQueue.add(replica)) {
+ requestRun();
     }
   }
 
   private void queueApply(GroupReplica<?> replica) {
-    if (!replica.isApplyQueued && replica.applier.canApplyEntry()) {
-      replica.isApplyQueued = true;
-      applyQueue.add(replica);
-    }
-  }
-
-  private void queueFlush(GroupReplica<?> replica) {
-    if (!replica.isFlushQueued) {
-      replica.isFlushQueued = true;
-      flushQueue.add(replica);
+    if (replica.applier.canApplyEntry()) {
+      (replica.applier.hasNextEntry() ? applyQueue : continuationQueue).add(replica);
     }
   }
 }

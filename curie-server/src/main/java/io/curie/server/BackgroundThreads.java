@@ -1,5 +1,6 @@
 package io.curie.server;
 
+import com.google.common.base.Splitter;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import java.io.File;
@@ -30,15 +31,24 @@ final class BackgroundThreads {
   /** Leaves each thread a tenth of a busy core, so that overload starves none of them. */
   static final int NICE_INCREMENT = 10;
 
-  /** Until the compilers have run this long, they speed requests up more than they delay them. */
-  private static final Duration WARM_UP_COMPILATION_TIME = Duration.ofSeconds(40);
+  /** Until the compilers have run this long, most of the request path is still interpreted. */
+  private static final Duration MIN_COMPILATION_TIME = Duration.ofSeconds(10);
+
+  /** The time for which threads have run, and for which they have run or waited for a core. */
+  record SchedulerTime(Duration running, Duration runnable) {
+    static final SchedulerTime ZERO = new SchedulerTime(Duration.ZERO, Duration.ZERO);
+
+    SchedulerTime plus(SchedulerTime other) {
+      return new SchedulerTime(running.plus(other.running), runnable.plus(other.runnable));
+    }
+  }
 
   /**
-   * Linux truncates thread names to 15 characters. Of the collectors only the marking of G1 is
-   * listed: a shard stalls if it allocates faster than ZGC frees.
+   * Linux truncates thread names to 15 characters. Of the collectors only the concurrent threads of G1 are
+ * listed: a shard stalls if it allocates faster than ZGC frees.
    */
   private static final Pattern BACKGROUND_NAME =
-      Pattern.compile("audit|curie-(checkpoin|compactio|wal-alloc)|rocksdb:|G1 Conc");
+      Pattern.compile("audit|curie-(checkpoin|compactio|wal-alloc)|rocksdb:|G1 (Conc|Refine)");
 
   private static final Pattern COMPILER_NAME = Pattern.compile("C[12] Compiler");
   private static final int PRIO_PROCESS = 0;
@@ -48,7 +58,7 @@ final class BackgroundThreads {
   private final Set<String> classifiedThreadIds = new HashSet<>();
 
   /** Includes the compiler threads that have exited. */
-  private final Map<String, Long> compilerNanosByThreadId = new HashMap<>();
+  private final Map<String, SchedulerTime> compilerTimesByThreadId = new HashMap<>();
 
   /** Starts a daemon thread that scans periodically. It does nothing on other systems. */
   static void startScanning() {
@@ -63,9 +73,12 @@ final class BackgroundThreads {
   private void scanUntilInterrupted() {
 
     boolean isWarm = false;
+    SchedulerTime previous = SchedulerTime.ZERO;
     try {
       while (true) {
-        isWarm = isWarm || measureCompilerTime().compareTo(WARM_UP_COMPILATION_TIME) > 0;
+        SchedulerTime current = measureCompilerTime();
+        isWarm = isWarm || hasWarmedUp(previous, current);
+        previous = current;
         lowerPriorities(isWarm);
         Thread.sleep(SCAN_PERIOD);
       }
@@ -75,22 +88,27 @@ final class BackgroundThreads {
   }
 
   /**
-   * Returns the CPU time of the compilers. The JVM's own figure includes their waits for a core, so
-   * it would end the warm-up of a saturated node first.
+   * Returns whether the compilers were idle for a third of the period between two scans. While they
+   * have a backlog, they speed requests up more than they delay them.
    */
-  Duration measureCompilerTime() {
+  static boolean hasWarmedUp(SchedulerTime previous, SchedulerTime current) {
+    Duration idleTime = SCAN_PERIOD.minus(current.runnable.minus(previous.runnable));
+    return current.running.compareTo(MIN_COMPILATION_TIME) > 0
+        && idleTime.compareTo(SCAN_PERIOD.dividedBy(3)) > 0;
+  }
+
+  SchedulerTime measureCompilerTime() {
     for (String threadId : listThreadIds()) {
       String statistics =
           COMPILER_NAME.matcher(readFile(threadId, "comm")).lookingAt()
               ? readFile(threadId, "schedstat")
               : "";
       if (!statistics.isEmpty()) {
-        compilerNanosByThreadId.put(
-            threadId, Long.parseLong(statistics.substring(0, statistics.indexOf(' '))));
+        List<Duration> times = Splitter.on(' ').splitToStream(statistics).limit(2).map(nanos -> Duration.ofNanos(Long.parseLong(nanos))).toList();
+        compilerTimesByThreadId.put(threadId, new SchedulerTime(times.get(0), times.get(0).plus(times.get(1))));
       }
     }
-    return Duration.ofNanos(
-        compilerNanosByThreadId.values().stream().mapToLong(nanos -> nanos).sum());
+    return compilerTimesByThreadId.values().stream().reduce(SchedulerTime.ZERO, SchedulerTime::plus);
   }
 
   /** Lowers the priority of the background threads that have started since the last call. */

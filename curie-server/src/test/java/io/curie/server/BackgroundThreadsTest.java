@@ -1,5 +1,7 @@
 package io.curie.server;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -48,7 +50,7 @@ class BackgroundThreadsTest {
     var threads = new BackgroundThreads();
     ThreadMXBean clock = ManagementFactory.getThreadMXBean();
     Duration cpuTime = Duration.ofMillis(100);
-    Duration before = threads.measureCompilerTime();
+    Duration before = threads.measureCompilerTime().running();
     try (ExecutorService compiler = startThread("C2 CompilerThread8")) {
       compiler
           .submit(
@@ -61,7 +63,20 @@ class BackgroundThreadsTest {
       threads.measureCompilerTime();
     }
 
-    assertThat(threads.measureCompilerTime()).isGreaterThanOrEqualTo(before.plus(cpuTime));
+    assertThat(threads.measureCompilerTime().running()).isGreaterThanOrEqualTo(before.plus(cpuTime));
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "idle before any request, 2, 0, false",
+    "backlog on a contended core, 12, 5, false",
+    "occasional compilations, 12, 1, true"
+  })
+  void warmUpEndsWithTheCompilersBacklog(String scenario, int totalRunningSeconds, int recentRunnableSeconds, boolean expected) {
+    var previous = new BackgroundThreads.SchedulerTime(Duration.ofSeconds(totalRunningSeconds), Duration.ofMinutes(1));
+    var recent = new BackgroundThreads.SchedulerTime(Duration.ZERO, Duration.ofSeconds(recentRunnableSeconds));
+
+    assertThat(BackgroundThreads.hasWarmedUp(previous, previous.plus(recent))).isEqualTo(expected);
   }
 
   private static ExecutorService startThread(String name) throws Exception {
