@@ -9,4 +9,7 @@ public record Address(int site, int node, int shard) {
   public Address withNode(int otherNode) {
     return new Address(site, otherNode, shard);
   }
+
+ /** Returns the shard with index {@code otherShard} on the same node. */
+ public Address withShard(int otherShard) { return otherShard == shard ? this : new Address(site, node, otherShard); }
 }

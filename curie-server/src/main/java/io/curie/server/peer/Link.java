@@ -1,5 +1,6 @@
 package io.curie.server.peer;
 
+import java.util.BitSet;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.runtime.Message;
@@ -13,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Batches the messages of one {@link Route} and keeps a working connection for them. Within a site
  * both ends send on one connection, which either may have dialed. Between sites each end sends only
- * on the one that it dialed.
+ * on the one that it dialed. Each message follows the index of its destination shard, to which the
+ * other end forwards it.
  *
  * <p>A connection whose acknowledgments stop may be dead, or only its return path may be cut. So it
  * stays in use until a replacement has completed its handshake; see journal/peer-transport.md.
@@ -36,7 +38,10 @@ final class Link {
   private final List<PeerConnection> connections = new ArrayList<>(2);
 
   private @Nullable PeerConnection sendConnection;
-  private ByteWriter batch = new ByteWriter();
+  /** The shards of the remote node that this link has had messages for. */
+ private final BitSet destinationShards = new BitSet();
+
+private ByteWriter batch = new ByteWriter();
   private int batchMessageCount;
 
   Link(PeerTransport transport, ShardNetwork network, Route route, MemoryPool memory) {
@@ -53,13 +58,14 @@ final class Link {
     return route;
   }
 
-  void send(Message message) {
+  void send(int destinationShard, Message message) {
+ destinationShards.set(destinationShard);
     if (!queued.hasCapacity(0)) {
       metrics.droppedMessages().inc();
       return;
     }
     int previousSize = batch.size();
-    codec.encoder().accept(message, batch);
+    codec.encoder().accept(message, batch.writeVarInt(destinationShard));
     queued.add(batch.size() - previousSize);
     batchMessageCount++;
     if (batch.size() >= TARGET_FRAME_BYTES && sendConnection != null && sendConnection.isOpen()) {
@@ -69,16 +75,15 @@ final class Link {
   }
 
   /** Like {@link #send}, but writes the shared frame of {@code encoder} if a connection is open. */
-  void sendMulticast(Message message, MulticastEncoder encoder) {
+  void sendMulticast(int destinationShard, Message message, MulticastEncoder encoder) {
     PeerConnection target = sendConnection;
-    byte[] frame = encoder.encodeFrame(message);
-    if (frame == null || target == null || !target.isOpen() || !queued.hasCapacity(0)) {
-      send(message);
+    byte[] frame = encoder.encodeFrame(destinationShard, message);
+    if (frame == null || target == null || !target.isOpen() || !queued.hasCapacity(0)) { send(destinationShard, message);
       return;
     }
     writeFrame(target);
     queued.add(frame.length);
-    metrics.sentBytes().inc(frame.length);
+    metrics.sentMessages().inc(); metrics.sentFrames().inc(); metrics.sentBytes().inc(frame.length);
     target.write(Unpooled.wrappedBuffer(frame)).addListener(_ -> queued.release(frame.length));
     flushTrigger.run();
   }
@@ -109,7 +114,14 @@ final class Link {
     metrics.receivedBytes().inc(wireBytes);
     List<Message> messages = new ArrayList<>();
     for (var reader = new ByteReader(payload); reader.hasRemaining(); ) {
-      messages.add(codec.decoder().apply(reader));
+      int startPosition = reader.position();
+      int destinationShard = reader.readVarInt();
+      Message message = codec.decoder().apply(reader);
+      if (destinationShard == route.local().shard()) {
+        messages.add(message);
+      } else {
+        network.forward(route.remote(), destinationShard, message, reader.position() - startPosition);
+      }
     }
     network.deliver(route.remote(), messages);
   }
@@ -128,10 +140,18 @@ final class Link {
     }
     if (sendConnection == null || !sendConnection.isOpen()) {
       flush();
-    } else if (sendConnection.countSilentTick() > MAX_SILENT_TICK_COUNT) {
-      dialer.dial();
+    } else if (sendConnection.countSilentTick() > MAX_SILENT_TICK_COUNT) { replaceSilentConnection();
     } else {
       dialer.cancel();
+    }
+  }
+
+  /** A late frame may have made this end return to the connection that the other has replaced. */
+  private void replaceSilentConnection() {
+    if (route.isWithinSite() && !connections.getLast().equals(sendConnection)) {
+      sendConnection = connections.getLast();
+    } else {
+      dialer.dial();
     }
   }
 
@@ -163,7 +183,7 @@ final class Link {
     if (sendConnection == null || !sendConnection.isOpen()) {
       queued.release(batch.size());
       resetBatch();
-      network.reportUnreachable(route.remote());
+      destinationShards.stream().forEach(shard -> network.reportUnreachable(route.remote().withShard(shard)));
     }
   }
 

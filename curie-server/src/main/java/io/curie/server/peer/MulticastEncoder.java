@@ -10,7 +10,7 @@ final class MulticastEncoder {
   private static final int MIN_SHARED_BYTES = 8 << 10;
 
   private final PeerTransport.Codec codec;
-  private @Nullable Message lastMessage;
+  private @Nullable Message lastMessage; private int lastDestinationShard;
   private byte @Nullable [] lastFrame;
 
   MulticastEncoder(PeerTransport.Codec codec) {
@@ -19,10 +19,10 @@ final class MulticastEncoder {
 
   /** Returns a frame that any connection can carry, or null if each link should encode its own. */
   @SuppressWarnings("ReferenceEquality") // Comparing the contents would cost as much as encoding.
-  byte @Nullable [] encodeFrame(Message message) {
-    if (message != lastMessage) {
+  byte @Nullable [] encodeFrame(int destinationShard, Message message) {
+    if (message != lastMessage || destinationShard != lastDestinationShard) {
       var writer = new ByteWriter(MIN_SHARED_BYTES);
-      codec.encoder().accept(message, writer);
+      codec.encoder().accept(message, writer.writeVarInt(destinationShard)); lastDestinationShard = destinationShard;
       lastMessage = message;
       lastFrame =
           writer.size() < MIN_SHARED_BYTES

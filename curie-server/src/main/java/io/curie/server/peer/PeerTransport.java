@@ -152,7 +152,9 @@ public final class PeerTransport {
     return acceptance;
   }
 
-  Handshake getHandshake() {
+  int getShardCount() { return networks.size(); }
+
+Handshake getHandshake() {
     return handshake;
   }
 

@@ -1,5 +1,6 @@
 package io.curie.server.peer;
 
+import io.curie.protocol.MalformedDataException;
 import io.curie.runtime.Address;
 import io.curie.runtime.Message;
 import io.curie.runtime.Network;
@@ -15,7 +16,10 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
-/** One shard's connections to all other shards. Confined to the shard's loop. */
+/**
+ * One shard's links to all other shards. It has sockets only to the shards of its own index, which
+ * forward messages within their nodes. Confined to the shard's loop.
+ */
 public final class ShardNetwork implements Network {
   private static final Duration TICK = Duration.ofMillis(250);
 
@@ -64,20 +68,27 @@ public final class ShardNetwork implements Network {
   @Override
   public void send(Address destination, Message message) {
     if (message.isMulticast()) {
-      getLink(destination, message.isBulk()).sendMulticast(message, multicastEncoder);
+      getLink(destination, message.isBulk()).sendMulticast(destination.shard(), message, multicastEncoder);
     } else if (destination.site() != address.site() || destination.node() != address.node()) {
-      getLink(destination, message.isBulk()).send(message);
+      getLink(destination, message.isBulk()).send(destination.shard(), message);
     } else if (destination.shard() == address.shard()) {
       loop.getScheduler().defer(() -> receiver.accept(address, message));
     } else {
-      siblingLinks
-          .computeIfAbsent(
-              destination.shard(),
-              shard ->
-                  new SiblingLink(
-                      this, transport.getNetwork(shard), siblingOutputLimit, siblingOutputBytes))
-          .send(message);
+      getSiblingLink(destination.shard()).send(address, message, message.getHeldBytes());
     }
+  }
+
+  /** Passes a message of {@code encodedBytes} from another node to a sibling of this shard. */
+  void forward(Address source, int destinationShard, Message message, int encodedBytes) {
+    if (destinationShard < 0 || destinationShard >= transport.getShardCount()) {
+      throw new MalformedDataException("destinationShard=" + destinationShard + " does not exist");
+    }
+    getSiblingLink(destinationShard).send(source, message, Math.max(encodedBytes, message.getHeldBytes()));
+  }
+
+  private SiblingLink getSiblingLink(int destinationShard) {
+    return siblingLinks.computeIfAbsent(destinationShard,
+        shard -> new SiblingLink(this, transport.getNetwork(shard), siblingOutputLimit, siblingOutputBytes));
   }
 
   @Override
@@ -102,17 +113,21 @@ public final class ShardNetwork implements Network {
         });
   }
 
-  void reportUnreachable(Address peer) {
+  /** The caller must be a guarded task of the loop. */
+ void deliver(Address source, Message message) { receiver.accept(source, message); }
+
+ void reportUnreachable(Address peer) {
     // An attempt can fail during a call of send.
     loop.getGuardedExecutor().execute(() -> unreachableListener.accept(peer));
   }
 
   Link getLink(Address destination, boolean isBulk) {
     Map<Address, Link> links = isBulk ? bulkLinks : liveLinks;
-    Link link = links.get(destination);
+    Address remote = destination.withShard(address.shard());
+ Link link = links.get(remote);
     if (link == null) {
-      link = new Link(transport, this, new Route(address, destination, isBulk), peerOutput);
-      links.put(destination, link);
+      link = new Link(transport, this, new Route(address, remote, isBulk), peerOutput);
+      links.put(remote, link);
     }
     return link;
   }

@@ -1,5 +1,6 @@
 package io.curie.server.peer;
 
+import io.curie.runtime.Address;
 import io.curie.runtime.Message;
 import io.curie.runtime.memory.MemoryLimit;
 import java.util.ArrayList;
@@ -11,7 +12,8 @@ import java.util.concurrent.atomic.AtomicLong;
 final class SiblingLink {
   private static final int MAX_QUEUED_MESSAGE_COUNT = 65_536;
 
-  private final ShardNetwork source;
+  private record Delivery(Address sender, Message message) {}
+
   private final ShardNetwork destination;
   private final Runnable flushTrigger;
   private final AtomicInteger queuedMessageCount = new AtomicInteger();
@@ -20,30 +22,28 @@ final class SiblingLink {
   /** The sum over all of the source's sibling links. Their destinations subtract from it. */
   private final AtomicLong queuedBytes;
 
-  private List<Message> batch = new ArrayList<>();
+  private List<Delivery> batch = new ArrayList<>();
   private long batchBytes;
 
   SiblingLink(
       ShardNetwork source, ShardNetwork destination, MemoryLimit limit, AtomicLong queuedBytes) {
-    this.source = source;
     this.destination = destination;
     this.limit = limit;
     this.queuedBytes = queuedBytes;
     flushTrigger = source.getLoop().getScheduler().createTrigger(this::flush);
   }
 
-  void send(Message message) {
-    long heldBytes = message.getHeldBytes();
+  void send(Address sender, Message message, long heldBytes) {
     if (queuedMessageCount.get() + batch.size() < MAX_QUEUED_MESSAGE_COUNT
         && limit.admits(0, queuedBytes.get() + batchBytes, heldBytes)) {
-      batch.add(message);
+      batch.add(new Delivery(sender, message));
       batchBytes += heldBytes;
       flushTrigger.run();
     }
   }
 
   private void flush() {
-    List<Message> messages = batch;
+    List<Delivery> messages = batch;
     batch = new ArrayList<>();
     long byteCount = batchBytes;
     batchBytes = 0;
@@ -55,7 +55,7 @@ final class SiblingLink {
         .execute(
             () -> {
               queuedMessageCount.addAndGet(-messages.size());
-              destination.deliver(source.getAddress(), messages);
+              messages.forEach(delivery -> destination.deliver(delivery.sender, delivery.message));
               queuedBytes.addAndGet(-byteCount);
             });
   }

@@ -1,5 +1,6 @@
 package io.curie.server.peer;
 
+import java.util.concurrent.CompletableFuture;
 import io.curie.server.net.Endpoint;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -13,6 +14,10 @@ import java.util.function.BooleanSupplier;
 final class CuttableProxy implements AutoCloseable {
   volatile boolean isForwardCut;
   volatile boolean isReturnCut;
+
+ /** Returning bytes are delayed until this is complete. */
+ volatile CompletableFuture<Void> returnDelay = CompletableFuture.completedFuture(null);
+
 
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
@@ -36,14 +41,16 @@ final class CuttableProxy implements AutoCloseable {
         var acceptor = new Socket(target.host(), target.port());
         sockets.addAll(List.of(dialer, acceptor));
         Thread.startVirtualThread(() -> copyStream(dialer, acceptor, () -> isForwardCut));
-        Thread.startVirtualThread(() -> copyStream(acceptor, dialer, () -> isReturnCut));
+        Thread.startVirtualThread(() -> copyStream(acceptor, dialer, this::awaitReturnPath));
       }
     } catch (IOException e) {
       // The proxy was closed.
     }
   }
 
-  private static void copyStream(Socket from, Socket to, BooleanSupplier isCut) {
+  private boolean awaitReturnPath() { returnDelay.join(); return isReturnCut; }
+
+private static void copyStream(Socket from, Socket to, BooleanSupplier isCut) {
     byte[] buffer = new byte[65_536];
     boolean hasLostBytes = false;
     try {

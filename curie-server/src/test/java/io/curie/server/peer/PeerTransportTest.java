@@ -1,5 +1,6 @@
 package io.curie.server.peer;
 
+import java.util.concurrent.CompletableFuture;
 import static io.curie.server.TestSupport.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -357,7 +358,42 @@ final class PeerTransportTest {
   }
 
   @Test
-  void reportsAPeerThatRefusesConnections() throws Exception {
+  void returnsToTheReplacementAfterALateFrameOnTheCutConnection() throws Exception {
+    List<NodeConfig> configs = createSingleSiteConfigs();
+    var lower = new TestNode(configs.get(0));
+    var higher = new TestNode(configs.get(1));
+    CuttableProxy proxy = insertProxy(higher, configs.get(0));
+    sendUntilDelivered(higher, lower, "before the cut");
+    proxy.isForwardCut = true;
+    proxy.returnDelay = new CompletableFuture<>();
+    lower.send(SENDER.withNode(1), new byte[0], false);
+    sendUntilDelivered(lower, higher, "on the replacement");
+
+    proxy.returnDelay.complete(null);
+    waitUntil("the late frame has arrived", () -> higher.takeDelivery().content().length == 0);
+
+    sendUntilDelivered(higher, lower, "request");
+  }
+
+  @Test
+  void reachesAllShardsOfANodeThroughOneConnection() throws Exception {
+    List<NodeConfig> configs = createSingleSiteConfigs();
+    var sender = new TestNode(configs.get(0));
+    var receiver = new TestNode(configs.get(1));
+
+    for (int shard : List.of(1, 0)) {
+      sender.send(new Address(0, 1, shard), new byte[1], false);
+      assertThat(receiver.takeDelivery())
+          .extracting(Delivery::source, Delivery::shard, Delivery::isOnShardLoop)
+          .containsExactly(SENDER, shard, true);
+    }
+
+    assertThat(sender.getCounter("curie_peer_connections")).isOne();
+  }
+
+  @ParameterizedTest(name = "shard={0}")
+  @ValueSource(ints = {0, 1})
+  void reportsAPeerThatRefusesConnections(int shard) throws Exception {
     List<NodeConfig> configs = createConfigs(false);
     var sender = new TestNode(configs.get(0));
     BlockingQueue<Address> unreachablePeers = new LinkedBlockingQueue<>();
@@ -366,7 +402,7 @@ final class PeerTransportTest {
         .getFirst()
         .execute(
             () -> sender.transport.getNetwork(0).setUnreachableListener(unreachablePeers::add));
-    var peer = new Address(configs.get(1).site(), configs.get(1).node().id(), 0);
+    var peer = new Address(configs.get(1).site(), configs.get(1).node().id(), shard);
     sender.send(peer, new byte[1], false);
     assertThat(unreachablePeers.poll(10, SECONDS)).isEqualTo(peer);
   }
