@@ -6,8 +6,6 @@ import io.curie.runtime.Scheduler;
 import io.curie.runtime.work.WorkClass;
 import io.curie.runtime.work.WorkScheduler;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Queue;
 
 /**
  * Runs the replicas that have work, in two stages at the end of each batch of events. The progress
@@ -203,7 +201,7 @@ final class ReplicaDriver {
 
   private void runFlushStage() {
     while (!flushQueue.isEmpty()) {
- GroupReplica<?> replica = flushQueue.remove();
+      GroupReplica<?> replica = flushQueue.remove();
       if (!replica.isDestroyed()) {
         flush(replica);
       }
@@ -214,12 +212,12 @@ final class ReplicaDriver {
   private void flush(GroupReplica<?> replica) {
     replica.raft.flush();
     replica.publishStatus();
-    if (replica.raft.hasPendingWrites() ) {
+    if (replica.raft.hasPendingWrites()) {
       syncQueue.add(replica);
     }
     // A sole voter confirms its reads in the flush itself.
     if (replica.canCompleteBarriers() && progressQueue.add(replica)) {
- requestRun();
+      requestRun();
     }
   }
 

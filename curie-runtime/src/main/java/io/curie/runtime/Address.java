@@ -10,6 +10,8 @@ public record Address(int site, int node, int shard) {
     return new Address(site, otherNode, shard);
   }
 
- /** Returns the shard with index {@code otherShard} on the same node. */
- public Address withShard(int otherShard) { return otherShard == shard ? this : new Address(site, node, otherShard); }
+  /** Returns the shard with index {@code otherShard} on the same node. */
+  public Address withShard(int otherShard) {
+    return otherShard == shard ? this : new Address(site, node, otherShard);
+  }
 }

@@ -1,8 +1,8 @@
 package io.curie.server;
 
-import com.google.common.base.Splitter;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
+import com.google.common.base.Splitter;
 import java.io.File;
 import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
@@ -44,8 +44,8 @@ final class BackgroundThreads {
   }
 
   /**
-   * Linux truncates thread names to 15 characters. Of the collectors only the concurrent threads of G1 are
- * listed: a shard stalls if it allocates faster than ZGC frees.
+   * Linux truncates thread names to 15 characters. Of the collectors only the concurrent threads of
+   * G1 are listed: a shard stalls if it allocates faster than ZGC frees.
    */
   private static final Pattern BACKGROUND_NAME =
       Pattern.compile("audit|curie-(checkpoin|compactio|wal-alloc)|rocksdb:|G1 (Conc|Refine)");
@@ -104,11 +104,18 @@ final class BackgroundThreads {
               ? readFile(threadId, "schedstat")
               : "";
       if (!statistics.isEmpty()) {
-        List<Duration> times = Splitter.on(' ').splitToStream(statistics).limit(2).map(nanos -> Duration.ofNanos(Long.parseLong(nanos))).toList();
-        compilerTimesByThreadId.put(threadId, new SchedulerTime(times.get(0), times.get(0).plus(times.get(1))));
+        List<Duration> times =
+            Splitter.on(' ')
+                .splitToStream(statistics)
+                .limit(2)
+                .map(nanos -> Duration.ofNanos(Long.parseLong(nanos)))
+                .toList();
+        compilerTimesByThreadId.put(
+            threadId, new SchedulerTime(times.get(0), times.get(0).plus(times.get(1))));
       }
     }
-    return compilerTimesByThreadId.values().stream().reduce(SchedulerTime.ZERO, SchedulerTime::plus);
+    return compilerTimesByThreadId.values().stream()
+        .reduce(SchedulerTime.ZERO, SchedulerTime::plus);
   }
 
   /** Lowers the priority of the background threads that have started since the last call. */

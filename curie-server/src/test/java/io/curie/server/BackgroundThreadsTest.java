@@ -1,7 +1,5 @@
 package io.curie.server;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -15,6 +13,8 @@ import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @EnabledOnOs(OS.LINUX)
 class BackgroundThreadsTest {
@@ -63,7 +63,8 @@ class BackgroundThreadsTest {
       threads.measureCompilerTime();
     }
 
-    assertThat(threads.measureCompilerTime().running()).isGreaterThanOrEqualTo(before.plus(cpuTime));
+    assertThat(threads.measureCompilerTime().running())
+        .isGreaterThanOrEqualTo(before.plus(cpuTime));
   }
 
   @ParameterizedTest(name = "{0}")
@@ -72,9 +73,14 @@ class BackgroundThreadsTest {
     "backlog on a contended core, 12, 5, false",
     "occasional compilations, 12, 1, true"
   })
-  void warmUpEndsWithTheCompilersBacklog(String scenario, int totalRunningSeconds, int recentRunnableSeconds, boolean expected) {
-    var previous = new BackgroundThreads.SchedulerTime(Duration.ofSeconds(totalRunningSeconds), Duration.ofMinutes(1));
-    var recent = new BackgroundThreads.SchedulerTime(Duration.ZERO, Duration.ofSeconds(recentRunnableSeconds));
+  void warmUpEndsWithTheCompilersBacklog(
+      String scenario, int totalRunningSeconds, int recentRunnableSeconds, boolean expected) {
+    var previous =
+        new BackgroundThreads.SchedulerTime(
+            Duration.ofSeconds(totalRunningSeconds), Duration.ofMinutes(1));
+    var recent =
+        new BackgroundThreads.SchedulerTime(
+            Duration.ZERO, Duration.ofSeconds(recentRunnableSeconds));
 
     assertThat(BackgroundThreads.hasWarmedUp(previous, previous.plus(recent))).isEqualTo(expected);
   }

@@ -37,6 +37,8 @@ public final class ShardLoop extends SingleThreadIoEventLoop implements Clock {
   private final Worker worker;
   private @Nullable Future<?> wakeUp;
   private long wakeUpNanos;
+  private boolean isTaskCountDue;
+  private long remainingTaskCount = Long.MAX_VALUE;
   private LongConsumer iterationObserver = _ -> {};
   private LongConsumer queueDelayObserver = _ -> {};
 
@@ -152,6 +154,30 @@ public final class ShardLoop extends SingleThreadIoEventLoop implements Clock {
     iterationObserver.accept(getMonotonicNanos() - iterationStartNanos);
     iterationStartNanos = -1;
     return super.runIo();
+  }
+
+  /**
+   * Runs only the tasks that are queued now. Netty would go on for a second while others arrive,
+   * such as the steps of a scan that alternate with the reads of another thread.
+   */
+  @Override
+  protected boolean runAllTasks(long timeoutNanos) {
+    isTaskCountDue = true;
+    try {
+      return super.runAllTasks(timeoutNanos);
+    } finally {
+      remainingTaskCount = Long.MAX_VALUE;
+    }
+  }
+
+  @Override
+  protected @Nullable Runnable pollTask() {
+    // The count includes the due timers, which Netty queues before its first poll.
+    if (isTaskCountDue) {
+      isTaskCountDue = false;
+      remainingTaskCount = pendingTasks();
+    }
+    return remainingTaskCount-- > 0 ? super.pollTask() : null;
   }
 
   private void finishIteration() {

@@ -1,6 +1,5 @@
 package io.curie.server.peer;
 
-import java.util.BitSet;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.runtime.Message;
@@ -8,6 +7,7 @@ import io.curie.runtime.memory.MemoryPool;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -38,10 +38,11 @@ final class Link {
   private final List<PeerConnection> connections = new ArrayList<>(2);
 
   private @Nullable PeerConnection sendConnection;
-  /** The shards of the remote node that this link has had messages for. */
- private final BitSet destinationShards = new BitSet();
 
-private ByteWriter batch = new ByteWriter();
+  /** The shards of the remote node that this link has had messages for. */
+  private final BitSet destinationShards = new BitSet();
+
+  private ByteWriter batch = new ByteWriter();
   private int batchMessageCount;
 
   Link(PeerTransport transport, ShardNetwork network, Route route, MemoryPool memory) {
@@ -59,7 +60,7 @@ private ByteWriter batch = new ByteWriter();
   }
 
   void send(int destinationShard, Message message) {
- destinationShards.set(destinationShard);
+    destinationShards.set(destinationShard);
     if (!queued.hasCapacity(0)) {
       metrics.droppedMessages().inc();
       return;
@@ -78,12 +79,15 @@ private ByteWriter batch = new ByteWriter();
   void sendMulticast(int destinationShard, Message message, MulticastEncoder encoder) {
     PeerConnection target = sendConnection;
     byte[] frame = encoder.encodeFrame(destinationShard, message);
-    if (frame == null || target == null || !target.isOpen() || !queued.hasCapacity(0)) { send(destinationShard, message);
+    if (frame == null || target == null || !target.isOpen() || !queued.hasCapacity(0)) {
+      send(destinationShard, message);
       return;
     }
     writeFrame(target);
     queued.add(frame.length);
-    metrics.sentMessages().inc(); metrics.sentFrames().inc(); metrics.sentBytes().inc(frame.length);
+    metrics.sentMessages().inc();
+    metrics.sentFrames().inc();
+    metrics.sentBytes().inc(frame.length);
     target.write(Unpooled.wrappedBuffer(frame)).addListener(_ -> queued.release(frame.length));
     flushTrigger.run();
   }
@@ -120,7 +124,8 @@ private ByteWriter batch = new ByteWriter();
       if (destinationShard == route.local().shard()) {
         messages.add(message);
       } else {
-        network.forward(route.remote(), destinationShard, message, reader.position() - startPosition);
+        network.forward(
+            route.remote(), destinationShard, message, reader.position() - startPosition);
       }
     }
     network.deliver(route.remote(), messages);
@@ -140,7 +145,8 @@ private ByteWriter batch = new ByteWriter();
     }
     if (sendConnection == null || !sendConnection.isOpen()) {
       flush();
-    } else if (sendConnection.countSilentTick() > MAX_SILENT_TICK_COUNT) { replaceSilentConnection();
+    } else if (sendConnection.countSilentTick() > MAX_SILENT_TICK_COUNT) {
+      replaceSilentConnection();
     } else {
       dialer.cancel();
     }
@@ -183,7 +189,8 @@ private ByteWriter batch = new ByteWriter();
     if (sendConnection == null || !sendConnection.isOpen()) {
       queued.release(batch.size());
       resetBatch();
-      destinationShards.stream().forEach(shard -> network.reportUnreachable(route.remote().withShard(shard)));
+      destinationShards.stream()
+          .forEach(shard -> network.reportUnreachable(route.remote().withShard(shard)));
     }
   }
 

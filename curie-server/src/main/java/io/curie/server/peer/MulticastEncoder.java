@@ -10,7 +10,8 @@ final class MulticastEncoder {
   private static final int MIN_SHARED_BYTES = 8 << 10;
 
   private final PeerTransport.Codec codec;
-  private @Nullable Message lastMessage; private int lastDestinationShard;
+  private @Nullable Message lastMessage;
+  private int lastDestinationShard;
   private byte @Nullable [] lastFrame;
 
   MulticastEncoder(PeerTransport.Codec codec) {
@@ -22,7 +23,8 @@ final class MulticastEncoder {
   byte @Nullable [] encodeFrame(int destinationShard, Message message) {
     if (message != lastMessage || destinationShard != lastDestinationShard) {
       var writer = new ByteWriter(MIN_SHARED_BYTES);
-      codec.encoder().accept(message, writer.writeVarInt(destinationShard)); lastDestinationShard = destinationShard;
+      codec.encoder().accept(message, writer.writeVarInt(destinationShard));
+      lastDestinationShard = destinationShard;
       lastMessage = message;
       lastFrame =
           writer.size() < MIN_SHARED_BYTES

@@ -152,9 +152,11 @@ public final class PeerTransport {
     return acceptance;
   }
 
-  int getShardCount() { return networks.size(); }
+  int getShardCount() {
+    return networks.size();
+  }
 
-Handshake getHandshake() {
+  Handshake getHandshake() {
     return handshake;
   }
 

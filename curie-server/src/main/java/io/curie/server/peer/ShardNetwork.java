@@ -68,7 +68,8 @@ public final class ShardNetwork implements Network {
   @Override
   public void send(Address destination, Message message) {
     if (message.isMulticast()) {
-      getLink(destination, message.isBulk()).sendMulticast(destination.shard(), message, multicastEncoder);
+      getLink(destination, message.isBulk())
+          .sendMulticast(destination.shard(), message, multicastEncoder);
     } else if (destination.site() != address.site() || destination.node() != address.node()) {
       getLink(destination, message.isBulk()).send(destination.shard(), message);
     } else if (destination.shard() == address.shard()) {
@@ -83,12 +84,16 @@ public final class ShardNetwork implements Network {
     if (destinationShard < 0 || destinationShard >= transport.getShardCount()) {
       throw new MalformedDataException("destinationShard=" + destinationShard + " does not exist");
     }
-    getSiblingLink(destinationShard).send(source, message, Math.max(encodedBytes, message.getHeldBytes()));
+    getSiblingLink(destinationShard)
+        .send(source, message, Math.max(encodedBytes, message.getHeldBytes()));
   }
 
   private SiblingLink getSiblingLink(int destinationShard) {
-    return siblingLinks.computeIfAbsent(destinationShard,
-        shard -> new SiblingLink(this, transport.getNetwork(shard), siblingOutputLimit, siblingOutputBytes));
+    return siblingLinks.computeIfAbsent(
+        destinationShard,
+        shard ->
+            new SiblingLink(
+                this, transport.getNetwork(shard), siblingOutputLimit, siblingOutputBytes));
   }
 
   @Override
@@ -114,9 +119,11 @@ public final class ShardNetwork implements Network {
   }
 
   /** The caller must be a guarded task of the loop. */
- void deliver(Address source, Message message) { receiver.accept(source, message); }
+  void deliver(Address source, Message message) {
+    receiver.accept(source, message);
+  }
 
- void reportUnreachable(Address peer) {
+  void reportUnreachable(Address peer) {
     // An attempt can fail during a call of send.
     loop.getGuardedExecutor().execute(() -> unreachableListener.accept(peer));
   }
@@ -124,7 +131,7 @@ public final class ShardNetwork implements Network {
   Link getLink(Address destination, boolean isBulk) {
     Map<Address, Link> links = isBulk ? bulkLinks : liveLinks;
     Address remote = destination.withShard(address.shard());
- Link link = links.get(remote);
+    Link link = links.get(remote);
     if (link == null) {
       link = new Link(transport, this, new Route(address, remote, isBulk), peerOutput);
       links.put(remote, link);

@@ -1,12 +1,12 @@
 package io.curie.server.peer;
 
-import java.util.concurrent.CompletableFuture;
 import io.curie.server.net.Endpoint;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 
@@ -15,9 +15,8 @@ final class CuttableProxy implements AutoCloseable {
   volatile boolean isForwardCut;
   volatile boolean isReturnCut;
 
- /** Returning bytes are delayed until this is complete. */
- volatile CompletableFuture<Void> returnDelay = CompletableFuture.completedFuture(null);
-
+  /** Returning bytes are delayed until this is complete. */
+  volatile CompletableFuture<Void> returnDelay = CompletableFuture.completedFuture(null);
 
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
@@ -48,9 +47,12 @@ final class CuttableProxy implements AutoCloseable {
     }
   }
 
-  private boolean awaitReturnPath() { returnDelay.join(); return isReturnCut; }
+  private boolean awaitReturnPath() {
+    returnDelay.join();
+    return isReturnCut;
+  }
 
-private static void copyStream(Socket from, Socket to, BooleanSupplier isCut) {
+  private static void copyStream(Socket from, Socket to, BooleanSupplier isCut) {
     byte[] buffer = new byte[65_536];
     boolean hasLostBytes = false;
     try {
