@@ -76,16 +76,16 @@ final class PurgeTest {
     byte[] erasedKey = {0, 0, 127};
     try (var storage = new RocksStorage(32 << 20);
         Store store = storage.openStore(directory, tasks::add)) {
-      store.put(StoreTable.RECORDS, erasedKey, marker.getBytes(ISO_8859_1));
+      store.put(StoreTable.STAGING, erasedKey, marker.getBytes(ISO_8859_1));
       await(store::checkpoint);
       // The eighth file starts a compaction. For the snapshot, its second output keeps the marker.
       try (var _ = store.openSnapshot()) {
-        store.delete(StoreTable.RECORDS, erasedKey);
+        store.delete(StoreTable.STAGING, erasedKey);
         for (byte fileIndex = 1; fileIndex < 8; fileIndex++) {
           for (byte keyIndex = 0; keyIndex < 100; keyIndex++) {
             byte[] value = new byte[110_000];
             random.nextBytes(value);
-            store.put(StoreTable.RECORDS, new byte[] {0, 0, keyIndex, fileIndex}, value);
+            store.put(StoreTable.STAGING, new byte[] {0, 0, keyIndex, fileIndex}, value);
           }
           await(store::checkpoint);
         }

@@ -208,11 +208,9 @@ final class DamagedSiteTest {
   private List<Path> listLargeRecordFiles() throws IOException {
     List<Path> files = new ArrayList<>();
     for (Path shard : listFiles(getDataDirectory(0), "shard*")) {
-      files.addAll(listFiles(shard.resolve("store"), "*.sst"));
+      files.addAll(listFiles(shard.resolve("store"), "*.values"));
     }
-    files.removeIf(
-        file ->
-            file.toFile().length() < LARGE_VALUE_BYTES || !FatalErrorTest.isInRecordsTable(file));
+    files.removeIf(file -> file.toFile().length() < LARGE_VALUE_BYTES);
     return files;
   }
 

@@ -5,12 +5,9 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
@@ -99,24 +96,9 @@ final class FatalErrorTest extends ChildNodeFixture {
         "{\"set\": {\"scan\": \"" + Base64.getEncoder().encodeToString(value) + "\"}}");
   }
 
-  /** One checkpoint also writes large files for other tables, so the size alone is not enough. */
+  /** Returns the value files. Each checkpoint of this test writes one. */
   private List<Path> listRecordFiles() throws IOException {
-    return listFiles(getDataDirectory().resolve("shard0/store"), ".sst").stream()
-        .filter(file -> file.toFile().length() > VALUE_BYTES && isInRecordsTable(file))
-        .toList();
-  }
-
-  /** The properties at the end of a complete file name its column family. */
-  static boolean isInRecordsTable(Path file) {
-    try (FileChannel channel = FileChannel.open(file)) {
-      ByteBuffer tail = ByteBuffer.allocate(4096);
-      channel.read(tail, channel.size() - tail.capacity());
-      return new String(tail.array(), StandardCharsets.ISO_8859_1).contains("records");
-    } catch (NoSuchFileException e) {
-      return false; // A compaction has replaced it.
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return listFiles(getDataDirectory().resolve("shard0/store"), ".values");
   }
 
   private static List<Path> listFiles(Path parent, String suffix) throws IOException {

@@ -44,6 +44,9 @@ interface Engine extends StoreReader, AutoCloseable {
   /** Starts to rewrite the files that hold the range, without its deleted and replaced values. */
   void compact(StoreTable table, byte[] from, byte @Nullable [] toExclusive, Runnable onCompacted);
 
+  /** Starts the part of {@link Store#purge} that no {@link #compact} does. */
+  default void purgeValues(List<Integer> partitions) {}
+
   /** After the earlier compactions, starts to drop the engine's notes of their deleted files. */
   void rewriteMetadata(Runnable onRewritten);
 

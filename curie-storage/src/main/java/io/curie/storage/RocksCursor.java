@@ -1,5 +1,6 @@
 package io.curie.storage;
 
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
@@ -16,6 +17,10 @@ final class RocksCursor implements StoreCursor {
   private final @Nullable Slice upperBound;
   private final RocksIterator iterator;
   private final boolean reverse;
+
+  /** Returns the value for a key and its row. */
+  private final BinaryOperator<byte[]> rowDecoder;
+
   private final Consumer<RocksCursor> closeListener;
   private boolean isStarted;
   private boolean isAtEntry;
@@ -28,7 +33,9 @@ final class RocksCursor implements StoreCursor {
       ReadOptions baseOptions,
       KeyRange range,
       boolean reverse,
+      BinaryOperator<byte[]> rowDecoder,
       Consumer<RocksCursor> closeListener) {
+    this.rowDecoder = rowDecoder;
     this.reverse = reverse;
     this.closeListener = closeListener;
     // With native bounds RocksDB stops at the end of the range instead of skipping the deletions
@@ -77,7 +84,7 @@ final class RocksCursor implements StoreCursor {
   @Override
   public byte[] getValue() {
     checkAtEntry();
-    return iterator.value();
+    return rowDecoder.apply(getKey(), iterator.value());
   }
 
   @Override

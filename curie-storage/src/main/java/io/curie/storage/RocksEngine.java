@@ -3,6 +3,7 @@ package io.curie.storage;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -10,24 +11,23 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
 import org.rocksdb.DBOptions;
-import org.rocksdb.FlushOptions;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -35,12 +35,12 @@ import org.rocksdb.Snapshot;
 import org.rocksdb.Statistics;
 import org.rocksdb.TickerType;
 import org.rocksdb.WriteBatch;
-import org.rocksdb.WriteOptions;
 
 /**
  * An engine with one RocksDB column family per table and no RocksDB write-ahead log. A checkpoint
  * is one write batch followed by an atomic flush. RocksDB switches memtables only between batches,
- * so a flush that it starts by itself also ends at a checkpoint.
+ * so a flush that it starts by itself also ends at a checkpoint. Large records are in {@link
+ * ValueFiles}, which a checkpoint syncs before its batch.
  */
 final class RocksEngine implements Engine {
   /** Covers the layout of all keys and values that this package writes. */
@@ -52,6 +52,8 @@ final class RocksEngine implements Engine {
   private static final byte[] FORMAT_VERSION_KEY = "format_version".getBytes(US_ASCII);
   private static final Duration OUT_OF_SPACE_RETRY_INTERVAL = Duration.ofMillis(500);
 
+  private static final Duration COLLECTION_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration OUT_OF_SPACE_COLLECTION_PAUSE = Duration.ofSeconds(30);
   private static final int READER_THREAD_COUNT = 4;
 
   /** Fills one huge page. */
@@ -62,17 +64,23 @@ final class RocksEngine implements Engine {
 
   private final RocksDB database;
 
-  /** The default family, which holds only the format version, then one family per table. */
+  /**
+   * The default family, with the format version and the list of value files, then one family per
+   * table.
+   */
   private final List<ColumnFamilyHandle> families;
 
   /** Every write to {@link StoreTable#RECORDS} must add its keys first. */
   private final KeyFilter recordFilter;
 
+  private final ValueFiles valueFiles;
+  private final ValueCollector collector;
   private final WritePacer pacer;
   private final Statistics statistics;
   private final Executor storeExecutor;
   private final ExecutorService checkpointExecutor = createExecutor("curie-checkpoint");
   private final ExecutorService compactionExecutor = createExecutor("curie-compaction");
+  private final ExecutorService collectorExecutor = createExecutor("curie-collector");
   private final ExecutorService readExecutor =
       Executors.newFixedThreadPool(
           READER_THREAD_COUNT, Thread.ofPlatform().name("curie-reader").daemon().factory());
@@ -92,6 +100,7 @@ final class RocksEngine implements Engine {
   private volatile boolean isClosed;
 
   private RocksEngine(
+      Path directory,
       RocksDB database,
       List<ColumnFamilyHandle> families,
       WritePacer pacer,
@@ -103,6 +112,9 @@ final class RocksEngine implements Engine {
     this.pacer = pacer;
     this.statistics = statistics;
     this.storeExecutor = storeExecutor;
+    valueFiles = new ValueFiles(directory);
+    collector =
+        new ValueCollector(database, families, getFamily(StoreTable.RECORDS), valueFiles, pacer);
     recordFilter = new KeyFilter(MIN_FILTER_CAPACITY, estimateRecordCount());
   }
 
@@ -121,13 +133,16 @@ final class RocksEngine implements Engine {
       RocksManifest.prepareDirectory(directory);
       List<ColumnFamilyHandle> families = new ArrayList<>();
       RocksDB database = RocksDB.open(options, directory.toString(), descriptors, families);
-      var engine = new RocksEngine(database, families, pacer, statistics, storeExecutor);
+      var engine = new RocksEngine(directory, database, families, pacer, statistics, storeExecutor);
       try {
         engine.checkFormatVersion(directory);
-      } catch (RocksDBException | StoreException e) {
+        engine.valueFiles.openListedFiles(database);
+      } catch (RocksDBException | IOException | StoreException e) {
         engine.close();
         throw e;
       }
+      engine.runInBackground(
+          engine.collectorExecutor, "collect value files", engine::runCollector, () -> {});
       return engine;
     } catch (RocksDBException e) {
       throw RocksErrors.translate("open the store in directory=" + directory, e);
@@ -142,7 +157,10 @@ final class RocksEngine implements Engine {
     if (isInMemory(table, key)) {
       return null;
     }
-    byte[] value = getWithOptions(liveOptions, table, key);
+    byte[] value;
+    try (var _ = table == StoreTable.RECORDS ? valueFiles.openReader() : null) {
+      value = getWithOptions(liveOptions, table, key);
+    }
     if (value == null && table == StoreTable.RECORDS && recordFilter.recordMiss()) {
       runInBackground(readExecutor, "scan the record keys", this::scanRecordKeys, () -> {});
     }
@@ -215,6 +233,8 @@ final class RocksEngine implements Engine {
       writeBuffers(buffers);
     } catch (RocksDBException e) {
       throw RocksErrors.translate("write a checkpoint", e);
+    } catch (IOException e) {
+      throw new StoreException("cannot write a checkpoint", e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new StoreException("cannot write a checkpoint", e);
@@ -251,6 +271,23 @@ final class RocksEngine implements Engine {
   }
 
   @Override
+  public void purgeValues(List<Integer> partitions) {
+    RocksTask purge =
+        () -> {
+          pacer.setCompactingManually(true);
+          retryWhileOutOfSpace(() -> collector.purge(partitions), () -> {});
+          pacer.setCompactingManually(false);
+          long version = valueFiles.getVersion();
+          while (valueFiles.hasFileRetiredBefore(version)) {
+            Thread.sleep(COLLECTION_INTERVAL.dividedBy(10));
+            valueFiles.deleteUnusedFiles();
+          }
+          FileSync.syncPath(valueFiles.getDirectory());
+        };
+    runInBackground(compactionExecutor, "purge the value files", purge, () -> {});
+  }
+
+  @Override
   public void rewriteMetadata(Runnable onRewritten) {
     runInBackground(
         compactionExecutor,
@@ -270,7 +307,8 @@ final class RocksEngine implements Engine {
   public long getDiskBytes() {
     checkOpen(liveOptions);
     try {
-      return database.getAggregatedLongProperty("rocksdb.total-sst-files-size");
+      return database.getAggregatedLongProperty("rocksdb.total-sst-files-size")
+          + valueFiles.getTotalBytes();
     } catch (RocksDBException e) {
       throw RocksErrors.translate("read the size of the store", e);
     }
@@ -281,7 +319,7 @@ final class RocksEngine implements Engine {
     checkOpen(liveOptions);
     try {
       long level0FileCount = 0;
-      for (ColumnFamilyHandle family : families) {
+      for (ColumnFamilyHandle family : families.subList(1, families.size())) {
         String fileCount = database.getProperty(family, "rocksdb.num-files-at-level0");
         level0FileCount = Math.max(level0FileCount, Long.parseLong(fileCount));
       }
@@ -303,17 +341,22 @@ final class RocksEngine implements Engine {
     isClosed = true;
     pacer.setCheckpointAwaited(true);
     database.cancelAllBackgroundWork(false);
-    for (ExecutorService executor :
-        List.of(checkpointExecutor, compactionExecutor, readExecutor, loadExecutor)) {
-      executor.shutdownNow();
-      executor.close();
-    }
+    List<ExecutorService> executors =
+        List.of(
+            checkpointExecutor, compactionExecutor, collectorExecutor, readExecutor, loadExecutor);
+    executors.forEach(ExecutorService::shutdownNow);
+    executors.forEach(ExecutorService::close);
     openCursors.forEach(RocksCursor::close);
     openSnapshots.forEach(RocksSnapshot::close);
     liveOptions.close();
     checkpointBatch.close();
     families.forEach(ColumnFamilyHandle::close);
     database.close();
+    try {
+      valueFiles.close();
+    } catch (IOException e) {
+      throw new StoreException("cannot close the value files", e);
+    }
   }
 
   private void checkFormatVersion(Path directory) throws RocksDBException {
@@ -322,7 +365,7 @@ final class RocksEngine implements Engine {
     if (version == null || PREVIOUS_FORMAT_VERSIONS.contains(new String(version, US_ASCII))) {
       try (var batch = new WriteBatch()) {
         batch.put(FORMAT_VERSION_KEY, expectedVersion);
-        writeDurably(batch);
+        collector.writeDurably(batch);
       }
     } else if (!Arrays.equals(version, expectedVersion)) {
       throw new StoreException(
@@ -335,17 +378,33 @@ final class RocksEngine implements Engine {
   private byte @Nullable [] getWithOptions(ReadOptions options, StoreTable table, byte[] key) {
     checkOpen(options);
     try {
-      return database.get(getFamily(table), options, key);
+      return decodeRow(table, key, database.get(getFamily(table), options, key));
     } catch (RocksDBException e) {
       throw RocksErrors.translate("read table=" + table, e);
     }
   }
 
+  private byte @Nullable [] decodeRow(StoreTable table, byte[] key, byte @Nullable [] row) {
+    return row != null && table == StoreTable.RECORDS ? valueFiles.readValue(key, row) : row;
+  }
+
   private StoreCursor openCursorWithOptions(
       ReadOptions options, StoreTable table, KeyRange range, boolean reverse) {
     checkOpen(options);
+    ValueFiles.Reader reader = valueFiles.openReader();
     var cursor =
-        new RocksCursor(database, getFamily(table), options, range, reverse, openCursors::remove);
+        new RocksCursor(
+            database,
+            getFamily(table),
+            options,
+            range,
+            reverse,
+            table == StoreTable.RECORDS ? valueFiles::readValue : (_, row) -> row,
+            closed -> {
+              openCursors.remove(closed);
+              reader.close();
+            });
+    reader.excludeLaterFiles();
     openCursors.add(cursor);
     return cursor;
   }
@@ -375,21 +434,25 @@ final class RocksEngine implements Engine {
     return database.getLongProperty(getFamily(StoreTable.RECORDS), "rocksdb.estimate-num-keys");
   }
 
-  private void writeBuffers(List<WriteBuffer> buffers)
-      throws RocksDBException, InterruptedException {
-    checkpointBatch.clear();
-    LongStream.Builder recordHashes = LongStream.builder();
-    for (StoreTable table : StoreTable.values()) {
-      for (int index = 0; index < buffers.size(); index++) {
-        var olderData = new OverlayReader(buffers.subList(0, index), this);
-        appendTable(
-            checkpointBatch, table, buffers.get(index).getTable(table), olderData, recordHashes);
-      }
+  private void runCollector() throws RocksDBException, IOException, InterruptedException {
+    while (!isClosed) {
+      boolean hasSpace = tryWrite(collector::collectIfDue);
+      Thread.sleep(hasSpace ? COLLECTION_INTERVAL : OUT_OF_SPACE_COLLECTION_PAUSE);
     }
-    recordFilter.addKeys(recordHashes.build().toArray(), estimateRecordCount());
-    pacer.recordCheckpoint(System.nanoTime(), checkpointBatch.getDataSize());
+  }
+
+  private void writeBuffers(List<WriteBuffer> buffers)
+      throws RocksDBException, IOException, InterruptedException {
+    pacer.recordCheckpoint(
+        System.nanoTime(), buffers.stream().mapToLong(WriteBuffer::getSizeBytes).sum());
+    List<ValueFile> newFiles = new ArrayList<>();
+    var replacedBytes = new AtomicLong();
+    retryWhileOutOfSpace(
+        () -> replacedBytes.set(encodeBuffers(buffers, newFiles)), () -> isOutOfSpace = true);
     // Applying the batch twice only repeats suffixes, so it does not matter which step failed.
-    retryWhileOutOfSpace(() -> writeDurably(checkpointBatch), () -> isOutOfSpace = true);
+    retryWhileOutOfSpace(() -> collector.writeDurably(checkpointBatch), () -> isOutOfSpace = true);
+    valueFiles.markCollectable(newFiles);
+    collector.addReplacedBytes(replacedBytes.get());
     isOutOfSpace = false;
     pacer.recordBacklog(readCompactionBacklogBytes());
   }
@@ -398,61 +461,53 @@ final class RocksEngine implements Engine {
     return database.getAggregatedLongProperty("rocksdb.estimate-pending-compaction-bytes");
   }
 
-  private void appendTable(
-      WriteBatch batch,
-      StoreTable table,
-      TableBuffer buffer,
-      StoreReader olderData,
-      LongConsumer recordHashes)
-      throws RocksDBException {
-    ColumnFamilyHandle family = getFamily(table);
-    for (KeyRange range : buffer.getDeletedRanges().getRanges()) {
-      byte[] end = range.toExclusive();
-      if (end == null) {
-        try (StoreCursor last = olderData.openCursor(table, range.from(), null, true)) {
-          end = StoreKeys.getSuccessor(last.next() ? last.getKey() : range.from());
+  /** Fills {@link #checkpointBatch} and {@code newFiles}, and estimates the resulting garbage. */
+  private long encodeBuffers(List<WriteBuffer> buffers, List<ValueFile> newFiles)
+      throws RocksDBException, IOException, InterruptedException {
+    try (var values = new ValueFileWriter(valueFiles, pacer::getBytesPerSecond)) {
+      var encoder = new CheckpointEncoder(checkpointBatch, values);
+      for (StoreTable table : StoreTable.values()) {
+        for (int index = 0; index < buffers.size(); index++) {
+          var olderData = new OverlayReader(buffers.subList(0, index), this);
+          encoder.appendTable(
+              table, getFamily(table), buffers.get(index).getTable(table), olderData);
         }
       }
-      batch.deleteRange(family, range.from(), end);
-    }
-    buffer.forEach(
-        (key, value, isSuffix) -> {
-          if (value != null && table == StoreTable.RECORDS) {
-            recordHashes.accept(KeyHash.compute(key));
-          }
-          if (value == null) {
-            batch.delete(family, key);
-          } else if (isSuffix) {
-            batch.merge(family, key, value);
-          } else {
-            batch.put(family, key, value);
-          }
-        });
-  }
-
-  private void writeDurably(WriteBatch batch) throws RocksDBException {
-    try (var writeOptions = new WriteOptions();
-        var flushOptions = new FlushOptions()) {
-      database.write(writeOptions.setDisableWAL(true), batch);
-      database.flush(flushOptions.setWaitForFlush(true).setAllowWriteStall(true), families);
+      newFiles.addAll(values.finish());
+      valueFiles.addFiles(newFiles, checkpointBatch);
+      long recordCount = estimateRecordCount();
+      recordFilter.addKeys(encoder.takeRecordHashes(), recordCount);
+      return encoder.estimateReplacedBytes(valueFiles.getTotalBytes(), recordCount);
+    } catch (UncheckedIOException e) {
+      throw Objects.requireNonNull(e.getCause());
     }
   }
 
   /** RocksDB refuses writes after ENOSPC, and resumes by itself once it finds free space. */
-  private static void retryWhileOutOfSpace(RocksTask task, Runnable onOutOfSpace)
-      throws RocksDBException, InterruptedException {
-    while (true) {
-      try {
-        task.run();
-        return;
-      } catch (RocksDBException e) {
-        if (!RocksErrors.isOutOfSpace(e)) {
-          throw e;
-        }
-        onOutOfSpace.run();
-        Thread.sleep(OUT_OF_SPACE_RETRY_INTERVAL);
+  private void retryWhileOutOfSpace(RocksTask task, Runnable onOutOfSpace)
+      throws RocksDBException, IOException, InterruptedException {
+    while (!tryWrite(task)) {
+      onOutOfSpace.run();
+      Thread.sleep(OUT_OF_SPACE_RETRY_INTERVAL);
+    }
+  }
+
+  /** Returns false if {@code task} has found the disk full. */
+  private boolean tryWrite(RocksTask task)
+      throws RocksDBException, IOException, InterruptedException {
+    try {
+      task.run();
+      return true;
+    } catch (RocksDBException e) {
+      if (!RocksErrors.isOutOfSpace(e)) {
+        throw e;
+      }
+    } catch (IOException e) {
+      if (!RocksErrors.isOutOfSpace(e, valueFiles.getDirectory())) {
+        throw e;
       }
     }
+    return false;
   }
 
   private void runInBackground(
@@ -466,7 +521,7 @@ final class RocksEngine implements Engine {
             deliverFailure(RocksErrors.translate(operation, e));
           } catch (StoreException e) {
             deliverFailure(e);
-          } catch (InterruptedException | RuntimeException | Error e) {
+          } catch (IOException | InterruptedException | RuntimeException | Error e) {
             deliverFailure(new StoreException("cannot " + operation, e));
           }
         });
@@ -496,10 +551,11 @@ final class RocksEngine implements Engine {
   }
 
   private interface RocksTask {
-    void run() throws RocksDBException, InterruptedException;
+    void run() throws RocksDBException, IOException, InterruptedException;
   }
 
   private final class RocksSnapshot implements StoreSnapshot {
+    private final ValueFiles.Reader reader = valueFiles.openReader();
     private final Snapshot snapshot = database.getSnapshot();
 
     /** Scans must not evict the blocks of live traffic. */
@@ -509,6 +565,7 @@ final class RocksEngine implements Engine {
     private final ReadOptions pointOptions = new ReadOptions();
 
     RocksSnapshot() {
+      reader.excludeLaterFiles();
       options.setSnapshot(snapshot).setFillCache(false).setValueSizeSoftLimit(MAX_MULTI_GET_BYTES);
       pointOptions.setSnapshot(snapshot);
     }
@@ -531,7 +588,10 @@ final class RocksEngine implements Engine {
             database.multiGetAsList(
                 options, Collections.nCopies(otherKeys.size(), getFamily(table)), otherKeys);
         return index -> {
-          byte[] value = index == 0 ? firstValue : otherValues.get(index - 1);
+          byte[] value =
+              index == 0
+                  ? firstValue
+                  : decodeRow(table, keys.get(index), otherValues.get(index - 1));
           // The binding also returns null for a damaged block, and beyond the size limit.
           return value == null ? get(table, keys.get(index)) : value;
         };
@@ -552,6 +612,7 @@ final class RocksEngine implements Engine {
         options.close();
         pointOptions.close();
         database.releaseSnapshot(snapshot);
+        reader.close();
       }
     }
   }

@@ -1,5 +1,8 @@
 package io.curie.storage;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.rocksdb.RocksDBException;
@@ -8,6 +11,9 @@ import org.rocksdb.Status;
 /** Classifies RocksDB's errors. */
 final class RocksErrors {
   private static final Pattern DATA_FILE_NAME = Pattern.compile("[0-9]+\\.sst(?=:)");
+
+  /** Covers the unfinished files that a failed write has deleted. */
+  private static final long NEARLY_FULL_BYTES = 1 << 30;
 
   private RocksErrors() {}
 
@@ -26,6 +32,12 @@ final class RocksErrors {
   static boolean isOutOfSpace(RocksDBException exception) {
     Status status = exception.getStatus();
     return status != null && status.getSubCode() == Status.SubCode.NoSpace;
+  }
+
+  /** Java reports {@code ENOSPC} only as text, which a locale may translate. */
+  static boolean isOutOfSpace(IOException exception, Path directory) throws IOException {
+    return String.valueOf(exception.getMessage()).contains("No space left on device")
+        || Files.getFileStore(directory).getUsableSpace() < NEARLY_FULL_BYTES;
   }
 
   /** Only RocksDB's text names the system call, whichever status code wraps it. */

@@ -333,6 +333,7 @@ public final class Store implements StoreReader, AutoCloseable {
    * Rewrites the files that hold [{@code from}, {@code toExclusive}) in the background, then runs
    * {@code onCompacted} on the store's thread. By then the files no longer contain values that a
    * checkpoint completed before this call deleted or replaced, unless an open snapshot reads them.
+   * It does not rewrite {@link ValueFile}s.
    */
   public void compactRange(
       StoreTable table, byte[] from, byte @Nullable [] toExclusive, Runnable onCompacted) {
@@ -342,6 +343,7 @@ public final class Store implements StoreReader, AutoCloseable {
   /**
    * Like {@link #compactRange}, for everything that can hold field data of {@code partitions}, the
    * engine's own metadata included. Index rows are not grouped by partition, so all are rewritten.
+   * For the large records that it removes, see {@link ValueCollector#purge}.
    */
   public void purge(List<Integer> partitions, Runnable onPurged) {
     for (int partition : partitions) {
@@ -354,6 +356,7 @@ public final class Store implements StoreReader, AutoCloseable {
         List.of(StoreTable.POSTINGS, StoreTable.POSTING_BLOCKS, StoreTable.METADATA)) {
       compactRange(table, new byte[0], null, () -> {});
     }
+    engine.purgeValues(partitions);
     engine.rewriteMetadata(onPurged);
   }
 

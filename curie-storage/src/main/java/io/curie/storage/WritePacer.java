@@ -43,6 +43,16 @@ final class WritePacer {
     return limiter;
   }
 
+  /** Returns the rate of a checkpoint's {@link ValueFileWriter}. */
+  long getBytesPerSecond() {
+    return limiter.getBytesPerSecond();
+  }
+
+  /** Returns the rate of the {@link ValueCollector}, which must outpace the checkpoints. */
+  long getCollectionBytesPerSecond() {
+    return Math.max(MIN_AWAITED_BYTES_PER_SECOND, getBytesPerSecond());
+  }
+
   synchronized void recordCheckpoint(long nowNanos, long byteCount) {
     intervalNanos = getIntervalNanos(nowNanos);
     checkpointNanos = nowNanos;

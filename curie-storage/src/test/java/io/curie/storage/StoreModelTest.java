@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.curie.testing.TaskQueue;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -115,7 +116,7 @@ final class StoreModelTest {
         store.delete(table, key);
         model.remove(modelKey);
       } else {
-        byte[] value = createKey();
+        byte[] value = random.nextInt(4) == 0 ? Arrays.copyOf(createKey(), 1024) : createKey();
         boolean isAbsent = model.put(modelKey, HEX.formatHex(value)) == null;
         if (choice < 10) {
           store.putDeferred(table, key, () -> value, value.length, isAbsent);

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class DevFaultInjector implements FaultInjector {
   /** A compaction may delete a file before {@code dd} opens it. */
   private static final String EVICTION_SCRIPT =
-      "find \"$0\" -ignore_readdir_race -name '*.sst' -exec dd if={} iflag=nocache count=0 \\;"
+      "find \"$0\" -ignore_readdir_race \\( -name '*.sst' -o -name '*.values' \\) -exec dd if={} iflag=nocache count=0 \\;"
           + " 2>/dev/null";
 
   private final DevCluster cluster;

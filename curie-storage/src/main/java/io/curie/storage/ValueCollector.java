@@ -1,0 +1,238 @@
+package io.curie.storage;
+
+import com.google.common.collect.Lists;
+import io.curie.storage.ValueFile.IndexEntry;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * The garbage collector of a store's {@link ValueFiles}. It copies the live entries of some files
+ * into a new one, and redirects their rows. That changes no value, so any state that RocksDB makes
+ * durable is still that of a checkpoint. See journal/value-layout.md. Thread-safe.
+ */
+final class ValueCollector {
+  /** A file is collected at this share of garbage, which copies at most 1.5 bytes per freed one. */
+  private static final double MAX_GARBAGE_FRACTION = 0.4;
+
+  private static final int SAMPLES_PER_FILE = 128;
+
+  /** The files are sampled again once checkpoints may have replaced this fraction of them. */
+  private static final int SAMPLING_DIVISOR = 16;
+
+  /** A shard with few writes adds one small file per checkpoint. */
+  private static final int SMALL_FILE_BYTES = 8 << 20;
+
+  private static final int MAX_SMALL_FILE_COUNT = 32;
+  private static final int GROUP_BYTES = 64 << 20;
+
+  /** Bounds the time for which a checkpoint waits for {@link #writeLock}. */
+  private static final int ROWS_PER_BATCH = 256;
+
+  private record Move(IndexEntry source, ValuePointer target) {}
+
+  private final RocksDB database;
+  private final List<ColumnFamilyHandle> families;
+  private final ColumnFamilyHandle records;
+  private final ValueFiles files;
+  private final WritePacer pacer;
+
+  /** Keeps a checkpoint from writing a row between its read and its redirection. */
+  private final Lock writeLock = new ReentrantLock(/* fair= */ true);
+
+  private final AtomicLong replacedBytes = new AtomicLong();
+  private final SplittableRandom random = new SplittableRandom(0);
+  private boolean hasSampled;
+
+  ValueCollector(
+      RocksDB database,
+      List<ColumnFamilyHandle> families,
+      ColumnFamilyHandle records,
+      ValueFiles files,
+      WritePacer pacer) {
+    this.database = database;
+    this.families = families;
+    this.records = records;
+    this.files = files;
+    this.pacer = pacer;
+  }
+
+  /** Writes {@code batch} between two redirections, and flushes all column families. */
+  void writeDurably(WriteBatch batch) throws RocksDBException {
+    writeBatch(batch, List.of());
+    try (var options = new FlushOptions()) {
+      database.flush(options.setWaitForFlush(true).setAllowWriteStall(true), families);
+    }
+  }
+
+  /** Records that a checkpoint may have turned about {@code byteCount} into garbage. */
+  void addReplacedBytes(long byteCount) {
+    replacedBytes.addAndGet(byteCount);
+  }
+
+  synchronized void collectIfDue() throws RocksDBException, IOException, InterruptedException {
+    files.deleteUnusedFiles();
+    List<ValueFile> smallFiles =
+        files.listCollectable().stream()
+            .filter(file -> file.sizeBytes() < SMALL_FILE_BYTES)
+            .sorted(Comparator.comparingLong(ValueFile::sizeBytes))
+            .toList();
+    if (smallFiles.size() > MAX_SMALL_FILE_COUNT) {
+      collectFiles(smallFiles.subList(0, smallFiles.size() - MAX_SMALL_FILE_COUNT / 4), _ -> true);
+    }
+    long byteCount = replacedBytes.get();
+    // The count does not survive a restart.
+    if (byteCount > (hasSampled ? files.getTotalBytes() / SAMPLING_DIVISOR : 0)) {
+      collectFiles(files.listCollectable(), this::hasExcessGarbage);
+      replacedBytes.addAndGet(-byteCount);
+      hasSampled = true;
+    }
+  }
+
+  /**
+   * Retires each file with a former value of an erased record of {@code partitions}, whose row is
+   * too short for a pointer, and each file with any value of one of them that has no rows.
+   */
+  synchronized void purge(List<Integer> partitions)
+      throws RocksDBException, IOException, InterruptedException {
+    var emptyPartitions = new BitSet();
+    LongStream.Builder hashes = LongStream.builder();
+    try (var options = new ReadOptions()) {
+      options.setFillCache(false);
+      for (int partition : partitions) {
+        KeyRange range = KeyRange.ofPrefix(StoreKeys.getPartitionPrefix(partition));
+        emptyPartitions.set(partition);
+        try (var rows =
+            new RocksCursor(database, records, options, range, false, (_, row) -> row, _ -> {})) {
+          while (rows.next()) {
+            emptyPartitions.clear(partition);
+            if (ValuePointer.Row.decode(rows.getValue()).pointer() == null) {
+              hashes.add(KeyHash.compute(rows.getKey()));
+            }
+          }
+        }
+      }
+    }
+    long[] inlineHashes = hashes.build().sorted().toArray();
+    collectFiles(
+        files.listCollectable(),
+        file ->
+            file.readIndex().stream()
+                .map(IndexEntry::key)
+                .anyMatch(
+                    key ->
+                        emptyPartitions.get(StoreKeys.readPartition(key, 0))
+                            || Arrays.binarySearch(inlineHashes, KeyHash.compute(key)) >= 0));
+  }
+
+  private void collectFiles(List<ValueFile> candidates, Predicate<ValueFile> isSelected)
+      throws RocksDBException, IOException, InterruptedException {
+    List<ValueFile> group = new ArrayList<>();
+    for (ValueFile file : candidates) {
+      if (isSelected.test(file)) {
+        group.add(file);
+        if (group.stream().mapToLong(ValueFile::sizeBytes).sum() >= GROUP_BYTES) {
+          collectGroup(group);
+          group.clear();
+        }
+      }
+    }
+    if (!group.isEmpty()) {
+      collectGroup(group);
+    }
+  }
+
+  /** Samples equally spaced bytes, so that an entry counts by its size. */
+  private boolean hasExcessGarbage(ValueFile file) {
+    List<IndexEntry> entries = file.readIndex();
+    ValuePointer last = entries.getLast().pointer();
+    double spacing = (double) (last.offset() + last.length()) / SAMPLES_PER_FILE;
+    double phase = random.nextDouble();
+    int garbageCount = 0;
+    for (IndexEntry entry : entries) {
+      ValuePointer pointer = entry.pointer();
+      int sampleCount =
+          (int) ((pointer.offset() + pointer.length()) / spacing + phase)
+              - (int) (pointer.offset() / spacing + phase);
+      if (sampleCount > 0 && findLiveRow(entry) == null) {
+        garbageCount += sampleCount;
+      }
+    }
+    return garbageCount >= MAX_GARBAGE_FRACTION * SAMPLES_PER_FILE;
+  }
+
+  private void collectGroup(List<ValueFile> group)
+      throws RocksDBException, IOException, InterruptedException {
+    List<Move> moves = new ArrayList<>();
+    List<ValueFile> outputs;
+    try (var writer = new ValueFileWriter(files, pacer::getCollectionBytesPerSecond)) {
+      for (ValueFile file : group) {
+        for (IndexEntry entry : file.readIndex()) {
+          if (findLiveRow(entry) != null) {
+            moves.add(new Move(entry, writer.append(entry.key(), file.readEntry(entry.pointer()))));
+          }
+        }
+      }
+      outputs = writer.finish();
+    }
+    try (var batch = new WriteBatch()) {
+      files.addFiles(outputs, batch);
+      for (List<Move> batchMoves : Lists.partition(moves, ROWS_PER_BATCH)) {
+        writeBatch(batch, batchMoves);
+        batch.clear();
+      }
+      for (ValueFile file : group) {
+        batch.delete(ValueFiles.encodeKey(file));
+      }
+      writeDurably(batch);
+    } finally {
+      // After a full disk, both the sources and the outputs may have live entries.
+      files.markCollectable(outputs);
+    }
+    group.forEach(files::retireFile);
+    files.deleteUnusedFiles();
+  }
+
+  private void writeBatch(WriteBatch batch, List<Move> moves) throws RocksDBException {
+    writeLock.lock();
+    try (var options = new WriteOptions()) {
+      for (Move move : moves) {
+        ValuePointer.Row row = findLiveRow(move.source());
+        if (row != null) {
+          batch.put(records, move.source().key(), move.target().encodeRow(row.inlineBytes()));
+        }
+      }
+      database.write(options.setDisableWAL(true), batch);
+    } finally {
+      writeLock.unlock();
+    }
+  }
+
+  /** Returns the current row of {@code entry}'s key, if it points to the entry. */
+  private ValuePointer.@Nullable Row findLiveRow(IndexEntry entry) {
+    try {
+      byte[] row = database.get(records, entry.key());
+      ValuePointer.Row decoded = row == null ? null : ValuePointer.Row.decode(row);
+      return decoded != null && entry.pointer().equals(decoded.pointer()) ? decoded : null;
+    } catch (RocksDBException e) {
+      throw RocksErrors.translate("read table=" + StoreTable.RECORDS, e);
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package io.curie.storage;
+
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+import net.jpountz.lz4.LZ4Compressor;
+import net.jpountz.lz4.LZ4Factory;
+import net.jpountz.lz4.LZ4SafeDecompressor;
+
+/**
+ * An immutable file of values, to which rows of RocksDB point. Thread-safe.
+ *
+ * <pre>
+ * file  = entry* index int(length of index) int(crc32c(index))
+ * entry = int(crc32c(key, rest of entry)) int(length of value) lz4(value)
+ * index = (bytes(key) varint(length of entry))*
+ * </pre>
+ */
+record ValueFile(long number, Path path, FileChannel channel, long sizeBytes) {
+  static final String SUFFIX = ".values";
+
+  /** The JDK keeps a native buffer of this size for each thread that reads or writes. */
+  static final int MAX_TRANSFER_BYTES = 256 << 10;
+
+  private static final int HEADER_BYTES = 2 * Integer.BYTES;
+  private static final int TRAILER_BYTES = 2 * Integer.BYTES;
+  private static final byte[] NO_KEY = {};
+  private static final LZ4Compressor COMPRESSOR = LZ4Factory.safeInstance().fastCompressor();
+  private static final LZ4SafeDecompressor DECOMPRESSOR =
+      LZ4Factory.safeInstance().safeDecompressor();
+
+  /** The key and location of a value. */
+  record IndexEntry(byte[] key, ValuePointer pointer) {}
+
+  static Path getPath(Path directory, long number) {
+    return directory.resolve(number + SUFFIX);
+  }
+
+  static ByteBuffer encodeEntry(byte[] key, byte[] value) {
+    var entry = new byte[HEADER_BYTES + COMPRESSOR.maxCompressedLength(value.length)];
+    int length = HEADER_BYTES + COMPRESSOR.compress(value, 0, value.length, entry, HEADER_BYTES);
+    ByteBuffer buffer = ByteBuffer.wrap(entry, 0, length).putInt(Integer.BYTES, value.length);
+    return buffer.putInt(0, computeChecksum(key, entry, Integer.BYTES, length));
+  }
+
+  /** Appends the trailer to {@code index}. */
+  static void writeTrailer(ByteWriter index) {
+    int checksum = computeChecksum(NO_KEY, index.array(), 0, index.size());
+    index.writeRaw(
+        ByteBuffer.allocate(TRAILER_BYTES).putInt(index.size()).putInt(checksum).array());
+  }
+
+  /** Returns the value of {@code key}, followed by {@code suffix}. */
+  byte[] readValue(byte[] key, ValuePointer pointer, byte[] suffix) {
+    byte[] bytes = readRange(pointer.offset(), pointer.length());
+    ByteBuffer entry = ByteBuffer.wrap(bytes);
+    checkIntact(
+        entry.getInt(0) == computeChecksum(key, bytes, Integer.BYTES, pointer.length()),
+        pointer.offset());
+    int valueLength = entry.getInt(Integer.BYTES);
+    var value = new byte[valueLength + suffix.length];
+    DECOMPRESSOR.decompress(
+        bytes, HEADER_BYTES, pointer.length() - HEADER_BYTES, value, 0, valueLength);
+    System.arraycopy(suffix, 0, value, valueLength, suffix.length);
+    return value;
+  }
+
+  /** Returns the entry unchecked. A copy of it keeps its checksum. */
+  ByteBuffer readEntry(ValuePointer pointer) {
+    return ByteBuffer.wrap(readRange(pointer.offset(), pointer.length()));
+  }
+
+  List<IndexEntry> readIndex() {
+    long trailerOffset = sizeBytes - TRAILER_BYTES;
+    ByteBuffer trailer = ByteBuffer.wrap(readRange(trailerOffset, TRAILER_BYTES));
+    int length = trailer.getInt();
+    checkIntact(length >= 0 && length <= trailerOffset, trailerOffset);
+    byte[] index = readRange(trailerOffset - length, length);
+    checkIntact(
+        trailer.getInt() == computeChecksum(NO_KEY, index, 0, length), trailerOffset - length);
+    List<IndexEntry> entries = new ArrayList<>();
+    int offset = 0;
+    for (var reader = new ByteReader(index); reader.hasRemaining(); ) {
+      entries.add(
+          new IndexEntry(
+              reader.readBytes(), new ValuePointer(number, offset, reader.readVarInt())));
+      offset += entries.getLast().pointer().length();
+    }
+    return entries;
+  }
+
+  void delete() throws IOException {
+    channel.close();
+    Files.deleteIfExists(path);
+  }
+
+  private byte[] readRange(long offset, int length) {
+    ByteBuffer buffer = ByteBuffer.allocate(length);
+    try {
+      while (buffer.position() < length) {
+        buffer.limit(Math.min(length, buffer.position() + MAX_TRANSFER_BYTES));
+        checkIntact(channel.read(buffer, offset + buffer.position()) >= 0, offset);
+      }
+    } catch (ClosedChannelException e) {
+      throw new StoreException("cannot read " + path + ", which is closed", e);
+    } catch (IOException e) {
+      throw new UnreadableFileException(
+          number + SUFFIX,
+          "cannot read %s at offset=%d: %s".formatted(path, offset, e.getMessage()),
+          e);
+    }
+    return buffer.array();
+  }
+
+  private void checkIntact(boolean isIntact, long offset) {
+    if (!isIntact) {
+      throw new StoreCorruptedException(
+          "%s is truncated or has a checksum mismatch at offset=%d".formatted(path, offset), null);
+    }
+  }
+
+  private static int computeChecksum(byte[] key, byte[] bytes, int start, int end) {
+    var checksum = new CRC32C();
+    checksum.update(key);
+    checksum.update(bytes, start, end - start);
+    return (int) checksum.getValue();
+  }
+}

@@ -1,0 +1,172 @@
+package io.curie.storage;
+
+import static io.curie.storage.StoreTable.RECORDS;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.curie.testing.TaskQueue;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+final class ValueFilesTest {
+  private final RocksStorage storage = new RocksStorage(16 << 20);
+  private final TaskQueue tasks = new TaskQueue();
+  private final Random random = new Random(1);
+  @TempDir private Path directory;
+  private Store store;
+
+  @BeforeEach
+  void openStore() {
+    store = storage.openStore(directory, tasks);
+  }
+
+  @AfterEach
+  void closeStorage() {
+    store.close();
+    storage.close();
+  }
+
+  @Test
+  void collectionKeepsSuffixesAndTheValuesOfSnapshots() throws Exception {
+    List<byte[]> values = IntStream.range(0, 100).mapToObj(this::putValue).toList();
+    tasks.awaitCallback(store::checkpoint);
+    Path firstFile = listFiles().getFirst();
+    try (StoreSnapshot snapshot = store.openSnapshot()) {
+      IntStream.range(1, 60).forEach(id -> store.delete(RECORDS, createKey(id)));
+      assertThat(store.tryAppend(RECORDS, createKey(0), new byte[] {7})).isTrue();
+      tasks.awaitCallback(store::checkpoint);
+      while (listFiles().size() < 2) {
+        Thread.sleep(10);
+      }
+      Thread.sleep(300);
+      assertThat(snapshot.get(RECORDS, createKey(1))).isEqualTo(values.get(1));
+    }
+    while (Files.exists(firstFile)) {
+      Thread.sleep(10);
+    }
+    store.close();
+    openStore();
+
+    assertThat(store.get(RECORDS, createKey(0)))
+        .isEqualTo(StoreKeys.concatenate(values.getFirst(), new byte[] {7}));
+    assertThat(Files.size(listFiles().getFirst())).isLessThan(42 * 2100);
+  }
+
+  @Test
+  void purgeRemovesEveryFormerValueOfAShortRowAndOfAnEmptyPartition() throws Exception {
+    byte[] keptValue = putValue(1);
+    List<byte[]> formerValues = new ArrayList<>();
+    for (int id : List.of(0, 0, 256)) {
+      formerValues.add(putValue(id));
+      IntStream.range(0, 9).forEach(offset -> putValue(10 * formerValues.size() + offset));
+      tasks.awaitCallback(store::checkpoint);
+    }
+    store.put(RECORDS, createKey(0), new byte[] {1});
+    store.deletePrefix(RECORDS, StoreKeys.getPartitionPrefix(1));
+    tasks.awaitCallback(store::checkpoint);
+    assertThat(formerValues).allMatch(this::isInFiles);
+
+    tasks.awaitCallback(onPurged -> store.purge(List.of(0, 1), onPurged));
+
+    assertThat(formerValues).noneMatch(this::isInFiles);
+    assertThat(store.get(RECORDS, createKey(1))).isEqualTo(keptValue);
+  }
+
+  @Test
+  void relocationLosesNoConcurrentCheckpoint() {
+    var expected = new byte[200][];
+    Arrays.setAll(expected, this::putValue);
+    for (int round = 0; round < 6; round++) {
+      putValue(255);
+      tasks.awaitCallback(store::checkpoint);
+      store.put(RECORDS, createKey(255), new byte[] {1});
+      tasks.awaitCallback(store::checkpoint);
+      var isPurged = new AtomicBoolean();
+      store.purge(List.of(0), () -> isPurged.set(true));
+      while (!isPurged.get()) {
+        int id = random.nextInt(expected.length);
+        store.tryAppend(RECORDS, createKey(id), new byte[] {9});
+        expected[id] =
+            random.nextBoolean()
+                ? putValue(id)
+                : StoreKeys.concatenate(expected[id], new byte[] {9});
+        tasks.awaitCallback(store::checkpoint);
+      }
+      store.close();
+      openStore();
+      for (int id = 0; id < expected.length; id++) {
+        assertThat(store.get(RECORDS, createKey(id))).isEqualTo(expected[id]);
+      }
+      Arrays.setAll(expected, this::putValue);
+    }
+  }
+
+  @Test
+  void damagedOrMissingFileIsCorruptionAndUnlistedFileIsDeleted() throws Exception {
+    putValue(0);
+    byte[] intactValue = putValue(1);
+    tasks.awaitCallback(store::checkpoint);
+    store.close();
+    Path file = listFiles().getFirst();
+    byte[] content = Files.readAllBytes(file);
+    content[100]++;
+    Files.write(file, content);
+    Files.write(directory.resolve("2.values"), content);
+    openStore();
+
+    assertThat(listFiles()).containsExactly(file);
+    assertThatThrownBy(() -> store.get(RECORDS, createKey(0)))
+        .isInstanceOf(StoreCorruptedException.class);
+    assertThat(store.get(RECORDS, createKey(1))).isEqualTo(intactValue);
+    store.close();
+    Files.delete(file);
+    assertThatThrownBy(this::openStore).isInstanceOf(StoreCorruptedException.class);
+  }
+
+  /** The ids from 256 are in partition 1. */
+  private static byte[] createKey(int id) {
+    return new byte[] {0, (byte) (id >> 8), (byte) id};
+  }
+
+  private byte[] putValue(int id) {
+    var value = new byte[2000];
+    random.nextBytes(value);
+    store.put(RECORDS, createKey(id), value);
+    return value;
+  }
+
+  private boolean isInFiles(byte[] value) {
+    try {
+      for (Path file : listFiles()) {
+        if (Files.readString(file, ISO_8859_1).contains(new String(value, 500, 32, ISO_8859_1))) {
+          return true;
+        }
+      }
+      return false;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private List<Path> listFiles() throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.filter(file -> file.toString().endsWith(ValueFile.SUFFIX)).toList();
+    }
+  }
+}
