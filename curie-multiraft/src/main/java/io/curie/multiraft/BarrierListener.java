@@ -3,7 +3,7 @@ package io.curie.multiraft;
 /** Receives exactly one outcome of {@link Group#awaitReadBarrier}, never during that call. */
 public interface BarrierListener {
   /**
-   * Everything that was committed before the call is applied here.
+   * Everything that was committed before the call is applied here, or has passed {@link #mayPrecede}.
    *
    * @param readTag the leader's {@link StateMachine#getReadTag} at some time after the call, or 0
    */
@@ -11,4 +11,12 @@ public interface BarrierListener {
 
   /** This replica cannot confirm that it is current. Another one may. */
   void onFailed();
+
+  /**
+   * Returns true only if the read has the same result before and after {@code commands}. It is asked
+   * while those wait for a long computation.
+   */
+  default boolean mayPrecede(UnappliedCommands commands) {
+    return false;
+  }
 }

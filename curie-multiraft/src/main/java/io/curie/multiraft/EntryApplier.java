@@ -31,6 +31,9 @@ final class EntryApplier<R> {
 
   private boolean isContinuationWaiting;
 
+  /** The last entry that had to wait for {@link StateMachine#prepareCommand}. */
+  private long preparingIndex;
+
   /** {@code onApplicable} runs when the next entry no longer waits for another thread. */
   EntryApplier(
       GroupReplica<R> replica,
@@ -99,6 +102,11 @@ final class EntryApplier<R> {
     return replica.hasState() && unfinishedClass != null;
   }
 
+  /** Returns whether the next entry waits for a computation, which may take seconds. */
+  boolean isAwaitingComputation() {
+    return (isContinuationWaiting || preparingIndex == stored.appliedIndex + 1) && !canApplyEntry();
+  }
+
   boolean canApplyEntry() {
     return replica.hasState()
         && (unfinishedClass == null
@@ -158,6 +166,7 @@ final class EntryApplier<R> {
         next.type() != Entry.Type.COMMAND
             || replica.getStateMachine().prepareCommand(next.data(), () -> finishLoad(next));
     if (!isPrepared) {
+      preparingIndex = stored.appliedIndex + 1;
       loadingEntries.add(next);
     }
     return isPrepared;

@@ -165,10 +165,20 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
     electionWaiters.complete(getLeaderNode() != Raft.NO_NODE);
     barriers.complete(getReadableIndex());
     confirmedBarriers.complete(getReadableIndex());
+    if (mayHaveIndependentBarriers()) {
+      barriers.completeIndependent(raft.getLog(), getAppliedIndex(), raft.getCommitIndex());
+    }
   }
 
   boolean canCompleteBarriers() {
-    return barriers.canComplete(getReadableIndex());
+    return barriers.canComplete(getReadableIndex()) || mayHaveIndependentBarriers();
+  }
+
+  private boolean mayHaveIndependentBarriers() {
+    return applier.isAwaitingComputation()
+        && !isDestroyed
+        && getReadableIndex() >= 0
+        && barriers.hasUnexaminedBatch(getAppliedIndex(), raft.getCommitIndex());
   }
 
   /** Tells the state machine and the proposers what the last event did to the leadership. */

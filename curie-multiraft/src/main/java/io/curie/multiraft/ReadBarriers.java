@@ -1,5 +1,8 @@
 package io.curie.multiraft;
 
+import java.util.ArrayList;
+import java.util.List;
+import io.curie.raft.RaftLog;
 import io.curie.raft.ReadRound;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -17,6 +20,9 @@ final class ReadBarriers {
     final ReadRound round;
     int listenerCount;
     int ageTicks;
+
+    /** The applied index of the last {@link #completeIndependent} that has asked the listeners. */
+    long examinedIndex = -1;
 
     Batch(ReadRound round) {
       this.round = round;
@@ -62,6 +68,36 @@ final class ReadBarriers {
       Batch batch = batches.remove();
       notifyListeners(batch, isReady(batch, appliedIndex));
     }
+  }
+
+  /** Returns whether {@link #completeIndependent} has a listener to ask. */
+  boolean hasUnexaminedBatch(long appliedIndex, long commitIndex) {
+    return batches.stream().anyMatch(batch -> needsExamination(batch, appliedIndex, commitIndex));
+  }
+
+  /** Notifies the listeners that wait only for committed entries, which they may precede. */
+  void completeIndependent(RaftLog log, long appliedIndex, long commitIndex) {
+    List<Runnable> notifications = new ArrayList<>();
+    for (Batch batch : batches) {
+      boolean isExamined = needsExamination(batch, appliedIndex, commitIndex);
+      batch.examinedIndex = isExamined ? appliedIndex : batch.examinedIndex;
+      for (int count = batch.listenerCount; count > 0; count--) {
+        BarrierListener listener = listeners.remove();
+        if (isExamined
+            && listener.mayPrecede(new UnappliedCommands(log, appliedIndex, batch.round.getIndex()))) {
+          batch.listenerCount--;
+          notifications.add(() -> listener.onReady(batch.round.getTag()));
+        } else {
+          listeners.add(listener);
+        }
+      }
+    }
+    batches.removeIf(batch -> batch.listenerCount == 0);
+    notifications.forEach(Runnable::run);
+  }
+
+  private static boolean needsExamination(Batch batch, long appliedIndex, long commitIndex) {
+    return batch.examinedIndex != appliedIndex && isReady(batch, commitIndex);
   }
 
   /** Makes the next {@link #complete} fail every barrier that is not ready. */

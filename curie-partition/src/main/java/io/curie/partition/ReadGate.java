@@ -1,5 +1,7 @@
 package io.curie.partition;
 
+import io.curie.partition.state.UnappliedKeys;
+import io.curie.multiraft.UnappliedCommands;
 import io.curie.control.api.Epoch;
 import io.curie.crdt.RecordKey;
 import io.curie.multiraft.BarrierListener;
@@ -24,6 +26,7 @@ final class ReadGate {
   private final ShardServices services;
   private final Group<?> group;
   private final PartitionView state;
+  private final UnappliedKeys unappliedKeys = new UnappliedKeys();
   private final Queue<Read> waitingRecordReads = new ArrayDeque<>();
   private final Queue<Read> waitingPostingReads = new ArrayDeque<>();
 
@@ -258,6 +261,11 @@ final class ReadGate {
       } else {
         callback.accept(Freshness.UNREADABLE);
       }
+    }
+
+    @Override
+    public boolean mayPrecede(UnappliedCommands commands) {
+      return key != null && !state.mayHaveStagedChange(key) && !unappliedKeys.mayName(commands, key);
     }
 
     private void onEpoch(@Nullable Epoch result) {

@@ -76,9 +76,6 @@ final class LargeUpdateStepTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a partition's reads wait for the evaluation of each earlier write",
-      withExceptions = AssertionError.class)
   void slowUpdateDelaysNoOtherKeyOfItsPartition() {
     var sites = new ScriptedCluster(1, ClusterSettings.of(1, 3, 1, 1, Tuning.DEFAULT));
     sites.update(0, "read", Update.builder().set("status", "open"));
@@ -89,6 +86,50 @@ final class LargeUpdateStepTest {
     long startNanos = sites.cluster.getEvents().getNowNanos();
 
     sites.get(0, "read");
+
+    assertThat(Duration.ofNanos(sites.cluster.getEvents().getNowNanos() - startNanos))
+        .isLessThan(Duration.ofMillis(100));
+  }
+
+  @Test
+  void readBesideASlowUpdateSeesEachAcknowledgedWriteOfItsKey() {
+    var sites = new ScriptedCluster(1, ClusterSettings.of(2, 3, 1, 1, Tuning.DEFAULT));
+    for (int round = 0; round < 6; round++) {
+      sites.update(0, "case", Update.builder().set("note", "x".repeat(300_000)));
+      sites.runSeconds(1);
+      var slowNode = sites.cluster.getNodes(0).get(round % 3);
+      slowNode.setMinWorkerNanos(600_000_000);
+      sites.cluster.submit(0, new Request.DeleteRecord(Schema.TABLE, "case", null, null), _ -> {});
+      sites.runSeconds(0.05);
+      String key = "written-" + round;
+      sites.update(round / 3, key, Update.builder().set("status", "open"));
+      while (sites.get(0, key) == null) {
+        sites.runSeconds(0.02);
+      }
+
+      List<Response> responses = new ArrayList<>();
+      for (int index = 0; index < 30; index++) {
+        sites.cluster.submit(0, new Request.Get(Schema.TABLE, key, null), responses::add);
+      }
+      slowNode.setMinWorkerNanos(0);
+      sites.runSeconds(3);
+      assertThat(responses).hasSize(30).hasOnlyElementsOfType(Response.Found.class);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a partition's writes wait for the evaluation of each earlier write",
+      withExceptions = AssertionError.class)
+  void slowUpdateDelaysNoWriteOfAnotherKey() {
+    var sites = new ScriptedCluster(1, ClusterSettings.of(1, 3, 1, 1, Tuning.DEFAULT));
+    sites.update(0, "case", Update.builder().set("note", "x".repeat(300_000)));
+    sites.cluster.getNodes(0).forEach(node -> node.setMinWorkerNanos(400_000_000));
+    sites.cluster.submit(0, new Request.DeleteRecord(Schema.TABLE, "case", null, null), _ -> {});
+    sites.runSeconds(0.1);
+    long startNanos = sites.cluster.getEvents().getNowNanos();
+
+    sites.update(0, "other", Update.builder().set("status", "open"));
 
     assertThat(Duration.ofNanos(sites.cluster.getEvents().getNowNanos() - startNanos))
         .isLessThan(Duration.ofMillis(100));

@@ -1,0 +1,70 @@
+package io.curie.partition.state;
+
+import io.curie.crdt.RecordKey;
+import io.curie.multiraft.UnappliedCommands;
+import io.curie.partition.stream.StreamEntry;
+import io.curie.protocol.ByteReader;
+import java.util.BitSet;
+
+/**
+ * The keys that a replica's committed entries name, while those wait behind a large change. A read
+ * of any other key has the same result before and after them, unless a change to that key is staged
+ * already.
+ */
+public final class UnappliedKeys {
+  private static final int BUCKET_BITS = 16;
+
+  /** Bounds the decoding in one call. Later calls continue it. */
+  private static final int MAX_STEP_BYTES = 1 << 20;
+
+  /** Stands for the cost of an entry that is not decoded. */
+  private static final int MIN_ENTRY_BYTES = 128;
+
+  private BitSet buckets = new BitSet(0);
+
+  /** The entries up to this index are in {@link #buckets}, or applied. */
+  private long scannedIndex;
+
+  /** The last scanned entry that may change any key. */
+  private long blockingIndex;
+
+  /** Returns false only if none of {@code commands} writes or stages a change to {@code key}. */
+  public boolean mayName(UnappliedCommands commands, RecordKey key) {
+    if (scannedIndex <= commands.appliedIndex()) {
+      scannedIndex = commands.appliedIndex();
+      buckets = new BitSet(0);
+    }
+    for (long stepBytes = 0; scannedIndex < commands.lastIndex() && stepBytes < MAX_STEP_BYTES; ) {
+      byte[] command = commands.getCommand(++scannedIndex);
+      stepBytes += MIN_ENTRY_BYTES;
+      if (command != null && Command.Write.isEncodedIn(command)) {
+        addKey(Command.Write.readKey(command));
+      } else if (command != null) {
+        stepBytes += command.length;
+        addCommand(Command.fromBytes(command));
+      }
+    }
+    return scannedIndex < commands.lastIndex()
+        || blockingIndex > commands.appliedIndex()
+        || buckets.get(getBucket(key));
+  }
+
+  private void addCommand(Command command) {
+    switch (command) {
+      case Command.StageDeltas stage ->
+          stage.run().entries().forEach(entry -> addKey(StreamEntry.readKey(new ByteReader(entry))));
+      case Command.PruneFloors prune -> prune.keys().forEach(this::addKey);
+      // An admission changes only staged keys.
+      case Command.Advance _, Command.PruneBacklog _, Command.RotateIdempotency _, Command.MarkFeed _, Command.Scrub _ -> {}
+      default -> blockingIndex = scannedIndex;
+    }
+  }
+
+  private void addKey(RecordKey key) {
+    buckets.set(getBucket(key));
+  }
+
+  private static int getBucket(RecordKey key) {
+    return (key.hashCode() * 0x9E3779B1) >>> (Integer.SIZE - BUCKET_BITS);
+  }
+}
