@@ -1,5 +1,6 @@
 package io.curie.crdt;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.protocol.CurieException;
@@ -28,6 +29,22 @@ class SlotTableTest {
   void batchesEqualRewritesOfTheDecodedEntries() {
     Seeds.runEach(300, this::runHistory);
     assertThat(seenFlags).isEqualTo(0xFF);
+  }
+
+  @Test
+  void batchMayHaveMoreStampsAndBytesThanATableHolds() {
+    for (int elementCount : new int[] {1, 200}) {
+      var replica = new Replica(0);
+      replica.update(Update.builder().add("members", IntStream.range(0, elementCount).boxed().toArray()));
+      CrdtRecord before = replica.record;
+      List<Delta> batch = new ArrayList<>();
+      for (int step = 0; step < 600; step++) {
+        String note = step + "x".repeat(step < 400 ? 0 : 900);
+        batch.add(replica.write(Mutation.of(Update.builder().set("note", note).build()), null));
+      }
+
+      assertEquivalent(before.applyAll(batch, output), rewriteAll(before, batch));
+    }
   }
 
   private void runHistory(long seed) {

@@ -92,6 +92,11 @@ public interface Partition {
   /** Returns the record with all admitted changes, which is empty if nothing is stored. */
   CrdtRecord getRecord(RecordKey key);
 
+  /** Like {@link #getRecord}, but valid only until the shard's next call of this method. */
+  default CrdtRecord borrowRecord(RecordKey key) {
+    return getRecord(key);
+  }
+
   /** Returns epochs that cover every change in this partition's state. */
   VersionVector getVersion();
 

@@ -496,6 +496,11 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
   }
 
   @Override
+  public CrdtRecord borrowRecord(RecordKey key) {
+    return state.borrowRecord(key);
+  }
+
+  @Override
   public VersionVector getVersion() {
     return state.getVersion();
   }

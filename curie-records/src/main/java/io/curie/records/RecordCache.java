@@ -66,10 +66,10 @@ final class RecordCache {
     return bytes == null ? null : CrdtRecord.fromBytes(bytes);
   }
 
-  /** Like {@link #get(RecordKey)}, but the record may borrow {@code buffer}. */
+  /** Like {@link #get(RecordKey)}, for an encoded record, which may borrow {@code buffer}. */
   @Nullable CrdtRecord get(RecordKey key, RecordBuffer buffer) {
     int length = encodedRecords.read(key.toBytes(), buffer.getArray());
-    return length < 0 ? get(key) : buffer.wrapRecord(length);
+    return length < 0 ? null : buffer.wrapRecord(length);
   }
 
   /** Returns the size of the record, or -1 if it is not cached. */

@@ -1,5 +1,6 @@
 package io.curie.records;
 
+import com.google.common.collect.Lists;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Delta;
 import io.curie.crdt.RecordBuffer;
@@ -41,6 +42,7 @@ public final class RecordStore {
   private final RecordBuffer beforeBuffer = new RecordBuffer();
   private final RecordBuffer evaluationBuffer = new RecordBuffer();
   private final RecordBuffer afterBuffer = new RecordBuffer();
+  private final RecordBuffer readBuffer = new RecordBuffer();
 
   /** {@code cacheBytes} bounds the heap that cached records and indexes use together. */
   public RecordStore(Store store, long cacheBytes) {
@@ -138,6 +140,17 @@ public final class RecordStore {
   /** Returns the record, or {@link CrdtRecord#EMPTY}. */
   public CrdtRecord get(int partition, RecordKey key) {
     return rows.get(partition, key, /* cachesPrepared= */ false);
+  }
+
+  /** Like {@link #get}, but allocates no copy of a cached record. It is valid until the next call. */
+  public CrdtRecord borrowForRead(int partition, RecordKey key) {
+    CrdtRecord record = hasOneVersion(partition) ? cache.get(key, readBuffer) : null;
+    return record == null ? get(partition, key) : record;
+  }
+
+  /** Moves the cached records of a few {@code keys} into the processor's cache, all at once. */
+  public void prefetchCached(List<RecordKey> keys) {
+    values.prefetch(Lists.transform(keys, RecordKey::toBytes));
   }
 
   /** Like {@link #get}, for a record that the caller is about to change. */

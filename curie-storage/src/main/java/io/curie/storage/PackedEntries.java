@@ -18,11 +18,7 @@ final class PackedEntries {
   private int first;
   private int end;
 
-  PackedEntries() {
-    this(256);
-  }
-
-  private PackedEntries(int expectedBytes) {
+  PackedEntries(int expectedBytes) {
     bytes = new ByteWriter(expectedBytes);
   }
 

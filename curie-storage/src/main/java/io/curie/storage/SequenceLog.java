@@ -55,6 +55,7 @@ public final class SequenceLog {
   private final List<long[]> runs = new ArrayList<>();
 
   private @Nullable Chunk lastChunk;
+  private @Nullable Chunk lastFoundChunk;
 
   /** The only unchanged chunk but the last that stays in memory. */
   private @Nullable Chunk lastLoadedChunk;
@@ -168,13 +169,16 @@ public final class SequenceLog {
         || entry.length > chunkBytes
         || chunk.entries.getRetainedBytes() >= chunkBytes
         || sequence != chunk.getLastSequence() + 1) {
+      // The successor of a full chunk will fill too. Growing would allocate four times its size.
+      boolean isFull =
+          chunk != null && chunk.entries != null && chunk.entries.getRetainedBytes() >= chunkBytes;
       if (chunk != null && isWriteThrough) {
         saveChunk(chunk);
         chunk.entries = null;
       }
       chunk = new Chunk(sequence);
       chunk.firstSequence = sequence;
-      chunk.entries = new PackedEntries();
+      chunk.entries = new PackedEntries(Math.max(entry.length, isFull ? chunkBytes + chunkBytes / 16 : 256));
       chunks.put(sequence, chunk);
       lastChunk = chunk;
     }
@@ -251,9 +255,16 @@ public final class SequenceLog {
   }
 
   private Chunk findChunk(long sequence) {
-    return lastChunk != null && sequence >= lastChunk.firstSequence
-        ? lastChunk
-        : Objects.requireNonNull(chunks.floorEntry(sequence), "entry is truncated").getValue();
+    if (lastChunk != null && sequence >= lastChunk.firstSequence) {
+      return lastChunk;
+    }
+    if (lastFoundChunk == null
+        || sequence < lastFoundChunk.firstSequence
+        || sequence > lastFoundChunk.getLastSequence()) {
+      lastFoundChunk =
+          Objects.requireNonNull(chunks.floorEntry(sequence), "entry is truncated").getValue();
+    }
+    return lastFoundChunk;
   }
 
   /** A shard has hundreds of logs, so none may keep an entry of megabytes in memory. */
@@ -273,6 +284,7 @@ public final class SequenceLog {
     if (toIndex - fromIndex == chunk.entryCount) {
       recordChange(chunk, -chunk.byteCount);
       chunks.remove(chunk.id);
+      lastFoundChunk = null;
       Map.Entry<Long, Chunk> last = chunks.lastEntry();
       lastChunk = last == null ? null : last.getValue();
       if (chunk.isStored) {

@@ -17,6 +17,11 @@ import org.jspecify.annotations.Nullable;
 public final class ValueCache {
   private static final int SET_SIZE = 8;
   private static final int MIN_SLAB_COUNT = 8;
+  private static final int PREFETCHED_BYTES = 2 << 10;
+
+  /** Processors load cache lines in pairs. */
+  private static final int PREFETCH_STRIDE_BYTES = 128;
+
   private static final int CHECK_BITS = 16;
   private static final long CHECK_MASK = (1 << CHECK_BITS) - 1;
 
@@ -106,6 +111,32 @@ public final class ValueCache {
    * for about one in 8,000. It reads no entry, and the cache misses of all keys overlap.
    */
   public long findMissing(List<byte[]> keys) {
+    long[] hashes = prefetchSets(keys);
+    long missing = 0;
+    for (int index = 0; index < hashes.length; index++) {
+      missing |= findCandidate(hashes[index], getSetStart(hashes[index])) < 0 ? 1L << index : 0;
+    }
+    return missing;
+  }
+
+  /** Touches the first bytes of the entries of {@code keys}, so that their cache misses overlap. */
+  public void prefetch(List<byte[]> keys) {
+    long sum = 0;
+    for (long hash : prefetchSets(keys)) {
+      int index = findCandidate(hash, getSetStart(hash));
+      if (index >= 0) {
+        ByteBuffer slab = getSlab(slots[index]);
+        int end = Math.min(slabBytes, getOffset(slots[index]) + PREFETCHED_BYTES);
+        for (int offset = getOffset(slots[index]); offset < end; offset += PREFETCH_STRIDE_BYTES) {
+          sum += slab.get(offset);
+        }
+      }
+    }
+    prefetchSink += sum;
+  }
+
+  /** Returns the hashes of {@code keys}. */
+  private long[] prefetchSets(List<byte[]> keys) {
     long[] hashes = new long[keys.size()];
     for (int index = 0; index < hashes.length; index++) {
       hashes[index] = KeyHash.compute(keys.get(index));
@@ -114,11 +145,7 @@ public final class ValueCache {
     for (long hash : hashes) {
       prefetchSink += slots[getSetStart(hash)] + slots[getSetStart(hash) + SET_SIZE - 1];
     }
-    long missing = 0;
-    for (int index = 0; index < hashes.length; index++) {
-      missing |= findCandidate(hashes[index], getSetStart(hashes[index])) < 0 ? 1L << index : 0;
-    }
-    return missing;
+    return hashes;
   }
 
   /** Returns the tag that {@code key} was cached with, or 0 if it is not cached. */

@@ -1,5 +1,8 @@
 package io.curie.storage;
 
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.BitSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.protocol.ByteWriter;
@@ -39,6 +42,18 @@ final class ValueCacheTest {
         }
       }
     }
+  }
+
+  @Test
+  void findsTheMissingKeysOfABatch() {
+    var cache = new ValueCache(64 << 10, 32);
+    List<byte[]> keys = IntStream.range(0, Long.SIZE).mapToObj(ValueCacheTest::getKey).toList();
+    long cachedKeys = new Random(1).nextLong();
+    BitSet.valueOf(new long[] {cachedKeys}).stream().forEach(index -> cache.put(keys.get(index), new byte[700]));
+
+    cache.prefetch(keys);
+
+    assertThat(cache.findMissing(keys)).isEqualTo(~cachedKeys);
   }
 
   @Test

@@ -360,7 +360,11 @@ public final class StagedRows implements StagedRowsView {
 
   @Override
   public CrdtRecord read(RecordKey key) {
-    CrdtRecord stored = records.get(partition, key);
+    return read(key, records.get(partition, key));
+  }
+
+  /** As above, if the caller has the result of {@link RecordStore#get}. */
+  public CrdtRecord read(RecordKey key, CrdtRecord stored) {
     CrdtRecord joined = isAdmitted && version1Rows != null ? version1Rows.join(key, stored) : null;
     return joined == null ? stored : joined;
   }

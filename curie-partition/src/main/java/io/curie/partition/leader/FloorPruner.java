@@ -43,6 +43,12 @@ final class FloorPruner implements ProposalListener<Optional<ApplyResult>> {
   /** Examining or pruning this many records takes about one slice. */
   private static final int STEP_KEY_COUNT = 16;
 
+  /**
+   * The polls between two passes over the records. A floor waits about that long for its reports,
+   * so it is examined once or twice, and shares its log entry with the others of that time.
+   */
+  private static final int POLLS_PER_PASS = 5;
+
   private final WorkScheduler work;
   private final RecordStore records;
   private final NonBlockingReader reader;
@@ -56,6 +62,7 @@ final class FloorPruner implements ProposalListener<Optional<ApplyResult>> {
 
   private final Map<Integer, VersionVector> usableReports = new TreeMap<>();
   private @Nullable RecordKey lastKey;
+  private int remainingPollCount;
 
   /** The steps and proposals in progress. */
   private int pendingCount;
@@ -78,7 +85,10 @@ final class FloorPruner implements ProposalListener<Optional<ApplyResult>> {
   void poll(int localActor, StreamExchange streams) {
 
     updateReports(localActor, streams);
-    startStep();
+    remainingPollCount = Math.max(0, remainingPollCount - 1);
+    if (lastKey != null || remainingPollCount == 0) {
+      startStep();
+    }
   }
 
   private void startStep() {
@@ -101,6 +111,7 @@ final class FloorPruner implements ProposalListener<Optional<ApplyResult>> {
 
       pendingCount--;
     } else {
+      remainingPollCount = POLLS_PER_PASS;
       records.prefetch(
           partition, keys, () -> work.submit(WorkClass.CLEANUP, () -> proposePruning(keys)));
     }

@@ -1,5 +1,7 @@
 package io.curie.partition.state;
 
+import com.google.common.collect.Iterables;
+import java.util.function.Consumer;
 import com.google.common.collect.Lists;
 import io.curie.crdt.Delta;
 import io.curie.crdt.RecordKey;
@@ -24,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * The leaders offer only admissions that fit in memory.
  */
 final class AdmittedDeltas {
+  private static final int PREFETCHED_KEY_COUNT = 8;
+
   interface Listener {
     /** Reports each admitted delta, in the same order on all replicas. */
     void onAdmitted(Header header, boolean isFirstOfKey);
@@ -39,9 +43,11 @@ final class AdmittedDeltas {
 
   private final SequencedMap<RecordKey, List<Delta>> deltasByKey = new LinkedHashMap<>();
   private final DeltaLog log;
+  private final Consumer<List<RecordKey>> prefetcher;
   private final Listener listener;
 
-  AdmittedDeltas(DeltaLog log, Listener listener) {
+  AdmittedDeltas(DeltaLog log, Consumer<List<RecordKey>> prefetcher, Listener listener) {
+    this.prefetcher = prefetcher;
     this.log = log;
     this.listener = listener;
   }
@@ -113,7 +119,11 @@ final class AdmittedDeltas {
   /** Like {@link #merge(BooleanSupplier)}, but stops before deltas that fail {@code isReady}. */
   int merge(BooleanSupplier hasTime, BiPredicate<RecordKey, List<Delta>> isReady) {
     int deltaCount = 0;
-    while (!isEmpty() && (deltaCount == 0 || hasTime.getAsBoolean())) {
+    for (int keyCount = 0; !isEmpty() && (deltaCount == 0 || hasTime.getAsBoolean()); keyCount++) {
+      // A slice that ends after one key would waste the prefetch.
+      if (keyCount % PREFETCHED_KEY_COUNT == 1) {
+        prefetcher.accept(Lists.newArrayList(Iterables.limit(deltasByKey.keySet(), PREFETCHED_KEY_COUNT)));
+      }
       Map.Entry<RecordKey, List<Delta>> next = deltasByKey.firstEntry();
       if (!isReady.test(next.getKey(), next.getValue())) {
         break;

@@ -1,5 +1,6 @@
 package io.curie.partition.state;
 
+import java.util.Arrays;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Dot;
 import io.curie.crdt.Mutation;
@@ -12,6 +13,13 @@ import java.util.function.Function;
 
 /** Names the branch of an applied dot. */
 final class AppliedBranches {
+  // The columns of lastBranches.
+  private static final int ACTOR = 0;
+  private static final int FIRST_SEQUENCE = 1;
+  private static final int LAST_SEQUENCE = 2;
+  private static final int BRANCH_ID = 3;
+  private static final int COLUMN_COUNT = 4;
+
   private static final class CachedHistory {
     final BranchPages pages;
 
@@ -28,6 +36,9 @@ final class AppliedBranches {
   private final Function<RecordKey, CrdtRecord> recordReader;
   private final Map<Integer, CachedHistory> historiesByActor = new HashMap<>();
 
+  /** For each actor, dots that are known to be in one branch. Each read asks about several. */
+  private long[] lastBranches = {};
+
   AppliedBranches(int partition, int partitionCount, Function<RecordKey, CrdtRecord> recordReader) {
     this.partition = partition;
     this.partitionCount = partitionCount;
@@ -36,10 +47,33 @@ final class AppliedBranches {
 
   /** Reads the history only for a newer dot than in any earlier call. */
   long findBranchId(Dot dot) {
+    int row = findRow(dot.actor());
+    if (row < lastBranches.length
+        && dot.sequence() >= lastBranches[row + FIRST_SEQUENCE]
+        && dot.sequence() <= lastBranches[row + LAST_SEQUENCE]) {
+      return lastBranches[row + BRANCH_ID];
+    }
     CachedHistory cached = historiesByActor.get(dot.actor());
     BranchPages history =
         cached != null && dot.sequence() <= cached.validSequence ? cached.pages : readHistory(dot);
     return history.findBranchId(dot.sequence());
+  }
+
+  /** Reports the applied delta of a client's write, which starts no branch. */
+  void extendBranch(Dot dot) {
+    int row = findRow(dot.actor());
+    if (row < lastBranches.length && lastBranches[row + LAST_SEQUENCE] == dot.sequence() - 1) {
+      lastBranches[row + LAST_SEQUENCE]++;
+    }
+  }
+
+  /** Returns the length of {@link #lastBranches} if {@code actor} has no row. */
+  private int findRow(int actor) {
+    int row = 0;
+    while (row < lastBranches.length && lastBranches[row + ACTOR] != actor) {
+      row += COLUMN_COUNT;
+    }
+    return row;
   }
 
   /**
@@ -80,6 +114,14 @@ final class AppliedBranches {
   private BranchPages readHistory(Dot dot) {
     CachedHistory cached = refreshHistory(dot.actor());
     cached.validSequence = Math.max(cached.validSequence, dot.sequence());
+    int row = findRow(dot.actor());
+    if (row == lastBranches.length) {
+      lastBranches = Arrays.copyOf(lastBranches, row + COLUMN_COUNT);
+    }
+    lastBranches[row + ACTOR] = dot.actor();
+    lastBranches[row + FIRST_SEQUENCE] = cached.pages.getLastBranchSequence();
+    lastBranches[row + LAST_SEQUENCE] = cached.validSequence;
+    lastBranches[row + BRANCH_ID] = cached.pages.findBranchId(Long.MAX_VALUE);
     return cached.pages;
   }
 

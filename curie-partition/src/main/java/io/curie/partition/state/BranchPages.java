@@ -21,9 +21,7 @@ public final class BranchPages {
   /** The delta that wrote the last page. */
   private long pageSequence;
 
-  // A copy of the last branch, which has nearly all dots that reads ask about.
-  private long lastBranchSequence = Long.MAX_VALUE;
-  private long lastBranchId;
+  
 
   private final int actor;
 
@@ -65,15 +63,16 @@ public final class BranchPages {
     List<BranchHistory.Branch> page = BranchHistory.fromRecord(record).branches();
     branches.subList(lastPageIndex * BranchHistory.PAGE_SIZE, branches.size()).clear();
     branches.addAll(page);
-    lastBranchSequence = branches.isEmpty() ? Long.MAX_VALUE : branches.getLast().firstSequence();
-    lastBranchId = branches.isEmpty() ? 0 : branches.getLast().id();
     nextPageKey = page.size() < BranchHistory.PAGE_SIZE ? key : keyFactory.apply(lastPageIndex + 1);
   }
 
   public long findBranchId(long sequence) {
-    return sequence >= lastBranchSequence
-        ? lastBranchId
-        : new BranchHistory(branches).findBranchId(sequence);
+    return new BranchHistory(branches).findBranchId(sequence);
+  }
+
+  /** Returns the first sequence of the last branch, or {@code Long.MAX_VALUE} if there is none. */
+  long getLastBranchSequence() {
+    return branches.isEmpty() ? Long.MAX_VALUE : branches.getLast().firstSequence();
   }
 
   /** Returns the key of the first page that is not full. */

@@ -62,6 +62,15 @@ public sealed interface Command {
   record StageDeltas(DeltaRun run, long branchId) implements Command {
     private static final int BEYOND_GAP_TAG = 20;
 
+    static boolean isEncodedIn(byte[] bytes) {
+      return bytes[0] == CommandCodec.STAGE_DELTAS_TAG || bytes[0] == BEYOND_GAP_TAG;
+    }
+
+    /** Returns the keys of an encoded command, without copying its deltas. */
+    static DeltaRun.Keys readKeys(byte[] bytes) {
+      return DeltaRun.readKeys(new ByteReader(bytes, 1, bytes.length - 1));
+    }
+
     int getTag() {
       return branchId == BranchTip.UNKNOWN_BRANCH ? CommandCodec.STAGE_DELTAS_TAG : BEYOND_GAP_TAG;
     }

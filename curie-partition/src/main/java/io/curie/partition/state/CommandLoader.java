@@ -42,11 +42,12 @@ final class CommandLoader {
       loadWrite(command, onLoaded);
       return;
     }
+    if (Command.StageDeltas.isEncodedIn(command)) {
+      loadAhead(Command.StageDeltas.readKeys(command));
+      onLoaded.run();
+      return;
+    }
     switch (Command.fromBytes(command)) {
-      case Command.StageDeltas(DeltaRun run, _) -> {
-        loadAhead(run);
-        onLoaded.run();
-      }
       case Command.Advance advance ->
           records.load(partition, pollAdmittedKeys(advance.epoch().vector()), onLoaded);
       case Command.PruneFloors prune -> records.load(partition, prune.keys(), onLoaded);
@@ -70,7 +71,7 @@ final class CommandLoader {
   }
 
   /** Staging reads no record, so only the admission waits for this. */
-  private void loadAhead(DeltaRun run) {
+  private void loadAhead(DeltaRun.Keys run) {
     int actor = run.actor();
     // Asking about an unknown actor would create its log, outside the order of the commands.
     long stagedCount =
@@ -78,16 +79,12 @@ final class CommandLoader {
             ? deltas.getStagedSequence(actor) - deltas.getAppliedSequences().get(actor)
             : 0;
     if (stagedCount < MAX_LOADED_DELTA_COUNT) {
-      List<RecordKey> keys = new ArrayList<>(run.entries().size());
-      for (byte[] entry : run.entries()) {
-        keys.add(StreamEntry.readKey(new ByteReader(entry)));
-      }
-      List<RecordKey> missingKeys = records.listKeysOnDisk(partition, keys);
+      List<RecordKey> missingKeys = records.listKeysOnDisk(partition, run.keys());
       long loadedSequence =
           Math.max(loadedSequences.get(actor), deltas.getAppliedSequences().get(actor));
       if (missingKeys.isEmpty() && run.firstSequence() == loadedSequence + 1) {
         // The admission need not list these keys again.
-        loadedSequences = loadedSequences.with(actor, loadedSequence + run.entries().size());
+        loadedSequences = loadedSequences.with(actor, loadedSequence + run.keys().size());
       }
       records.load(partition, missingKeys, () -> {});
     }

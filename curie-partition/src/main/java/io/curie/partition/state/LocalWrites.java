@@ -208,6 +208,10 @@ final class LocalWrites {
       for (Delta delta : written) {
         deltas.appendLocal(
             new StreamEntry(current.number(), current.vector().getSum(), key, delta));
+        // The names of internal tables, such as the history's, start with an underscore.
+        if (key.toBytes()[0] != '_') {
+          branches.extendBranch(delta.getDot());
+        }
       }
       lastWriteEpoch = current.number();
     }

@@ -108,7 +108,7 @@ public final class PartitionState implements PartitionView {
     store = records.getStore();
     SavedParts parts = SavedParts.read(store, partition);
     deltas = new DeltaLog(store, partition, tuning.chunkBytes(), parts.find(SavedParts.DELTAS));
-    admittedDeltas = new AdmittedDeltas(deltas, new AdmissionEffects());
+    admittedDeltas = new AdmittedDeltas(deltas, records::prefetchCached, new AdmissionEffects());
     long maxDeferredBytes =
         Math.min(
             tuning.getMemory().getAdmittedDeltaBytes() / partitionCount,
@@ -244,9 +244,9 @@ public final class PartitionState implements PartitionView {
     return mayMergeInAnyOrder()
         && !isBetweenEpochs()
         && !rows.hasUnfinishedStep()
-        && (Command.Write.isEncodedIn(command)
+        && (Command.Write.isEncodedIn(command) || Command.StageDeltas.isEncodedIn(command)
             || switch (Command.fromBytes(command)) {
-              case Command.StartBranch _, Command.StageDeltas _ -> true;
+              case Command.StartBranch _ -> true;
               case Command.PruneBacklog _, Command.MarkFeed _ -> true;
               case Command.Advance(Epoch next, boolean isVersion1) ->
                   !isVersion1 && !needsAdvance(next);
@@ -256,11 +256,21 @@ public final class PartitionState implements PartitionView {
 
   /** Returns the record with all admitted changes, which it merges if necessary. */
   public CrdtRecord getRecord(RecordKey key) {
+    mergeBeforeRead(key);
+    return rows.read(key);
+  }
+
+  /** Like {@link #getRecord}; see {@link RecordStore#borrowForRead}. */
+  public CrdtRecord borrowRecord(RecordKey key) {
+    mergeBeforeRead(key);
+    return rows.read(key, records.borrowForRead(partition, key));
+  }
+
+  private void mergeBeforeRead(RecordKey key) {
     if (admittedDeltas.contains(key) && !mayMergeInAnyOrder()) {
       admittedDeltas.mergeAll();
     }
     admittedDeltas.mergeKey(key);
-    return rows.read(key);
   }
 
   /** Returns the record that the catch-up's admission would put in the place of {@code current}. */
@@ -606,7 +616,7 @@ public final class PartitionState implements PartitionView {
       return;
     }
     for (List<Delta> part :
-        Lists.partition(keyDeltas, isVersion1Admission ? 1 : keyDeltas.size())) {
+        isVersion1Admission ? Lists.partition(keyDeltas, 1) : List.of(keyDeltas)) {
       CrdtRecord before = rows.readForUpdate(key, records.borrowForUpdate(partition, key));
       if (applyDeltas(key, before, part, null) && isVersion1Admission) {
         feed.append(key);

@@ -41,7 +41,7 @@ public final class UnappliedKeys {
         addKey(Command.Write.readKey(command));
       } else if (command != null) {
         stepBytes += command.length;
-        addCommand(Command.fromBytes(command));
+        addCommand(command);
       }
     }
     return scannedIndex < commands.lastIndex()
@@ -49,10 +49,9 @@ public final class UnappliedKeys {
         || buckets.get(getBucket(key));
   }
 
-  private void addCommand(Command command) {
-    switch (command) {
-      case Command.StageDeltas stage ->
-          stage.run().entries().forEach(entry -> addKey(StreamEntry.readKey(new ByteReader(entry))));
+  private void addCommand(byte[] command) {
+    switch (Command.fromBytes(command)) {
+      case Command.StageDeltas _ -> Command.StageDeltas.readKeys(command).keys().forEach(this::addKey);
       case Command.PruneFloors prune -> prune.keys().forEach(this::addKey);
       // An admission changes only staged keys.
       case Command.Advance _, Command.PruneBacklog _, Command.RotateIdempotency _, Command.MarkFeed _, Command.Scrub _ -> {}

@@ -236,14 +236,32 @@ public final class DeltaLog implements DeltaLogView {
 
   /** Returns the headers in a causal order that is the same on all replicas. */
   public Iterator<StreamEntry.Header> readHeaders(VersionVector after, VersionVector through) {
-    return mergeHeaders(
-        logs.keySet().stream()
-            .map(
-                actor ->
-                    LongStream.rangeClosed(after.get(actor) + 1, through.get(actor))
-                        .mapToObj(sequence -> readHeader(new Dot(actor, sequence)))
-                        .iterator())
-            .toList());
+    List<Iterator<StreamEntry.Header>> headersByActor = new ArrayList<>(through.size());
+    for (int index = 0; index < through.size(); index++) {
+      int actor = through.getActor(index);
+      if (after.get(actor) < through.get(actor)) {
+        headersByActor.add(readHeaders(actor, after.get(actor), through.get(actor)));
+      }
+    }
+    return mergeHeaders(headersByActor);
+  }
+
+  private Iterator<StreamEntry.Header> readHeaders(int actor, long after, long through) {
+    SequenceLog log = getLog(actor);
+    return new Iterator<>() {
+      private long sequence = after;
+
+      @Override
+      public boolean hasNext() {
+        return sequence < through;
+      }
+
+      @Override
+      public StreamEntry.Header next() {
+        sequence++;
+        return StreamEntry.readHeader(log.read(sequence), new Dot(actor, sequence));
+      }
+    };
   }
 
   /** Merges the ascending headers of several actors in the order of {@link #readHeaders}. */
@@ -251,8 +269,10 @@ public final class DeltaLog implements DeltaLogView {
       List<Iterator<StreamEntry.Header>> headersByActor) {
     return Iterators.mergeSorted(
         headersByActor,
-        Comparator.comparingLong(StreamEntry.Header::rank)
-            .thenComparingInt(header -> header.dot().actor()));
+        (left, right) ->
+            left.rank() != right.rank()
+                ? Long.compare(left.rank(), right.rank())
+                : left.dot().compareTo(right.dot()));
   }
 
   @Override

@@ -24,10 +24,14 @@ public record StreamEntry(long epoch, long rank, RecordKey key, Delta delta) {
   }
 
   byte[] toBytes() {
-    var writer = new ByteWriter(delta.estimateSize() + key.toBytes().length + 32);
+    int headerBytes =
+        ByteWriter.getVarLongLength(epoch)
+            + ByteWriter.getVarLongLength(rank)
+            + ByteWriter.getVarLongLength(key.getSizeBytes());
+    var writer = new ByteWriter(headerBytes + key.getSizeBytes() + delta.getSizeBytes());
     key.encode(writer.writeVarLong(epoch).writeVarLong(rank));
     delta.encode(writer);
-    return writer.toByteArray();
+    return writer.array();
   }
 
   public static StreamEntry decode(ByteReader reader) {

@@ -114,7 +114,7 @@ public final class RecordExecutor {
             return;
           }
           // The cache may not hold a large record, so even measuring it can take long.
-          CrdtRecord record = largeGets.containsRequest(request) ? null : replica.getRecord(key);
+          CrdtRecord record = largeGets.containsRequest(request) ? null : replica.borrowRecord(key);
           if (record == null || isLargeRead(record, request)) {
             VersionVector sequences = replica.getSequences();
             largeGets.addGet(request, () -> readAgain(replica, sequences, request), callback);
