@@ -248,25 +248,14 @@ public final class CrdtRecord {
    * @param siteNames the name of each site, by its index
    */
   public byte[] render(@Nullable Projection fields, List<String> siteNames) {
-    return render(
-        new Renderer(fields == null ? getSizeBytes() : 0, hasConflicts()), fields, siteNames);
-  }
-
-  private byte[] render(Renderer renderer, @Nullable Projection fields, List<String> siteNames) {
-    EntryReader entries = openReader();
-    if (fields == null) {
-      renderer.writeAllFields(entries, hasOrphanFloors());
-    } else {
-      renderer.writeFields(entries, fields);
-    }
-    return renderer.finish(hasConflicts() ? RecordFlags.findSurvivingEdit(this) : null, siteNames);
+    return new Renderer(this, Renderer.allocateBuffer(this, fields)).render(fields, siteNames);
   }
 
   /** Returns all values of a present record. Unlike {@link #render}, it abbreviates no conflict. */
   public RecordContent toContent() {
-    var renderer = new Renderer(getSizeBytes(), hasConflicts());
+    var renderer = new Renderer(this, Renderer.allocateBuffer(this, null));
     renderer.disableAbbreviation();
-    return RecordContent.fromBody(render(renderer, null, List.of()));
+    return RecordContent.fromBody(renderer.render(null, List.of()));
   }
 
   /**
@@ -345,7 +334,7 @@ public final class CrdtRecord {
 
   /** As above, but the result may borrow {@code output}, which this record must not borrow. */
   public CrdtRecord applyAll(List<Delta> deltas, @Nullable RecordBuffer output) {
-    var edit = new RecordEdit(this);
+    var edit = new RecordEdit(this, output == null ? new SlotTablePool() : output.tables);
     for (int index = 0; index < deltas.size(); index++) {
       edit.applyDelta(deltas.get(index));
     }
@@ -598,10 +587,7 @@ public final class CrdtRecord {
   private CrdtRecord create(
       VersionVector frontier, List<Entry> visible, SuppressedEntries suppressed, long fieldMask) {
     if (Segments.fitsInSegment(visible)) {
-      SlotTable table = SlotTable.open(visible);
-      CrdtRecord result = createSuccessor(frontier, table, suppressed, fieldMask, null);
-      table.release();
-      return result;
+      return createSuccessor(frontier, SlotTable.of(visible), suppressed, fieldMask, null);
     }
     SegmentList list = SegmentList.of(visible, frontier);
     return create(list, new EntryReader(list.segments(), frontier), suppressed, fieldMask);

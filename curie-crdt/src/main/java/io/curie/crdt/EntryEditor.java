@@ -16,8 +16,8 @@ abstract sealed class EntryEditor permits SlotTable, SegmentListEdit {
    */
   abstract boolean needsEncoding();
 
-  /** Lets this thread reuse the memory, which invalidates the editor and its {@link Entry}s. */
-  abstract void release();
+  /** Invalidates the editor and its {@link Entry}s. */
+  abstract void releaseTables(SlotTablePool pool);
 
   /** Returns whether {@code delta} has changed the entries. */
   final boolean applyDelta(Delta delta) {

@@ -1,5 +1,6 @@
 package io.curie.crdt;
 
+import io.curie.protocol.ByteWriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,7 @@ public final class ReadCache {
   /** The hash of each slot's last missed key. A key is cached at its second miss in a row. */
   private final int[] missedKeyHashes = new int[SLOT_COUNT];
 
+  private final ByteWriter bodyBuffer = new ByteWriter();
   private int cachedBytes;
   private int evictedSlot;
 
@@ -76,7 +78,7 @@ public final class ReadCache {
   /** Like {@link #read}, for the body alone. It adds nothing to the cache. */
   public byte[] readBody(RecordKey key, CrdtRecord record, @Nullable Projection fields) {
     Result cached = fields == null ? findResult(key, record) : null;
-    return cached != null ? cached.body : record.render(fields, siteNames);
+    return cached != null ? cached.body : renderBody(record, fields);
   }
 
   private @Nullable Result findResult(RecordKey key, CrdtRecord record) {
@@ -91,8 +93,15 @@ public final class ReadCache {
     results[slot] = null;
   }
 
+  private byte[] renderBody(CrdtRecord record, @Nullable Projection fields) {
+    // Only nested conflicts can make a body much larger than its record, by at most 1 MiB.
+    return record.getSizeBytes() > MAX_RECORD_BYTES
+        ? record.render(fields, siteNames)
+        : new Renderer(record, bodyBuffer).render(fields, siteNames);
+  }
+
   private Result computeResult(
       CrdtRecord record, VersionVector sequences, @Nullable Projection fields) {
-    return new Result(record.render(fields, siteNames), record.getContext(sequences, fields));
+    return new Result(renderBody(record, fields), record.getContext(sequences, fields));
   }
 }

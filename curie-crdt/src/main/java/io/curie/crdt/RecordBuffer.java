@@ -12,6 +12,9 @@ public final class RecordBuffer {
   private final ByteWriter writer = new ByteWriter(CAPACITY_BYTES);
   private final int[] layout = Segment.allocateLayout(Segment.MAX_ENTRY_COUNT);
 
+  /** For the edits whose results borrow this buffer. */
+  final SlotTablePool tables = new SlotTablePool();
+
   /** Returns the array to fill before {@link #wrapRecord}. */
   public byte[] getArray() {
     return writer.array();

@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
  * EntryEditor}, so each segment is parsed and encoded once for all of them.
  */
 final class RecordEdit {
+  private final SlotTablePool pool;
+
   /** The last version that was encoded. */
   private CrdtRecord record;
 
@@ -20,7 +22,8 @@ final class RecordEdit {
 
   private long fieldMask;
 
-  RecordEdit(CrdtRecord record) {
+  RecordEdit(CrdtRecord record, SlotTablePool pool) {
+    this.pool = pool;
     this.record = record;
     suppressed = record.getSuppressedEntries();
   }
@@ -42,7 +45,7 @@ final class RecordEdit {
         finish(null);
       }
     } else if (editor == null) {
-      entries.release();
+      entries.releaseTables(pool);
     }
   }
 
@@ -54,7 +57,7 @@ final class RecordEdit {
       record = record.replaceSegments(frontier, edit.finish(), suppressed, fieldMask);
     }
     if (editor != null) {
-      editor.release();
+      editor.releaseTables(pool);
       editor = null;
     }
     return record;
@@ -85,10 +88,10 @@ final class RecordEdit {
     SegmentList list = record.getSegmentList();
     frontier = reader.getActors();
     if (list != null) {
-      return new SegmentListEdit(list, reader);
+      return new SegmentListEdit(list, reader, pool);
     }
     Segment source = reader.getSegmentCount() == 0 ? Segment.EMPTY : reader.getSegment(0);
-    return SlotTable.open(source, /* tracksFlags= */ true);
+    return pool.openTable(source, /* tracksFlags= */ true);
   }
 
   private void setRecord(CrdtRecord result, Delta delta) {

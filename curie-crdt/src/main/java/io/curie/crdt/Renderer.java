@@ -19,9 +19,7 @@ final class Renderer {
    */
   private record Conflict(Field field, List<Field> values, boolean isNested) {}
 
-  private static final int MAX_REUSED_BYTES = 64 << 10;
-  private static final ThreadLocal<ByteWriter> BUFFERS = ThreadLocal.withInitial(ByteWriter::new);
-
+  private final CrdtRecord record;
   private final RecordBodyWriter writer;
   private final List<Conflict> conflicts = new ArrayList<>();
 
@@ -41,14 +39,27 @@ final class Renderer {
 
   private boolean collectsConflicts;
 
-  /** A thread may use only one renderer at a time. */
-  Renderer(int expectedBytes, boolean hasConflicts) {
-    ByteWriter buffer = BUFFERS.get();
-    if (expectedBytes > MAX_REUSED_BYTES / 2) {
-      buffer = new ByteWriter(hasConflicts ? 2 * expectedBytes : expectedBytes);
-    }
+  /** Replaces the content of {@code buffer}. */
+  Renderer(CrdtRecord record, ByteWriter buffer) {
+    this.record = record;
     writer = new RecordBodyWriter(buffer);
-    collectsConflicts = hasConflicts;
+    collectsConflicts = record.hasConflicts();
+  }
+
+  /** Returns a buffer that the body rarely outgrows. */
+  static ByteWriter allocateBuffer(CrdtRecord record, @Nullable Projection fields) {
+    int expectedBytes = fields == null ? record.getSizeBytes() : 0;
+    return new ByteWriter(Math.max(256, record.hasConflicts() ? 2 * expectedBytes : expectedBytes));
+  }
+
+  /** See {@link CrdtRecord#render}. It may be called once. */
+  byte[] render(@Nullable Projection fields, List<String> siteNames) {
+    if (fields == null) {
+      writeAllFields(record.openReader(), record.hasOrphanFloors());
+    } else {
+      writeMembers(new Field(fields.selectEntries(record.openReader()), 0));
+    }
+    return finish(record.hasConflicts() ? RecordFlags.findSurvivingEdit(record) : null, siteNames);
   }
 
   /** Makes every object of a conflict complete, whatever its size. */
@@ -57,7 +68,7 @@ final class Renderer {
   }
 
   /** Copies the plain entries, and decodes only the runs between them. */
-  void writeAllFields(EntryReader reader, boolean hasOrphanFloors) {
+  private void writeAllFields(EntryReader reader, boolean hasOrphanFloors) {
     List<Entry> run = new ArrayList<>();
     for (int segmentIndex = 0; segmentIndex < reader.getSegmentCount(); segmentIndex++) {
       Segment segment = reader.getSegment(segmentIndex);
@@ -75,12 +86,8 @@ final class Renderer {
     writeRun(run, hasOrphanFloors);
   }
 
-  void writeFields(EntryReader reader, Projection projection) {
-    writeMembers(new Field(projection.selectEntries(reader), 0));
-  }
-
   /** The {@code survivingEdit} is null unless the record was deleted concurrently. */
-  byte[] finish(@Nullable Stamp survivingEdit, List<String> siteNames) {
+  private byte[] finish(@Nullable Stamp survivingEdit, List<String> siteNames) {
     writer.endFields();
     collectsConflicts = false;
     List<String> candidateIds = new ArrayList<>();
@@ -101,11 +108,7 @@ final class Renderer {
             : new RecordBody.SurvivingEdit(
                 getSiteName(siteNames, Actor.getSite(survivingEdit.dot().actor())),
                 survivingEdit.timestampMillis());
-    byte[] body = writer.finish(edit != null, candidateIds, edit, sharedPaths);
-    if (body.length > MAX_REUSED_BYTES) {
-      BUFFERS.remove();
-    }
-    return body;
+    return writer.finish(edit != null, candidateIds, edit, sharedPaths);
   }
 
   private List<Field> listCandidates(Conflict conflict) {

@@ -18,6 +18,7 @@ final class SegmentListEdit extends EntryEditor {
 
   private final SegmentList list;
   private final EntryReader reader;
+  private final SlotTablePool pool;
 
   /** In the order of the segments. */
   private final List<OpenSegment> openSegments = new ArrayList<>();
@@ -26,7 +27,8 @@ final class SegmentListEdit extends EntryEditor {
   private int entryCount;
   private boolean hasFullTable;
 
-  SegmentListEdit(SegmentList list, EntryReader reader) {
+  SegmentListEdit(SegmentList list, EntryReader reader, SlotTablePool pool) {
+    this.pool = pool;
     this.list = list;
     this.reader = reader;
     oldestSequences = list.oldestSequences();
@@ -80,9 +82,9 @@ final class SegmentListEdit extends EntryEditor {
   }
 
   @Override
-  void release() {
+  void releaseTables(SlotTablePool target) {
     for (OpenSegment open : openSegments) {
-      open.table.release();
+      target.releaseTable(open.table);
     }
   }
 
@@ -159,7 +161,7 @@ final class SegmentListEdit extends EntryEditor {
     SlotTable table = findTable(segmentIndex);
     if (table == null) {
       Segment source = reader.getSegment(segmentIndex);
-      table = SlotTable.open(source, /* tracksFlags= */ false);
+      table = pool.openTable(source, /* tracksFlags= */ false);
       openSegments.add(countOpenBelow(segmentIndex), new OpenSegment(segmentIndex, source, table));
     }
     return table;

@@ -32,9 +32,8 @@ final class Segments {
     int start = 0;
     while (start < entries.size()) {
       int end = isSplit ? findSplitIndex(entries, start) : entries.size();
-      SlotTable table = SlotTable.open(isSplit ? entries.subList(start, end) : entries);
-      segments.add(table.encodeSegment(actors));
-      table.release();
+      segments.add(
+          SlotTable.of(isSplit ? entries.subList(start, end) : entries).encodeSegment(actors));
       start = end;
     }
     return segments;

@@ -7,7 +7,6 @@ import static io.curie.crdt.Segment.KEY_OFFSET;
 import static io.curie.crdt.Segment.VALUE_OFFSET;
 
 import io.curie.protocol.ByteWriter;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -15,21 +14,18 @@ import java.util.List;
 /**
  * The sorted entries of a {@link Segment} while deltas change them: a copy of its bytes, to which
  * new keys and values are appended, and one slot per entry with the columns of its layout. A change
- * moves slots and decodes no entry. Each thread reuses a few tables, which hold no references, so
- * an edit allocates nothing. Not thread-safe.
+ * moves slots and decodes no entry. A table holds no references, and a reused one allocates
+ * nothing. Not thread-safe.
  */
 final class SlotTable extends EntryEditor {
-  private static final int MAX_IDLE_TABLE_COUNT = 8;
+  private static final int SPARE_HEAP_BYTES = 256;
   private static final int MAX_IDLE_HEAP_BYTES = 4 * Segments.MAX_BYTES;
   private static final int MAX_IDLE_SLOT_COUNT = 2 * Segment.MAX_ENTRY_COUNT;
 
-  private static final ThreadLocal<ArrayDeque<SlotTable>> IDLE_TABLES =
-      ThreadLocal.withInitial(ArrayDeque::new);
-
-  private final ByteWriter heap = new ByteWriter();
-  private final ByteWriter output = new ByteWriter();
   private final StampTable stamps = new StampTable();
-  private int[] slots = Segment.allocateLayout(Segment.MAX_ENTRY_COUNT);
+  private ByteWriter heap = new ByteWriter(0);
+  private ByteWriter output = new ByteWriter(0);
+  private int[] slots = {};
   private int size;
 
   /** The end of the source's bytes in {@link #heap}. */
@@ -44,50 +40,44 @@ final class SlotTable extends EntryEditor {
   /** The index of the last change, at which the next search starts. */
   private int searchIndex;
 
-  private SlotTable() {}
-
-  /** Without {@code tracksFlags}, {@link #mayChangeFlags} is always true. */
-  static SlotTable open(Segment source, boolean tracksFlags) {
-    SlotTable table = IDLE_TABLES.get().pollLast();
-    table = table == null ? new SlotTable() : table;
-    table.loadSegment(source);
-    table.mayChangeFlags = source.isEmpty() || !tracksFlags;
-    return table;
-  }
-
-  /** Opens a table of the sorted {@code entries}, which must fit in a segment. */
-  static SlotTable open(List<Entry> entries) {
-    SlotTable table = open(Segment.EMPTY, /* tracksFlags= */ false);
-    for (int index = 0; index < entries.size(); index++) {
-      Entry entry = entries.get(index);
+  /** Creates a table of the sorted {@code entries}, which must fit in a segment. */
+  static SlotTable of(List<Entry> entries) {
+    var table = new SlotTable();
+    table.reserveSlots(entries.size());
+    table.heap = new ByteWriter(Segments.getLength(entries));
+    table.mayChangeFlags = true;
+    for (Entry entry : entries) {
       int id = Segment.packId(table.stamps.findOrAdd(entry.stamp()), entry.ordinal());
       table.setSlot(
-          index, entry.bytes(), entry.offset(), entry.keyLength(), entry.valueLength(), id);
+          table.size++, entry.bytes(), entry.offset(), entry.keyLength(), entry.valueLength(), id);
     }
-    table.size = entries.size();
     return table;
   }
 
-  private void loadSegment(Segment source) {
+  /** Replaces the content; see {@link SlotTablePool#openTable}. */
+  void loadSegment(Segment source, boolean tracksFlags) {
     size = source.size();
     sourceEnd = size == 0 ? 0 : source.getEndOffset(size - 1);
-    heap.truncate(0);
-    heap.writeRaw(source.getBytes(), 0, sourceEnd);
+    heap =
+        clearWriter(heap, sourceEnd + SPARE_HEAP_BYTES).writeRaw(source.getBytes(), 0, sourceEnd);
+    reserveSlots(size + size / 8);
     source.copyLayout(slots);
     stamps.loadSegment(source);
     maxLength = sourceEnd;
     isChanged = false;
+    mayChangeFlags = size == 0 || !tracksFlags;
     searchIndex = 0;
   }
 
+  /** Returns whether the table's memory is worth keeping for an ordinary segment. */
+  boolean isSmall() {
+    return Math.max(heap.array().length, output.array().length) <= MAX_IDLE_HEAP_BYTES
+        && slots.length <= MAX_IDLE_SLOT_COUNT * COLUMN_COUNT;
+  }
+
   @Override
-  void release() {
-    ArrayDeque<SlotTable> idleTables = IDLE_TABLES.get();
-    if (idleTables.size() < MAX_IDLE_TABLE_COUNT
-        && Math.max(heap.array().length, output.array().length) <= MAX_IDLE_HEAP_BYTES
-        && slots.length <= MAX_IDLE_SLOT_COUNT * COLUMN_COUNT) {
-      idleTables.addLast(this);
-    }
+  void releaseTables(SlotTablePool pool) {
+    pool.releaseTable(this);
   }
 
   @Override
@@ -134,9 +124,7 @@ final class SlotTable extends EntryEditor {
           && stamps.compareDot(getStampIndex(index), delta.getDot()) < 0) {
         index++;
       }
-      if (size * COLUMN_COUNT == slots.length) {
-        slots = Arrays.copyOf(slots, 2 * slots.length);
-      }
+      reserveSlots(size + 1);
       moveSlots(index, index + 1, size++ - index);
     }
     int id = Segment.packId(stamps.addUnlessLast(delta.getStamp()), ordinal);
@@ -193,7 +181,7 @@ final class SlotTable extends EntryEditor {
 
   /** Returns an empty writer, whose content is valid until the table is released. */
   ByteWriter openOutput() {
-    output.truncate(0);
+    output = clearWriter(output, Math.toIntExact(getMaxSegmentBytes()));
     return output;
   }
 
@@ -384,6 +372,18 @@ final class SlotTable extends EntryEditor {
     if (count > 0 && from != to) {
       System.arraycopy(slots, from * COLUMN_COUNT, slots, to * COLUMN_COUNT, count * COLUMN_COUNT);
     }
+  }
+
+  private void reserveSlots(int slotCount) {
+    if (slotCount * COLUMN_COUNT > slots.length) {
+      slots = Arrays.copyOf(slots, Math.max(slotCount * COLUMN_COUNT, 2 * slots.length));
+    }
+  }
+
+  /** Returns an empty writer with {@code capacity}, which is {@code writer} if that suffices. */
+  private static ByteWriter clearWriter(ByteWriter writer, int capacity) {
+    writer.truncate(0);
+    return writer.array().length < capacity ? new ByteWriter(capacity) : writer;
   }
 
   private void setSlot(

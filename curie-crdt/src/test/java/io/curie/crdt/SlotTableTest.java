@@ -1,6 +1,5 @@
 package io.curie.crdt;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.protocol.CurieException;
@@ -12,6 +11,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -35,7 +35,8 @@ class SlotTableTest {
   void batchMayHaveMoreStampsAndBytesThanATableHolds() {
     for (int elementCount : new int[] {1, 200}) {
       var replica = new Replica(0);
-      replica.update(Update.builder().add("members", IntStream.range(0, elementCount).boxed().toArray()));
+      replica.update(
+          Update.builder().add("members", IntStream.range(0, elementCount).boxed().toArray()));
       CrdtRecord before = replica.record;
       List<Delta> batch = new ArrayList<>();
       for (int step = 0; step < 600; step++) {

@@ -3,7 +3,8 @@ package io.curie.multiraft;
 /** Receives exactly one outcome of {@link Group#awaitReadBarrier}, never during that call. */
 public interface BarrierListener {
   /**
-   * Everything that was committed before the call is applied here, or has passed {@link #mayPrecede}.
+   * Everything that was committed before the call is applied here, or has passed {@link
+   * #mayPrecede}.
    *
    * @param readTag the leader's {@link StateMachine#getReadTag} at some time after the call, or 0
    */
@@ -13,8 +14,8 @@ public interface BarrierListener {
   void onFailed();
 
   /**
-   * Returns true only if the read has the same result before and after {@code commands}. It is asked
-   * while those wait for a long computation.
+   * Returns true only if the read has the same result before and after {@code commands}. It is
+   * asked while those wait for a long computation.
    */
   default boolean mayPrecede(UnappliedCommands commands) {
     return false;

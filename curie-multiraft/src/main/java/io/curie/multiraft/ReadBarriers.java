@@ -1,11 +1,11 @@
 package io.curie.multiraft;
 
-import java.util.ArrayList;
-import java.util.List;
 import io.curie.raft.RaftLog;
 import io.curie.raft.ReadRound;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.Queue;
 
 /** The waiting read barriers of one replica, in arrival order. A barrier allocates nothing. */
@@ -84,7 +84,8 @@ final class ReadBarriers {
       for (int count = batch.listenerCount; count > 0; count--) {
         BarrierListener listener = listeners.remove();
         if (isExamined
-            && listener.mayPrecede(new UnappliedCommands(log, appliedIndex, batch.round.getIndex()))) {
+            && listener.mayPrecede(
+                new UnappliedCommands(log, appliedIndex, batch.round.getIndex()))) {
           batch.listenerCount--;
           notifications.add(() -> listener.onReady(batch.round.getTag()));
         } else {

@@ -1,13 +1,13 @@
 package io.curie.partition;
 
-import io.curie.partition.state.UnappliedKeys;
-import io.curie.multiraft.UnappliedCommands;
 import io.curie.control.api.Epoch;
 import io.curie.crdt.RecordKey;
 import io.curie.multiraft.BarrierListener;
 import io.curie.multiraft.Group;
+import io.curie.multiraft.UnappliedCommands;
 import io.curie.partition.catchup.StagedRows;
 import io.curie.partition.state.PartitionView;
+import io.curie.partition.state.UnappliedKeys;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -265,7 +265,9 @@ final class ReadGate {
 
     @Override
     public boolean mayPrecede(UnappliedCommands commands) {
-      return key != null && !state.mayHaveStagedChange(key) && !unappliedKeys.mayName(commands, key);
+      return key != null
+          && !state.mayHaveStagedChange(key)
+          && !unappliedKeys.mayName(commands, key);
     }
 
     private void onEpoch(@Nullable Epoch result) {

@@ -142,7 +142,9 @@ public final class RecordStore {
     return rows.get(partition, key, /* cachesPrepared= */ false);
   }
 
-  /** Like {@link #get}, but allocates no copy of a cached record. It is valid until the next call. */
+  /**
+   * Like {@link #get}, but allocates no copy of a cached record. It is valid until the next call.
+   */
   public CrdtRecord borrowForRead(int partition, RecordKey key) {
     CrdtRecord record = hasOneVersion(partition) ? cache.get(key, readBuffer) : null;
     return record == null ? get(partition, key) : record;

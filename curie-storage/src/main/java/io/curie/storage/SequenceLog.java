@@ -178,7 +178,8 @@ public final class SequenceLog {
       }
       chunk = new Chunk(sequence);
       chunk.firstSequence = sequence;
-      chunk.entries = new PackedEntries(Math.max(entry.length, isFull ? chunkBytes + chunkBytes / 16 : 256));
+      chunk.entries =
+          new PackedEntries(Math.max(entry.length, isFull ? chunkBytes + chunkBytes / 16 : 256));
       chunks.put(sequence, chunk);
       lastChunk = chunk;
     }

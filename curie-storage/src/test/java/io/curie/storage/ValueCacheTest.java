@@ -1,15 +1,15 @@
 package io.curie.storage;
 
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.BitSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.protocol.ByteWriter;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class ValueCacheTest {
@@ -49,7 +49,8 @@ final class ValueCacheTest {
     var cache = new ValueCache(64 << 10, 32);
     List<byte[]> keys = IntStream.range(0, Long.SIZE).mapToObj(ValueCacheTest::getKey).toList();
     long cachedKeys = new Random(1).nextLong();
-    BitSet.valueOf(new long[] {cachedKeys}).stream().forEach(index -> cache.put(keys.get(index), new byte[700]));
+    BitSet.valueOf(new long[] {cachedKeys}).stream()
+        .forEach(index -> cache.put(keys.get(index), new byte[700]));
 
     cache.prefetch(keys);
 

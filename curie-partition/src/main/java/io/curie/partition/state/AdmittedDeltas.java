@@ -1,7 +1,6 @@
 package io.curie.partition.state;
 
 import com.google.common.collect.Iterables;
-import java.util.function.Consumer;
 import com.google.common.collect.Lists;
 import io.curie.crdt.Delta;
 import io.curie.crdt.RecordKey;
@@ -18,6 +17,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -122,7 +122,8 @@ final class AdmittedDeltas {
     for (int keyCount = 0; !isEmpty() && (deltaCount == 0 || hasTime.getAsBoolean()); keyCount++) {
       // A slice that ends after one key would waste the prefetch.
       if (keyCount % PREFETCHED_KEY_COUNT == 1) {
-        prefetcher.accept(Lists.newArrayList(Iterables.limit(deltasByKey.keySet(), PREFETCHED_KEY_COUNT)));
+        prefetcher.accept(
+            Lists.newArrayList(Iterables.limit(deltasByKey.keySet(), PREFETCHED_KEY_COUNT)));
       }
       Map.Entry<RecordKey, List<Delta>> next = deltasByKey.firstEntry();
       if (!isReady.test(next.getKey(), next.getValue())) {

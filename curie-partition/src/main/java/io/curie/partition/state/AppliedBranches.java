@@ -1,12 +1,12 @@
 package io.curie.partition.state;
 
-import java.util.Arrays;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Dot;
 import io.curie.crdt.Mutation;
 import io.curie.crdt.ReadContext;
 import io.curie.crdt.RecordKey;
 import io.curie.partition.stream.BranchTip;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;

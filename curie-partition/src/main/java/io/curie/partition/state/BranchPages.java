@@ -21,8 +21,6 @@ public final class BranchPages {
   /** The delta that wrote the last page. */
   private long pageSequence;
 
-  
-
   private final int actor;
 
   public BranchPages(int actor, int partition, int partitionCount) {

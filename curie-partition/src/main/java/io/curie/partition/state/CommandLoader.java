@@ -4,8 +4,6 @@ import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.stream.DeltaLog;
 import io.curie.partition.stream.DeltaRun;
-import io.curie.partition.stream.StreamEntry;
-import io.curie.protocol.ByteReader;
 import io.curie.records.RecordStore;
 import java.util.ArrayList;
 import java.util.List;

@@ -244,7 +244,8 @@ public final class PartitionState implements PartitionView {
     return mayMergeInAnyOrder()
         && !isBetweenEpochs()
         && !rows.hasUnfinishedStep()
-        && (Command.Write.isEncodedIn(command) || Command.StageDeltas.isEncodedIn(command)
+        && (Command.Write.isEncodedIn(command)
+            || Command.StageDeltas.isEncodedIn(command)
             || switch (Command.fromBytes(command)) {
               case Command.StartBranch _ -> true;
               case Command.PruneBacklog _, Command.MarkFeed _ -> true;

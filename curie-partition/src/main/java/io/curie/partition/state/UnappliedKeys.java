@@ -2,8 +2,6 @@ package io.curie.partition.state;
 
 import io.curie.crdt.RecordKey;
 import io.curie.multiraft.UnappliedCommands;
-import io.curie.partition.stream.StreamEntry;
-import io.curie.protocol.ByteReader;
 import java.util.BitSet;
 
 /**
@@ -51,10 +49,15 @@ public final class UnappliedKeys {
 
   private void addCommand(byte[] command) {
     switch (Command.fromBytes(command)) {
-      case Command.StageDeltas _ -> Command.StageDeltas.readKeys(command).keys().forEach(this::addKey);
+      case Command.StageDeltas _ ->
+          Command.StageDeltas.readKeys(command).keys().forEach(this::addKey);
       case Command.PruneFloors prune -> prune.keys().forEach(this::addKey);
       // An admission changes only staged keys.
-      case Command.Advance _, Command.PruneBacklog _, Command.RotateIdempotency _, Command.MarkFeed _, Command.Scrub _ -> {}
+      case Command.Advance _,
+          Command.PruneBacklog _,
+          Command.RotateIdempotency _,
+          Command.MarkFeed _,
+          Command.Scrub _ -> {}
       default -> blockingIndex = scannedIndex;
     }
   }

@@ -1,7 +1,7 @@
 package io.curie.partition.stream;
 
-import io.curie.protocol.ByteReader;
 import io.curie.crdt.RecordKey;
+import io.curie.protocol.ByteReader;
 import io.curie.protocol.Encoded;
 import io.curie.protocol.Encoded.Fixed;
 import java.util.List;

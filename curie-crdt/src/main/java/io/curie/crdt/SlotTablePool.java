@@ -1,0 +1,25 @@
+package io.curie.crdt;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** Opens {@link SlotTable}s, and reuses a few that were released. Not thread-safe. */
+final class SlotTablePool {
+  private static final int MAX_IDLE_TABLE_COUNT = 8;
+
+  private final List<SlotTable> idleTables = new ArrayList<>();
+
+  /** Without {@code tracksFlags}, {@link SlotTable#mayChangeFlags} is always true. */
+  SlotTable openTable(Segment source, boolean tracksFlags) {
+    SlotTable table = idleTables.isEmpty() ? new SlotTable() : idleTables.removeLast();
+    table.loadSegment(source, tracksFlags);
+    return table;
+  }
+
+  /** Invalidates {@code table} and the {@link Entry}s that it has returned. */
+  void releaseTable(SlotTable table) {
+    if (idleTables.size() < MAX_IDLE_TABLE_COUNT && table.isSmall()) {
+      idleTables.add(table);
+    }
+  }
+}
