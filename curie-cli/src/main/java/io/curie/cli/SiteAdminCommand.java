@@ -23,10 +23,10 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "site",
-    description = "Add a site, retire a lost one, or rebuild a damaged one.",
+    description = "Add or drain a site, retire a lost one, or rebuild a damaged one.",
     subcommands = {
       SiteAdminCommand.Add.class,
-      SiteAdminCommand.Open.class,
+      SiteAdminCommand.Open.class, DrainCommands.Drain.class, DrainCommands.Resume.class,
       SiteAdminCommand.Retire.class,
       SiteAdminCommand.Salvage.class,
       SiteAdminCommand.Rebuild.class,

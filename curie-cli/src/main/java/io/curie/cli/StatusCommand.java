@@ -1,5 +1,10 @@
 package io.curie.cli;
 
+import com.google.common.collect.TreeRangeSet;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.Range;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.curie.cli.api.ApiException;
 import io.curie.cli.api.ApiRequest;
@@ -42,7 +47,8 @@ final class StatusCommand extends SiteCommand {
                 getText(partitions, "count"),
                 getText(partitions, "moving_count"),
                 formatBytes(partitions.path("backlog_bytes"))));
-    if (partitions.path("change_index_percent").asInt() > 0) {
+    describeAvailability(status, sections);
+if (partitions.path("change_index_percent").asInt() > 0) {
       sections.add(
           "The fullest change index is %s%% full. Beyond 100%%, a site that lags needs a full sync."
               .formatted(getText(partitions, "change_index_percent")));
@@ -101,14 +107,46 @@ final class StatusCommand extends SiteCommand {
     return sections.toString();
   }
 
+  private static void describeAvailability(JsonNode status, StringJoiner sections) {
+    Stream.concat(Stream.of(status), status.path("peers").valueStream())
+        .filter(site -> site.path("outage").isObject())
+        .forEach(site -> sections.add(describeOutage(site)));
+    if (status.path("catching_up").isObject()) {
+      sections.add("After its outage, this site is catching up with %s: %s%%. It serves, but clients should use other sites."
+          .formatted(joinElements(status.at("/catching_up/sites")), status.at("/catching_up/percent")));
+    }
+    if (getText(status, "availability").equals("drained")) {
+      sections.add("This site is drained. `curie site resume` lets its clients return.");
+    }
+    status.path("warnings").forEach(warning -> sections.add("Warning: " + getText(warning, "message")));
+  }
+
+  private static String describeOutage(JsonNode site) {
+    JsonNode nodeIds = site.at("/outage/nodes_to_start");
+    RangeSet<Integer> partitions = TreeRangeSet.create();
+    site.at("/outage/partitions").forEach(partition -> partitions.add(Range.closedOpen(partition.asInt(), partition.asInt() + 1)));
+    return "Site %s does not replicate, because its partitions %s have no majority. %s".formatted(
+        getText(site, "site"),
+        partitions.asRanges().stream().map(StatusCommand::formatRange).collect(Collectors.joining(", ")),
+        nodeIds.isEmpty() ? "Check its recovering nodes." : "Start its nodes " + joinElements(nodeIds) + ".");
+  }
+
+  private static String formatRange(Range<Integer> range) {
+    int last = range.upperEndpoint() - 1;
+    return range.lowerEndpoint() == last ? String.valueOf(last) : range.lowerEndpoint() + "-" + last;
+  }
+
+  private static String joinElements(JsonNode array) {
+    return array.valueStream().map(JsonNode::asText).collect(Collectors.joining(", "));
+  }
+
   private static TextTable tabulateNodes(JsonNode status) {
-    var table = new TextTable("NODE", "STATE", "ENDPOINT", "ZONE", "REPLICAS", "LEADERS", "ROLE");
+    var table = new TextTable("NODE", "STATE", "ENDPOINT", "ZONE", "REPLICAS", "LEADERS", "RELEASE", "ROLE");
     for (JsonNode node : status.path("nodes")) {
       String memberRole = node.path("control_member").asBoolean() ? "control member" : "";
       table.addRow(
           getText(node, "id"),
-          getText(node, "state")
-              + (node.path("disk_full").asBoolean() ? " (disk full)" : "")
+          getText(node, "state") + (node.path("rebuild_in_s").asInt() > 0 ? " (rebuild in " + getText(node, "rebuild_in_s") + " s)" : "") + (node.path("disk_full").asBoolean() ? " (disk full)" : "")
               + (node.path("recovering").asBoolean() ? " (recovering)" : "")
               + (node.path("diverged").asBoolean() ? " (diverged: salvage the site)" : "")
               + (getText(node, "state").equals("up") && node.path("weight_percent").asInt(100) < 100
@@ -118,7 +156,7 @@ final class StatusCommand extends SiteCommand {
           getText(node, "endpoint"),
           getText(node, "zone"),
           getText(node, "replica_count"),
-          getText(node, "leader_count"),
+          getText(node, "leader_count"), getText(node, "release"),
           node.path("id").equals(status.path("coordinator")) ? "coordinator" : memberRole);
     }
     return table;
@@ -130,7 +168,7 @@ final class StatusCommand extends SiteCommand {
       JsonNode lagMillis = peer.path("lag_ms");
       table.addRow(
           getText(peer, "site"),
-          getText(peer, "link"),
+          getText(peer, "link") + (List.of("ready", UNKNOWN).contains(getText(peer, "availability")) ? "" : " (" + getText(peer, "availability") + ")"),
           lagMillis.isNumber()
               ? String.format(Locale.ROOT, "%.1f s", lagMillis.asDouble() / 1000)
               : UNKNOWN,

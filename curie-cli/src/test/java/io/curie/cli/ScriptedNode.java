@@ -1,5 +1,6 @@
 package io.curie.cli;
 
+import io.curie.protocol.SiteAvailability;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.Frames;
@@ -61,7 +62,7 @@ final class ScriptedNode implements AutoCloseable {
 
   private Response createResponse(Request request) {
     return request instanceof Request.GetTopology
-        ? new Topology("mock", 1, List.of(), new int[] {0})
+        ? new Topology("mock", 1, List.of(), new int[] {0}, SiteAvailability.READY)
         : handler.apply(request);
   }
 

@@ -1,5 +1,6 @@
 package io.curie.client;
 
+import io.curie.protocol.SiteAvailability;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Partitioner;
 import io.curie.protocol.Request;
@@ -39,6 +40,7 @@ final class MockSite implements AutoCloseable {
   volatile Consumer<Exchange> handler = exchange -> exchange.respond(createWritten(1));
   volatile int leaderOffset;
   volatile String name = "mock";
+  volatile SiteAvailability availability = SiteAvailability.READY;
 
   /** A node whose partitions the next one leads. */
   volatile MockNode unloadedNode;
@@ -109,7 +111,7 @@ final class MockSite implements AutoCloseable {
               name,
               SHARD_COUNT,
               members,
-              IntStream.range(0, PARTITION_COUNT).map(this::getLeaderIndex).toArray()));
+              IntStream.range(0, PARTITION_COUNT).map(this::getLeaderIndex).toArray(), availability));
       topologyRequestCount.incrementAndGet();
     } else {
       exchanges.add(exchange);

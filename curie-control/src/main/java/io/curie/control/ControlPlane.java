@@ -1,5 +1,8 @@
 package io.curie.control;
 
+import io.curie.control.coordinator.CoordinatorMessage.NodeProbe;
+import io.curie.control.coordinator.HealthMonitor;
+import io.curie.control.api.HostStatus;
 import static java.util.Objects.requireNonNull;
 
 import io.curie.control.api.ControlMessage;
@@ -72,6 +75,7 @@ public final class ControlPlane implements EpochService {
   private final CoordinatorClient coordinatorClient;
   private final AdminClient adminClient;
   private final LayoutAdvertiser layoutAdvertiser;
+  private final HealthMonitor healthMonitor;
 
   private @Nullable GroupServices groups;
   private @Nullable Bootstrap bootstrap;
@@ -89,6 +93,7 @@ public final class ControlPlane implements EpochService {
     registerClient.addListener(grantTimer::learnEpoch);
     coordinatorClient = new CoordinatorClient(environment, directory, grantTimer);
     layoutAdvertiser = new LayoutAdvertiser(environment);
+ healthMonitor = new HealthMonitor(environment, directory);
     adminClient =
         new AdminClient(
             environment, directory, registerClient, coordinatorClient, () -> getGroups().host());
@@ -156,6 +161,8 @@ public final class ControlPlane implements EpochService {
   public void reportScrub(ScrubStatus status) {
     coordinatorClient.reportScrub(status);
   }
+
+  public void reportHost(HostStatus status) { coordinatorClient.reportHost(status); }
 
   /** Reports the shards that this one reaches only through a relay. */
   public void reportRelayedPeers(List<Address> peers) {
@@ -259,7 +266,8 @@ public final class ControlPlane implements EpochService {
           environment.network().send(source, reply);
         }
       }
-      case TermReply reply -> terms.recordReply(reply);
+      case NodeProbe probe -> healthMonitor.receive(source, probe);
+case TermReply reply -> terms.recordReply(reply);
       case ForwardedTerms forwarded -> terms.recordTerms(forwarded);
       case AdminReply reply -> adminClient.receive(reply);
       case AdminRetry retry -> adminClient.receive(retry);
@@ -274,7 +282,8 @@ public final class ControlPlane implements EpochService {
     // A read of the register can overtake the announcement by an epoch.
     if (latest == null || epoch.number() + 1 >= latest.number()) {
       coordinatorClient.setCoordinatorNode(source.node());
-      directory.setHints(announcement.leaderHints(), announcement.downNodeIds());
+      directory.setHints(announcement.leaderHints(), announcement.downMillisByNode());
+ healthMonitor.recordAnnouncement(announcement.health());
       applyWeights(announcement.reducedWeights());
     }
     announcementDeadlineNanos =
@@ -373,8 +382,7 @@ public final class ControlPlane implements EpochService {
     if (getLatestEpoch() == null) {
       readCurrentEpoch(_ -> {});
     }
-    pollLayout();
-    coordinatorClient.reportDelay(services.host().pollDelay());
+    pollLayout(); healthMonitor.tick(); coordinatorClient.reportDelay(services.host().pollDelay());
     coordinatorClient.reportDivergedNodes(services.host().listDivergedNodes());
     coordinatorClient.reportGroups(
         services.reconciler().advanceMoves(),

@@ -18,6 +18,8 @@ public enum AdminOperation {
   SITE_FENCE(Service.COORDINATOR),
   SITE_OPEN(Service.COORDINATOR),
   SITE_RETIRE(Service.COORDINATOR),
+  SITE_DRAIN(Service.COORDINATOR),
+  SITE_RESUME(Service.COORDINATOR),
   BACKUP_PIN(Service.COORDINATOR),
   BACKUP_UNPIN(Service.COORDINATOR),
   BACKUP_CHECK(Service.COORDINATOR),
@@ -66,10 +68,10 @@ public enum AdminOperation {
         && !ReadOnlyOperations.containsName(wireName);
   }
 
-  /** Returns whether this operation edits the site's nodes, and so honors an idempotency key. */
+  /** Returns whether this operation edits or drains the site's nodes, and so honors an idempotency key. */
   public boolean changesNodes() {
     return switch (this) {
-      case NODE_ADD, NODE_DRAIN, NODE_REPLACE, NODE_SET_ENDPOINTS, NODE_REMOVE -> true;
+      case NODE_ADD, NODE_DRAIN, NODE_REPLACE, NODE_SET_ENDPOINTS, NODE_REMOVE -> true; case SITE_DRAIN, SITE_RESUME -> true;
       default -> false;
     };
   }

@@ -5,14 +5,13 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * One node's view of its site. It only saves clients a hop: any shard serves any request.
+ * One node's view of its site. The leaders only save clients a hop: any shard serves any request.
  *
  * @param shardCount partition {@code p} is on shard {@code p % shardCount} of its replica nodes
  * @param leaderNodeIds for each partition, the id of the presumed leader, or -1
  */
 @Tag(16)
-public record Topology(String site, int shardCount, List<Node> nodes, int[] leaderNodeIds)
-    implements Response {
+public record Topology(String site, int shardCount, List<Node> nodes, int[] leaderNodeIds, SiteAvailability availability) implements Response {
   /** A node and the {@code host:port} of its client listener. */
   public record Node(int id, String clientEndpoint) {}
 
@@ -27,7 +26,7 @@ public record Topology(String site, int shardCount, List<Node> nodes, int[] lead
     writer.writeVarInt(leaderNodeIds.length);
     for (int nodeId : leaderNodeIds) {
       writer.writeSignedVarLong(nodeId);
-    }
+    } writer.writeByte(availability.ordinal());
   }
 
   static Topology decodeFields(ByteReader reader) {
@@ -39,6 +38,12 @@ public record Topology(String site, int shardCount, List<Node> nodes, int[] lead
     if (shardCount == 0 || leaderNodeIds.length == 0) {
       throw new MalformedDataException("topology has no shards or no partitions");
     }
-    return new Topology(site, shardCount, nodes, leaderNodeIds);
+    return new Topology(site, shardCount, nodes, leaderNodeIds, decodeAvailability(reader)); }
+
+  /** A server before 0.3.0 sends none, and a later one may know more reasons to avoid its site. */
+  private static SiteAvailability decodeAvailability(ByteReader reader) {
+    int ordinal = reader.hasRemaining() ? reader.readByte() : 0;
+    SiteAvailability[] values = SiteAvailability.values();
+    return ordinal < values.length ? values[ordinal] : SiteAvailability.UNAVAILABLE;
   }
 }

@@ -1,5 +1,9 @@
 package io.curie.server;
 
+import io.curie.server.monitoring.Release;
+import java.io.File;
+import io.curie.control.api.HostStatus;
+import io.curie.protocol.SiteAvailability;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.curie.protocol.Request;
@@ -33,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 /** Connects one shard to its loop, files, peers and clients. Created on the shard's loop. */
 final class ShardHost implements Backend {
   private static final Duration HAND_OFF_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration HOST_REPORT_PERIOD = Duration.ofSeconds(5);
   private static final Duration CLIENT_TRANSFER_TIMEOUT = Duration.ofSeconds(60);
 
   private final Shard shard;
@@ -82,6 +87,10 @@ final class ShardHost implements Backend {
         storage.logDisk(),
         storage.store(),
         shard::getStatistics);
+    File dataDirectory = config.dataDirectory().toFile();
+    Runnable hostReporter = () -> shard.reportHost(new HostStatus(Release.VERSION, storage.store().getDiskBytes(), dataDirectory.getUsableSpace()));
+    hostReporter.run();
+    loop.getScheduler().repeat(HOST_REPORT_PERIOD, hostReporter);
     var limits = new ConnectionLimits(loop, memory, CLIENT_TRANSFER_TIMEOUT);
     AuditBuffer audit = auditLog == null ? null : auditLog.createBuffer(loop.getScheduler());
     gateway = new Gateway(loop, this, config.adminTokenSha256(), audit, metrics, limits);
@@ -95,6 +104,11 @@ final class ShardHost implements Backend {
         .getGuardedExecutor()
         .execute(() -> shard.handOffLeaderships(() -> done.complete(true)));
     return done.completeOnTimeout(false, HAND_OFF_TIMEOUT.toMillis(), MILLISECONDS);
+  }
+
+  /** Blocks, so it must not run on the shard's loop. */
+  SiteAvailability fetchSiteAvailability() {
+    return gateway.getLoop().submitGuarded(shard::getSiteAvailability).syncUninterruptibly().getNow();
   }
 
   Gateway getGateway() {

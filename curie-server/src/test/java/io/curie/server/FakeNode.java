@@ -1,5 +1,6 @@
 package io.curie.server;
 
+import io.curie.protocol.SiteAvailability;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -81,7 +82,7 @@ final class FakeNode implements AutoCloseable {
     var listener =
         new ClientListener(
             gateways,
-            new PublicPages(() -> isReady, scraper::scrape),
+            new PublicPages(() -> isReady, () -> SiteAvailability.READY, scraper::scrape),
             null,
             registry,
             new MemoryBudget(64 << 20),

@@ -1,5 +1,7 @@
 package io.curie.shard;
 
+import io.curie.control.api.HostStatus;
+import io.curie.protocol.SiteAvailability;
 import com.google.common.collect.Maps;
 import io.curie.control.ControlPlane;
 import io.curie.control.api.ControlMessage;
@@ -217,6 +219,11 @@ public final class Shard {
   public boolean isReady() {
     return groups.isReplicating() && control.isReady() && majorityMonitor.hasMajority();
   }
+
+  public SiteAvailability getSiteAvailability() { return control.getDirectory().getAvailability(); }
+
+  /** Makes {@code status} part of the site's status document. */
+  public void reportHost(HostStatus status) { control.reportHost(status); }
 
   public boolean isAwaitingFirstSync() {
     SiteDirectory directory = control.getDirectory();

@@ -1,5 +1,6 @@
 package io.curie.shard;
 
+import io.curie.protocol.SiteAvailability;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.control.api.EndedActors;
@@ -134,7 +135,7 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
             1,
             true,
             SiteLayout.SyncState.SYNCED,
-            false,
+            false, false, false,
             List.of(nodes, nodes),
             List.of(),
             EndedActors.EMPTY,
@@ -438,4 +439,13 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
       throw new AssertionError("routers set no endpoints");
     }
   }
+
+  @Override
+  public SiteAvailability getAvailability() { return SiteAvailability.READY; }
+
+  @Override
+  public BitSet getUnavailablePartitions() { return new BitSet(); }
+
+  @Override
+  public boolean lacksControlMajority() { return false; }
 }

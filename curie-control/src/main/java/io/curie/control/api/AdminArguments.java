@@ -52,6 +52,15 @@ public final class AdminArguments {
     return members.containsKey(name);
   }
 
+  /** Returns a boolean, which is false if absent. */
+  public boolean getFlag(String name) {
+    Value value = members.getOrDefault(name, Value.FALSE);
+    if (!value.equals(Value.TRUE) && !value.equals(Value.FALSE)) {
+      throw CurieException.invalidRequest(name + " must be a boolean");
+    }
+    return value.equals(Value.TRUE);
+  }
+
   public String getString(String name) {
     if (members.get(name) instanceof Value.StringValue text) {
       return text.value();

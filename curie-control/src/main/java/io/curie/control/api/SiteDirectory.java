@@ -1,5 +1,7 @@
 package io.curie.control.api;
 
+import java.util.BitSet;
+import io.curie.protocol.SiteAvailability;
 import io.curie.runtime.Address;
 import java.util.List;
 
@@ -17,6 +19,14 @@ public interface SiteDirectory {
 
   /** Returns the likeliest leader of {@code partition}, which is always one of its replicas. */
   int getLeaderNode(int partition);
+
+  SiteAvailability getAvailability();
+
+  /** Returns the partitions that are known to lack a majority, which must not be modified. */
+  BitSet getUnavailablePartitions();
+
+  /** Returns whether the control group is known to lack a majority, without which writes fail. */
+  boolean lacksControlMajority();
 
   /** Returns the announced weights that are not full. */
   List<ShardWeight> listReducedWeights();

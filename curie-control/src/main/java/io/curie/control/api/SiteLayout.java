@@ -1,5 +1,6 @@
 package io.curie.control.api;
 
+import java.util.stream.Stream;
 import io.curie.crdt.Actor;
 import io.curie.multiraft.GroupHost;
 import io.curie.protocol.ByteReader;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param version rises with each change within the incarnation
  * @param isOpen whether the incarnation has had its first sync, and so serves clients
  * @param isRolledBack whether the incarnation knows that it was rolled back or retired
+ * @param isDrained whether an operator has asked clients to use other sites
+ * @param isCatchingUp whether the site still lacks what others wrote during its outage
  * @param siteNodes per site index, its nodes; those of other sites are the last that they reported
  * @param retiredSites the sites for which nothing is retained, until a new incarnation is heard
  *     from
@@ -31,8 +34,7 @@ public record SiteLayout(
     long version,
     boolean isOpen,
     SyncState syncState,
-    boolean isRolledBack,
-    List<List<Node>> siteNodes,
+    boolean isRolledBack, boolean isDrained, boolean isCatchingUp, List<List<Node>> siteNodes,
     List<Integer> retiredSites,
     EndedActors endedActors,
     List<Integer> drainedNodeIds,
@@ -44,6 +46,8 @@ public record SiteLayout(
   private static final int ROLLED_BACK_FLAG = 2;
   private static final int MAY_LACK_DELETES_FLAG = 4;
   private static final int UNSYNCED_FLAG = 8;
+  private static final int DRAINED_FLAG = 16;
+  private static final int CATCHING_UP_FLAG = 32;
 
   /**
    * The origin of a site's records. A first sync inherits its source's state, and catching up with
@@ -116,13 +120,25 @@ public record SiteLayout(
         || (move != null && move.leavingNodeIds().contains(nodeId));
   }
 
+  /** Returns the members of {@code group}, and the nodes that are still leaving it. */
+  public List<Integer> listHolders(int group) {
+    Move move = findMove(group);
+    return move == null
+        ? getReplicas(group)
+        : Stream.concat(getReplicas(group).stream(), move.leavingNodeIds().stream()).toList();
+  }
+
+  public int getMajoritySize(int group) {
+    return getReplicas(group).size() / 2 + 1;
+  }
+
   public void encode(ByteWriter writer) {
     writer.writeInt(actor).writeVarLong(version);
     writer.writeByte(
         (isOpen ? OPEN_FLAG : 0)
             | (mayLackDeletes() ? MAY_LACK_DELETES_FLAG : 0)
             | (syncState == SyncState.UNSYNCED ? UNSYNCED_FLAG : 0)
-            | (isRolledBack ? ROLLED_BACK_FLAG : 0));
+            | (isRolledBack ? ROLLED_BACK_FLAG : 0) | (isDrained ? DRAINED_FLAG : 0) | (isCatchingUp ? CATCHING_UP_FLAG : 0));
     writer.writeList(siteNodes, ControlCodecs::writeNodes);
     ControlCodecs.writeIds(retiredSites, writer);
     EndedActorsCodec.encode(endedActors, writer);
@@ -150,7 +166,7 @@ public record SiteLayout(
         version,
         (flags & OPEN_FLAG) != 0,
         decodeSyncState(flags),
-        (flags & ROLLED_BACK_FLAG) != 0,
+        (flags & ROLLED_BACK_FLAG) != 0, (flags & DRAINED_FLAG) != 0, (flags & CATCHING_UP_FLAG) != 0,
         reader.readList(ControlCodecs::readNodes),
         ControlCodecs.readIds(reader),
         EndedActorsCodec.decode(reader),

@@ -115,24 +115,30 @@ final class AdminHandler {
       case BACKUP_PIN, BACKUP_UNPIN, BACKUP_CHECK, BACKUP_RESTORE ->
           onResult.accept(backups.execute(operation, new AdminArguments(arguments), retirements));
       case SITE_OPEN -> commitEdit(LayoutEditor::openSite, onResult);
-      case SITE_RETIRE -> commitEdit(retirements.retire(new AdminArguments(arguments)), onResult);
+      case SITE_DRAIN, SITE_RESUME -> commitKeyedEdit(request, () -> planDrain(request), onResult);
+ case SITE_RETIRE -> commitEdit(retirements.retire(new AdminArguments(arguments)), onResult);
       case NODE_OK_TO_STOP ->
           onResult.accept(new NodeOperations(layout, arguments).checkStop(nodes));
-      default -> editNodes(request, new NodeOperations(layout, arguments), onResult);
+      default -> commitKeyedEdit(request, () -> new NodeOperations(layout, arguments).planEdit(operation), onResult); } }
+
+  private Consumer<LayoutEditor> planDrain(AdminRequest request) {
+    boolean isDrained = request.operation() == AdminOperation.SITE_DRAIN;
+    if (isDrained && !new AdminArguments(request.arguments()).getFlag("force")) {
+      DrainCheck.checkOtherSiteIsCurrent(state.getEpoch(), links);
     }
+    return editor -> editor.setSiteDrained(isDrained);
   }
 
   /** A client's delayed attempt can fetch the current nonce, so it needs an idempotency key. */
-  private void editNodes(
-      AdminRequest request, NodeOperations operations, Consumer<Value> onResult) {
+  private void commitKeyedEdit(AdminRequest request, Supplier<Consumer<LayoutEditor>> planner, Consumer<Value> onResult) {
     if (!new AdminArguments(request.arguments()).contains(AdminArguments.IDEMPOTENCY_KEY)) {
-      commitEdit(operations.planEdit(request.operation()), onResult);
+      commitEdit(planner.get(), onResult);
       return;
     }
     Value identity = Value.from(List.of(request.operation().getWireName(), request.arguments()));
     layoutManager.commitEditOnce(
         Hashing.sha256().hashBytes(identity.toBytes()).asLong(),
-        () -> operations.planEdit(request.operation()),
+        planner,
         term.createListener(() -> onResult.accept(describeLayoutVersion())));
   }
 

@@ -1,5 +1,6 @@
 package io.curie.control.coordinator;
 
+import io.curie.control.layout.LocalDirectory;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.SiteDirectory;
 import io.curie.control.api.SiteLayout;
@@ -36,7 +37,7 @@ public final class ControlReplica implements StateMachine<Boolean> {
   public record Services(
       Environment environment,
       Store store,
-      SiteDirectory directory,
+      LocalDirectory directory,
       RegisterMember registerMember,
       RegisterClient registerClient,
       Consumer<SiteLayout> layoutListener) {}

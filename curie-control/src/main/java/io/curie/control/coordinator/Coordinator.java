@@ -1,5 +1,7 @@
 package io.curie.control.coordinator;
 
+import io.curie.control.api.SiteHealth;
+import io.curie.protocol.SiteAvailability;
 import io.curie.control.api.ControlMessage;
 import io.curie.control.api.EndedActors;
 import io.curie.control.api.Epoch;
@@ -53,6 +55,8 @@ public final class Coordinator {
   private final StallDetector stalls;
   private final NodeTracker nodes;
   private final WeightController weights;
+ private final OutageDetector outages;
+ private final ReturnTracker returnTracker;
   private final HistoryExchange exchange;
   private final CatchUpPlanner catchUpPlanner;
   private final CatchUpLogger catchUpLogger;
@@ -71,6 +75,7 @@ public final class Coordinator {
 
   private boolean isEpochInFlight;
   private boolean isAnnouncementDue;
+ private SiteHealth health = SiteHealth.of(SiteAvailability.NO_COORDINATOR);
   private long nextIdleEpochNanos = Long.MIN_VALUE;
   private long allTermsDueNanos = Long.MIN_VALUE;
   private long announcementNanos;
@@ -93,7 +98,7 @@ public final class Coordinator {
     var received = new ReceivedHistory();
     progress = new ProgressTable(environment.clock(), environment.cluster().partitionCount());
     stalls = new StallDetector(environment.clock(), progress, links);
-    nodes = new NodeTracker(environment, services.directory());
+    nodes = new NodeTracker(environment, services.directory()); outages = new OutageDetector(environment, nodes, progress); returnTracker = new ReturnTracker(environment, links);
     weights =
         new WeightController(
             environment.cluster(),
@@ -201,7 +206,7 @@ public final class Coordinator {
     if (!isEstablished) {
       return;
     }
-    tickCount++;
+    tickCount++; outages.tick(state.getLayout()); updateHealth();
     updateWeightsIfDue();
     inSyncSites.updateLags(state.getEpoch());
     if (catchUpPlanner.updateRequest() || peerUpdateSender.isDue()) {
@@ -225,6 +230,21 @@ public final class Coordinator {
             && !progress.isReleased(state.getEpoch().number());
     if (!isEpochInFlight && (isAnnouncementDue || isReleaseLate)) {
       announceEpoch(services.registerClient().getLatestEpoch());
+    }
+  }
+
+  private void updateHealth() {
+    SiteLayout layout = layoutManager.getProposedLayout();
+    boolean isCatchingUp = returnTracker.planCatchingUp(layout, state.getEpoch());
+    if (isCatchingUp != layout.isCatchingUp()) {
+      layoutManager.editLayout(editor -> editor.setCatchingUp(isCatchingUp));
+    }
+    SiteHealth assessed = outages.assessHealth(layoutManager.getProposedLayout());
+    if (!assessed.equals(health)) {
+      health = assessed;
+      isAnnouncementDue = true;
+      LOG.info("The site has availability={} unavailable_partition_count={} nodes_to_start={}",
+          health.availability().getWireName(), health.unavailablePartitions().size(), health.nodeIdsToStart());
     }
   }
 
@@ -300,7 +320,7 @@ public final class Coordinator {
   }
 
   private void distributeEpoch(Epoch committed) {
-    isEstablished = true;
+    if (!isEstablished) { isEstablished = true; updateHealth(); }
     backups.recordCatchUp(committed.catchUp());
     retirements.adopt(new EndedActors(committed.closedActors(), committed.closedActors()));
     peerUpdateTrigger.run();
@@ -351,7 +371,7 @@ public final class Coordinator {
   }
 
   private void announceOpening() {
-    LOG.info("The site has had its first sync, and serves clients");
+    LOG.info("The site has had its first sync, and serves clients"); updateHealth();
     announceEpoch(services.registerClient().getLatestEpoch());
   }
 
@@ -375,7 +395,7 @@ public final class Coordinator {
             hasAllTerms,
             layout.version(),
             nodes.getLeaderHints(layout),
-            List.copyOf(nodes.listDownNodes(layout)),
+            nodes.getDownMillisByNode(layout), health,
             weights.listReducedWeights(),
             listSites(this::mayStartStreams),
             listSites(SiteLink::hasDiverged),
@@ -401,6 +421,11 @@ public final class Coordinator {
       environment.network().send(source, new LayoutReply(0, layout));
     }
     isAnnouncementDue |= nodes.recordReport(source, report);
+    if (outages.recordReport(source, report) && !isEpochInFlight && !health.unavailablePartitions().isEmpty()) {
+      // The node is about to report itself ready, so the refusals must not wait for a tick.
+      updateHealth();
+      announceEpoch(services.registerClient().getLatestEpoch());
+    }
     weights.recordReport(source, report.delayMicros(), report.laggingNodeIds());
     long epochNumber = state.getEpoch().number();
     boolean wasReleased = progress.isReleased(epochNumber);
@@ -501,7 +526,7 @@ public final class Coordinator {
             weights.listReducedWeights(),
             progress.listCurrent(),
             links,
-            stalls.getStalls(),
+            stalls.getStalls(), health, returnTracker,
             state.isRolledBack(),
             catchUpLogger.getStepNanos());
     return new StatusReport(
@@ -517,7 +542,7 @@ public final class Coordinator {
 
   private void sendPeerUpdates() {
     if (!term.hasEnded()) {
-      peerUpdateSender.sendUpdates(progress.getStagedVector());
+      peerUpdateSender.sendUpdates(progress.getStagedVector(), health);
     }
   }
 

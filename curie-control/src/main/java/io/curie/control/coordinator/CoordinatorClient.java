@@ -1,5 +1,6 @@
 package io.curie.control.coordinator;
 
+import io.curie.control.api.HostStatus;
 import io.curie.control.api.ControlMessage;
 import io.curie.control.api.PartitionProgress;
 import io.curie.control.api.ScrubStatus;
@@ -36,6 +37,7 @@ public final class CoordinatorClient {
   private long indexedEpoch;
   private long delayMicros;
   private ScrubStatus scrub = ScrubStatus.EMPTY;
+  private HostStatus host = HostStatus.UNKNOWN;
   private int coordinatorNode = -1;
   private long reportNanos = -HEARTBEAT_INTERVAL_NANOS;
   private boolean isReportScheduled;
@@ -83,6 +85,8 @@ public final class CoordinatorClient {
   public void reportScrub(ScrubStatus status) {
     scrub = status;
   }
+
+  public void reportHost(HostStatus status) { host = status; }
 
   public void reportDivergedNodes(List<Integer> nodeIds) {
     divergedNodeIds = nodeIds;
@@ -171,7 +175,7 @@ public final class CoordinatorClient {
               isRecovering,
               indexedEpoch,
               delayMicros,
-              scrub));
+              scrub, host));
       unsentProgress.clear();
     }
   }

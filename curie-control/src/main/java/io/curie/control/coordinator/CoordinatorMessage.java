@@ -1,5 +1,7 @@
 package io.curie.control.coordinator;
 
+import io.curie.control.api.HostStatus;
+import io.curie.control.api.SiteHealth;
 import io.curie.control.api.ControlMessage;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.PartitionProgress;
@@ -26,6 +28,7 @@ public sealed interface CoordinatorMessage extends ControlMessage {
    * @param grantMillis the time after which a shard releases {@code epoch}
    * @param terms the terms of {@code epoch}'s vector, and the earlier ones if {@code hasAllTerms}
    * @param leaderHints the leader's node of each partition that the preferred replica does not lead
+   * @param downMillisByNode how long each node that is down has been silent
    * @param reducedWeights the weights that are not full
    * @param connectedSites the sites with which this one can merge, in both directions
    * @param divergedSites the sites that hold another branch of some rolled-back site
@@ -39,7 +42,7 @@ public sealed interface CoordinatorMessage extends ControlMessage {
       boolean hasAllTerms,
       long layoutVersion,
       Map<Integer, Integer> leaderHints,
-      List<@Signed Integer> downNodeIds,
+      Map<Integer, Long> downMillisByNode, SiteHealth health,
       List<ShardWeight> reducedWeights,
       List<@Signed Integer> connectedSites,
       List<@Signed Integer> divergedSites,
@@ -71,7 +74,7 @@ public sealed interface CoordinatorMessage extends ControlMessage {
       boolean isRecovering,
       long indexedEpoch,
       long delayMicros,
-      ScrubStatus scrub)
+      ScrubStatus scrub, HostStatus host)
       implements CoordinatorMessage {}
 
   /**
@@ -90,6 +93,10 @@ public sealed interface CoordinatorMessage extends ControlMessage {
   @Tag(13)
   record ForwardedTerms(VersionVector vector, TermHistory terms, boolean hasAllTerms)
       implements CoordinatorMessage {}
+
+  /** Asks whether a node runs, or answers that. Shards send it while they have no coordinator. */
+  @Tag(30)
+  record NodeProbe(boolean isReply) implements CoordinatorMessage {}
 
   /** Asks a member of the control group about a mark that is older than the announced terms. */
   @Tag(20)

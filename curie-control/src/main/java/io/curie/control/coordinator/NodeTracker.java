@@ -1,5 +1,9 @@
 package io.curie.control.coordinator;
 
+import java.util.concurrent.TimeUnit;
+import com.google.common.collect.Maps;
+import io.curie.control.api.HostStatus;
+import io.curie.control.layout.LocalDirectory;
 import io.curie.control.api.PartitionProgress;
 import io.curie.control.api.ScrubStatus;
 import io.curie.control.api.SiteDirectory;
@@ -29,15 +33,18 @@ final class NodeTracker {
   private static final Duration DOWN_TIMEOUT = Duration.ofSeconds(2);
 
   /** Long enough for a reboot, which is far cheaper than rebuilding the node's replicas. */
-  private static final Duration DEAD_TIMEOUT = Duration.ofMinutes(5);
+  static final Duration DEAD_TIMEOUT = Duration.ofMinutes(5);
 
   private final Environment environment;
   private final Map<Address, Long> lastReportNanos = new HashMap<>();
   private final Map<Address, ShardReport> lastReports = new HashMap<>();
   private final int[] leaderNodes;
 
-  NodeTracker(Environment environment, SiteDirectory directory) {
-    this.environment = environment;
+  /** The previous coordinator's last announcement, which keeps {@link #DEAD_TIMEOUT} running. */
+  private final Map<Integer, Long> inheritedDownMillisByNode;
+
+  NodeTracker(Environment environment, LocalDirectory directory) { this.environment = environment;
+    inheritedDownMillisByNode = directory.getDownMillisByNode();
     leaderNodes = new int[directory.getLayout().replicas().size()];
     for (int partition = 0; partition < leaderNodes.length; partition++) {
       leaderNodes[partition] = directory.getLeaderNode(partition);
@@ -147,7 +154,34 @@ final class NodeTracker {
   }
 
   Set<Integer> listDeadNodes(SiteLayout layout) {
-    return listSilentNodes(layout, DEAD_TIMEOUT);
+    return Maps.filterValues(getDownMillisByNode(layout), millis -> millis > DEAD_TIMEOUT.toMillis()).keySet(); }
+
+  /** Returns how long each node that is down has been silent, also under earlier coordinators. */
+  Map<Integer, Long> getDownMillisByNode(SiteLayout layout) {
+    long nowNanos = environment.clock().getMonotonicNanos();
+    Map<Integer, Long> downMillisByNode = new TreeMap<>();
+    for (Address shard : listShards(layout)) {
+      long silentMillis =
+          TimeUnit.NANOSECONDS.toMillis(nowNanos - lastReportNanos.computeIfAbsent(shard, _ -> nowNanos))
+              + (lastReports.containsKey(shard) ? 0 : inheritedDownMillisByNode.getOrDefault(shard.node(), 0L));
+      if (silentMillis > DOWN_TIMEOUT.toMillis()) {
+        downMillisByNode.merge(shard.node(), silentMillis, Math::max);
+      }
+    }
+    return downMillisByNode;
+  }
+
+  /** Returns the status of each node that has reported one, with the stores of all its shards. */
+  Map<Integer, HostStatus> getHostStatuses(SiteLayout layout) {
+    Map<Integer, HostStatus> statuses = new TreeMap<>();
+    for (Address shard : listShards(layout)) {
+      ShardReport report = lastReports.get(shard);
+      if (report != null && report.host().isKnown()) {
+        statuses.merge(shard.node(), report.host(),
+            (sum, next) -> new HostStatus(next.release(), sum.storeBytes() + next.storeBytes(), next.freeBytes()));
+      }
+    }
+    return statuses;
   }
 
   /** Returns the shards that do not respond. */

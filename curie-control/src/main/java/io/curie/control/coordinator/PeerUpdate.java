@@ -1,5 +1,6 @@
 package io.curie.control.coordinator;
 
+import io.curie.control.api.SiteHealth;
 import io.curie.control.api.CatchUp;
 import io.curie.control.api.ControlMessage;
 import io.curie.control.api.EndedActors;
@@ -28,7 +29,6 @@ import org.jspecify.annotations.Nullable;
  * @param heardActors the incarnations from which the sender has recently received an update
  * @param knownNodesHash the hash of the recipient's node list as the sender knows it
  * @param nodes the sender's nodes, or empty if the recipient knows them
- * @param downNodeIds the sender's nodes that are down and not drained; only the status uses them
  * @param wallMillis the sender's wall time
  */
 @Tag(11)
@@ -49,10 +49,18 @@ public record PeerUpdate(
     List<@Signed Integer> heardActors,
     @Fixed int knownNodesHash,
     List<Node> nodes,
-    List<Integer> downNodeIds,
+    Summary summary,
     long wallMillis,
     AsOf asOf)
     implements ControlMessage {
+  /**
+   * The state of the sender's nodes.
+   *
+   * @param downNodeIds those that are down and not drained
+   * @param releases the distinct releases that they run
+   */
+  public record Summary(SiteHealth health, List<Integer> downNodeIds, List<String> releases) {}
+
 
   /**
    * The exchange of epoch summaries.

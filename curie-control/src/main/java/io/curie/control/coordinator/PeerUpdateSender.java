@@ -1,5 +1,7 @@
 package io.curie.control.coordinator;
 
+import io.curie.control.api.SiteHealth;
+import io.curie.control.api.HostStatus;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.Pin;
 import io.curie.control.api.SiteDirectory;
@@ -56,7 +58,7 @@ final class PeerUpdateSender {
   }
 
   /** Sends one update to each site. Requires a committed epoch. */
-  void sendUpdates(VersionVector admissibleEpochs) {
+  void sendUpdates(VersionVector admissibleEpochs, SiteHealth health) {
     sentNanos = environment.clock().getMonotonicNanos();
     Epoch epoch = state.getEpoch();
     SiteLayout layout = state.getLayout();
@@ -67,7 +69,9 @@ final class PeerUpdateSender {
             .filter(nodeId -> !layout.drainedNodeIds().contains(nodeId))
             .sorted()
             .toList();
-    for (SiteLink link : links) {
+    List<String> releases = nodes.getHostStatuses(layout).values().stream().map(HostStatus::release).distinct().sorted().toList();
+ var summary = new PeerUpdate.Summary(health, downNodeIds, releases);
+ for (SiteLink link : links) {
       int site = link.getSite();
       PeerUpdate last = link.isInboundLinkUp() ? link.findLastUpdate() : null;
       // The configuration of a silent site may have outdated endpoints of this one.
@@ -97,8 +101,7 @@ final class PeerUpdateSender {
               epoch.closedActors(),
               retirements.listHeardUpdates().stream().map(PeerUpdate::actor).toList(),
               layout.siteNodes().get(site).hashCode(),
-              knowsNodes ? List.of() : layout.nodes(),
-              downNodeIds,
+              knowsNodes ? List.of() : layout.nodes(), summary,
               Math.max(0, environment.clock().getWallMillis()),
               asOfPlanner.createClaims(link));
       link.send(update, directory.getNodeIds(site));

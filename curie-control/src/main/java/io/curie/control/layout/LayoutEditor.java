@@ -29,6 +29,8 @@ public final class LayoutEditor {
   private boolean isOpen;
   private SiteLayout.SyncState syncState;
   private boolean isRolledBack;
+  private boolean isDrained;
+  private boolean isCatchingUp;
 
   public LayoutEditor(SiteLayout base) {
     this.base = base;
@@ -41,7 +43,7 @@ public final class LayoutEditor {
     endedActors = base.endedActors();
     isOpen = base.isOpen();
     syncState = base.syncState();
-    isRolledBack = base.isRolledBack();
+    isRolledBack = base.isRolledBack(); isDrained = base.isDrained(); isCatchingUp = base.isCatchingUp();
     base.moves().forEach(move -> moves.put(move.group(), move));
   }
 
@@ -86,6 +88,10 @@ public final class LayoutEditor {
   public void markRolledBack() {
     isRolledBack = true;
   }
+
+  public void setSiteDrained(boolean isDrained) { this.isDrained = isDrained; }
+
+  public void setCatchingUp(boolean isCatchingUp) { this.isCatchingUp = isCatchingUp; }
 
   public void setRetired(int site, boolean isRetired) {
     if (isRetired) {
@@ -183,8 +189,7 @@ public final class LayoutEditor {
         version,
         isOpen,
         syncState,
-        isRolledBack,
-        List.copyOf(siteNodes),
+        isRolledBack, isDrained, isCatchingUp, List.copyOf(siteNodes),
         List.copyOf(retiredSites),
         endedActors,
         List.copyOf(drainedNodeIds),

@@ -1,5 +1,7 @@
 package io.curie.control.layout;
 
+import java.util.BitSet;
+import io.curie.protocol.SiteAvailability;
 import io.curie.control.api.ShardWeight;
 import io.curie.control.api.SiteDirectory;
 import io.curie.control.api.SiteLayout;
@@ -24,8 +26,11 @@ public final class LocalDirectory implements SiteDirectory {
   private List<Integer> divergedSites = List.of();
   private @Nullable SiteLayout layout;
   private Map<Integer, Integer> leaderHints = Map.of();
-  private List<Integer> downNodeIds = List.of();
+  private Map<Integer, Long> downMillisByNode = Map.of();
   private List<ShardWeight> reducedWeights = List.of();
+  private SiteAvailability availability = SiteAvailability.NO_COORDINATOR;
+  private BitSet unavailablePartitions = new BitSet();
+  private boolean lacksControlMajority;
 
   /** {@code localGroups} returns this shard's replica of a partition, if it has one. */
   public LocalDirectory(Environment environment, IntFunction<@Nullable Group<?>> localGroups) {
@@ -61,11 +66,11 @@ public final class LocalDirectory implements SiteDirectory {
   private int getHintedLeaderNode(int partition) {
     List<Integer> replicas = getLayout().getReplicas(partition);
     Integer hint = leaderHints.isEmpty() ? null : leaderHints.get(partition);
-    if (hint != null && !downNodeIds.contains(hint) && getLayout().hasReplica(partition, hint)) {
+    if (hint != null && !downMillisByNode.containsKey(hint) && getLayout().hasReplica(partition, hint)) {
       return hint;
     }
     for (int index = 0; index < replicas.size(); index++) {
-      if (!downNodeIds.contains(replicas.get(index))) {
+      if (!downMillisByNode.containsKey(replicas.get(index))) {
         return replicas.get(index);
       }
     }
@@ -75,6 +80,21 @@ public final class LocalDirectory implements SiteDirectory {
   @Override
   public List<ShardWeight> listReducedWeights() {
     return reducedWeights;
+  }
+
+  @Override
+  public SiteAvailability getAvailability() { return availability; }
+
+  @Override
+  public BitSet getUnavailablePartitions() { return unavailablePartitions; }
+
+  @Override
+  public boolean lacksControlMajority() { return lacksControlMajority; }
+
+  public void setHealth(SiteAvailability availability, BitSet unavailablePartitions, boolean lacksControlMajority) {
+    this.availability = availability;
+    this.unavailablePartitions = unavailablePartitions;
+    this.lacksControlMajority = lacksControlMajority;
   }
 
   public void setReducedWeights(List<ShardWeight> weights) {
@@ -114,10 +134,12 @@ public final class LocalDirectory implements SiteDirectory {
   }
 
   /** Sets the leaders that are not the preferred ones, and the nodes that do not respond. */
-  public void setHints(Map<Integer, Integer> newLeaderHints, List<Integer> newDownNodeIds) {
+  public void setHints(Map<Integer, Integer> newLeaderHints, Map<Integer, Long> newDownMillisByNode) {
     leaderHints = newLeaderHints;
-    downNodeIds = newDownNodeIds;
-  }
+    downMillisByNode = newDownMillisByNode; }
+
+  /** Returns how long each node that was down at the last announcement had been silent by then. */
+  public Map<Integer, Long> getDownMillisByNode() { return downMillisByNode; }
 
   private static List<Integer> getIds(List<Node> nodes) {
     return nodes.stream().map(Node::id).toList();

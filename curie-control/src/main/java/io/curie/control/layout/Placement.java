@@ -51,7 +51,7 @@ public final class Placement {
             cluster.sites().size() == 1
                 ? SiteLayout.SyncState.SYNCED
                 : SiteLayout.SyncState.UNSYNCED,
-            /* isRolledBack= */ false,
+            /* isRolledBack= */ false, /* isDrained= */ false, /* isCatchingUp= */ false,
             cluster.sites().stream().map(Site::nodes).toList(),
             List.of(),
             EndedActors.EMPTY,
@@ -143,15 +143,15 @@ public final class Placement {
 
   /**
    * Estimates the moves that are running or still to come, by the replicas that exceed their node's
-   * share. Returns 0 exactly if none is running.
+   * share, which is none for {@code deadNodeIds}. Returns 0 exactly if none is running.
    */
-  public static int estimateRemainingMoves(SiteLayout layout) {
+  public static int estimateRemainingMoves(SiteLayout layout, Set<Integer> deadNodeIds) {
     if (layout.moves().isEmpty()) {
       return 0;
     }
     Multiset<Integer> surplus = HashMultiset.create();
     layout.replicas().forEach(surplus::addAll);
-    List<Node> nodes = new LayoutEditor(layout).getActiveNodes();
+    List<Node> nodes = new LayoutEditor(layout).getActiveNodes().stream().filter(node -> !deadNodeIds.contains(node.id())).toList();
     int[] slotCounts = countSlots(nodes, layout.replicas().size());
     for (int index = 0; index < nodes.size(); index++) {
       surplus.remove(nodes.get(index).id(), slotCounts[index]);

@@ -144,9 +144,7 @@ final class InSyncSitesTest implements Clock {
         List.of(),
         0,
         List.of(),
-        List.of(),
-        0,
-        null);
+        null, 0, null);
   }
 
   private static VersionVector createVector(long local, long replayed, long current) {

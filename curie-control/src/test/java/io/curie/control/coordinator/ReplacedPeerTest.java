@@ -95,9 +95,7 @@ final class ReplacedPeerTest implements Clock {
             List.of(),
             0,
             List.of(),
-            List.of(),
-            0,
-            null),
+            null, 0, null),
         false);
   }
 

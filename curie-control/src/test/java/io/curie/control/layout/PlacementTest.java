@@ -1,5 +1,9 @@
 package io.curie.control.layout;
 
+import io.curie.control.layout.PlacementRisks.Shortage;
+import io.curie.control.api.HostStatus;
+import java.util.TreeMap;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.control.TestNetwork;
@@ -75,7 +79,7 @@ final class PlacementTest {
     new Rebalancer(next, Set.of(), Set.of(), Set.of()).planMoves(true);
 
     assertThat(next.build()).isEqualTo(layout);
-    assertThat(Placement.estimateRemainingMoves(layout)).isPositive();
+    assertThat(Placement.estimateRemainingMoves(layout, Set.of())).isPositive();
   }
 
   @Test
@@ -95,7 +99,7 @@ final class PlacementTest {
     editor.putNode(TestNetwork.createNode(7, 1));
     for (int expectedCount = 64 * 3 / 8; expectedCount >= 0; expectedCount -= 2) {
       new Rebalancer(editor, Set.of(), Set.of(), Set.of()).planMoves(true);
-      assertThat(Placement.estimateRemainingMoves(editor.build())).isEqualTo(expectedCount);
+      assertThat(Placement.estimateRemainingMoves(editor.build(), Set.of())).isEqualTo(expectedCount);
       editor.build().moves().forEach(move -> editor.finishMove(move.group()));
     }
   }
@@ -269,5 +273,24 @@ final class PlacementTest {
                                 .count())
                 .summaryStatistics();
     return counts.getMax() - counts.getMin();
+  }
+
+  @Test
+  void findsZonesThatHoldAMajority() {
+    assertThat(new PlacementRisks(createLayout(6, 3, 12)).countMajoritiesByZone()).isEmpty();
+    assertThat(new PlacementRisks(createLayout(3, 2, 12)).countMajoritiesByZone()).isEqualTo(Map.of("zone0", 13));
+  }
+
+  @Test
+  void findsRebuildsThatWouldFillTheOnlyZonePeer() {
+    SiteLayout layout = createLayout(7, 3, 60);
+    Map<Integer, HostStatus> hosts = new TreeMap<>();
+    for (int id = 0; id < 7; id++) {
+      long replicaCount = id % 3 == 0 ? 20 : 30;
+      hosts.put(id, new HostStatus("1", replicaCount << 30, (id == 5 ? 31L : 15L) << 30));
+    }
+
+    assertThat(new PlacementRisks(layout).listShortages(hosts))
+        .containsExactly(new Shortage(1, List.of(4)), new Shortage(4, List.of(1)), new Shortage(5, List.of(2)));
   }
 }

@@ -1,5 +1,7 @@
 package io.curie.server.http;
 
+import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
+import io.curie.protocol.SiteAvailability;
 import static io.netty.handler.codec.http.HttpResponseStatus.FOUND;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 
@@ -44,10 +46,11 @@ public final class PublicPages {
       new Response.Failure(ErrorCode.NO_QUORUM, "the node is not ready to serve");
 
   private final BooleanSupplier readiness;
+  private final Supplier<SiteAvailability> siteAvailability;
   private final Supplier<byte[]> metricsScraper;
 
   /** {@code metricsScraper} returns Prometheus text; it may block. */
-  public PublicPages(BooleanSupplier readiness, Supplier<byte[]> metricsScraper) {
+  public PublicPages(BooleanSupplier readiness, Supplier<SiteAvailability> siteAvailability, Supplier<byte[]> metricsScraper) { this.siteAvailability = siteAvailability;
     this.readiness = readiness;
     this.metricsScraper = metricsScraper;
   }
@@ -68,7 +71,8 @@ public final class PublicPages {
     return switch (path) {
       case "/healthz" -> HttpReplies.create(HEALTHY);
       case "/readyz" -> HttpReplies.create(readiness.getAsBoolean() ? HEALTHY : NOT_READY);
-      case "/metrics" -> HttpReplies.create(OK, METRICS_TYPE, metricsScraper.get());
+      case "/sitez" -> describeSite(siteAvailability.get());
+case "/metrics" -> HttpReplies.create(OK, METRICS_TYPE, metricsScraper.get());
       case "/openapi.json" -> loadResource(path);
       case "/", "/console" -> createRedirect("/console/");
       case "/console/" -> loadResource("/console/index.html");
@@ -77,6 +81,11 @@ public final class PublicPages {
               ? loadResource(path)
               : HttpReplies.createUnrouted(List.of());
     };
+  }
+
+  private static FullHttpResponse describeSite(SiteAvailability availability) {
+    return HttpReplies.create(new Response.Admin(Value.from(Map.of("status", availability.getWireName()))))
+        .setStatus(availability == SiteAvailability.READY ? OK : SERVICE_UNAVAILABLE);
   }
 
   private static FullHttpResponse createRedirect(String location) {

@@ -1,5 +1,6 @@
 package io.curie.server.http;
 
+import io.curie.protocol.SiteAvailability;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -27,7 +28,7 @@ final class RoutesTest {
 
   @Test
   void documentsExactlyTheRoutesAndTheirQueryParameters() {
-    var pages = new PublicPages(() -> true, () -> new byte[0]);
+    var pages = new PublicPages(() -> true, () -> SiteAvailability.READY, () -> new byte[0]);
     List<String> documented = new ArrayList<>();
     for (Map.Entry<String, JsonNode> path : document.get("paths").properties()) {
       if (PublicPages.isPublic(path.getKey())) {

@@ -56,6 +56,10 @@ public final class LeaderWrite {
       return;
     }
     attemptCount++;
+    if (siteClient.selector().lacksWriteMajority(partition)) {
+      fail(Scatter.createNoQuorumFailure(partition));
+      return;
+    }
     Address leader = siteClient.selector().selectLeader(partition);
 
     long remainingNanos = callDeadlineNanos - siteClient.getDeadlineNanos(Duration.ZERO);

@@ -239,4 +239,9 @@ public sealed interface ReplicaRequest {
   record UploadChunkPart(
       int partition, @Fixed long uploadId, int totalBytes, int offset, byte[] bytes)
       implements ReplicaRequest {}
+
+  /** Returns false if a replica without a leader may serve this request. */
+  default boolean needsMajority() {
+    return !(this instanceof CheckTip);
+  }
 }

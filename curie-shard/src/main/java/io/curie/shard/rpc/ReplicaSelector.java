@@ -170,8 +170,17 @@ public final class ReplicaSelector {
         environment.cluster().shardCount(),
         directory.getLayout().nodes().stream()
             .map(node -> new Topology.Node(node.id(), node.clientEndpoint()))
-            .toList(),
-        leaderNodes);
+            .toList(), leaderNodes, directory.getAvailability()); }
+
+  /** Returns the first of {@code requested} that is known to lack a majority, or -1. */
+  int findUnavailablePartition(BitSet requested) {
+    BitSet unavailable = directory.getUnavailablePartitions();
+    return unavailable.intersects(requested) ? requested.stream().filter(unavailable::get).findFirst().orElseThrow() : -1;
+  }
+
+  /** Returns whether a write to {@code partition} is known to lack a majority that it needs. */
+  boolean lacksWriteMajority(int partition) {
+    return directory.getUnavailablePartitions().get(partition) || directory.lacksControlMajority();
   }
 
   /** Returns whether a read of {@code partition} should try this shard first. */

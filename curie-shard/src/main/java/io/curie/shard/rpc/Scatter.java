@@ -152,6 +152,11 @@ public final class Scatter<R extends ReplicaReply> {
       fail(CallClient.CANCELLED);
       return;
     }
+    int unavailablePartition = siteClient.selector().findUnavailablePartition(partitions);
+    if (unavailablePartition >= 0 && requestFactory.apply(partitions).needsMajority()) {
+      fail(createNoQuorumFailure(unavailablePartition));
+      return;
+    }
     List<Assignment> assignments =
         siteClient.selector().selectReplicas(partitions, excluded, Integer.MAX_VALUE);
     BitSet unassigned = (BitSet) partitions.clone();

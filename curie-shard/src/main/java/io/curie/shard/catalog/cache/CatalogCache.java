@@ -61,6 +61,7 @@ public final class CatalogCache {
   private static final Duration QUORUM_READ_MARGIN = Duration.ofMillis(800);
 
   private static final Duration QUORUM_READ_PERIOD = Duration.ofMillis(200);
+  private static final Duration QUORUM_WAIT = Duration.ofSeconds(4);
 
   /** Bounds the load that requests for unknown names put on the system partition. */
   private static final Duration MIN_REFRESH_INTERVAL = Duration.ofMillis(5);
@@ -71,8 +72,9 @@ public final class CatalogCache {
    * A request for a copy that has reached {@code catalogEpoch}.
    *
    * @param readNumber the first read of the system table that starts after the request
+   * @param deadlineNanos until when it outlasts failed reads, because the quorum may have the copy
    */
-  private record Waiter(long catalogEpoch, long readNumber, Consumer<Boolean> callback) {}
+  private record Waiter(long catalogEpoch, long readNumber, long deadlineNanos, Consumer<Boolean> callback) {}
 
   private final SiteClient siteClient;
   private final SiteDirectory directory;
@@ -265,7 +267,7 @@ public final class CatalogCache {
    * with false if the system table is unavailable. Concurrent calls share one read.
    */
   public void refresh(Consumer<Boolean> callback) {
-    addWaiter(Long.MAX_VALUE, callback);
+    addWaiter(Long.MAX_VALUE, Duration.ZERO, callback);
   }
 
   /**
@@ -276,15 +278,15 @@ public final class CatalogCache {
     if (isFresh()) {
       callback.accept(true);
     } else {
-      addWaiter(watermark.getNumber(), callback);
+      addWaiter(watermark.getNumber(), QUORUM_WAIT, callback);
     }
   }
 
-  private void addWaiter(long catalogEpoch, Consumer<Boolean> callback) {
+  private void addWaiter(long catalogEpoch, Duration quorumWait, Consumer<Boolean> callback) {
     if (waiters.size() == MAX_WAITER_COUNT || !directory.hasLayout()) {
       callback.accept(false);
     } else {
-      waiters.add(new Waiter(catalogEpoch, readCount + 1, callback));
+      waiters.add(new Waiter(catalogEpoch, readCount + 1, siteClient.getDeadlineNanos(quorumWait), callback));
       startRefresh();
     }
   }
@@ -365,8 +367,7 @@ public final class CatalogCache {
   }
 
   private void finishRefresh(boolean isCurrent) {
-    siteClient.schedule(
-        MIN_REFRESH_INTERVAL,
+    siteClient.schedule(isCurrent ? MIN_REFRESH_INTERVAL : SiteClient.RETRY_DELAY,
         () -> {
           isRefreshing = false;
           if (!waiters.isEmpty() || (isCurrent && lacksAdmittedChange())) {
@@ -374,6 +375,7 @@ public final class CatalogCache {
           }
         });
     completeWaiters(this::isSatisfied, true);
-    completeWaiters(waiter -> waiter.readNumber() <= readCount, isCurrent);
+    boolean isFinal = isCurrent || directory.lacksControlMajority();
+    completeWaiters(waiter -> waiter.readNumber() <= readCount && (isFinal || siteClient.hasPassed(waiter.deadlineNanos())), isCurrent);
   }
 }

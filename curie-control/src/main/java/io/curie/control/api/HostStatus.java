@@ -1,0 +1,19 @@
+package io.curie.control.api;
+
+import io.curie.protocol.Encoded;
+
+/**
+ * What a shard's host knows about its process and disk.
+ *
+ * @param release empty until the host has reported
+ * @param storeBytes the size of this shard's store
+ * @param freeBytes the usable space of the disk that the node's shards share
+ */
+@Encoded
+public record HostStatus(String release, long storeBytes, long freeBytes) {
+  public static final HostStatus UNKNOWN = new HostStatus("", 0, 0);
+
+  public boolean isKnown() {
+    return !release.isEmpty();
+  }
+}

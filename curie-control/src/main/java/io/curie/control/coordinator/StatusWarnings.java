@@ -1,0 +1,50 @@
+package io.curie.control.coordinator;
+
+import io.curie.control.api.HostStatus;
+import io.curie.control.api.SiteLayout;
+import io.curie.control.layout.PlacementRisks;
+import io.curie.control.layout.PlacementRisks.Shortage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** The status document's {@code warnings}: conditions that fail no request yet. */
+final class StatusWarnings {
+  private StatusWarnings() {}
+
+  static List<Map<String, String>> listWarnings(
+      SiteLayout layout, Map<Integer, HostStatus> hosts, List<SiteLink> links) {
+    List<Map<String, String>> warnings = new ArrayList<>();
+    var risks = new PlacementRisks(layout);
+    risks.countMajoritiesByZone().forEach((zone, groupCount) -> warnings.add(createWarning("zone_loss",
+        "Zone %s holds the majority of %d Raft groups, so its loss would stop the site. Spread the nodes over three zones."
+            .formatted(zone, groupCount))));
+    List<Shortage> shortages = risks.listShortages(hosts);
+    if (!shortages.isEmpty()) {
+      warnings.add(createWarning("rebuild_space",
+          "If one of the nodes %s is lost, its replicas will not fit on the disks of the nodes %s. Add disk space or nodes."
+              .formatted(
+                  shortages.stream().map(Shortage::nodeId).toList(),
+                  shortages.stream().flatMap(shortage -> shortage.targetIds().stream()).distinct().sorted().toList())));
+    }
+    Set<String> releases = new TreeSet<>();
+    hosts.values().forEach(host -> releases.add(host.release()));
+    for (SiteLink link : links) {
+      PeerUpdate update = link.findLastUpdate();
+      if (update != null && link.isInboundLinkUp()) {
+        releases.addAll(update.summary().releases());
+      }
+    }
+    if (releases.size() > 1) {
+      warnings.add(createWarning("release_mismatch",
+          "The cluster's nodes run the releases %s. Finish the upgrade.".formatted(releases)));
+    }
+    return warnings;
+  }
+
+  private static Map<String, String> createWarning(String code, String message) {
+    return Map.of("code", code, "message", message);
+  }
+}
