@@ -34,6 +34,12 @@ final class CausalHistory {
     return versions.isEmpty() ? List.of() : versions.values().stream().distinct().toList();
   }
 
+  /** Returns those of the site's unconfirmed versions that are from {@code originIndex}. */
+  List<byte[]> getUnconfirmedVersions(int siteIndex, int originIndex) {
+    return unconfirmedVersions.get(siteIndex).entrySet().stream()
+        .filter(entry -> entry.getKey().siteIndex() == originIndex).map(Map.Entry::getValue).distinct().toList();
+  }
+
   /** Records a successful {@code response} to a request that waited for {@code awaitedVersions}. */
   void recordResponse(int siteIndex, List<byte[]> awaitedVersions, Response response) {
     if (newestVersions.size() > 1) {

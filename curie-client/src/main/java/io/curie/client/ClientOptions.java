@@ -19,6 +19,6 @@ record ClientOptions(
     @Nullable Supplier<SSLContext> sslContext,
     long requestTimeoutNanos,
     long nodeTimeoutNanos,
-    long failoverDelayNanos,
+    long failoverDelayNanos, long failbackDelayNanos,
     Consumer<FailoverEvent> failoverListener,
     int maxInFlightRequests) {}

@@ -23,7 +23,8 @@ public final class CurieClientBuilder {
   private @Nullable Supplier<SSLContext> sslContext;
   private Duration requestTimeout = Duration.ofSeconds(15);
   private Duration nodeTimeout = Duration.ofMillis(500);
-  private Duration failoverDelay = Duration.ofSeconds(5);
+  private Duration failoverDelay = Duration.ofSeconds(2);
+  private Duration failbackDelay = Duration.ofSeconds(10);
   private Consumer<FailoverEvent> failoverListener = event -> {};
   private int maxInFlightRequests = 8192;
 
@@ -94,15 +95,24 @@ public final class CurieClientBuilder {
     return this;
   }
 
-  /** Adds a site to move to when the current one serves no request for the failover delay. */
+  /** Adds a site to move to when the current one fails, loses a majority or is drained. */
   public CurieClientBuilder addFailoverSite(List<String> urls) {
     sites.add(parseUrls(urls));
     return this;
   }
 
-  /** Sets how long a site must fail before the client moves to the next; by default 5 seconds. */
+  /** Sets how long a site must fail before the client moves to the next; by default 2 seconds. */
   public CurieClientBuilder failoverDelay(Duration failoverDelay) {
     this.failoverDelay = checkPositive("failoverDelay", failoverDelay);
+    return this;
+  }
+
+  /**
+   * Sets how long the first site must be ready and current before the client returns to it; by
+   * default 10 seconds. Each relapse doubles that, up to five times.
+   */
+  public CurieClientBuilder failbackDelay(Duration failbackDelay) {
+    this.failbackDelay = checkPositive("failbackDelay", failbackDelay);
     return this;
   }
 
@@ -133,7 +143,7 @@ public final class CurieClientBuilder {
             schemes.contains("https") ? getSslContext() : null,
             requestTimeout.toNanos(),
             nodeTimeout.toNanos(),
-            failoverDelay.toNanos(),
+            failoverDelay.toNanos(), failbackDelay.toNanos(),
             failoverListener,
             maxInFlightRequests));
   }

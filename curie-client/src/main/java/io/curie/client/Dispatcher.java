@@ -40,11 +40,11 @@ final class Dispatcher implements EventLoop.Handler {
 
   private final Queue<Execution> delayedExecutions =
       new PriorityQueue<>((left, right) -> Long.signum(left.retryAtNanos - right.retryAtNanos));
-  private volatile int currentSiteIndex;
+  private final SiteSelector selector;
+  private final CursorSites cursorSites = new CursorSites();
   private long nextTickNanos = System.nanoTime();
 
-  /** The failures since the current site last served a request, or became the current site. */
-  private final OutageTimer outage = new OutageTimer(System.nanoTime());
+  
 
   /** For each site, the attempts that timed out while they awaited the client's own versions. */
   private final List<OutageTimer> versionWaits = new ArrayList<>();
@@ -57,18 +57,18 @@ final class Dispatcher implements EventLoop.Handler {
     options.sites().forEach(seeds -> sites.add(new Site(loop, options, seeds)));
     sites.forEach(site -> versionWaits.add(new OutageTimer(System.nanoTime())));
     sites.forEach(site -> versionProbes.add(new VersionProbe(site)));
-    history = new CausalHistory(sites.size());
+    history = new CausalHistory(sites.size()); selector = new SiteSelector(sites, options, history, this::handleMove);
     callerPermits = new Semaphore(options.maxInFlightRequests());
     callbackPermits = new Semaphore(options.maxInFlightRequests());
   }
 
   int getCurrentSiteIndex() {
-    return currentSiteIndex;
+    return selector.getCurrentIndex();
   }
 
   /** See {@link Site#getLeaderNodeIds}. */
   int[] getLeaderNodeIds(boolean isBoundToFirstSite) {
-    return sites.get(isBoundToFirstSite ? 0 : currentSiteIndex).getLeaderNodeIds();
+    return sites.get(isBoundToFirstSite ? 0 : selector.getCurrentIndex()).getLeaderNodeIds();
   }
 
   /**
@@ -117,7 +117,7 @@ final class Dispatcher implements EventLoop.Handler {
     if (nowNanos - nextTickNanos >= 0) {
       nextTickNanos = nowNanos + TICK_NANOS;
       sites.forEach(site -> site.checkTimeouts(nowNanos));
-      sites.get(currentSiteIndex).refreshTopologyIfDue(nowNanos);
+      selector.tick(nowNanos);
       for (int index = 0; index < sites.size(); index++) {
         versionProbes.get(index).sendIfDue(history.getUnconfirmedVersions(index), nowNanos);
         if (versionProbes.get(index).acquireDeferredReport()) {
@@ -171,10 +171,27 @@ final class Dispatcher implements EventLoop.Handler {
             && bulk.operations().stream().anyMatch(Dispatcher::hasContext));
   }
 
-  private void moveToNextSite(long nowNanos) {
-    currentSiteIndex = (currentSiteIndex + 1) % sites.size();
-    outage.reset(nowNanos);
-    reportFailover(FailoverEvent.Type.SITE_CHANGED, currentSiteIndex);
+  private void handleMove(boolean lacksVersions) {
+    long nowNanos = System.nanoTime();
+    int siteIndex = selector.getCurrentIndex();
+    reportFailover(FailoverEvent.Type.SITE_CHANGED, siteIndex);
+    if (lacksVersions) {
+      reportMissingVersions(siteIndex, history.getUnconfirmedVersions(siteIndex), nowNanos);
+    }
+    // The backoff was meant for the previous site.
+    List<Execution> waiting = List.copyOf(delayedExecutions);
+    delayedExecutions.clear();
+    waiting.forEach(execution -> execution.retryAtNanos = nowNanos);
+    delayedExecutions.addAll(waiting);
+  }
+
+  private void reportMissingVersions(int siteIndex, List<byte[]> versions, long nowNanos) {
+    if (!versionProbes.get(siteIndex).isSiteBehind()
+        && history.stopAwaiting(siteIndex, history.getUnconfirmedVersions(siteIndex))) {
+      versionProbes.get(siteIndex).startProbing(versions, nowNanos);
+      versionWaits.get(siteIndex).reset(nowNanos);
+      reportFailover(FailoverEvent.Type.CHANGES_MISSING, siteIndex);
+    }
   }
 
   private void reportFailover(FailoverEvent.Type type, int siteIndex) {
@@ -252,14 +269,15 @@ final class Dispatcher implements EventLoop.Handler {
         complete(outcome); // After a pause of this process, the idempotency key may have expired.
         return;
       }
-      if (siteIndex != currentSiteIndex && !isBoundToFirstSite) {
+      int nextSiteIndex = selectSite();
+ if (siteIndex != nextSiteIndex) {
         if (outcome != null && RetryPolicy.mayBeApplied(request.unwrap(), outcome)) {
           // Another site could apply it again, and more retries would keep the caller from going
           // on.
           complete(outcome);
           return;
         }
-        siteIndex = currentSiteIndex;
+        siteIndex = nextSiteIndex;
         node = null;
         failureCount = 0;
         if (outcome instanceof Response.BulkResults) {
@@ -300,6 +318,19 @@ final class Dispatcher implements EventLoop.Handler {
       if (node == null) {
         handleResponse(new Response.Failure(ErrorCode.NO_QUORUM, site.getFailureReason()));
       }
+    }
+
+    /** After a planned move, the previous site finishes its writes and its paged calls. */
+    private int selectSite() {
+      if (isBoundToFirstSite || sites.size() == 1) {
+        return 0;
+      }
+      if (!selector.hasFailed(siteIndex) && RetryPolicy.mayBeApplied(request.unwrap(), outcome)) {
+        return siteIndex;
+      }
+      int cursorSiteIndex = cursorSites.findSite(request.unwrap(), selector.getCurrentIndex());
+      boolean isOverdue = outcome != null && System.nanoTime() - startNanos > options.failoverDelayNanos();
+      return isOverdue || selector.hasFailed(cursorSiteIndex) ? selector.getCurrentIndex() : cursorSiteIndex;
     }
 
     private Call createCallAfter(List<byte[]> versions) {
@@ -392,7 +423,7 @@ final class Dispatcher implements EventLoop.Handler {
       suspectedVersions = List.of();
       OutageTimer versionWait = versionWaits.get(siteIndex);
       if (!(response instanceof Response.Failure)) {
-        history.recordResponse(siteIndex, awaitedVersions, response);
+        history.recordResponse(siteIndex, awaitedVersions, response); if (sites.size() > 1) { cursorSites.recordResponse(siteIndex, response); }
         if (!awaitedVersions.isEmpty()) {
           versionWait.reset(nowNanos);
         }
@@ -419,13 +450,7 @@ final class Dispatcher implements EventLoop.Handler {
         return;
       }
       // The versions of a client that also uses another site advance during each attempt.
-      skipsVersions = true;
-      if (!versionProbes.get(siteIndex).isSiteBehind()
-          && history.stopAwaiting(siteIndex, history.getUnconfirmedVersions(siteIndex))) {
-        versionProbes.get(siteIndex).startProbing(versions, nowNanos);
-        versionWaits.get(siteIndex).reset(nowNanos);
-        reportFailover(FailoverEvent.Type.CHANGES_MISSING, siteIndex);
-      }
+      skipsVersions = true; reportMissingVersions(siteIndex, versions, nowNanos);
     }
 
     /** An attempt that the deadline ended without effect says less than the previous failure. */
@@ -436,15 +461,14 @@ final class Dispatcher implements EventLoop.Handler {
     }
 
     /**
-     * Moves on once attempts have failed, and none has been served, for the failover delay. Returns
-     * whether {@code response} shows a fault of the site.
+     * Tells the selector about {@code response}, and returns whether it shows a fault of the site.
      */
     private boolean updateOutage(Response response, long nowNanos) {
       boolean isBehind = hasCode(response, ErrorCode.SITE_BEHIND) && isAwaitingOtherSite();
       boolean isOverloaded = hasCode(response, ErrorCode.OVERLOADED);
       boolean isFault = RetryPolicy.isTransient(response) && !isBehind && !isOverloaded;
       if (sites.size() == 1
-          || siteIndex != currentSiteIndex
+          || siteIndex != selector.getCurrentIndex()
           || isAboutNodes(request.unwrap())
           || loop.isClosed()) {
         return isFault;
@@ -458,24 +482,21 @@ final class Dispatcher implements EventLoop.Handler {
       // The site may have served a long poll until its failure.
       boolean mayHaveWaited = isVersionTimeout(response, nowNanos) || (isLongPoll() && !skipsWait);
       if (provesService(response)) {
-        outage.reset(nowNanos);
-      } else if (siteIndex > 0 && hasCode(response, ErrorCode.UNAUTHENTICATED)) {
-        moveToNextSite(nowNanos); // A token that was created during a split is unknown here.
+        selector.recordSuccess(nowNanos); } else if (siteIndex > 0 && hasCode(response, ErrorCode.UNAUTHENTICATED)) {
+        // A token that was created during a split is unknown here.
+ selector.leaveFailedSite(nowNanos);
       } else if (isFault
           ? !mayHaveWaited
-          : isRefused || (isOverloaded && outage.getOutageNanos() > 0)) {
+          : isRefused || (isOverloaded && selector.isFailing())) {
         // The last node of a site fills up with requests that wait for a majority, so an overload
         // continues an outage. One slow request does not make one.
         long maxNanos = options.failoverDelayNanos() / 2 + 1;
         // A refusal takes no time, so the time since the previous failure counts.
         long failureNanos =
-            isRefused && outage.getOutageNanos() > 0
+            isRefused && selector.isFailing()
                 ? maxNanos
                 : Math.min(nowNanos - waitStartNanos, maxNanos);
-        outage.recordFailure(nowNanos - failureNanos, nowNanos);
-        if (outage.getOutageNanos() >= options.failoverDelayNanos()) {
-          moveToNextSite(nowNanos);
-        }
+        selector.recordFailure(nowNanos - failureNanos, nowNanos);
       }
       return isFault;
     }
@@ -492,7 +513,7 @@ final class Dispatcher implements EventLoop.Handler {
     private void complete(Response response) {
       permits.release(permitCount);
       if (isBoundToFirstSite
-          && currentSiteIndex != 0
+          && selector.getCurrentIndex() != 0
           && request.unwrap() instanceof Request.Write
           && response instanceof Response.Failure failure
           && failure.code().isTransient()) {

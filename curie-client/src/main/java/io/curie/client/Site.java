@@ -1,5 +1,9 @@
 package io.curie.client;
 
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.HashSet;
+import java.util.Set;
+import io.curie.protocol.SiteAvailability;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Partitioner;
@@ -23,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class Site {
   private static final long REFRESH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MIN_REFRESH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long MAX_AVAILABILITY_AGE_NANOS = 2 * REFRESH_INTERVAL_NANOS;
 
   private final EventLoop loop;
   private final ClientOptions options;
@@ -56,6 +61,15 @@ final class Site {
 
   /** When the topology in use was requested. */
   private long topologyNanos = refreshedAtNanos;
+
+  private @Nullable SiteAvailability availability;
+  private long availabilityNanos;
+
+  /** Probes stay with one node, so that a standby site costs one connection. */
+  private @Nullable Node probedNode;
+
+  /** The nodes that have reported no coordinator since any node last had one. */
+  private final Set<Node> nodesWithoutCoordinator = new HashSet<>();
 
   Site(EventLoop loop, ClientOptions options, List<InetSocketAddress> seedAddresses) {
     this.loop = loop;
@@ -124,18 +138,60 @@ final class Site {
     isTopologyStale = true;
   }
 
-  void refreshTopologyIfDue(long nowNanos) {
+  /** Returns what the site has recently reported, or null. */
+  @Nullable SiteAvailability findAvailability(long nowNanos) {
+    return nowNanos - availabilityNanos <= MAX_AVAILABILITY_AGE_NANOS ? availability : null;
+  }
+
+  /** Like {@link #send}, for a call that is no request of the application. */
+  @Nullable Node sendProbe(Call call) {
+    if (probedNode == null || !mayHaveCoordinator(probedNode)) {
+      List<Node> candidates = members.stream().filter(this::mayHaveCoordinator).toList();
+      probedNode = candidates.isEmpty() ? chooseNode(probedNode) : findNextNode(candidates, null);
+    }
+    if (probedNode != null) {
+      probedNode.getConnection(0).send(call);
+    }
+    return probedNode;
+  }
+
+  private boolean mayHaveCoordinator(Node node) {
+    return node.isUp() && !nodesWithoutCoordinator.contains(node);
+  }
+
+  /** One node may be cut off or starting, so the lack of a coordinator needs the word of all. */
+  private void recordAvailability(@Nullable Node node, Response response) {
+    if (response instanceof Topology topology && topology.availability() != SiteAvailability.NO_COORDINATOR) {
+      nodesWithoutCoordinator.clear();
+      availability = topology.availability();
+      availabilityNanos = System.nanoTime();
+    } else if (response instanceof Topology && node != null) {
+      nodesWithoutCoordinator.add(node);
+      if (members.stream().anyMatch(this::mayHaveCoordinator)) {
+        isTopologyStale = true;
+      } else {
+        availability = SiteAvailability.NO_COORDINATOR;
+        availabilityNanos = System.nanoTime();
+      }
+    } else {
+      probedNode = null;
+    }
+  }
+
+  void refreshTopologyIfDue(long nowNanos, boolean isStandby) {
     long intervalNanos = isTopologyStale ? MIN_REFRESH_INTERVAL_NANOS : REFRESH_INTERVAL_NANOS;
     // The running refresh may be waiting for the node that made the topology stale.
     if ((!isRefreshing || isTopologyStale) && nowNanos - refreshedAtNanos >= intervalNanos) {
       refreshedAtNanos = nowNanos;
       isTopologyStale = false;
-      var call =
+      var node = new AtomicReference<@Nullable Node>();
+var call =
           new Call(
               new Request.GetTopology(),
               nowNanos + options.requestTimeoutNanos(),
-              response -> handleTopology(response, nowNanos));
-      isRefreshing = send(call, null) != null;
+              response -> { handleTopology(response, nowNanos); recordAvailability(node.get(), response); });
+      node.set(isStandby || !nodesWithoutCoordinator.isEmpty() ? sendProbe(call) : send(call, null));
+      isRefreshing = node.get() != null;
     }
   }
 

@@ -1,5 +1,7 @@
 package io.curie.client;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
 import io.curie.protocol.SiteAvailability;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Partitioner;
@@ -39,6 +41,8 @@ final class MockSite implements AutoCloseable {
   final AtomicInteger topologyRequestCount = new AtomicInteger();
   volatile Consumer<Exchange> handler = exchange -> exchange.respond(createWritten(1));
   volatile int leaderOffset;
+  volatile MockNode isolatedNode;
+  volatile boolean lacksVersions;
   volatile String name = "mock";
   volatile SiteAvailability availability = SiteAvailability.READY;
 
@@ -101,7 +105,11 @@ final class MockSite implements AutoCloseable {
   }
 
   private void handleExchange(Exchange exchange) {
-    if (exchange.request() instanceof Request.GetTopology) {
+    if (exchange.request().unwrap() instanceof Request.GetTopology) {
+      if (lacksVersions && exchange.request() instanceof Request.After) {
+        CompletableFuture.delayedExecutor(700, TimeUnit.MILLISECONDS).execute(() -> exchange.fail(ErrorCode.SITE_BEHIND));
+        return;
+      }
       List<Topology.Node> members =
           IntStream.range(0, nodes.size())
               .mapToObj(id -> new Topology.Node(id, nodes.get(id).getEndpoint()))
@@ -111,7 +119,7 @@ final class MockSite implements AutoCloseable {
               name,
               SHARD_COUNT,
               members,
-              IntStream.range(0, PARTITION_COUNT).map(this::getLeaderIndex).toArray(), availability));
+              IntStream.range(0, PARTITION_COUNT).map(this::getLeaderIndex).toArray(), exchange.node() == isolatedNode ? SiteAvailability.NO_COORDINATOR : availability));
       topologyRequestCount.incrementAndGet();
     } else {
       exchanges.add(exchange);

@@ -1,0 +1,49 @@
+package io.curie.client;
+
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Remembers which site issued each recent cursor, so that a planned move breaks no paged call. */
+final class CursorSites {
+  private static final int MAX_CURSOR_COUNT = 16_384;
+
+  /** By the cursor's hash. A collision sends a cursor to a site that refuses it. */
+  private final Map<Integer, Integer> siteIndexes = new LinkedHashMap<>();
+
+  void recordResponse(int siteIndex, Response response) {
+    byte[] cursor = findCursor(response);
+    if (cursor != null) {
+      siteIndexes.put(Arrays.hashCode(cursor), siteIndex);
+      if (siteIndexes.size() > MAX_CURSOR_COUNT) {
+        siteIndexes.remove(siteIndexes.keySet().iterator().next());
+      }
+    }
+  }
+
+  /** Returns the site that issued the cursor of {@code request}, or else {@code defaultIndex}. */
+  int findSite(Request request, int defaultIndex) {
+    byte[] cursor = findCursor(request);
+    return cursor == null ? defaultIndex : siteIndexes.getOrDefault(Arrays.hashCode(cursor), defaultIndex);
+  }
+
+  private static byte @Nullable [] findCursor(Response response) {
+    if (response instanceof Response.QueryPage page) {
+      return page.cursor();
+    }
+    return response instanceof Response.RecordPage page ? page.cursor() : null;
+  }
+
+  private static byte @Nullable [] findCursor(Request request) {
+    if (request instanceof Request.Query query) {
+      return query.cursor();
+    }
+    if (request instanceof Request.Scan scan) {
+      return scan.cursor();
+    }
+    return request instanceof Request.ListConflicts list ? list.cursor() : null;
+  }
+}
