@@ -40,9 +40,9 @@ public record Topology(String site, int shardCount, List<Node> nodes, int[] lead
     }
     return new Topology(site, shardCount, nodes, leaderNodeIds, decodeAvailability(reader)); }
 
-  /** A server before 0.3.0 sends none, and a later one may know more reasons to avoid its site. */
+  /** A later release may know more reasons to avoid its site. */
   private static SiteAvailability decodeAvailability(ByteReader reader) {
-    int ordinal = reader.hasRemaining() ? reader.readByte() : 0;
+    int ordinal = reader.readByte();
     SiteAvailability[] values = SiteAvailability.values();
     return ordinal < values.length ? values[ordinal] : SiteAvailability.UNAVAILABLE;
   }

@@ -62,11 +62,6 @@ final class CodecTest {
   void rejectsEveryTruncation(Encoding encoding) {
     for (int length = 0; length < encoding.bytes().length; length++) {
       var reader = new ByteReader(Arrays.copyOf(encoding.bytes(), length));
-      if (length == encoding.bytes().length - 1 && encoding.decoder().apply(new ByteReader(encoding.bytes())) instanceof Topology) {
-        // This prefix is the whole response of a server before 0.3.0.
-        assertThat(((Topology) encoding.decoder().apply(reader)).availability()).isEqualTo(SiteAvailability.READY);
-        continue;
-      }
       assertThatThrownBy(() -> encoding.decoder().apply(reader))
           .isInstanceOfAny(MalformedDataException.class, CurieException.class);
     }

@@ -1,5 +1,6 @@
 package io.curie.simulator;
 
+import java.time.Duration;
 import static io.curie.simulator.ScriptedCluster.TABLE;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -48,6 +49,8 @@ final class PurgeScenarioTest {
         .containsExactly(leader);
 
     script.heal();
+    // The node that was cut off refuses requests until it hears from its site.
+    script.cluster.getEvents().runUntil(leader::isReady, Duration.ofSeconds(2));
     operator.waitUntil(_ -> isPurged("erased"));
     assertThat(hasMarkerInLog(leader)).isFalse();
   }
