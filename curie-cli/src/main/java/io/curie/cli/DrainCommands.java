@@ -23,7 +23,10 @@ final class DrainCommands {
 
     private final long startNanos = System.nanoTime();
 
-    @Option(names = "--wait", paramLabel = "SECONDS", description = "Fail after this time (default: ${DEFAULT-VALUE}).")
+    @Option(
+        names = "--wait",
+        paramLabel = "SECONDS",
+        description = "Fail after this time (default: ${DEFAULT-VALUE}).")
     private int waitSeconds = 300;
 
     /** Sleeps until the next poll, or fails with {@code reason} if --wait has passed. */
@@ -35,12 +38,17 @@ final class DrainCommands {
     }
   }
 
-  @Command(name = "drain", description = "Move a site's clients to other sites, and wait until one has all its writes.")
+  @Command(
+      name = "drain",
+      description = "Move a site's clients to other sites, and wait until one has all its writes.")
   static final class Drain extends WaitingCommand {
     /** A Java client learns of the drain within 1 s, and then checks the next site. */
     private static final Duration CLIENT_MOVE_TIME = Duration.ofSeconds(6);
 
-    @Option(names = "--force", description = "Drain even if no other site has this site's writes. Clients miss them until it replicates again.")
+    @Option(
+        names = "--force",
+        description =
+            "Drain even if no other site has this site's writes. Clients miss them until it replicates again.")
     private boolean isForced;
 
     @Override
@@ -61,7 +69,8 @@ final class DrainCommands {
           printResult("The site is drained, and %s has its writes.".formatted(peer.get()));
           return;
         }
-        awaitNextPoll("the site is drained, but no other site has its last writes; see `curie status`, or run `curie site resume`");
+        awaitNextPoll(
+            "the site is drained, but no other site has its last writes; see `curie status`, or run `curie site resume`");
       }
     }
 
@@ -78,15 +87,20 @@ final class DrainCommands {
     }
 
     private static Optional<String> findSiteWithEpoch(JsonNode status, long epoch) {
-      return status.path("peers").valueStream()
+      return status
+          .path("peers")
+          .valueStream()
           .filter(peer -> peer.path("availability").asText().equals("ready"))
-          .filter(peer -> status.path("epoch").asLong() - peer.path("backlog_epochs").asLong() >= epoch)
+          .filter(
+              peer -> status.path("epoch").asLong() - peer.path("backlog_epochs").asLong() >= epoch)
           .map(peer -> peer.path("site").asText())
           .findFirst();
     }
   }
 
-  @Command(name = "resume", description = "End a site's drain, and wait until it is ready for clients.")
+  @Command(
+      name = "resume",
+      description = "End a site's drain, and wait until it is ready for clients.")
   static final class Resume extends WaitingCommand {
     @Override
     void run() throws IOException {

@@ -26,7 +26,9 @@ import picocli.CommandLine.Parameters;
     description = "Add or drain a site, retire a lost one, or rebuild a damaged one.",
     subcommands = {
       SiteAdminCommand.Add.class,
-      SiteAdminCommand.Open.class, DrainCommands.Drain.class, DrainCommands.Resume.class,
+      SiteAdminCommand.Open.class,
+      DrainCommands.Drain.class,
+      DrainCommands.Resume.class,
       SiteAdminCommand.Retire.class,
       SiteAdminCommand.Salvage.class,
       SiteAdminCommand.Rebuild.class,

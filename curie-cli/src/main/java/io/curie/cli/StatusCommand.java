@@ -1,11 +1,9 @@
 package io.curie.cli;
 
-import com.google.common.collect.TreeRangeSet;
-import com.google.common.collect.RangeSet;
-import com.google.common.collect.Range;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import io.curie.cli.api.ApiException;
 import io.curie.cli.api.ApiRequest;
 import io.curie.cli.text.TextTable;
@@ -13,6 +11,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.StringJoiner;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -48,7 +48,7 @@ final class StatusCommand extends SiteCommand {
                 getText(partitions, "moving_count"),
                 formatBytes(partitions.path("backlog_bytes"))));
     describeAvailability(status, sections);
-if (partitions.path("change_index_percent").asInt() > 0) {
+    if (partitions.path("change_index_percent").asInt() > 0) {
       sections.add(
           "The fullest change index is %s%% full. Beyond 100%%, a site that lags needs a full sync."
               .formatted(getText(partitions, "change_index_percent")));
@@ -112,28 +112,43 @@ if (partitions.path("change_index_percent").asInt() > 0) {
         .filter(site -> site.path("outage").isObject())
         .forEach(site -> sections.add(describeOutage(site)));
     if (status.path("catching_up").isObject()) {
-      sections.add("After its outage, this site is catching up with %s: %s%%. It serves, but clients should use other sites."
-          .formatted(joinElements(status.at("/catching_up/sites")), status.at("/catching_up/percent")));
+      sections.add(
+          "After its outage, this site is catching up with %s: %s%%. It serves, but clients should use other sites."
+              .formatted(
+                  joinElements(status.at("/catching_up/sites")),
+                  status.at("/catching_up/percent")));
     }
     if (getText(status, "availability").equals("drained")) {
       sections.add("This site is drained. `curie site resume` lets its clients return.");
     }
-    status.path("warnings").forEach(warning -> sections.add("Warning: " + getText(warning, "message")));
+    status
+        .path("warnings")
+        .forEach(warning -> sections.add("Warning: " + getText(warning, "message")));
   }
 
   private static String describeOutage(JsonNode site) {
     JsonNode nodeIds = site.at("/outage/nodes_to_start");
     RangeSet<Integer> partitions = TreeRangeSet.create();
-    site.at("/outage/partitions").forEach(partition -> partitions.add(Range.closedOpen(partition.asInt(), partition.asInt() + 1)));
-    return "Site %s does not replicate, because its partitions %s have no majority. %s".formatted(
-        getText(site, "site"),
-        partitions.asRanges().stream().map(StatusCommand::formatRange).collect(Collectors.joining(", ")),
-        nodeIds.isEmpty() ? "Check its recovering nodes." : "Start its nodes " + joinElements(nodeIds) + ".");
+    site.at("/outage/partitions")
+        .forEach(
+            partition ->
+                partitions.add(Range.closedOpen(partition.asInt(), partition.asInt() + 1)));
+    return "Site %s does not replicate, because its partitions %s have no majority. %s"
+        .formatted(
+            getText(site, "site"),
+            partitions.asRanges().stream()
+                .map(StatusCommand::formatRange)
+                .collect(Collectors.joining(", ")),
+            nodeIds.isEmpty()
+                ? "Check its recovering nodes."
+                : "Start its nodes " + joinElements(nodeIds) + ".");
   }
 
   private static String formatRange(Range<Integer> range) {
     int last = range.upperEndpoint() - 1;
-    return range.lowerEndpoint() == last ? String.valueOf(last) : range.lowerEndpoint() + "-" + last;
+    return range.lowerEndpoint() == last
+        ? String.valueOf(last)
+        : range.lowerEndpoint() + "-" + last;
   }
 
   private static String joinElements(JsonNode array) {
@@ -141,12 +156,18 @@ if (partitions.path("change_index_percent").asInt() > 0) {
   }
 
   private static TextTable tabulateNodes(JsonNode status) {
-    var table = new TextTable("NODE", "STATE", "ENDPOINT", "ZONE", "REPLICAS", "LEADERS", "RELEASE", "ROLE");
+    var table =
+        new TextTable(
+            "NODE", "STATE", "ENDPOINT", "ZONE", "REPLICAS", "LEADERS", "RELEASE", "ROLE");
     for (JsonNode node : status.path("nodes")) {
       String memberRole = node.path("control_member").asBoolean() ? "control member" : "";
       table.addRow(
           getText(node, "id"),
-          getText(node, "state") + (node.path("rebuild_in_s").asInt() > 0 ? " (rebuild in " + getText(node, "rebuild_in_s") + " s)" : "") + (node.path("disk_full").asBoolean() ? " (disk full)" : "")
+          getText(node, "state")
+              + (node.path("rebuild_in_s").asInt() > 0
+                  ? " (rebuild in " + getText(node, "rebuild_in_s") + " s)"
+                  : "")
+              + (node.path("disk_full").asBoolean() ? " (disk full)" : "")
               + (node.path("recovering").asBoolean() ? " (recovering)" : "")
               + (node.path("diverged").asBoolean() ? " (diverged: salvage the site)" : "")
               + (getText(node, "state").equals("up") && node.path("weight_percent").asInt(100) < 100
@@ -156,7 +177,8 @@ if (partitions.path("change_index_percent").asInt() > 0) {
           getText(node, "endpoint"),
           getText(node, "zone"),
           getText(node, "replica_count"),
-          getText(node, "leader_count"), getText(node, "release"),
+          getText(node, "leader_count"),
+          getText(node, "release"),
           node.path("id").equals(status.path("coordinator")) ? "coordinator" : memberRole);
     }
     return table;
@@ -168,7 +190,10 @@ if (partitions.path("change_index_percent").asInt() > 0) {
       JsonNode lagMillis = peer.path("lag_ms");
       table.addRow(
           getText(peer, "site"),
-          getText(peer, "link") + (List.of("ready", UNKNOWN).contains(getText(peer, "availability")) ? "" : " (" + getText(peer, "availability") + ")"),
+          getText(peer, "link")
+              + (List.of("ready", UNKNOWN).contains(getText(peer, "availability"))
+                  ? ""
+                  : " (" + getText(peer, "availability") + ")"),
           lagMillis.isNumber()
               ? String.format(Locale.ROOT, "%.1f s", lagMillis.asDouble() / 1000)
               : UNKNOWN,

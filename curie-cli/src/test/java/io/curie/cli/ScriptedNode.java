@@ -1,12 +1,12 @@
 package io.curie.cli;
 
-import io.curie.protocol.SiteAvailability;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.Frames;
 import io.curie.protocol.Limits;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
+import io.curie.protocol.SiteAvailability;
 import io.curie.protocol.Topology;
 import java.io.DataInputStream;
 import java.io.IOException;

@@ -37,7 +37,10 @@ final class CausalHistory {
   /** Returns those of the site's unconfirmed versions that are from {@code originIndex}. */
   List<byte[]> getUnconfirmedVersions(int siteIndex, int originIndex) {
     return unconfirmedVersions.get(siteIndex).entrySet().stream()
-        .filter(entry -> entry.getKey().siteIndex() == originIndex).map(Map.Entry::getValue).distinct().toList();
+        .filter(entry -> entry.getKey().siteIndex() == originIndex)
+        .map(Map.Entry::getValue)
+        .distinct()
+        .toList();
   }
 
   /** Records a successful {@code response} to a request that waited for {@code awaitedVersions}. */

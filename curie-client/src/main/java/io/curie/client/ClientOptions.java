@@ -19,6 +19,7 @@ record ClientOptions(
     @Nullable Supplier<SSLContext> sslContext,
     long requestTimeoutNanos,
     long nodeTimeoutNanos,
-    long failoverDelayNanos, long failbackDelayNanos,
+    long failoverDelayNanos,
+    long failbackDelayNanos,
     Consumer<FailoverEvent> failoverListener,
     int maxInFlightRequests) {}

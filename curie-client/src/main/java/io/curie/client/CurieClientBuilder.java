@@ -143,7 +143,8 @@ public final class CurieClientBuilder {
             schemes.contains("https") ? getSslContext() : null,
             requestTimeout.toNanos(),
             nodeTimeout.toNanos(),
-            failoverDelay.toNanos(), failbackDelay.toNanos(),
+            failoverDelay.toNanos(),
+            failbackDelay.toNanos(),
             failoverListener,
             maxInFlightRequests));
   }

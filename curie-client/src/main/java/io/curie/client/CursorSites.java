@@ -27,7 +27,9 @@ final class CursorSites {
   /** Returns the site that issued the cursor of {@code request}, or else {@code defaultIndex}. */
   int findSite(Request request, int defaultIndex) {
     byte[] cursor = findCursor(request);
-    return cursor == null ? defaultIndex : siteIndexes.getOrDefault(Arrays.hashCode(cursor), defaultIndex);
+    return cursor == null
+        ? defaultIndex
+        : siteIndexes.getOrDefault(Arrays.hashCode(cursor), defaultIndex);
   }
 
   private static byte @Nullable [] findCursor(Response response) {

@@ -44,8 +44,6 @@ final class Dispatcher implements EventLoop.Handler {
   private final CursorSites cursorSites = new CursorSites();
   private long nextTickNanos = System.nanoTime();
 
-  
-
   /** For each site, the attempts that timed out while they awaited the client's own versions. */
   private final List<OutageTimer> versionWaits = new ArrayList<>();
 
@@ -57,7 +55,8 @@ final class Dispatcher implements EventLoop.Handler {
     options.sites().forEach(seeds -> sites.add(new Site(loop, options, seeds)));
     sites.forEach(site -> versionWaits.add(new OutageTimer(System.nanoTime())));
     sites.forEach(site -> versionProbes.add(new VersionProbe(site)));
-    history = new CausalHistory(sites.size()); selector = new SiteSelector(sites, options, history, this::handleMove);
+    history = new CausalHistory(sites.size());
+    selector = new SiteSelector(sites, options, history, this::handleMove);
     callerPermits = new Semaphore(options.maxInFlightRequests());
     callbackPermits = new Semaphore(options.maxInFlightRequests());
   }
@@ -270,7 +269,7 @@ final class Dispatcher implements EventLoop.Handler {
         return;
       }
       int nextSiteIndex = selectSite();
- if (siteIndex != nextSiteIndex) {
+      if (siteIndex != nextSiteIndex) {
         if (outcome != null && RetryPolicy.mayBeApplied(request.unwrap(), outcome)) {
           // Another site could apply it again, and more retries would keep the caller from going
           // on.
@@ -329,8 +328,11 @@ final class Dispatcher implements EventLoop.Handler {
         return siteIndex;
       }
       int cursorSiteIndex = cursorSites.findSite(request.unwrap(), selector.getCurrentIndex());
-      boolean isOverdue = outcome != null && System.nanoTime() - startNanos > options.failoverDelayNanos();
-      return isOverdue || selector.hasFailed(cursorSiteIndex) ? selector.getCurrentIndex() : cursorSiteIndex;
+      boolean isOverdue =
+          outcome != null && System.nanoTime() - startNanos > options.failoverDelayNanos();
+      return isOverdue || selector.hasFailed(cursorSiteIndex)
+          ? selector.getCurrentIndex()
+          : cursorSiteIndex;
     }
 
     private Call createCallAfter(List<byte[]> versions) {
@@ -423,7 +425,10 @@ final class Dispatcher implements EventLoop.Handler {
       suspectedVersions = List.of();
       OutageTimer versionWait = versionWaits.get(siteIndex);
       if (!(response instanceof Response.Failure)) {
-        history.recordResponse(siteIndex, awaitedVersions, response); if (sites.size() > 1) { cursorSites.recordResponse(siteIndex, response); }
+        history.recordResponse(siteIndex, awaitedVersions, response);
+        if (sites.size() > 1) {
+          cursorSites.recordResponse(siteIndex, response);
+        }
         if (!awaitedVersions.isEmpty()) {
           versionWait.reset(nowNanos);
         }
@@ -450,7 +455,8 @@ final class Dispatcher implements EventLoop.Handler {
         return;
       }
       // The versions of a client that also uses another site advance during each attempt.
-      skipsVersions = true; reportMissingVersions(siteIndex, versions, nowNanos);
+      skipsVersions = true;
+      reportMissingVersions(siteIndex, versions, nowNanos);
     }
 
     /** An attempt that the deadline ended without effect says less than the previous failure. */
@@ -482,12 +488,11 @@ final class Dispatcher implements EventLoop.Handler {
       // The site may have served a long poll until its failure.
       boolean mayHaveWaited = isVersionTimeout(response, nowNanos) || (isLongPoll() && !skipsWait);
       if (provesService(response)) {
-        selector.recordSuccess(nowNanos); } else if (siteIndex > 0 && hasCode(response, ErrorCode.UNAUTHENTICATED)) {
+        selector.recordSuccess(nowNanos);
+      } else if (siteIndex > 0 && hasCode(response, ErrorCode.UNAUTHENTICATED)) {
         // A token that was created during a split is unknown here.
- selector.leaveFailedSite(nowNanos);
-      } else if (isFault
-          ? !mayHaveWaited
-          : isRefused || (isOverloaded && selector.isFailing())) {
+        selector.leaveFailedSite(nowNanos);
+      } else if (isFault ? !mayHaveWaited : isRefused || (isOverloaded && selector.isFailing())) {
         // The last node of a site fills up with requests that wait for a majority, so an overload
         // continues an outage. One slow request does not make one.
         long maxNanos = options.failoverDelayNanos() / 2 + 1;

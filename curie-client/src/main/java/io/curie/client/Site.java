@@ -1,25 +1,25 @@
 package io.curie.client;
 
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.HashSet;
-import java.util.Set;
-import io.curie.protocol.SiteAvailability;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Partitioner;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
+import io.curie.protocol.SiteAvailability;
 import io.curie.protocol.Topology;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -161,7 +161,8 @@ final class Site {
 
   /** One node may be cut off or starting, so the lack of a coordinator needs the word of all. */
   private void recordAvailability(@Nullable Node node, Response response) {
-    if (response instanceof Topology topology && topology.availability() != SiteAvailability.NO_COORDINATOR) {
+    if (response instanceof Topology topology
+        && topology.availability() != SiteAvailability.NO_COORDINATOR) {
       nodesWithoutCoordinator.clear();
       availability = topology.availability();
       availabilityNanos = System.nanoTime();
@@ -185,12 +186,16 @@ final class Site {
       refreshedAtNanos = nowNanos;
       isTopologyStale = false;
       var node = new AtomicReference<@Nullable Node>();
-var call =
+      var call =
           new Call(
               new Request.GetTopology(),
               nowNanos + options.requestTimeoutNanos(),
-              response -> { handleTopology(response, nowNanos); recordAvailability(node.get(), response); });
-      node.set(isStandby || !nodesWithoutCoordinator.isEmpty() ? sendProbe(call) : send(call, null));
+              response -> {
+                handleTopology(response, nowNanos);
+                recordAvailability(node.get(), response);
+              });
+      node.set(
+          isStandby || !nodesWithoutCoordinator.isEmpty() ? sendProbe(call) : send(call, null));
       isRefreshing = node.get() != null;
     }
   }

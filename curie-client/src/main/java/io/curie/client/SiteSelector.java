@@ -88,7 +88,10 @@ final class SiteSelector {
   /** Moves to the next site that is known to serve, or else to the next one. */
   void leaveFailedSite(long nowNanos) {
     int index = findServingSite(nowNanos);
-    moveToSite(index == NO_SITE ? (currentIndex + 1) % sites.size() : index, /* isFailure= */ true, nowNanos);
+    moveToSite(
+        index == NO_SITE ? (currentIndex + 1) % sites.size() : index,
+        /* isFailure= */ true,
+        nowNanos);
   }
 
   void tick(long nowNanos) {
@@ -98,10 +101,13 @@ final class SiteSelector {
     if (availability == null || availability == SiteAvailability.READY) {
       lastReadyNanos = nowNanos;
     }
-    pollStandbySites(lastReadyNanos != nowNanos || outage.getOutageNanos() > options.failoverDelayNanos() / 8, nowNanos);
+    pollStandbySites(
+        lastReadyNanos != nowNanos || outage.getOutageNanos() > options.failoverDelayNanos() / 8,
+        nowNanos);
     if (currentIndex != 0
         && getProbe(0, nowNanos).hasVersions()
-        && getProbe(0, nowNanos).getUsableNanos(nowNanos) >> relapseCount >= options.failbackDelayNanos()) {
+        && getProbe(0, nowNanos).getUsableNanos(nowNanos) >> relapseCount
+            >= options.failbackDelayNanos()) {
       moveToSite(0, /* isFailure= */ false, nowNanos);
     } else if (availability != null && availability != SiteAvailability.READY) {
       int index = findBetterSite(availability, nowNanos);
@@ -115,7 +121,8 @@ final class SiteSelector {
   private void pollStandbySites(boolean mayLeave, long nowNanos) {
     for (int index = 0; index < sites.size(); index++) {
       if (index != currentIndex && (mayLeave || index == 0)) {
-        getProbe(index, nowNanos).poll(history.getUnconfirmedVersions(index, currentIndex), nowNanos);
+        getProbe(index, nowNanos)
+            .poll(history.getUnconfirmedVersions(index, currentIndex), nowNanos);
       } else {
         probesBySite.remove(index);
       }
@@ -124,7 +131,8 @@ final class SiteSelector {
 
   private int findBetterSite(SiteAvailability availability, long nowNanos) {
     long elapsedNanos = nowNanos - lastReadyNanos;
-    int upToDateIndex = findSite(index -> isReady(index, nowNanos) && getProbe(index, nowNanos).hasVersions());
+    int upToDateIndex =
+        findSite(index -> isReady(index, nowNanos) && getProbe(index, nowNanos).hasVersions());
     if (availability == SiteAvailability.CATCHING_UP) {
       return elapsedNanos >= options.failoverDelayNanos() ? upToDateIndex : NO_SITE;
     }
@@ -141,7 +149,8 @@ final class SiteSelector {
     }
     return elapsedNanos >= SEARCH_NANOS
         ? findServingSite(nowNanos)
-        : findSite(index -> isReady(index, nowNanos) && getProbe(index, nowNanos).lacksVersions(nowNanos));
+        : findSite(
+            index -> isReady(index, nowNanos) && getProbe(index, nowNanos).lacksVersions(nowNanos));
   }
 
   private int findServingSite(long nowNanos) {
@@ -171,13 +180,16 @@ final class SiteSelector {
   }
 
   private StandbyProbe getProbe(int siteIndex, long nowNanos) {
-    return probesBySite.computeIfAbsent(siteIndex, index -> new StandbyProbe(sites.get(index), nowNanos));
+    return probesBySite.computeIfAbsent(
+        siteIndex, index -> new StandbyProbe(sites.get(index), nowNanos));
   }
 
   private void moveToSite(int siteIndex, boolean isFailure, long nowNanos) {
     boolean lacksVersions = getProbe(siteIndex, nowNanos).lacksVersions(nowNanos);
     if (currentIndex == 0) {
-      boolean isRelapse = isFailure && (nowNanos - movedNanos) >> MAX_FAILBACK_DOUBLINGS < options.failbackDelayNanos();
+      boolean isRelapse =
+          isFailure
+              && (nowNanos - movedNanos) >> MAX_FAILBACK_DOUBLINGS < options.failbackDelayNanos();
       relapseCount = isRelapse ? Math.min(relapseCount + 1, MAX_FAILBACK_DOUBLINGS) : 0;
     }
     failedSites.set(currentIndex, isFailure);

@@ -50,7 +50,8 @@ final class StandbyProbe {
     }
     sentNanos = nowNanos;
     var request = new Request.After(versions, new Request.GetTopology());
-    isRunning = site.sendProbe(new Call(request, nowNanos + TIMEOUT_NANOS, this::handleResponse)) != null;
+    isRunning =
+        site.sendProbe(new Call(request, nowNanos + TIMEOUT_NANOS, this::handleResponse)) != null;
     result = isRunning ? result : Result.UNKNOWN;
   }
 

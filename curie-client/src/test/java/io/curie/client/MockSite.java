@@ -1,18 +1,18 @@
 package io.curie.client;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CompletableFuture;
-import io.curie.protocol.SiteAvailability;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Partitioner;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
+import io.curie.protocol.SiteAvailability;
 import io.curie.protocol.Topology;
 import java.io.IOException;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -107,7 +107,8 @@ final class MockSite implements AutoCloseable {
   private void handleExchange(Exchange exchange) {
     if (exchange.request().unwrap() instanceof Request.GetTopology) {
       if (lacksVersions && exchange.request() instanceof Request.After) {
-        CompletableFuture.delayedExecutor(700, TimeUnit.MILLISECONDS).execute(() -> exchange.fail(ErrorCode.SITE_BEHIND));
+        CompletableFuture.delayedExecutor(700, TimeUnit.MILLISECONDS)
+            .execute(() -> exchange.fail(ErrorCode.SITE_BEHIND));
         return;
       }
       List<Topology.Node> members =
@@ -119,7 +120,8 @@ final class MockSite implements AutoCloseable {
               name,
               SHARD_COUNT,
               members,
-              IntStream.range(0, PARTITION_COUNT).map(this::getLeaderIndex).toArray(), exchange.node() == isolatedNode ? SiteAvailability.NO_COORDINATOR : availability));
+              IntStream.range(0, PARTITION_COUNT).map(this::getLeaderIndex).toArray(),
+              exchange.node() == isolatedNode ? SiteAvailability.NO_COORDINATOR : availability));
       topologyRequestCount.incrementAndGet();
     } else {
       exchanges.add(exchange);

@@ -28,8 +28,13 @@ final class SiteSelectionTest {
   private final MockSite thirdSite = new MockSite(2);
   private final List<FailoverEvent> events = new CopyOnWriteArrayList<>();
   private final CurieClient client =
-      firstSite.createClientBuilder().addFailoverSite(secondSite.getUrls()).addFailoverSite(thirdSite.getUrls())
-          .failbackDelay(Duration.ofMillis(100)).onFailover(events::add).build();
+      firstSite
+          .createClientBuilder()
+          .addFailoverSite(secondSite.getUrls())
+          .addFailoverSite(thirdSite.getUrls())
+          .failbackDelay(Duration.ofMillis(100))
+          .onFailover(events::add)
+          .build();
   private final Table table = client.getTable("cases");
 
   SiteSelectionTest() throws IOException {}
@@ -53,7 +58,8 @@ final class SiteSelectionTest {
       table.update("available", UPDATE);
     }
 
-    assertThat(events).containsExactly(new FailoverEvent(SITE_CHANGED, 2), new FailoverEvent(CHANGES_MISSING, 2));
+    assertThat(events)
+        .containsExactly(new FailoverEvent(SITE_CHANGED, 2), new FailoverEvent(CHANGES_MISSING, 2));
     assertThat(thirdSite.getRequests().get(0)).isInstanceOf(Request.UpdateRecord.class);
   }
 
@@ -92,7 +98,8 @@ final class SiteSelectionTest {
     firstSite.exchanges.remove().fail(ErrorCode.OUTCOME_UNKNOWN);
     assertThat(write.join()).containsExactly(7);
     firstSite.handler = exchange -> exchange.respond(new Response.RecordPage(List.of(), null));
-    assertThat(client.execute(new Request.Scan("cases", 1, cursor, null))).isInstanceOf(Response.RecordPage.class);
+    assertThat(client.execute(new Request.Scan("cases", 1, cursor, null)))
+        .isInstanceOf(Response.RecordPage.class);
     assertThat(table.update("b", UPDATE)).containsExactly(1);
   }
 

@@ -1,13 +1,11 @@
 package io.curie.control;
 
-import io.curie.control.coordinator.CoordinatorMessage.NodeProbe;
-import io.curie.control.coordinator.HealthMonitor;
-import io.curie.control.api.HostStatus;
 import static java.util.Objects.requireNonNull;
 
 import io.curie.control.api.ControlMessage;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.EpochService;
+import io.curie.control.api.HostStatus;
 import io.curie.control.api.PartitionProgress;
 import io.curie.control.api.ScrubStatus;
 import io.curie.control.api.ShardWeight;
@@ -23,9 +21,11 @@ import io.curie.control.coordinator.CoordinatorMessage.AdminReply;
 import io.curie.control.coordinator.CoordinatorMessage.AdminRetry;
 import io.curie.control.coordinator.CoordinatorMessage.Announcement;
 import io.curie.control.coordinator.CoordinatorMessage.ForwardedTerms;
+import io.curie.control.coordinator.CoordinatorMessage.NodeProbe;
 import io.curie.control.coordinator.CoordinatorMessage.TermReply;
 import io.curie.control.coordinator.CoordinatorMessage.TermRequest;
 import io.curie.control.coordinator.GrantTimer;
+import io.curie.control.coordinator.HealthMonitor;
 import io.curie.control.coordinator.PeerUpdate;
 import io.curie.control.layout.Bootstrap;
 import io.curie.control.layout.LayoutAdvertiser;
@@ -93,7 +93,7 @@ public final class ControlPlane implements EpochService {
     registerClient.addListener(grantTimer::learnEpoch);
     coordinatorClient = new CoordinatorClient(environment, directory, grantTimer);
     layoutAdvertiser = new LayoutAdvertiser(environment);
- healthMonitor = new HealthMonitor(environment, directory);
+    healthMonitor = new HealthMonitor(environment, directory);
     adminClient =
         new AdminClient(
             environment, directory, registerClient, coordinatorClient, () -> getGroups().host());
@@ -139,9 +139,12 @@ public final class ControlPlane implements EpochService {
     return relaySites;
   }
 
-  /** Returns whether this shard has its replicas and an epoch, and its site is open. */
+  /** Returns whether this shard has its replicas and an epoch, and its site accepts clients. */
   public boolean isReady() {
-    return directory.hasLayout() && directory.getLayout().isOpen() && getLatestEpoch() != null;
+    return directory.hasLayout()
+        && directory.getLayout().isOpen()
+        && getLatestEpoch() != null
+        && !directory.lacksControlMajority();
   }
 
   /** Returns whether the coordinator has moved all load away from this shard because it is slow. */
@@ -162,7 +165,9 @@ public final class ControlPlane implements EpochService {
     coordinatorClient.reportScrub(status);
   }
 
-  public void reportHost(HostStatus status) { coordinatorClient.reportHost(status); }
+  public void reportHost(HostStatus status) {
+    coordinatorClient.reportHost(status);
+  }
 
   /** Reports the shards that this one reaches only through a relay. */
   public void reportRelayedPeers(List<Address> peers) {
@@ -267,7 +272,7 @@ public final class ControlPlane implements EpochService {
         }
       }
       case NodeProbe probe -> healthMonitor.receive(source, probe);
-case TermReply reply -> terms.recordReply(reply);
+      case TermReply reply -> terms.recordReply(reply);
       case ForwardedTerms forwarded -> terms.recordTerms(forwarded);
       case AdminReply reply -> adminClient.receive(reply);
       case AdminRetry retry -> adminClient.receive(retry);
@@ -283,7 +288,7 @@ case TermReply reply -> terms.recordReply(reply);
     if (latest == null || epoch.number() + 1 >= latest.number()) {
       coordinatorClient.setCoordinatorNode(source.node());
       directory.setHints(announcement.leaderHints(), announcement.downMillisByNode());
- healthMonitor.recordAnnouncement(announcement.health());
+      healthMonitor.recordAnnouncement(announcement.health());
       applyWeights(announcement.reducedWeights());
     }
     announcementDeadlineNanos =
@@ -382,7 +387,9 @@ case TermReply reply -> terms.recordReply(reply);
     if (getLatestEpoch() == null) {
       readCurrentEpoch(_ -> {});
     }
-    pollLayout(); healthMonitor.tick(); coordinatorClient.reportDelay(services.host().pollDelay());
+    pollLayout();
+    healthMonitor.tick();
+    coordinatorClient.reportDelay(services.host().pollDelay());
     coordinatorClient.reportDivergedNodes(services.host().listDivergedNodes());
     coordinatorClient.reportGroups(
         services.reconciler().advanceMoves(),

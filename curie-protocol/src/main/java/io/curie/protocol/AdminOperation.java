@@ -68,10 +68,14 @@ public enum AdminOperation {
         && !ReadOnlyOperations.containsName(wireName);
   }
 
-  /** Returns whether this operation edits or drains the site's nodes, and so honors an idempotency key. */
+  /**
+   * Returns whether this operation edits or drains the site's nodes, and so honors an idempotency
+   * key.
+   */
   public boolean changesNodes() {
     return switch (this) {
-      case NODE_ADD, NODE_DRAIN, NODE_REPLACE, NODE_SET_ENDPOINTS, NODE_REMOVE -> true; case SITE_DRAIN, SITE_RESUME -> true;
+      case NODE_ADD, NODE_DRAIN, NODE_REPLACE, NODE_SET_ENDPOINTS, NODE_REMOVE -> true;
+      case SITE_DRAIN, SITE_RESUME -> true;
       default -> false;
     };
   }

@@ -11,7 +11,13 @@ import java.util.List;
  * @param leaderNodeIds for each partition, the id of the presumed leader, or -1
  */
 @Tag(16)
-public record Topology(String site, int shardCount, List<Node> nodes, int[] leaderNodeIds, SiteAvailability availability) implements Response {
+public record Topology(
+    String site,
+    int shardCount,
+    List<Node> nodes,
+    int[] leaderNodeIds,
+    SiteAvailability availability)
+    implements Response {
   /** A node and the {@code host:port} of its client listener. */
   public record Node(int id, String clientEndpoint) {}
 
@@ -26,7 +32,8 @@ public record Topology(String site, int shardCount, List<Node> nodes, int[] lead
     writer.writeVarInt(leaderNodeIds.length);
     for (int nodeId : leaderNodeIds) {
       writer.writeSignedVarLong(nodeId);
-    } writer.writeByte(availability.ordinal());
+    }
+    writer.writeByte(availability.ordinal());
   }
 
   static Topology decodeFields(ByteReader reader) {
@@ -38,7 +45,8 @@ public record Topology(String site, int shardCount, List<Node> nodes, int[] lead
     if (shardCount == 0 || leaderNodeIds.length == 0) {
       throw new MalformedDataException("topology has no shards or no partitions");
     }
-    return new Topology(site, shardCount, nodes, leaderNodeIds, decodeAvailability(reader)); }
+    return new Topology(site, shardCount, nodes, leaderNodeIds, decodeAvailability(reader));
+  }
 
   /** A later release may know more reasons to avoid its site. */
   private static SiteAvailability decodeAvailability(ByteReader reader) {

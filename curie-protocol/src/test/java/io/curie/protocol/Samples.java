@@ -114,7 +114,11 @@ final class Samples {
         index,
         new Response.Indexes(List.of(index)),
         new Topology(
-            "site0", 2, List.of(new Topology.Node(4, "host.example:7100")), new int[] {4, -1}, SiteAvailability.DRAINED),
+            "site0",
+            2,
+            List.of(new Topology.Node(4, "host.example:7100")),
+            new int[] {4, -1},
+            SiteAvailability.DRAINED),
         new Response.Admin(NESTED));
   }
 

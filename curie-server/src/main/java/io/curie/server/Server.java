@@ -166,7 +166,11 @@ public final class Server implements AutoCloseable {
             tls,
             loops.getFirst().getGuardedExecutor(),
             hosts.getFirst());
-    var pages = new PublicPages(() -> checkAllGateways(Gateway::isReady), hosts.getFirst()::fetchSiteAvailability, scraper::scrape);
+    var pages =
+        new PublicPages(
+            () -> checkAllGateways(Gateway::isReady),
+            hosts.getFirst()::fetchSiteAvailability,
+            scraper::scrape);
     listen(
         "node.client_endpoint",
         clientEndpoint,

@@ -1,13 +1,11 @@
 package io.curie.server;
 
-import io.curie.server.monitoring.Release;
-import java.io.File;
-import io.curie.control.api.HostStatus;
-import io.curie.protocol.SiteAvailability;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.curie.control.api.HostStatus;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
+import io.curie.protocol.SiteAvailability;
 import io.curie.runtime.Environment;
 import io.curie.runtime.Tuning;
 import io.curie.runtime.memory.CacheBudget;
@@ -18,6 +16,7 @@ import io.curie.server.api.Gateway;
 import io.curie.server.api.RequestMetrics;
 import io.curie.server.audit.AuditBuffer;
 import io.curie.server.audit.AuditLog;
+import io.curie.server.monitoring.Release;
 import io.curie.server.monitoring.ShardMetrics;
 import io.curie.server.net.ShardLoop;
 import io.curie.server.oidc.IdentityProvider;
@@ -25,6 +24,7 @@ import io.curie.server.peer.ShardNetwork;
 import io.curie.shard.Shard;
 import io.curie.shard.catalog.Credential;
 import io.curie.storage.wal.WriteAheadLog;
+import java.io.File;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Collection;
@@ -88,7 +88,13 @@ final class ShardHost implements Backend {
         storage.store(),
         shard::getStatistics);
     File dataDirectory = config.dataDirectory().toFile();
-    Runnable hostReporter = () -> shard.reportHost(new HostStatus(Release.VERSION, storage.store().getDiskBytes(), dataDirectory.getUsableSpace()));
+    Runnable hostReporter =
+        () ->
+            shard.reportHost(
+                new HostStatus(
+                    Release.VERSION,
+                    storage.store().getDiskBytes(),
+                    dataDirectory.getUsableSpace()));
     hostReporter.run();
     loop.getScheduler().repeat(HOST_REPORT_PERIOD, hostReporter);
     var limits = new ConnectionLimits(loop, memory, CLIENT_TRANSFER_TIMEOUT);
@@ -108,7 +114,11 @@ final class ShardHost implements Backend {
 
   /** Blocks, so it must not run on the shard's loop. */
   SiteAvailability fetchSiteAvailability() {
-    return gateway.getLoop().submitGuarded(shard::getSiteAvailability).syncUninterruptibly().getNow();
+    return gateway
+        .getLoop()
+        .submitGuarded(shard::getSiteAvailability)
+        .syncUninterruptibly()
+        .getNow();
   }
 
   Gateway getGateway() {

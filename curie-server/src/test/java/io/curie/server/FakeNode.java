@@ -1,11 +1,11 @@
 package io.curie.server;
 
-import io.curie.protocol.SiteAvailability;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
+import io.curie.protocol.SiteAvailability;
 import io.curie.runtime.memory.MemoryBudget;
 import io.curie.server.api.Backend;
 import io.curie.server.api.ConnectionLimits;

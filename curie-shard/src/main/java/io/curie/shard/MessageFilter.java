@@ -46,8 +46,10 @@ record MessageFilter(ClusterConfig cluster, Address receiver) {
       case GroupMessage _ -> isLocal && sender.shard() == receiver.shard();
       case CoordinatorMessage.ShardReport report ->
           isLocal && report.progress().stream().allMatch(item -> isPartition(item.partition()));
-      case CoordinatorMessage.Announcement announcement -> isLocal && announcement.health().unavailablePartitions().stream().allMatch(this::isPartition);
-case RequestMessage.Reply(_, _, ReplicaReply reply) -> isLocal && hasValidPartitions(reply);
+      case CoordinatorMessage.Announcement announcement ->
+          isLocal
+              && announcement.health().unavailablePartitions().stream().allMatch(this::isPartition);
+      case RequestMessage.Reply(_, _, ReplicaReply reply) -> isLocal && hasValidPartitions(reply);
       default -> isLocal;
     };
   }

@@ -1,11 +1,10 @@
 package io.curie.shard;
 
-import io.curie.control.api.HostStatus;
-import io.curie.protocol.SiteAvailability;
 import com.google.common.collect.Maps;
 import io.curie.control.ControlPlane;
 import io.curie.control.api.ControlMessage;
 import io.curie.control.api.EpochService;
+import io.curie.control.api.HostStatus;
 import io.curie.control.api.SiteDirectory;
 import io.curie.multiraft.Group;
 import io.curie.multiraft.GroupHost;
@@ -28,6 +27,7 @@ import io.curie.partition.stream.StreamMessage;
 import io.curie.partition.stream.StreamOutbox;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
+import io.curie.protocol.SiteAvailability;
 import io.curie.records.RecordStore;
 import io.curie.runtime.Address;
 import io.curie.runtime.Environment;
@@ -220,10 +220,14 @@ public final class Shard {
     return groups.isReplicating() && control.isReady() && majorityMonitor.hasMajority();
   }
 
-  public SiteAvailability getSiteAvailability() { return control.getDirectory().getAvailability(); }
+  public SiteAvailability getSiteAvailability() {
+    return control.getDirectory().getAvailability();
+  }
 
   /** Makes {@code status} part of the site's status document. */
-  public void reportHost(HostStatus status) { control.reportHost(status); }
+  public void reportHost(HostStatus status) {
+    control.reportHost(status);
+  }
 
   public boolean isAwaitingFirstSync() {
     SiteDirectory directory = control.getDirectory();

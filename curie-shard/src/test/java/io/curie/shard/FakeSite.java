@@ -1,6 +1,5 @@
 package io.curie.shard;
 
-import io.curie.protocol.SiteAvailability;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.control.api.EndedActors;
@@ -23,6 +22,7 @@ import io.curie.protocol.FieldPath;
 import io.curie.protocol.Partitioner;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
+import io.curie.protocol.SiteAvailability;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.records.RecordStore;
@@ -135,7 +135,9 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
             1,
             true,
             SiteLayout.SyncState.SYNCED,
-            false, false, false,
+            false,
+            false,
+            false,
             List.of(nodes, nodes),
             List.of(),
             EndedActors.EMPTY,
@@ -441,11 +443,17 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
   }
 
   @Override
-  public SiteAvailability getAvailability() { return SiteAvailability.READY; }
+  public SiteAvailability getAvailability() {
+    return SiteAvailability.READY;
+  }
 
   @Override
-  public BitSet getUnavailablePartitions() { return new BitSet(); }
+  public BitSet getUnavailablePartitions() {
+    return new BitSet();
+  }
 
   @Override
-  public boolean lacksControlMajority() { return false; }
+  public boolean lacksControlMajority() {
+    return false;
+  }
 }

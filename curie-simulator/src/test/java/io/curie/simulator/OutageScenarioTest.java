@@ -1,9 +1,9 @@
 package io.curie.simulator;
 
-import io.curie.control.layout.Placement;
 import static io.curie.simulator.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.control.layout.Placement;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
@@ -38,7 +38,8 @@ final class OutageScenarioTest {
           the control group is killed, 3, true,  false
           the control group is paused, 3, true,  true
           """)
-  void refusesAtOnceAndForGood(String scenario, int nodeCount, boolean hasCoordinator, boolean isPause) {
+  void refusesAtOnceAndForGood(
+      String scenario, int nodeCount, boolean hasCoordinator, boolean isPause) {
     createSites(2, nodeCount);
     var site = new SiteOperator(sites, 0);
     List<SimulatedNode> failed = selectNodesWithCommonPartition(site, hasCoordinator);
@@ -73,9 +74,12 @@ final class OutageScenarioTest {
       assertThat(other.getStatus("state")).isEqualTo(Value.of("degraded"));
       assertThat(other.getStatus("availability")).isEqualTo(Value.of("ready"));
       assertThat(other.getStatus("peers", 0, "outage"))
-          .isEqualTo(Value.from(Map.of(
-              "partitions", refusedPartitions.stream().distinct().toList(),
-              "nodes_to_start", failed.stream().map(SimulatedNode::getId).sorted().toList())));
+          .isEqualTo(
+              Value.from(
+                  Map.of(
+                      "partitions", refusedPartitions.stream().distinct().toList(),
+                      "nodes_to_start",
+                          failed.stream().map(SimulatedNode::getId).sorted().toList())));
     }
 
     failed.forEach(isPause ? node -> node.setPaused(false) : SimulatedNode::start);
@@ -116,7 +120,8 @@ final class OutageScenarioTest {
       }
       sites.update(step % 2, "case" + step, Update.builder().set("notes", "n".repeat(2000)));
       sites.runSeconds(0.1);
-      assertThat(getAvailability(sites.cluster.getNodes(step % 2).getLast())).isEqualTo(SiteAvailability.READY);
+      assertThat(getAvailability(sites.cluster.getNodes(step % 2).getLast()))
+          .isEqualTo(SiteAvailability.READY);
     }
   }
 
@@ -126,7 +131,8 @@ final class OutageScenarioTest {
     sites.isolate(0);
     restartSite(12);
 
-    new SiteOperator(sites, 0).waitUntil(site -> getAvailability(site.getNode(0)) == SiteAvailability.READY);
+    new SiteOperator(sites, 0)
+        .waitUntil(site -> getAvailability(site.getNode(0)) == SiteAvailability.READY);
   }
 
   @Test
@@ -140,7 +146,8 @@ final class OutageScenarioTest {
 
     assertThat(getAvailability(site.getNode(2))).isEqualTo(SiteAvailability.DRAINED);
     assertThat(other.call("site.drain", Map.of()))
-        .isInstanceOfSatisfying(Response.Failure.class,
+        .isInstanceOfSatisfying(
+            Response.Failure.class,
             failure -> assertThat(failure.code()).isEqualTo(ErrorCode.PRECONDITION_FAILED));
     other.execute("site.drain", Map.of("force", true));
     site.execute("site.resume", Map.of());
@@ -175,7 +182,9 @@ final class OutageScenarioTest {
 
   private void createSites(int siteCount, int nodeCount) {
     Tuning tuning = ScriptedCluster.SMALL_BOUNDS;
-    sites = new ScriptedCluster(1, ClusterSettings.of(siteCount, nodeCount, PARTITION_COUNT, 1, tuning));
+    sites =
+        new ScriptedCluster(
+            1, ClusterSettings.of(siteCount, nodeCount, PARTITION_COUNT, 1, tuning));
     sites.runSeconds(10);
   }
 
@@ -185,22 +194,32 @@ final class OutageScenarioTest {
     sites.cluster.getNodes(0).forEach(SimulatedNode::start);
   }
 
-  private List<SimulatedNode> selectNodesWithCommonPartition(SiteOperator site, boolean hasCoordinator) {
+  private List<SimulatedNode> selectNodesWithCommonPartition(
+      SiteOperator site, boolean hasCoordinator) {
     int coordinatorId = (int) site.getStatus("coordinator").asLong();
     List<Integer> replicas =
-        Placement.createLayout(sites.cluster.getConfig(), Integer.parseUnsignedInt(site.getStatus("incarnation").asString(), 16))
-            .replicas().stream()
+        Placement.createLayout(
+                sites.cluster.getConfig(),
+                Integer.parseUnsignedInt(site.getStatus("incarnation").asString(), 16))
+            .replicas()
+            .stream()
             .filter(nodeIds -> nodeIds.contains(coordinatorId) == hasCoordinator)
             .findFirst()
             .orElseThrow();
-    return replicas.stream().sorted(Comparator.comparing(id -> id != coordinatorId)).limit(2).map(site::getNode).toList();
+    return replicas.stream()
+        .sorted(Comparator.comparing(id -> id != coordinatorId))
+        .limit(2)
+        .map(site::getNode)
+        .toList();
   }
 
   private Response callPromptly(SimulatedNode gateway, Request request) {
     long startNanos = sites.cluster.getEvents().getNowNanos();
     Response response = sites.call(gateway, request);
     Duration latency = Duration.ofNanos(sites.cluster.getEvents().getNowNanos() - startNanos);
-    assertThat(latency).as("%s on %s: %s", request, gateway, response).isLessThan(Duration.ofMillis(50));
+    assertThat(latency)
+        .as("%s on %s: %s", request, gateway, response)
+        .isLessThan(Duration.ofMillis(50));
     return response;
   }
 

@@ -1,6 +1,5 @@
 package io.curie.simulator;
 
-import java.time.Duration;
 import static io.curie.simulator.ScriptedCluster.TABLE;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +10,7 @@ import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.runtime.Tuning;
 import io.curie.storage.wal.MemoryDisk;
+import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 

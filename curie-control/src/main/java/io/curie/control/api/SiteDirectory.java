@@ -1,8 +1,8 @@
 package io.curie.control.api;
 
-import java.util.BitSet;
 import io.curie.protocol.SiteAvailability;
 import io.curie.runtime.Address;
+import java.util.BitSet;
 import java.util.List;
 
 /** Where partitions and nodes are. */

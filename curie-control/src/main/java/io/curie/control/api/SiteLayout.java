@@ -1,6 +1,5 @@
 package io.curie.control.api;
 
-import java.util.stream.Stream;
 import io.curie.crdt.Actor;
 import io.curie.multiraft.GroupHost;
 import io.curie.protocol.ByteReader;
@@ -9,6 +8,7 @@ import io.curie.protocol.Encoded;
 import io.curie.protocol.Encoded.Signed;
 import io.curie.runtime.ClusterConfig.Node;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +34,10 @@ public record SiteLayout(
     long version,
     boolean isOpen,
     SyncState syncState,
-    boolean isRolledBack, boolean isDrained, boolean isCatchingUp, List<List<Node>> siteNodes,
+    boolean isRolledBack,
+    boolean isDrained,
+    boolean isCatchingUp,
+    List<List<Node>> siteNodes,
     List<Integer> retiredSites,
     EndedActors endedActors,
     List<Integer> drainedNodeIds,
@@ -138,7 +141,9 @@ public record SiteLayout(
         (isOpen ? OPEN_FLAG : 0)
             | (mayLackDeletes() ? MAY_LACK_DELETES_FLAG : 0)
             | (syncState == SyncState.UNSYNCED ? UNSYNCED_FLAG : 0)
-            | (isRolledBack ? ROLLED_BACK_FLAG : 0) | (isDrained ? DRAINED_FLAG : 0) | (isCatchingUp ? CATCHING_UP_FLAG : 0));
+            | (isRolledBack ? ROLLED_BACK_FLAG : 0)
+            | (isDrained ? DRAINED_FLAG : 0)
+            | (isCatchingUp ? CATCHING_UP_FLAG : 0));
     writer.writeList(siteNodes, ControlCodecs::writeNodes);
     ControlCodecs.writeIds(retiredSites, writer);
     EndedActorsCodec.encode(endedActors, writer);
@@ -166,7 +171,9 @@ public record SiteLayout(
         version,
         (flags & OPEN_FLAG) != 0,
         decodeSyncState(flags),
-        (flags & ROLLED_BACK_FLAG) != 0, (flags & DRAINED_FLAG) != 0, (flags & CATCHING_UP_FLAG) != 0,
+        (flags & ROLLED_BACK_FLAG) != 0,
+        (flags & DRAINED_FLAG) != 0,
+        (flags & CATCHING_UP_FLAG) != 0,
         reader.readList(ControlCodecs::readNodes),
         ControlCodecs.readIds(reader),
         EndedActorsCodec.decode(reader),

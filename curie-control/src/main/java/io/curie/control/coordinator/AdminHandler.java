@@ -116,10 +116,14 @@ final class AdminHandler {
           onResult.accept(backups.execute(operation, new AdminArguments(arguments), retirements));
       case SITE_OPEN -> commitEdit(LayoutEditor::openSite, onResult);
       case SITE_DRAIN, SITE_RESUME -> commitKeyedEdit(request, () -> planDrain(request), onResult);
- case SITE_RETIRE -> commitEdit(retirements.retire(new AdminArguments(arguments)), onResult);
+      case SITE_RETIRE -> commitEdit(retirements.retire(new AdminArguments(arguments)), onResult);
       case NODE_OK_TO_STOP ->
           onResult.accept(new NodeOperations(layout, arguments).checkStop(nodes));
-      default -> commitKeyedEdit(request, () -> new NodeOperations(layout, arguments).planEdit(operation), onResult); } }
+      default ->
+          commitKeyedEdit(
+              request, () -> new NodeOperations(layout, arguments).planEdit(operation), onResult);
+    }
+  }
 
   private Consumer<LayoutEditor> planDrain(AdminRequest request) {
     boolean isDrained = request.operation() == AdminOperation.SITE_DRAIN;
@@ -130,7 +134,8 @@ final class AdminHandler {
   }
 
   /** A client's delayed attempt can fetch the current nonce, so it needs an idempotency key. */
-  private void commitKeyedEdit(AdminRequest request, Supplier<Consumer<LayoutEditor>> planner, Consumer<Value> onResult) {
+  private void commitKeyedEdit(
+      AdminRequest request, Supplier<Consumer<LayoutEditor>> planner, Consumer<Value> onResult) {
     if (!new AdminArguments(request.arguments()).contains(AdminArguments.IDEMPOTENCY_KEY)) {
       commitEdit(planner.get(), onResult);
       return;

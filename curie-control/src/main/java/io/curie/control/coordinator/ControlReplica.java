@@ -1,10 +1,9 @@
 package io.curie.control.coordinator;
 
-import io.curie.control.layout.LocalDirectory;
 import io.curie.control.api.Epoch;
-import io.curie.control.api.SiteDirectory;
 import io.curie.control.api.SiteLayout;
 import io.curie.control.api.TermMark;
+import io.curie.control.layout.LocalDirectory;
 import io.curie.control.register.RegisterClient;
 import io.curie.control.register.RegisterMember;
 import io.curie.multiraft.BarrierListener;

@@ -1,12 +1,11 @@
 package io.curie.control.coordinator;
 
-import io.curie.control.api.SiteHealth;
-import io.curie.protocol.SiteAvailability;
 import io.curie.control.api.ControlMessage;
 import io.curie.control.api.EndedActors;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.FullSyncStatus;
 import io.curie.control.api.PartitionProgress;
+import io.curie.control.api.SiteHealth;
 import io.curie.control.api.SiteLayout;
 import io.curie.control.coordinator.ControlCommand.MarkRolledBack;
 import io.curie.control.coordinator.ControlCommand.StartEpoch;
@@ -17,6 +16,7 @@ import io.curie.control.coordinator.CoordinatorMessage.ShardReport;
 import io.curie.control.layout.LayoutEditor;
 import io.curie.control.layout.LayoutMessage.LayoutReply;
 import io.curie.multiraft.Group;
+import io.curie.protocol.SiteAvailability;
 import io.curie.runtime.Address;
 import io.curie.runtime.Environment;
 import java.time.Duration;
@@ -55,8 +55,8 @@ public final class Coordinator {
   private final StallDetector stalls;
   private final NodeTracker nodes;
   private final WeightController weights;
- private final OutageDetector outages;
- private final ReturnTracker returnTracker;
+  private final OutageDetector outages;
+  private final ReturnTracker returnTracker;
   private final HistoryExchange exchange;
   private final CatchUpPlanner catchUpPlanner;
   private final CatchUpLogger catchUpLogger;
@@ -75,7 +75,7 @@ public final class Coordinator {
 
   private boolean isEpochInFlight;
   private boolean isAnnouncementDue;
- private SiteHealth health = SiteHealth.of(SiteAvailability.NO_COORDINATOR);
+  private SiteHealth health = SiteHealth.of(SiteAvailability.NO_COORDINATOR);
   private long nextIdleEpochNanos = Long.MIN_VALUE;
   private long allTermsDueNanos = Long.MIN_VALUE;
   private long announcementNanos;
@@ -98,7 +98,9 @@ public final class Coordinator {
     var received = new ReceivedHistory();
     progress = new ProgressTable(environment.clock(), environment.cluster().partitionCount());
     stalls = new StallDetector(environment.clock(), progress, links);
-    nodes = new NodeTracker(environment, services.directory()); outages = new OutageDetector(environment, nodes, progress); returnTracker = new ReturnTracker(environment, links);
+    nodes = new NodeTracker(environment, services.directory());
+    outages = new OutageDetector(environment, nodes, progress);
+    returnTracker = new ReturnTracker(environment, links);
     weights =
         new WeightController(
             environment.cluster(),
@@ -206,7 +208,9 @@ public final class Coordinator {
     if (!isEstablished) {
       return;
     }
-    tickCount++; outages.tick(state.getLayout()); updateHealth();
+    tickCount++;
+    outages.tick(state.getLayout());
+    updateHealth();
     updateWeightsIfDue();
     inSyncSites.updateLags(state.getEpoch());
     if (catchUpPlanner.updateRequest() || peerUpdateSender.isDue()) {
@@ -243,8 +247,11 @@ public final class Coordinator {
     if (!assessed.equals(health)) {
       health = assessed;
       isAnnouncementDue = true;
-      LOG.info("The site has availability={} unavailable_partition_count={} nodes_to_start={}",
-          health.availability().getWireName(), health.unavailablePartitions().size(), health.nodeIdsToStart());
+      LOG.info(
+          "The site has availability={} unavailable_partition_count={} nodes_to_start={}",
+          health.availability().getWireName(),
+          health.unavailablePartitions().size(),
+          health.nodeIdsToStart());
     }
   }
 
@@ -320,7 +327,10 @@ public final class Coordinator {
   }
 
   private void distributeEpoch(Epoch committed) {
-    if (!isEstablished) { isEstablished = true; updateHealth(); }
+    if (!isEstablished) {
+      isEstablished = true;
+      updateHealth();
+    }
     backups.recordCatchUp(committed.catchUp());
     retirements.adopt(new EndedActors(committed.closedActors(), committed.closedActors()));
     peerUpdateTrigger.run();
@@ -371,7 +381,8 @@ public final class Coordinator {
   }
 
   private void announceOpening() {
-    LOG.info("The site has had its first sync, and serves clients"); updateHealth();
+    LOG.info("The site has had its first sync, and serves clients");
+    updateHealth();
     announceEpoch(services.registerClient().getLatestEpoch());
   }
 
@@ -395,7 +406,8 @@ public final class Coordinator {
             hasAllTerms,
             layout.version(),
             nodes.getLeaderHints(layout),
-            nodes.getDownMillisByNode(layout), health,
+            nodes.getDownMillisByNode(layout),
+            health,
             weights.listReducedWeights(),
             listSites(this::mayStartStreams),
             listSites(SiteLink::hasDiverged),
@@ -421,7 +433,9 @@ public final class Coordinator {
       environment.network().send(source, new LayoutReply(0, layout));
     }
     isAnnouncementDue |= nodes.recordReport(source, report);
-    if (outages.recordReport(source, report) && !isEpochInFlight && !health.unavailablePartitions().isEmpty()) {
+    if (outages.recordReport(source, report)
+        && !isEpochInFlight
+        && !health.unavailablePartitions().isEmpty()) {
       // The node is about to report itself ready, so the refusals must not wait for a tick.
       updateHealth();
       announceEpoch(services.registerClient().getLatestEpoch());
@@ -526,7 +540,9 @@ public final class Coordinator {
             weights.listReducedWeights(),
             progress.listCurrent(),
             links,
-            stalls.getStalls(), health, returnTracker,
+            stalls.getStalls(),
+            health,
+            returnTracker,
             state.isRolledBack(),
             catchUpLogger.getStepNanos());
     return new StatusReport(

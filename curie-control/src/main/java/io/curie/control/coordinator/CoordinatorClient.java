@@ -1,7 +1,7 @@
 package io.curie.control.coordinator;
 
-import io.curie.control.api.HostStatus;
 import io.curie.control.api.ControlMessage;
+import io.curie.control.api.HostStatus;
 import io.curie.control.api.PartitionProgress;
 import io.curie.control.api.ScrubStatus;
 import io.curie.control.api.SiteDirectory;
@@ -86,7 +86,9 @@ public final class CoordinatorClient {
     scrub = status;
   }
 
-  public void reportHost(HostStatus status) { host = status; }
+  public void reportHost(HostStatus status) {
+    host = status;
+  }
 
   public void reportDivergedNodes(List<Integer> nodeIds) {
     divergedNodeIds = nodeIds;
@@ -175,7 +177,8 @@ public final class CoordinatorClient {
               isRecovering,
               indexedEpoch,
               delayMicros,
-              scrub, host));
+              scrub,
+              host));
       unsentProgress.clear();
     }
   }

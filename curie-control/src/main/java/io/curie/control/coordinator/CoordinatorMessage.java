@@ -1,12 +1,12 @@
 package io.curie.control.coordinator;
 
-import io.curie.control.api.HostStatus;
-import io.curie.control.api.SiteHealth;
 import io.curie.control.api.ControlMessage;
 import io.curie.control.api.Epoch;
+import io.curie.control.api.HostStatus;
 import io.curie.control.api.PartitionProgress;
 import io.curie.control.api.ScrubStatus;
 import io.curie.control.api.ShardWeight;
+import io.curie.control.api.SiteHealth;
 import io.curie.control.api.TermMark;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.AdminOperation;
@@ -42,7 +42,8 @@ public sealed interface CoordinatorMessage extends ControlMessage {
       boolean hasAllTerms,
       long layoutVersion,
       Map<Integer, Integer> leaderHints,
-      Map<Integer, Long> downMillisByNode, SiteHealth health,
+      Map<Integer, Long> downMillisByNode,
+      SiteHealth health,
       List<ShardWeight> reducedWeights,
       List<@Signed Integer> connectedSites,
       List<@Signed Integer> divergedSites,
@@ -74,7 +75,8 @@ public sealed interface CoordinatorMessage extends ControlMessage {
       boolean isRecovering,
       long indexedEpoch,
       long delayMicros,
-      ScrubStatus scrub, HostStatus host)
+      ScrubStatus scrub,
+      HostStatus host)
       implements CoordinatorMessage {}
 
   /**

@@ -14,8 +14,10 @@ final class DrainCheck {
   private DrainCheck() {}
 
   static void checkOtherSiteIsCurrent(Epoch epoch, List<SiteLink> links) {
-    if (links.isEmpty()) { throw CurieException.invalidRequest("the cluster has no other site"); }
-for (SiteLink link : links) {
+    if (links.isEmpty()) {
+      throw CurieException.invalidRequest("the cluster has no other site");
+    }
+    for (SiteLink link : links) {
       PeerUpdate update = link.findLiveUpdate();
       if (update != null
           && update.summary().health().availability() == SiteAvailability.READY

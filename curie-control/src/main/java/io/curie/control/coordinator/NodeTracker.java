@@ -1,14 +1,12 @@
 package io.curie.control.coordinator;
 
-import java.util.concurrent.TimeUnit;
 import com.google.common.collect.Maps;
 import io.curie.control.api.HostStatus;
-import io.curie.control.layout.LocalDirectory;
 import io.curie.control.api.PartitionProgress;
 import io.curie.control.api.ScrubStatus;
-import io.curie.control.api.SiteDirectory;
 import io.curie.control.api.SiteLayout;
 import io.curie.control.coordinator.CoordinatorMessage.ShardReport;
+import io.curie.control.layout.LocalDirectory;
 import io.curie.runtime.Address;
 import io.curie.runtime.ClusterConfig.Node;
 import io.curie.runtime.Environment;
@@ -23,6 +21,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
 /** Which nodes of the local site respond, and which one leads each partition. */
@@ -43,7 +42,8 @@ final class NodeTracker {
   /** The previous coordinator's last announcement, which keeps {@link #DEAD_TIMEOUT} running. */
   private final Map<Integer, Long> inheritedDownMillisByNode;
 
-  NodeTracker(Environment environment, LocalDirectory directory) { this.environment = environment;
+  NodeTracker(Environment environment, LocalDirectory directory) {
+    this.environment = environment;
     inheritedDownMillisByNode = directory.getDownMillisByNode();
     leaderNodes = new int[directory.getLayout().replicas().size()];
     for (int partition = 0; partition < leaderNodes.length; partition++) {
@@ -154,7 +154,10 @@ final class NodeTracker {
   }
 
   Set<Integer> listDeadNodes(SiteLayout layout) {
-    return Maps.filterValues(getDownMillisByNode(layout), millis -> millis > DEAD_TIMEOUT.toMillis()).keySet(); }
+    return Maps.filterValues(
+            getDownMillisByNode(layout), millis -> millis > DEAD_TIMEOUT.toMillis())
+        .keySet();
+  }
 
   /** Returns how long each node that is down has been silent, also under earlier coordinators. */
   Map<Integer, Long> getDownMillisByNode(SiteLayout layout) {
@@ -162,8 +165,11 @@ final class NodeTracker {
     Map<Integer, Long> downMillisByNode = new TreeMap<>();
     for (Address shard : listShards(layout)) {
       long silentMillis =
-          TimeUnit.NANOSECONDS.toMillis(nowNanos - lastReportNanos.computeIfAbsent(shard, _ -> nowNanos))
-              + (lastReports.containsKey(shard) ? 0 : inheritedDownMillisByNode.getOrDefault(shard.node(), 0L));
+          TimeUnit.NANOSECONDS.toMillis(
+                  nowNanos - lastReportNanos.computeIfAbsent(shard, _ -> nowNanos))
+              + (lastReports.containsKey(shard)
+                  ? 0
+                  : inheritedDownMillisByNode.getOrDefault(shard.node(), 0L));
       if (silentMillis > DOWN_TIMEOUT.toMillis()) {
         downMillisByNode.merge(shard.node(), silentMillis, Math::max);
       }
@@ -177,8 +183,12 @@ final class NodeTracker {
     for (Address shard : listShards(layout)) {
       ShardReport report = lastReports.get(shard);
       if (report != null && report.host().isKnown()) {
-        statuses.merge(shard.node(), report.host(),
-            (sum, next) -> new HostStatus(next.release(), sum.storeBytes() + next.storeBytes(), next.freeBytes()));
+        statuses.merge(
+            shard.node(),
+            report.host(),
+            (sum, next) ->
+                new HostStatus(
+                    next.release(), sum.storeBytes() + next.storeBytes(), next.freeBytes()));
       }
     }
     return statuses;

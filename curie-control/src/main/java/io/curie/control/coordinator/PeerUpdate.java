@@ -1,10 +1,10 @@
 package io.curie.control.coordinator;
 
-import io.curie.control.api.SiteHealth;
 import io.curie.control.api.CatchUp;
 import io.curie.control.api.ControlMessage;
 import io.curie.control.api.EndedActors;
 import io.curie.control.api.Pin;
+import io.curie.control.api.SiteHealth;
 import io.curie.control.api.SiteLayout.SyncState;
 import io.curie.crdt.Actor;
 import io.curie.crdt.VersionVector;
@@ -60,7 +60,6 @@ public record PeerUpdate(
    * @param releases the distinct releases that they run
    */
   public record Summary(SiteHealth health, List<Integer> downNodeIds, List<String> releases) {}
-
 
   /**
    * The exchange of epoch summaries.

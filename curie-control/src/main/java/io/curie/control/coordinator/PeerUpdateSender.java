@@ -1,10 +1,10 @@
 package io.curie.control.coordinator;
 
-import io.curie.control.api.SiteHealth;
-import io.curie.control.api.HostStatus;
 import io.curie.control.api.Epoch;
+import io.curie.control.api.HostStatus;
 import io.curie.control.api.Pin;
 import io.curie.control.api.SiteDirectory;
+import io.curie.control.api.SiteHealth;
 import io.curie.control.api.SiteLayout;
 import io.curie.crdt.VersionVector;
 import io.curie.runtime.Environment;
@@ -69,9 +69,14 @@ final class PeerUpdateSender {
             .filter(nodeId -> !layout.drainedNodeIds().contains(nodeId))
             .sorted()
             .toList();
-    List<String> releases = nodes.getHostStatuses(layout).values().stream().map(HostStatus::release).distinct().sorted().toList();
- var summary = new PeerUpdate.Summary(health, downNodeIds, releases);
- for (SiteLink link : links) {
+    List<String> releases =
+        nodes.getHostStatuses(layout).values().stream()
+            .map(HostStatus::release)
+            .distinct()
+            .sorted()
+            .toList();
+    var summary = new PeerUpdate.Summary(health, downNodeIds, releases);
+    for (SiteLink link : links) {
       int site = link.getSite();
       PeerUpdate last = link.isInboundLinkUp() ? link.findLastUpdate() : null;
       // The configuration of a silent site may have outdated endpoints of this one.
@@ -101,7 +106,8 @@ final class PeerUpdateSender {
               epoch.closedActors(),
               retirements.listHeardUpdates().stream().map(PeerUpdate::actor).toList(),
               layout.siteNodes().get(site).hashCode(),
-              knowsNodes ? List.of() : layout.nodes(), summary,
+              knowsNodes ? List.of() : layout.nodes(),
+              summary,
               Math.max(0, environment.clock().getWallMillis()),
               asOfPlanner.createClaims(link));
       link.send(update, directory.getNodeIds(site));

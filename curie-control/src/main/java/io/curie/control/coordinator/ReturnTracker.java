@@ -46,7 +46,7 @@ final class ReturnTracker {
         && site < epoch.asOfMillis().size()
         && environment.clock().getWallMillis() - epoch.asOfMillis().get(site) > MIN_OUTAGE_MILLIS) {
       returnNanos = getNowNanos();
-targetsBySite.clear();
+      targetsBySite.clear();
       awaitedLinks.clear();
       awaitedLinks.addAll(links);
       return true;
@@ -63,7 +63,8 @@ targetsBySite.clear();
     PeerUpdate update = link.findLiveUpdate();
     if (update == null) {
       // The links of a site that was paused as a whole have been silent, but may work.
-      return !link.isDisconnectedFor(CONNECT_TIMEOUT) || getNowNanos() - returnNanos < CONNECT_TIMEOUT.toNanos();
+      return !link.isDisconnectedFor(CONNECT_TIMEOUT)
+          || getNowNanos() - returnNanos < CONNECT_TIMEOUT.toNanos();
     }
     if (update.summary().health().availability() == SiteAvailability.UNAVAILABLE) {
       return false; // It may be unable to send its last epochs.
@@ -86,8 +87,6 @@ targetsBySite.clear();
     return true;
   }
 
-  
-
   List<Integer> listAwaitedSites() {
     return awaitedLinks.stream().map(SiteLink::getSite).toList();
   }
@@ -99,7 +98,8 @@ targetsBySite.clear();
     for (Target target : targetsBySite.values()) {
       long count = Math.max(0, target.targetEpoch() - target.firstEpoch());
       missedCount += count;
-      admittedCount += Math.clamp(epoch.vector().get(target.actor()) - target.firstEpoch(), 0, count);
+      admittedCount +=
+          Math.clamp(epoch.vector().get(target.actor()) - target.firstEpoch(), 0, count);
     }
     return (double) admittedCount / Math.max(1, missedCount);
   }

@@ -1,19 +1,19 @@
 package io.curie.control.coordinator;
 
-import io.curie.control.api.HostStatus;
-import io.curie.control.api.SiteHealth;
-import io.curie.protocol.SiteAvailability;
 import io.curie.control.api.CatchUp;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.FullSyncStatus;
+import io.curie.control.api.HostStatus;
 import io.curie.control.api.PartitionProgress;
 import io.curie.control.api.ScrubStatus;
 import io.curie.control.api.ShardWeight;
+import io.curie.control.api.SiteHealth;
 import io.curie.control.api.SiteLayout;
 import io.curie.control.api.TransferSize;
 import io.curie.control.coordinator.StallDetector.Stall;
 import io.curie.control.layout.Placement;
 import io.curie.crdt.Actor;
+import io.curie.protocol.SiteAvailability;
 import io.curie.protocol.Value;
 import io.curie.runtime.Address;
 import io.curie.runtime.ClusterConfig.Node;
@@ -43,7 +43,9 @@ final class StatusReport {
       List<ShardWeight> reducedWeights,
       List<PartitionProgress> progress,
       List<SiteLink> links,
-      Map<Integer, Stall> stallsBySite, SiteHealth health, ReturnTracker returnTracker,
+      Map<Integer, Stall> stallsBySite,
+      SiteHealth health,
+      ReturnTracker returnTracker,
       boolean isRolledBack,
       long catchUpNanos) {}
 
@@ -81,10 +83,18 @@ final class StatusReport {
     status.put("site_index", environment.address().site());
     status.put("cluster", environment.cluster().getFingerprint());
     status.put("state", getSiteState());
-    status.put("availability", (view == null ? SiteAvailability.NO_COORDINATOR : view.health().availability()).getWireName());
+    status.put(
+        "availability",
+        (view == null ? SiteAvailability.NO_COORDINATOR : view.health().availability())
+            .getWireName());
     status.put("outage", view == null ? null : describeOutage(view.health()));
     status.put("catching_up", describeReturn());
-    status.put("warnings", view == null || layout == null ? List.of() : StatusWarnings.listWarnings(layout, view.nodes().getHostStatuses(layout), view.links()));
+    status.put(
+        "warnings",
+        view == null || layout == null
+            ? List.of()
+            : StatusWarnings.listWarnings(
+                layout, view.nodes().getHostStatuses(layout), view.links()));
     status.put("awaiting_first_sync", layout == null ? null : !layout.isOpen());
     status.put("incarnation", layout == null ? null : Integer.toHexString(layout.actor()));
     status.put(
@@ -106,17 +116,33 @@ final class StatusReport {
   }
 
   private static @Nullable Map<String, Object> describeOutage(SiteHealth health) {
-    return health.unavailablePartitions().isEmpty() ? null
-        : Map.of("partitions", health.unavailablePartitions(), "nodes_to_start", health.nodeIdsToStart());
+    return health.unavailablePartitions().isEmpty()
+        ? null
+        : Map.of(
+            "partitions",
+            health.unavailablePartitions(),
+            "nodes_to_start",
+            health.nodeIdsToStart());
   }
 
   private @Nullable Map<String, Object> describeReturn() {
-    if (view == null || layout == null || epoch == null || !layout.isCatchingUp() || !view.health().availability().isServing()) {
+    if (view == null
+        || layout == null
+        || epoch == null
+        || !layout.isCatchingUp()
+        || !view.health().availability().isServing()) {
       return null;
     }
     CatchUp catchUp = epoch.catchUp();
-    double fraction = catchUp == null || catchUp.isAdmitted() ? view.returnTracker().getAdmittedFraction(epoch) : getFraction(catchUp, view);
-    return Map.of("sites", view.returnTracker().listAwaitedSites().stream().map(this::getSiteName).toList(), "percent", (int) (100 * fraction));
+    double fraction =
+        catchUp == null || catchUp.isAdmitted()
+            ? view.returnTracker().getAdmittedFraction(epoch)
+            : getFraction(catchUp, view);
+    return Map.of(
+        "sites",
+        view.returnTracker().listAwaitedSites().stream().map(this::getSiteName).toList(),
+        "percent",
+        (int) (100 * fraction));
   }
 
   /** Returns the sites with several incarnations that are not closed. Tombstones wait for each. */
@@ -145,15 +171,19 @@ final class StatusReport {
     }
     boolean isHealthy =
         layout != null
-            && view.stallsBySite().isEmpty() && view.health().unavailablePartitions().isEmpty() && view.links().stream().noneMatch(StatusReport::hasOutage)
+            && view.stallsBySite().isEmpty()
+            && view.health().unavailablePartitions().isEmpty()
+            && view.links().stream().noneMatch(StatusReport::hasOutage)
             && divergedNodeIds.isEmpty()
             && view.progress().size() == environment.cluster().partitionCount()
             && areEmptied(layout, view.nodes().listUnconfirmedNodes(layout))
             && areEmptied(layout, recoveringNodeIds)
             && areEmptied(layout, fullNodeIds)
             && areEmptied(layout, view.nodes().listRelayedNodes(layout));
-    if (describeReturn() != null) { return "catching_up"; }
-   return isHealthy ? "healthy" : "degraded";
+    if (describeReturn() != null) {
+      return "catching_up";
+    }
+    return isHealthy ? "healthy" : "degraded";
   }
 
   private static boolean hasOutage(SiteLink link) {
@@ -174,8 +204,10 @@ final class StatusReport {
         layout == null
             ? environment.cluster().sites().get(environment.address().site()).nodes()
             : layout.nodes();
-    Map<Integer, Long> downMillisByNode = view == null || layout == null ? Map.of() : view.nodes().getDownMillisByNode(layout);
-    Map<Integer, HostStatus> hosts = view == null || layout == null ? Map.of() : view.nodes().getHostStatuses(layout);
+    Map<Integer, Long> downMillisByNode =
+        view == null || layout == null ? Map.of() : view.nodes().getDownMillisByNode(layout);
+    Map<Integer, HostStatus> hosts =
+        view == null || layout == null ? Map.of() : view.nodes().getHostStatuses(layout);
     List<Map<String, @Nullable Object>> descriptions = new ArrayList<>();
     for (Node node : nodes) {
       Map<String, @Nullable Object> description = new LinkedHashMap<>();
@@ -187,7 +219,11 @@ final class StatusReport {
       description.put(
           "state", !isKnown ? "unknown" : downMillisByNode.containsKey(node.id()) ? "down" : "up");
       Long downMillis = downMillisByNode.get(node.id());
-      description.put("rebuild_in_s", downMillis == null || nodes.size() <= Placement.REPLICA_COUNT ? null : Math.max(0, NodeTracker.DEAD_TIMEOUT.minusMillis(downMillis).toSeconds()));
+      description.put(
+          "rebuild_in_s",
+          downMillis == null || nodes.size() <= Placement.REPLICA_COUNT
+              ? null
+              : Math.max(0, NodeTracker.DEAD_TIMEOUT.minusMillis(downMillis).toSeconds()));
       HostStatus host = hosts.get(node.id());
       description.put("release", host == null ? null : host.release());
       description.put("disk_full", fullNodeIds.contains(node.id()));
@@ -237,7 +273,12 @@ final class StatusReport {
     Map<String, @Nullable Object> description = new LinkedHashMap<>();
     description.put("count", environment.cluster().partitionCount());
     description.put("available_count", view == null ? null : view.progress().size());
-    description.put("moving_count", layout == null ? 0 : Placement.estimateRemainingMoves(layout, view == null ? Set.of() : view.nodes().listDeadNodes(layout)));
+    description.put(
+        "moving_count",
+        layout == null
+            ? 0
+            : Placement.estimateRemainingMoves(
+                layout, view == null ? Set.of() : view.nodes().listDeadNodes(layout)));
     description.put(
         "backlog_bytes",
         view == null
@@ -283,9 +324,11 @@ final class StatusReport {
         update == null || epoch == null
             ? null
             : Math.max(0, epoch.number() - update.vector().get(epoch.actor())));
-    PeerUpdate.Summary summary = link != null && link.isInboundLinkUp() && update != null ? update.summary() : null;
+    PeerUpdate.Summary summary =
+        link != null && link.isInboundLinkUp() && update != null ? update.summary() : null;
     description.put("down_nodes", summary == null ? null : summary.downNodeIds());
-    description.put("availability", summary == null ? null : summary.health().availability().getWireName());
+    description.put(
+        "availability", summary == null ? null : summary.health().availability().getWireName());
     description.put("outage", summary == null ? null : describeOutage(summary.health()));
     description.put("releases", summary == null ? null : summary.releases());
     description.put(
@@ -345,8 +388,7 @@ final class StatusReport {
     description.put("state", catchUp.isAdmitted() ? "applying" : "transferring");
     description.put("round", catchUp.round().number());
     if (view != null) {
-      double fraction =
-          getFraction(catchUp, view);
+      double fraction = getFraction(catchUp, view);
       description.put("bytes", TransferSize.sum(view.progress()).byteCount());
       description.put("full_sync_count", FullSyncStatus.sum(view.progress()).receivingCount());
       description.put("percent", (int) (100 * fraction));
@@ -360,7 +402,8 @@ final class StatusReport {
   }
 
   private double getFraction(CatchUp catchUp, CoordinatorView view) {
-    return view.progress().stream().mapToDouble(report -> getFraction(catchUp, report)).sum() / environment.cluster().partitionCount();
+    return view.progress().stream().mapToDouble(report -> getFraction(catchUp, report)).sum()
+        / environment.cluster().partitionCount();
   }
 
   /** Returns the part of {@code catchUp}'s current state that one partition has completed. */

@@ -18,16 +18,28 @@ final class StatusWarnings {
       SiteLayout layout, Map<Integer, HostStatus> hosts, List<SiteLink> links) {
     List<Map<String, String>> warnings = new ArrayList<>();
     var risks = new PlacementRisks(layout);
-    risks.countMajoritiesByZone().forEach((zone, groupCount) -> warnings.add(createWarning("zone_loss",
-        "Zone %s holds the majority of %d Raft groups, so its loss would stop the site. Spread the nodes over three zones."
-            .formatted(zone, groupCount))));
+    risks
+        .countMajoritiesByZone()
+        .forEach(
+            (zone, groupCount) ->
+                warnings.add(
+                    createWarning(
+                        "zone_loss",
+                        "Zone %s holds the majority of %d Raft groups, so its loss would stop the site. Spread the nodes over three zones."
+                            .formatted(zone, groupCount))));
     List<Shortage> shortages = risks.listShortages(hosts);
     if (!shortages.isEmpty()) {
-      warnings.add(createWarning("rebuild_space",
-          "If one of the nodes %s is lost, its replicas will not fit on the disks of the nodes %s. Add disk space or nodes."
-              .formatted(
-                  shortages.stream().map(Shortage::nodeId).toList(),
-                  shortages.stream().flatMap(shortage -> shortage.targetIds().stream()).distinct().sorted().toList())));
+      warnings.add(
+          createWarning(
+              "rebuild_space",
+              "If one of the nodes %s is lost, its replicas will not fit on the disks of the nodes %s. Add disk space or nodes."
+                  .formatted(
+                      shortages.stream().map(Shortage::nodeId).toList(),
+                      shortages.stream()
+                          .flatMap(shortage -> shortage.targetIds().stream())
+                          .distinct()
+                          .sorted()
+                          .toList())));
     }
     Set<String> releases = new TreeSet<>();
     hosts.values().forEach(host -> releases.add(host.release()));
@@ -38,8 +50,10 @@ final class StatusWarnings {
       }
     }
     if (releases.size() > 1) {
-      warnings.add(createWarning("release_mismatch",
-          "The cluster's nodes run the releases %s. Finish the upgrade.".formatted(releases)));
+      warnings.add(
+          createWarning(
+              "release_mismatch",
+              "The cluster's nodes run the releases %s. Finish the upgrade.".formatted(releases)));
     }
     return warnings;
   }

@@ -43,7 +43,9 @@ public final class LayoutEditor {
     endedActors = base.endedActors();
     isOpen = base.isOpen();
     syncState = base.syncState();
-    isRolledBack = base.isRolledBack(); isDrained = base.isDrained(); isCatchingUp = base.isCatchingUp();
+    isRolledBack = base.isRolledBack();
+    isDrained = base.isDrained();
+    isCatchingUp = base.isCatchingUp();
     base.moves().forEach(move -> moves.put(move.group(), move));
   }
 
@@ -89,9 +91,13 @@ public final class LayoutEditor {
     isRolledBack = true;
   }
 
-  public void setSiteDrained(boolean isDrained) { this.isDrained = isDrained; }
+  public void setSiteDrained(boolean isDrained) {
+    this.isDrained = isDrained;
+  }
 
-  public void setCatchingUp(boolean isCatchingUp) { this.isCatchingUp = isCatchingUp; }
+  public void setCatchingUp(boolean isCatchingUp) {
+    this.isCatchingUp = isCatchingUp;
+  }
 
   public void setRetired(int site, boolean isRetired) {
     if (isRetired) {
@@ -189,7 +195,10 @@ public final class LayoutEditor {
         version,
         isOpen,
         syncState,
-        isRolledBack, isDrained, isCatchingUp, List.copyOf(siteNodes),
+        isRolledBack,
+        isDrained,
+        isCatchingUp,
+        List.copyOf(siteNodes),
         List.copyOf(retiredSites),
         endedActors,
         List.copyOf(drainedNodeIds),

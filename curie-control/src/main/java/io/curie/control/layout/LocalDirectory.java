@@ -1,15 +1,15 @@
 package io.curie.control.layout;
 
-import java.util.BitSet;
-import io.curie.protocol.SiteAvailability;
 import io.curie.control.api.ShardWeight;
 import io.curie.control.api.SiteDirectory;
 import io.curie.control.api.SiteLayout;
 import io.curie.crdt.Actor;
 import io.curie.multiraft.Group;
+import io.curie.protocol.SiteAvailability;
 import io.curie.runtime.ClusterConfig.Node;
 import io.curie.runtime.Environment;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
@@ -66,7 +66,9 @@ public final class LocalDirectory implements SiteDirectory {
   private int getHintedLeaderNode(int partition) {
     List<Integer> replicas = getLayout().getReplicas(partition);
     Integer hint = leaderHints.isEmpty() ? null : leaderHints.get(partition);
-    if (hint != null && !downMillisByNode.containsKey(hint) && getLayout().hasReplica(partition, hint)) {
+    if (hint != null
+        && !downMillisByNode.containsKey(hint)
+        && getLayout().hasReplica(partition, hint)) {
       return hint;
     }
     for (int index = 0; index < replicas.size(); index++) {
@@ -83,15 +85,22 @@ public final class LocalDirectory implements SiteDirectory {
   }
 
   @Override
-  public SiteAvailability getAvailability() { return availability; }
+  public SiteAvailability getAvailability() {
+    return availability;
+  }
 
   @Override
-  public BitSet getUnavailablePartitions() { return unavailablePartitions; }
+  public BitSet getUnavailablePartitions() {
+    return unavailablePartitions;
+  }
 
   @Override
-  public boolean lacksControlMajority() { return lacksControlMajority; }
+  public boolean lacksControlMajority() {
+    return lacksControlMajority;
+  }
 
-  public void setHealth(SiteAvailability availability, BitSet unavailablePartitions, boolean lacksControlMajority) {
+  public void setHealth(
+      SiteAvailability availability, BitSet unavailablePartitions, boolean lacksControlMajority) {
     this.availability = availability;
     this.unavailablePartitions = unavailablePartitions;
     this.lacksControlMajority = lacksControlMajority;
@@ -134,12 +143,16 @@ public final class LocalDirectory implements SiteDirectory {
   }
 
   /** Sets the leaders that are not the preferred ones, and the nodes that do not respond. */
-  public void setHints(Map<Integer, Integer> newLeaderHints, Map<Integer, Long> newDownMillisByNode) {
+  public void setHints(
+      Map<Integer, Integer> newLeaderHints, Map<Integer, Long> newDownMillisByNode) {
     leaderHints = newLeaderHints;
-    downMillisByNode = newDownMillisByNode; }
+    downMillisByNode = newDownMillisByNode;
+  }
 
   /** Returns how long each node that was down at the last announcement had been silent by then. */
-  public Map<Integer, Long> getDownMillisByNode() { return downMillisByNode; }
+  public Map<Integer, Long> getDownMillisByNode() {
+    return downMillisByNode;
+  }
 
   private static List<Integer> getIds(List<Node> nodes) {
     return nodes.stream().map(Node::id).toList();

@@ -51,7 +51,9 @@ public final class Placement {
             cluster.sites().size() == 1
                 ? SiteLayout.SyncState.SYNCED
                 : SiteLayout.SyncState.UNSYNCED,
-            /* isRolledBack= */ false, /* isDrained= */ false, /* isCatchingUp= */ false,
+            /* isRolledBack= */ false,
+            /* isDrained= */ false,
+            /* isCatchingUp= */ false,
             cluster.sites().stream().map(Site::nodes).toList(),
             List.of(),
             EndedActors.EMPTY,
@@ -151,7 +153,9 @@ public final class Placement {
     }
     Multiset<Integer> surplus = HashMultiset.create();
     layout.replicas().forEach(surplus::addAll);
-    List<Node> nodes = new LayoutEditor(layout).getActiveNodes().stream().filter(node -> !deadNodeIds.contains(node.id())).toList();
+    List<Node> nodes =
+        new LayoutEditor(layout)
+            .getActiveNodes().stream().filter(node -> !deadNodeIds.contains(node.id())).toList();
     int[] slotCounts = countSlots(nodes, layout.replicas().size());
     for (int index = 0; index < nodes.size(); index++) {
       surplus.remove(nodes.get(index).id(), slotCounts[index]);

@@ -40,12 +40,15 @@ public final class PlacementRisks {
   public Map<String, Integer> countMajoritiesByZone() {
     Map<String, Integer> groupCounts = new TreeMap<>();
     if (zones.values().stream().distinct().count() > 1) {
-      IntStream.concat(IntStream.range(0, layout.replicas().size()), IntStream.of(GroupHost.CONTROL_GROUP))
+      IntStream.concat(
+              IntStream.range(0, layout.replicas().size()), IntStream.of(GroupHost.CONTROL_GROUP))
           .forEach(
               group -> {
                 List<String> usedZones = listZones(layout.getReplicas(group));
                 usedZones.stream()
-                    .filter(zone -> Collections.frequency(usedZones, zone) >= layout.getMajoritySize(group))
+                    .filter(
+                        zone ->
+                            Collections.frequency(usedZones, zone) >= layout.getMajoritySize(group))
                     .findFirst()
                     .ifPresent(zone -> groupCounts.merge(zone, 1, Integer::sum));
               });
@@ -58,7 +61,8 @@ public final class PlacementRisks {
     long replicaBytes =
         hosts.values().stream().mapToLong(HostStatus::storeBytes).sum()
             / Math.max(1, hosts.keySet().stream().mapToInt(replicaCounts::count).sum());
-    long minFreeBytes = hosts.values().stream().mapToLong(HostStatus::freeBytes).min().orElse(Long.MAX_VALUE);
+    long minFreeBytes =
+        hosts.values().stream().mapToLong(HostStatus::freeBytes).min().orElse(Long.MAX_VALUE);
     List<Shortage> shortages = new ArrayList<>();
     for (Node node : layout.nodes()) {
       if (replicaCounts.count(node.id()) * replicaBytes + RESERVED_BYTES <= minFreeBytes) {
@@ -68,7 +72,10 @@ public final class PlacementRisks {
       List<Integer> targetIds =
           hosts.entrySet().stream()
               .filter(host -> gains.contains(host.getKey()))
-              .filter(host -> gains.count(host.getKey()) * replicaBytes + RESERVED_BYTES > host.getValue().freeBytes())
+              .filter(
+                  host ->
+                      gains.count(host.getKey()) * replicaBytes + RESERVED_BYTES
+                          > host.getValue().freeBytes())
               .map(Map.Entry::getKey)
               .toList();
       if (!targetIds.isEmpty()) {

@@ -144,7 +144,9 @@ final class InSyncSitesTest implements Clock {
         List.of(),
         0,
         List.of(),
-        null, 0, null);
+        null,
+        0,
+        null);
   }
 
   private static VersionVector createVector(long local, long replayed, long current) {

@@ -95,7 +95,9 @@ final class ReplacedPeerTest implements Clock {
             List.of(),
             0,
             List.of(),
-            null, 0, null),
+            null,
+            0,
+            null),
         false);
   }
 

@@ -1,21 +1,21 @@
 package io.curie.control.layout;
 
-import io.curie.control.layout.PlacementRisks.Shortage;
-import io.curie.control.api.HostStatus;
-import java.util.TreeMap;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.control.TestNetwork;
+import io.curie.control.api.HostStatus;
 import io.curie.control.api.SiteLayout;
 import io.curie.control.api.SiteLayout.Move;
+import io.curie.control.layout.PlacementRisks.Shortage;
 import io.curie.multiraft.GroupHost;
 import io.curie.runtime.ClusterConfig.Node;
 import java.util.Collections;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -99,7 +99,8 @@ final class PlacementTest {
     editor.putNode(TestNetwork.createNode(7, 1));
     for (int expectedCount = 64 * 3 / 8; expectedCount >= 0; expectedCount -= 2) {
       new Rebalancer(editor, Set.of(), Set.of(), Set.of()).planMoves(true);
-      assertThat(Placement.estimateRemainingMoves(editor.build(), Set.of())).isEqualTo(expectedCount);
+      assertThat(Placement.estimateRemainingMoves(editor.build(), Set.of()))
+          .isEqualTo(expectedCount);
       editor.build().moves().forEach(move -> editor.finishMove(move.group()));
     }
   }
@@ -278,7 +279,8 @@ final class PlacementTest {
   @Test
   void findsZonesThatHoldAMajority() {
     assertThat(new PlacementRisks(createLayout(6, 3, 12)).countMajoritiesByZone()).isEmpty();
-    assertThat(new PlacementRisks(createLayout(3, 2, 12)).countMajoritiesByZone()).isEqualTo(Map.of("zone0", 13));
+    assertThat(new PlacementRisks(createLayout(3, 2, 12)).countMajoritiesByZone())
+        .isEqualTo(Map.of("zone0", 13));
   }
 
   @Test
@@ -291,6 +293,7 @@ final class PlacementTest {
     }
 
     assertThat(new PlacementRisks(layout).listShortages(hosts))
-        .containsExactly(new Shortage(1, List.of(4)), new Shortage(4, List.of(1)), new Shortage(5, List.of(2)));
+        .containsExactly(
+            new Shortage(1, List.of(4)), new Shortage(4, List.of(1)), new Shortage(5, List.of(2)));
   }
 }

@@ -1,12 +1,12 @@
 package io.curie.server.http;
 
-import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
-import io.curie.protocol.SiteAvailability;
 import static io.netty.handler.codec.http.HttpResponseStatus.FOUND;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
+import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
 
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Response;
+import io.curie.protocol.SiteAvailability;
 import io.curie.protocol.Value;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -50,7 +50,11 @@ public final class PublicPages {
   private final Supplier<byte[]> metricsScraper;
 
   /** {@code metricsScraper} returns Prometheus text; it may block. */
-  public PublicPages(BooleanSupplier readiness, Supplier<SiteAvailability> siteAvailability, Supplier<byte[]> metricsScraper) { this.siteAvailability = siteAvailability;
+  public PublicPages(
+      BooleanSupplier readiness,
+      Supplier<SiteAvailability> siteAvailability,
+      Supplier<byte[]> metricsScraper) {
+    this.siteAvailability = siteAvailability;
     this.readiness = readiness;
     this.metricsScraper = metricsScraper;
   }
@@ -72,7 +76,7 @@ public final class PublicPages {
       case "/healthz" -> HttpReplies.create(HEALTHY);
       case "/readyz" -> HttpReplies.create(readiness.getAsBoolean() ? HEALTHY : NOT_READY);
       case "/sitez" -> describeSite(siteAvailability.get());
-case "/metrics" -> HttpReplies.create(OK, METRICS_TYPE, metricsScraper.get());
+      case "/metrics" -> HttpReplies.create(OK, METRICS_TYPE, metricsScraper.get());
       case "/openapi.json" -> loadResource(path);
       case "/", "/console" -> createRedirect("/console/");
       case "/console/" -> loadResource("/console/index.html");
@@ -84,7 +88,8 @@ case "/metrics" -> HttpReplies.create(OK, METRICS_TYPE, metricsScraper.get());
   }
 
   private static FullHttpResponse describeSite(SiteAvailability availability) {
-    return HttpReplies.create(new Response.Admin(Value.from(Map.of("status", availability.getWireName()))))
+    return HttpReplies.create(
+            new Response.Admin(Value.from(Map.of("status", availability.getWireName()))))
         .setStatus(availability == SiteAvailability.READY ? OK : SERVICE_UNAVAILABLE);
   }
 

@@ -6,7 +6,8 @@ import java.util.Objects;
 public final class Release {
   /** The version in the JAR's manifest. */
   public static final String VERSION =
-      Objects.requireNonNullElse(Release.class.getPackage().getImplementationVersion(), "unpackaged");
+      Objects.requireNonNullElse(
+          Release.class.getPackage().getImplementationVersion(), "unpackaged");
 
   private Release() {}
 }

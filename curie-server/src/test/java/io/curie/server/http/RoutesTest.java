@@ -1,11 +1,11 @@
 package io.curie.server.http;
 
-import io.curie.protocol.SiteAvailability;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.curie.protocol.ErrorCode;
+import io.curie.protocol.SiteAvailability;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -170,12 +170,17 @@ public final class ReplicaSelector {
         environment.cluster().shardCount(),
         directory.getLayout().nodes().stream()
             .map(node -> new Topology.Node(node.id(), node.clientEndpoint()))
-            .toList(), leaderNodes, directory.getAvailability()); }
+            .toList(),
+        leaderNodes,
+        directory.getAvailability());
+  }
 
   /** Returns the first of {@code requested} that is known to lack a majority, or -1. */
   int findUnavailablePartition(BitSet requested) {
     BitSet unavailable = directory.getUnavailablePartitions();
-    return unavailable.intersects(requested) ? requested.stream().filter(unavailable::get).findFirst().orElseThrow() : -1;
+    return unavailable.intersects(requested)
+        ? requested.stream().filter(unavailable::get).findFirst().orElseThrow()
+        : -1;
   }
 
   /** Returns whether a write to {@code partition} is known to lack a majority that it needs. */

@@ -74,7 +74,8 @@ public final class CatalogCache {
    * @param readNumber the first read of the system table that starts after the request
    * @param deadlineNanos until when it outlasts failed reads, because the quorum may have the copy
    */
-  private record Waiter(long catalogEpoch, long readNumber, long deadlineNanos, Consumer<Boolean> callback) {}
+  private record Waiter(
+      long catalogEpoch, long readNumber, long deadlineNanos, Consumer<Boolean> callback) {}
 
   private final SiteClient siteClient;
   private final SiteDirectory directory;
@@ -286,7 +287,9 @@ public final class CatalogCache {
     if (waiters.size() == MAX_WAITER_COUNT || !directory.hasLayout()) {
       callback.accept(false);
     } else {
-      waiters.add(new Waiter(catalogEpoch, readCount + 1, siteClient.getDeadlineNanos(quorumWait), callback));
+      waiters.add(
+          new Waiter(
+              catalogEpoch, readCount + 1, siteClient.getDeadlineNanos(quorumWait), callback));
       startRefresh();
     }
   }
@@ -367,7 +370,8 @@ public final class CatalogCache {
   }
 
   private void finishRefresh(boolean isCurrent) {
-    siteClient.schedule(isCurrent ? MIN_REFRESH_INTERVAL : SiteClient.RETRY_DELAY,
+    siteClient.schedule(
+        isCurrent ? MIN_REFRESH_INTERVAL : SiteClient.RETRY_DELAY,
         () -> {
           isRefreshing = false;
           if (!waiters.isEmpty() || (isCurrent && lacksAdmittedChange())) {
@@ -376,6 +380,10 @@ public final class CatalogCache {
         });
     completeWaiters(this::isSatisfied, true);
     boolean isFinal = isCurrent || directory.lacksControlMajority();
-    completeWaiters(waiter -> waiter.readNumber() <= readCount && (isFinal || siteClient.hasPassed(waiter.deadlineNanos())), isCurrent);
+    completeWaiters(
+        waiter ->
+            waiter.readNumber() <= readCount
+                && (isFinal || siteClient.hasPassed(waiter.deadlineNanos())),
+        isCurrent);
   }
 }
