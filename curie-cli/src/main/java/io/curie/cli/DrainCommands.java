@@ -18,7 +18,7 @@ import picocli.CommandLine.Option;
 final class DrainCommands {
   private DrainCommands() {}
 
-  private abstract static class WaitingCommand extends SiteCommand {
+  abstract static class WaitingCommand extends SiteCommand {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
     private final long startNanos = System.nanoTime();

@@ -33,7 +33,7 @@ public record Topology(
     for (int nodeId : leaderNodeIds) {
       writer.writeSignedVarLong(nodeId);
     }
-    writer.writeByte(availability.ordinal());
+    writer.writeEnum(availability);
   }
 
   static Topology decodeFields(ByteReader reader) {
