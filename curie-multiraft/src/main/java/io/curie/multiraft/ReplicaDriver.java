@@ -26,6 +26,9 @@ final class ReplicaDriver {
   /** Continuations reach their half of the shard after this time, well before the next epoch. */
   private static final long CONTINUATION_RAMP_NANOS = Duration.ofMillis(50).toNanos();
 
+  private static final int OVERDUE_DIVISOR = 10;
+  private static final long MAX_OVERDUE_EXTENSION_NANOS = Duration.ofMillis(10).toNanos();
+
   private final Clock clock;
   private final Scheduler scheduler;
   private final WorkScheduler work;
@@ -140,13 +143,25 @@ final class ReplicaDriver {
   private void runContinuations(long startNanos, long dueNanos) {
     isContinuationScheduled = false;
     if (hasApplicableReplica(continuationQueue)) {
-      double urgency = Math.min(1, (double) (dueNanos - startNanos) / CONTINUATION_RAMP_NANOS);
-      runSlice(continuationQueue, (long) (urgency * (clock.getMonotonicNanos() - dueNanos)));
+      runSlice(
+          continuationQueue,
+          getContinuationNanos(dueNanos - startNanos, clock.getMonotonicNanos() - dueNanos));
       requestRun();
     }
     if (hasApplicableReplica(continuationQueue)) {
       scheduleContinuations(startNanos);
     }
+  }
+
+  /**
+   * Returns the length of a slice of continuations that are {@code ageNanos} old, after the shard
+   * has spent {@code otherNanos} on other work. Queries soon wait for old ones, so those get more.
+   */
+  private static long getContinuationNanos(long ageNanos, long otherNanos) {
+    long overdueNanos = ageNanos - CONTINUATION_RAMP_NANOS;
+    return overdueNanos < 0
+        ? (long) ((double) otherNanos * ageNanos / CONTINUATION_RAMP_NANOS)
+        : otherNanos + Math.min(overdueNanos / OVERDUE_DIVISOR, MAX_OVERDUE_EXTENSION_NANOS);
   }
 
   /** The replicas of {@code queue} take turns, so that no backlog stops another group. */
