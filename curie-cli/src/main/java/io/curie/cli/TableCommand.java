@@ -32,9 +32,24 @@ final class TableCommand {
             "Replacing a value needs --context or --overwrite. Default: on for a new table.")
     private @Nullable Boolean requireContext;
 
+    @Option(
+        names = "--field-types",
+        paramLabel = "JSON",
+        description = {
+          "Replace the types that writes must meet: string, number, integer, boolean, date or timestamp.",
+          "Example: '{\"onset\": \"date\"}'"
+        })
+    private @Nullable String fieldTypes;
+
     @Override
     void run() throws IOException {
-      printResponse(ApiRequest.createTable(table, requireContext));
+      printResponse(
+          ApiRequest.createTable(table, requireContext)
+              .withParameter(
+                  "field_types",
+                  fieldTypes == null
+                      ? null
+                      : JsonArguments.parseObject("--field-types", fieldTypes)));
     }
   }
 

@@ -63,6 +63,12 @@ final class UpdateCommand extends RecordCommands.WriteCommand {
   @Option(names = "--keep", description = "Keep a record that was deleted concurrently.")
   private boolean keep;
 
+  @Option(
+      names = "--event-time",
+      paramLabel = "TIME",
+      description = "When the source made this change, such as 2027-01-07T09:30:00Z.")
+  private @Nullable String eventTime;
+
   @Override
   ApiRequest createRequest() throws IOException {
     ObjectNode update = JsonArguments.parseObject("the update", body);
@@ -82,6 +88,7 @@ final class UpdateCommand extends RecordCommands.WriteCommand {
     }
     addMember(update, "context", context);
     addMember(update, "require", requirement);
+    addMember(update, "event_time", eventTime);
     return ApiRequest.updateRecord(table, key, update)
         .withParameter("overwrite", overwrite ? true : null)
         .withParameter("keep", keep ? true : null);

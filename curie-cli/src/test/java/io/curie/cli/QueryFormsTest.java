@@ -9,13 +9,17 @@ import io.curie.cli.dev.DevCluster;
 import io.curie.cli.dev.RunOptions;
 import io.curie.client.CurieClient;
 import io.curie.client.Index;
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.FieldType;
 import io.curie.protocol.Grouping;
 import io.curie.protocol.Response;
 import io.curie.protocol.Value;
 import io.curie.protocol.Where;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -25,7 +29,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The examples of docs/name-search.md and docs/counts.md, through the command line and in Java. */
+/**
+ * The examples of docs/name-search.md, counts.md and sources.md, through the command line and in
+ * Java.
+ */
 @Timeout(300)
 final class QueryFormsTest {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -154,5 +161,34 @@ final class QueryFormsTest {
       """)
   void explainsAnInvalidRequest(String command, String expectedMessage) {
     assertThat(execute(command).errors()).contains(expectedMessage);
+  }
+
+  @Test
+  void checksEventTimesAndFieldTypes() throws IOException {
+    execute("table create labs --field-types {\"taken\":\"date\"}").assertSuccess();
+    String update =
+        "update labs k --overwrite --set taken=2020-01-07 --event-time 2020-01-07T09:30:00";
+    execute(update + "Z").assertSuccess();
+    execute(update + "+01:00").assertFailure(1, "a later event_time");
+    assertThat(execute(update).errors()).contains("with an offset");
+    Path file =
+        Files.writeString(
+            directory.resolve("labs.jsonl"), "{\"key\": \"bad\", \"taken\": \"7/1/2020\"}\n");
+    for (String command : List.of("import labs --dry-run " + file, "import labs " + file)) {
+      CommandResult result = execute(command);
+      assertThat(result.output() + result.errors())
+          .contains("field taken must have the table's type date");
+    }
+    ClusterFile description = cluster.describe();
+    try (CurieClient client =
+        CurieClient.builder(description.sites().getFirst().nodes().getFirst().http())
+            .token(description.token())
+            .build()) {
+      assertThat(client.listTables())
+          .contains(
+              new Response.TableInfo("labs", true, Map.of(FieldPath.of("taken"), FieldType.DATE)));
+      client.getTable("labs").setFieldTypes(Map.of());
+    }
+    execute("import labs " + file).assertSuccess();
   }
 }

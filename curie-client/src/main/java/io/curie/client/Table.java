@@ -4,6 +4,7 @@ import io.curie.protocol.AdminOperation;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FeedOptions;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.FieldType;
 import io.curie.protocol.IdempotencyKey;
 import io.curie.protocol.Limits;
 import io.curie.protocol.RecordData;
@@ -13,6 +14,7 @@ import io.curie.protocol.Response;
 import io.curie.protocol.ScanSegment;
 import io.curie.protocol.Update;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -66,6 +68,16 @@ public final class Table {
 
   public CompletableFuture<Response.Done> createAsync(boolean requireContext) {
     return submitDeclaration(requireContext);
+  }
+
+  /** Declares the table, and replaces the types that later writes must meet, by dotted name. */
+  public Response.Done setFieldTypes(Map<String, FieldType> typesByName) {
+    Map<FieldPath, FieldType> types = new HashMap<>();
+    typesByName.forEach((field, type) -> types.put(FieldPath.parse(field), type));
+    return client.await(
+        () ->
+            client.submit(
+                new Request.PutTable(name, null, types), Response.Done.class, done -> done));
   }
 
   /** Drops the table, which must be empty. A write that this site has not seen undoes the drop. */

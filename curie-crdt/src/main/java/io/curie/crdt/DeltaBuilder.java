@@ -256,7 +256,7 @@ final class DeltaBuilder {
   void advanceTimestamp() {
     for (Entry entry : reader.listAll()) {
       if (entry.stamp().compareTo(stamp) > 0) {
-        long timestampMillis = Math.min(entry.stamp().timestampMillis() + 1, Segment.MAX_TIMESTAMP);
+        long timestampMillis = Math.min(entry.stamp().getTimeMillis() + 1, Segment.MAX_TIMESTAMP);
         stamp = new Stamp(stamp.dot(), timestampMillis);
       }
     }

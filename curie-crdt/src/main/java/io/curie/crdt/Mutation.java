@@ -7,6 +7,7 @@ import io.curie.protocol.Encoded;
 import io.curie.protocol.Encoded.Tag;
 import io.curie.protocol.FieldEdit;
 import io.curie.protocol.FieldEditCodec;
+import io.curie.protocol.MalformedDataException;
 import io.curie.protocol.RecordImport;
 import io.curie.protocol.Requirement;
 import io.curie.protocol.Update;
@@ -131,9 +132,26 @@ public sealed interface Mutation {
     }
   }
 
-  /** Returns {@code mutation} without its {@link Restricted} wrapper. */
+  /** An edit whose values carry their source's time; see {@link EventTimes}. */
+  @Tag(31)
+  record Timed(long eventTimeMillis, Edit edit) implements Mutation {
+    void encodeFields(ByteWriter writer) {
+      MutationCodec.encode(edit, writer.writeVarLong(eventTimeMillis));
+    }
+
+    static Timed decodeFields(ByteReader reader) {
+      long eventTimeMillis = reader.readVarLong();
+      if (!(MutationCodec.decode(reader) instanceof Edit edit)) {
+        throw new MalformedDataException("a timed mutation is not an edit");
+      }
+      return new Timed(eventTimeMillis, edit);
+    }
+  }
+
+  /** Returns {@code mutation} without its {@link Restricted} and {@link Timed} wrappers. */
   static Mutation unwrap(Mutation mutation) {
-    return mutation instanceof Restricted restricted ? restricted.mutation() : mutation;
+    Mutation inner = mutation instanceof Restricted restricted ? restricted.mutation() : mutation;
+    return inner instanceof Timed timed ? timed.edit() : inner;
   }
 
   /** Returns {@code update} without protection. */
@@ -143,7 +161,8 @@ public sealed interface Mutation {
 
   /** Returns {@code update} without its context, which the caller authenticates separately. */
   static Mutation of(Update update, Protection protection) {
-    return new Edit(update.edits(), update.keep(), update.require(), protection);
+    var edit = new Edit(update.edits(), update.keep(), update.require(), protection);
+    return update.eventTime() == null ? edit : new Timed(update.eventTime().toEpochMilli(), edit);
   }
 
   /** Returns whether {@code mutation} is an edit or delete that format version 1 or 2 logged. */

@@ -82,6 +82,14 @@ final class MutationEvaluator {
                   stamp,
                   restartSequence)
               .evaluateDelete();
+      case Mutation.Timed timed ->
+          evaluate(
+              record,
+              timed.edit(),
+              context,
+              EventTimes.createStamp(record, timed, context != null, stamp),
+              restartSequence,
+              sequences);
       case Mutation.Refuse refuse -> throw refuse.error();
       case Mutation.Import _, Mutation.Restricted _ ->
           throw new IllegalArgumentException("an import or restricted write needs evaluateAll");

@@ -97,7 +97,7 @@ final class Renderer {
         candidateIds.add(ValueIds.formatId(value));
         Stamp stamp = value.getStamp();
         writer.beginCandidate(
-            getSiteName(siteNames, Actor.getSite(stamp.dot().actor())), stamp.timestampMillis());
+            getSiteName(siteNames, Actor.getSite(stamp.dot().actor())), stamp.getTimeMillis());
         writeValue(value);
       }
       writer.endConflict();
@@ -107,7 +107,7 @@ final class Renderer {
             ? null
             : new RecordBody.SurvivingEdit(
                 getSiteName(siteNames, Actor.getSite(survivingEdit.dot().actor())),
-                survivingEdit.timestampMillis());
+                survivingEdit.getTimeMillis());
     return writer.finish(edit != null, candidateIds, edit, sharedPaths);
   }
 

@@ -6,6 +6,7 @@ import io.curie.protocol.Encoded.With;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -563,11 +564,33 @@ public sealed interface Request {
    * Declares a table for all sites, idempotently; returns {@link Response.Done}.
    *
    * @param requireContext null keeps the setting of an existing table; a new one has true
+   * @param fieldTypes replaces the types that writes must meet; null keeps them
    */
-  @Tag(12)
-  record PutTable(String table, @Nullable Boolean requireContext) implements TableRequest {
+  @Tag({12, 62})
+  record PutTable(
+      String table,
+      @Nullable Boolean requireContext,
+      @Nullable Map<FieldPath, FieldType> fieldTypes)
+      implements TableRequest {
     public PutTable {
       Limits.checkName("table", table);
+      fieldTypes = fieldTypes == null ? null : FieldType.copyTypes(fieldTypes);
+    }
+
+    public PutTable(String table, @Nullable Boolean requireContext) {
+      this(table, requireContext, null);
+    }
+
+    int getTag() {
+      return fieldTypes == null ? 12 : 62;
+    }
+
+    void encodeFields(ByteWriter writer) {
+      RequestLayouts.encodePutTable(this, writer);
+    }
+
+    static PutTable decodeFields(ByteReader reader, int tag) {
+      return RequestLayouts.decodePutTable(reader, /* hasTypes= */ tag != 12);
     }
   }
 

@@ -109,4 +109,20 @@ final class RequestLayouts {
       default -> throw MalformedDataException.unknownTag("groupings", tag);
     };
   }
+
+  static void encodePutTable(Request.PutTable request, ByteWriter writer) {
+    writer
+        .writeString(request.table())
+        .writeNullable(request.requireContext(), (flag, output) -> output.writeBoolean(flag));
+    if (request.fieldTypes() != null) {
+      FieldType.encodeTypes(request.fieldTypes(), writer);
+    }
+  }
+
+  static Request.PutTable decodePutTable(ByteReader reader, boolean hasTypes) {
+    return new Request.PutTable(
+        reader.readString(),
+        reader.readNullable(ByteReader::readBoolean),
+        hasTypes ? FieldType.decodeTypes(reader) : null);
+  }
 }

@@ -210,12 +210,53 @@ public sealed interface Response
   }
 
   /** A table's definition. */
-  @Tag(12)
-  record TableInfo(String name, boolean requireContext) implements Response {}
+  @Tag({12, 62})
+  record TableInfo(String name, boolean requireContext, Map<FieldPath, FieldType> fieldTypes)
+      implements Response {
+    public TableInfo(String name, boolean requireContext) {
+      this(name, requireContext, Map.of());
+    }
+
+    int getTag() {
+      return fieldTypes.isEmpty() ? 12 : 62;
+    }
+
+    void encodeFields(ByteWriter writer) {
+      encodeMembers(writer, !fieldTypes.isEmpty());
+    }
+
+    private void encodeMembers(ByteWriter writer, boolean hasTypes) {
+      writer.writeString(name).writeBoolean(requireContext);
+      if (hasTypes) {
+        FieldType.encodeTypes(fieldTypes, writer);
+      }
+    }
+
+    static TableInfo decodeFields(ByteReader reader, int tag) {
+      return new TableInfo(
+          reader.readString(),
+          reader.readBoolean(),
+          tag == 12 ? Map.of() : FieldType.decodeTypes(reader));
+    }
+  }
 
   /** All tables, sorted by name. */
-  @Tag(13)
-  record Tables(List<TableInfo> tables) implements Response {}
+  @Tag({13, 63})
+  record Tables(List<TableInfo> tables) implements Response {
+    int getTag() {
+      return tables.stream().allMatch(table -> table.fieldTypes().isEmpty()) ? 13 : 63;
+    }
+
+    void encodeFields(ByteWriter writer) {
+      boolean hasTypes = getTag() != 13;
+      writer.writeList(tables, (table, output) -> table.encodeMembers(output, hasTypes));
+    }
+
+    static Tables decodeFields(ByteReader reader, int tag) {
+      return new Tables(
+          reader.readList(input -> TableInfo.decodeFields(input, tag == 13 ? 12 : 62)));
+    }
+  }
 
   /** An index's definition, and whether this site has finished building it. */
   @Tag(14)

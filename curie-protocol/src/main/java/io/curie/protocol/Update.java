@@ -1,5 +1,6 @@
 package io.curie.protocol;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param overwrite whether an update without a context may replace existing values
  * @param isRestore whether the record may grow past its size limit, as the original of a copy did
  *     by a merge; this needs role admin
+ * @param eventTime unless null, when its source made this change. It replaces the wall time in
+ *     choosing the displayed value, and has whole milliseconds.
  */
 public record Update(
     List<FieldEdit> edits,
@@ -26,10 +29,13 @@ public record Update(
     byte @Nullable [] context,
     Requirement require,
     boolean overwrite,
-    boolean isRestore) {
+    boolean isRestore,
+    @Nullable Instant eventTime) {
   private static final int KEEP_FLAG = 1;
   private static final int OVERWRITE_FLAG = 2;
   private static final int RESTORE_FLAG = 4;
+  private static final int EVENT_TIME_FLAG = 8;
+  private static final Instant MAX_EVENT_TIME = Instant.parse("3000-01-01T00:00:00Z");
 
   /**
    * Is added to the requirement of an update with a flag other than {@link #KEEP_FLAG}. Version
@@ -47,8 +53,14 @@ public record Update(
       byte @Nullable [] context,
       Requirement require,
       boolean overwrite,
-      boolean isRestore) {
+      boolean isRestore,
+      @Nullable Instant eventTime) {
     checkEntryCount(edits);
+    if (eventTime != null
+        && (eventTime.isBefore(Instant.EPOCH) || !eventTime.isBefore(MAX_EVENT_TIME))) {
+      throw CurieException.invalidRequest("event_time must be in the years 1970 to 2999");
+    }
+    this.eventTime = eventTime == null ? null : Instant.ofEpochMilli(eventTime.toEpochMilli());
     this.edits = sortEdits(edits);
     checkContext(context, require, overwrite);
     if (context == null) {
@@ -65,6 +77,16 @@ public record Update(
     this.isRestore = isRestore;
   }
 
+  public Update(
+      List<FieldEdit> edits,
+      boolean keep,
+      byte @Nullable [] context,
+      Requirement require,
+      boolean overwrite,
+      boolean isRestore) {
+    this(edits, keep, context, require, overwrite, isRestore, null);
+  }
+
   /** Creates an update that does not ask to overwrite. */
   public Update(
       List<FieldEdit> edits, boolean keep, byte @Nullable [] context, Requirement require) {
@@ -77,7 +99,7 @@ public record Update(
   }
 
   public Update asRestore() {
-    return new Update(edits, keep, context, require, overwrite, true);
+    return new Update(edits, keep, context, require, overwrite, true, eventTime);
   }
 
   /**
@@ -164,18 +186,27 @@ public record Update(
   public void encode(ByteWriter writer) {
     writer.writeList(edits, FieldEditCodec::encode);
     writer.writeByte(
-        (keep ? KEEP_FLAG : 0) | (overwrite ? OVERWRITE_FLAG : 0) | (isRestore ? RESTORE_FLAG : 0));
+        (keep ? KEEP_FLAG : 0)
+            | (overwrite ? OVERWRITE_FLAG : 0)
+            | (isRestore ? RESTORE_FLAG : 0)
+            | (eventTime != null ? EVENT_TIME_FLAG : 0));
+    if (eventTime != null) {
+      writer.writeVarLong(eventTime.toEpochMilli());
+    }
     writer.writeNullable(context, (bytes, output) -> output.writeBytes(bytes));
     writer.writeByte(
-        REQUIREMENTS.indexOf(require) | (overwrite || isRestore ? NEWER_FLAGS_BIT : 0));
+        REQUIREMENTS.indexOf(require)
+            | (overwrite || isRestore || eventTime != null ? NEWER_FLAGS_BIT : 0));
   }
 
   public static Update decode(ByteReader reader) {
     List<FieldEdit> edits = reader.readList(FieldEditCodec::decode);
     int flags = reader.readByte();
-    if (flags > (KEEP_FLAG | OVERWRITE_FLAG | RESTORE_FLAG)) {
+    if (flags > (KEEP_FLAG | OVERWRITE_FLAG | RESTORE_FLAG | EVENT_TIME_FLAG)) {
       throw new MalformedDataException("update has an unknown flag");
     }
+    Instant eventTime =
+        (flags & EVENT_TIME_FLAG) == 0 ? null : Instant.ofEpochMilli(reader.readVarLong());
     byte[] context = reader.readNullable(ByteReader::readBytes);
     int requirementIndex = reader.readByte() & ~NEWER_FLAGS_BIT;
     if (requirementIndex >= REQUIREMENTS.size()) {
@@ -187,7 +218,8 @@ public record Update(
         context,
         REQUIREMENTS.get(requirementIndex),
         (flags & OVERWRITE_FLAG) != 0,
-        (flags & RESTORE_FLAG) != 0);
+        (flags & RESTORE_FLAG) != 0,
+        eventTime);
   }
 
   /**
@@ -198,6 +230,7 @@ public record Update(
     private final List<FieldEdit> edits = new ArrayList<>();
     private final Map<FieldPath, Elements> elementsByPath = new HashMap<>();
     private boolean keep;
+    private @Nullable Instant eventTime;
     private boolean overwrite;
     private byte @Nullable [] context;
     private Requirement require = Requirement.NONE;
@@ -323,12 +356,18 @@ public record Update(
       return this;
     }
 
+    /** See {@link Update#eventTime}. */
+    public Builder eventTime(@Nullable Instant time) {
+      eventTime = time;
+      return this;
+    }
+
     public Update build() {
       List<FieldEdit> allEdits = new ArrayList<>(edits);
       elementsByPath.forEach(
           (path, elements) ->
               allEdits.add(new FieldEdit.EditElements(path, elements.added(), elements.removed())));
-      return new Update(allEdits, keep, context, require, overwrite, false);
+      return new Update(allEdits, keep, context, require, overwrite, false, eventTime);
     }
 
     private Elements getElements(FieldPath path) {

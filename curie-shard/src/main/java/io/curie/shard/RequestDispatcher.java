@@ -368,7 +368,7 @@ final class RequestDispatcher {
   }
 
   private static Response.TableInfo describeTable(Catalog.Table table) {
-    return new Response.TableInfo(table.name(), table.requiresContext());
+    return new Response.TableInfo(table.name(), table.requiresContext(), table.fieldTypes());
   }
 
   private static Response describeTables(Catalog catalog) {

@@ -19,6 +19,7 @@ import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.RecordComponent;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -100,6 +101,7 @@ final class RandomRecords {
       case "BitSet" -> BitSet.valueOf(new long[] {random.nextLong()});
       case "NumberSummary" ->
           NumberSummary.ofTerm(new byte[] {7, -128, 1, 13, 0}, 0, random.nextInt(3));
+      case "Instant" -> Instant.ofEpochMilli(random.nextLong(1L << 40));
       case "UUID" -> new UUID(random.nextLong(), random.nextLong());
       case "Value" -> Value.from(random.nextInt(1000));
       case "CurieException" -> CurieException.invalidRequest("message");

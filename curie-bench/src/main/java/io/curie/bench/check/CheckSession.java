@@ -146,6 +146,17 @@ final class CheckSession {
     return Reply.ofSuccess(pages);
   }
 
+  /** Like {@link #sendUnrecorded}, but a fault that loses the site's writes does not overlap it. */
+  Reply sendGated(Call call) throws InterruptedException {
+    Lock gate = recorder.getGate(site).readLock();
+    gate.lock();
+    try {
+      return sendUnrecorded(call);
+    } finally {
+      gate.unlock();
+    }
+  }
+
   /** Sends a read, or a write whose effect no checker depends on. */
   Reply sendUnrecorded(Call call) throws InterruptedException {
     return exchange(site, call, null);

@@ -41,6 +41,11 @@ public enum Guarantee {
   ERASURE,
   /** A restricted token reads and writes the records within its limits, and nothing else. */
   ACCESS,
+  /**
+   * A record displays its latest acknowledged event, whatever is redelivered, and types refuse bad
+   * values.
+   */
+  SOURCE_FEEDS,
   /** A site that starts with empty disks serves nothing until its first sync. */
   FIRST_SYNC,
   /** Within 5 minutes of the last fault, all replicas of all sites hold identical records. */

@@ -116,6 +116,8 @@ public final class HistoryCheck {
       throws IOException, InterruptedException {
     createTables();
     SearchWorkload.createIndex(finalSessions.getFirst());
+    var sources = new SourceWorkload(findings);
+    SourceWorkload.declareTypes(finalSessions);
     var access = new AccessWorkload(http, recorder, findings);
     access.createToken(finalSessions.getFirst(), options.duration());
     FaultScheduler faultScheduler =
@@ -124,6 +126,7 @@ public final class HistoryCheck {
     List<Parallel.Action> tasks = createClients();
     for (int site = 0; site < siteCount; site++) {
       tasks.add(repeatStep(createSession(site, 0), access::runStep));
+      tasks.add(repeatStep(createSession(site, 1), sources::runStep));
       tasks.add(repeatStep(createSession(site, 1), SearchWorkload::runStep));
     }
     tasks.add(() -> injectFaults(faultScheduler));
@@ -163,6 +166,7 @@ public final class HistoryCheck {
     finalReader.recordFinalReads();
     for (CheckSession session : finalSessions) {
       SearchWorkload.compareWithScan(session, findings);
+      sources.checkRecords(session);
     }
 
     History history = recorder.toHistory();

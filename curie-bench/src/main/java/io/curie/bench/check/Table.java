@@ -15,6 +15,7 @@ enum Table {
   FORMS,
   REGIONS,
   PATIENTS,
+  RESULTS,
   BACKLOG;
 
   boolean hasSafeWrites() {

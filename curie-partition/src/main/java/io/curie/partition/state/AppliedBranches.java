@@ -101,7 +101,7 @@ final class AppliedBranches {
     return switch (mutation) {
       case Mutation.Edit edit -> edit.rules() == Mutation.Rules.VERSION_2;
       case Mutation.Delete delete -> delete.rules() == Mutation.Rules.VERSION_2;
-      case Mutation.Import _, Mutation.Restricted _ -> false;
+      case Mutation.Import _, Mutation.Restricted _, Mutation.Timed _ -> false;
       case Mutation.Erase _, Mutation.Refuse _ -> true;
     };
   }

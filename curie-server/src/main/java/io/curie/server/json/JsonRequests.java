@@ -4,12 +4,14 @@ import io.curie.protocol.Condition;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.DateBucket;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.FieldType;
 import io.curie.protocol.Grouping;
 import io.curie.protocol.Limits;
 import io.curie.protocol.Order;
 import io.curie.protocol.Request;
 import io.curie.protocol.Value;
 import io.curie.protocol.Where;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -62,8 +64,19 @@ public final class JsonRequests {
   }
 
   public static Request.PutTable parseTableDefinition(String table, Value body) {
-    var object = new JsonObject("body", body, List.of("require_context"));
-    return new Request.PutTable(table, object.findFlag("require_context"));
+    var object = new JsonObject("body", body, List.of("require_context", "field_types"));
+    Map<FieldPath, FieldType> types = new HashMap<>();
+    object
+        .getMap("field_types")
+        .forEach(
+            (name, type) ->
+                types.put(
+                    FieldPath.parse(name),
+                    FieldType.parse(JsonObject.toString("each member of field_types", type))));
+    return new Request.PutTable(
+        table,
+        object.findFlag("require_context"),
+        object.find("field_types") == null ? null : types);
   }
 
   public static Request.PutIndex parseIndexDefinition(String table, String index, Value body) {

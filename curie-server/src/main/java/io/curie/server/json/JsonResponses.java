@@ -1,15 +1,22 @@
 package io.curie.server.json;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.FieldType;
 import io.curie.protocol.RecordBody;
+import io.curie.protocol.RecordContent;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Response;
 import io.curie.protocol.Topology;
+import io.curie.protocol.TypedValue;
 import io.curie.protocol.Value;
 import java.io.IOException;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -100,6 +107,7 @@ public final class JsonResponses {
       case Response.TableInfo table -> {
         json.writeStringField("name", table.name());
         json.writeBooleanField("require_context", table.requireContext());
+        writeFieldTypes(table.fieldTypes());
       }
       case Response.Tables tables -> writeArray("tables", tables.tables(), this::writeObject);
       case Response.IndexInfo index -> {
@@ -117,6 +125,16 @@ public final class JsonResponses {
       case Response.Admin _, Topology _ ->
           throw new IllegalArgumentException(
               response.getClass().getSimpleName() + " has no JSON members");
+    }
+  }
+
+  private void writeFieldTypes(Map<FieldPath, FieldType> types) throws IOException {
+    if (!types.isEmpty()) {
+      json.writeObjectFieldStart("field_types");
+      for (Map.Entry<FieldPath, FieldType> type : types.entrySet()) {
+        json.writeStringField(type.getKey().toString(), type.getValue().getWireName());
+      }
+      json.writeEndObject();
     }
   }
 
@@ -193,7 +211,11 @@ public final class JsonResponses {
     JsonValues.writeEncoded(body, json);
     RecordBody rest = RecordBody.decodeRest(NO_FIELDS, body);
     json.writeObjectFieldStart("conflicts");
+    RecordContent content =
+        rest.conflicts().isEmpty() ? RecordContent.EMPTY : record.decodeContent();
     for (Map.Entry<FieldPath, List<RecordBody.Candidate>> conflict : rest.conflicts().entrySet()) {
+      Iterator<TypedValue> typedValues =
+          requireNonNull(content.fields().get(conflict.getKey())).iterator();
       writeObjects(
           conflict.getKey().toString(),
           conflict.getValue(),
@@ -203,6 +225,10 @@ public final class JsonResponses {
             json.writeStringField("site", candidate.site());
             json.writeStringField("time", JsonValues.formatTime(candidate.timeMillis()));
             json.writeStringField("id", candidate.id());
+            TypedValue.Type type = typedValues.next().type();
+            if (type != TypedValue.Type.PLAIN) {
+              json.writeStringField("type", type.name().toLowerCase(Locale.ROOT));
+            }
           });
     }
     json.writeEndObject();

@@ -9,6 +9,9 @@ import io.curie.protocol.Requirement;
 import io.curie.protocol.TypedValue;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -32,6 +35,7 @@ public final class JsonWrites {
           "types",
           "discard",
           "keep",
+          "event_time",
           "context",
           "require",
           "overwrite");
@@ -108,10 +112,20 @@ public final class JsonWrites {
     parseForm(object.getMap("form"), object.getMap("types"), update);
     return update
         .keep(object.getFlag("keep"))
+        .eventTime(parseEventTime(object.findString("event_time")))
         .context(condition.context())
         .require(condition.require())
         .overwrite(condition.overwrite())
         .build();
+  }
+
+  private static @Nullable Instant parseEventTime(@Nullable String text) {
+    try {
+      return text == null ? null : OffsetDateTime.parse(text).toInstant();
+    } catch (DateTimeException _) {
+      throw CurieException.invalidRequest(
+          "event_time must be a timestamp with an offset, such as 2027-01-07T09:30:00Z");
+    }
   }
 
   private static void forEachField(

@@ -2,6 +2,7 @@ package io.curie.shard.admin;
 
 import io.curie.protocol.FieldEdit;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.FieldType;
 import io.curie.protocol.Limits;
 import io.curie.protocol.Request;
 import io.curie.protocol.Requirement;
@@ -10,6 +11,7 @@ import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.shard.catalog.Catalog;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +42,14 @@ record CatalogChange(
 
   static CatalogChange put(String key, Value definition) {
     return new CatalogChange(key, definition, Requirement.NONE);
+  }
+
+  /** Returns the change of a table's field types, or none if {@code types} is null. */
+  static List<CatalogChange> listTypeChanges(
+      String table, @Nullable Map<FieldPath, FieldType> types) {
+    return types == null
+        ? List.of()
+        : List.of(put(Catalog.getTypesKey(table), Catalog.toDefinition(types)));
   }
 
   static CatalogChange delete(String key) {

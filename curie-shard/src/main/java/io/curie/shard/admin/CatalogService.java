@@ -15,6 +15,7 @@ import io.curie.shard.catalog.cache.CatalogCache;
 import io.curie.shard.record.GetService;
 import io.curie.shard.rpc.Scatter;
 import io.curie.shard.rpc.SiteClient;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -76,29 +77,40 @@ public final class CatalogService {
     var table = new Catalog.Table(request.table(), !Boolean.FALSE.equals(request.requireContext()));
     boolean isDefault = request.requireContext() == null;
     Catalog.Table existing = catalog.findTable(table.name());
+    boolean keepsTypes = existing != null && existing.fieldTypes().equals(request.fieldTypes());
+    List<CatalogChange> typeChanges =
+        CatalogChange.listTypeChanges(table.name(), keepsTypes ? null : request.fieldTypes());
     if (existing != null && (isDefault || (existing.equals(table) && !table.requiresContext()))) {
-      publisher.publishChanges(callback);
+      applyChanges(typeChanges, callback);
     } else if (catalog.getDroppedTables().contains(table.name())) {
       new TableRecreation(
               this,
               drops,
               table,
               isDefault,
+              typeChanges,
               current -> putTable(current, request, drops, callback),
               callback)
           .start(catalog);
     } else {
-      declareTable(table, isDefault, callback);
+      declareTable(table, isDefault, typeChanges, callback);
     }
   }
 
   /**
    * A default setting is written only if no other declaration has arrived since the catalog's read.
    */
-  private void declareTable(Catalog.Table table, boolean isDefault, Consumer<Response> callback) {
+  private void declareTable(
+      Catalog.Table table,
+      boolean isDefault,
+      List<CatalogChange> typeChanges,
+      Consumer<Response> callback) {
     Requirement require = isDefault ? Requirement.ABSENT : Requirement.NONE;
     String key = Catalog.getTableKey(table.name());
-    applyChanges(List.of(CatalogChange.putIf(require, key, Catalog.toDefinition(table))), callback);
+    // The types come first, so that no write finds the table without them.
+    List<CatalogChange> changes = new ArrayList<>(typeChanges);
+    changes.add(CatalogChange.putIf(require, key, Catalog.toDefinition(table)));
+    applyChanges(changes, callback);
   }
 
   /** Reads {@code keys} in order, and calls back with the contexts of those that exist. */

@@ -1,10 +1,12 @@
 package io.curie.shard.catalog;
 
+import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.hash.Hashing;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.FieldType;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.Value;
 import io.curie.records.IndexDefinition;
@@ -26,6 +28,7 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * table/NAME        [requiresContext]
+ * types/TABLE       [[field, ...], [type, ...]]
  * drop/TABLE        [], or {@link #RECREATED}
  * index/TABLE/NAME  [field, ...]
  * </pre>
@@ -34,7 +37,11 @@ import org.slf4j.LoggerFactory;
  */
 public final class Catalog {
   /** A table's definition. */
-  public record Table(String name, boolean requiresContext) {}
+  public record Table(String name, boolean requiresContext, Map<FieldPath, FieldType> fieldTypes) {
+    public Table(String name, boolean requiresContext) {
+      this(name, requiresContext, Map.of());
+    }
+  }
 
   public static final String DEFINITION_FIELD = "definition";
 
@@ -97,6 +104,10 @@ public final class Catalog {
     String[] key = recordKey.split("/", -1);
     switch (key[0]) {
       case "table" -> tables.put(key[1], new Table(key[1], items.getFirst().asBoolean()));
+      // In key order, a table precedes its types.
+      case "types" ->
+          tables.computeIfPresent(
+              key[1], (name, table) -> new Table(name, table.requiresContext(), parseTypes(items)));
       case "drop" -> {
         if (items.isEmpty()) {
           droppedTables.add(key[1]);
@@ -120,6 +131,16 @@ public final class Catalog {
     indexesByTable.computeIfAbsent(table, _ -> new LinkedHashMap<>()).put(name, index);
   }
 
+  private static Map<FieldPath, FieldType> parseTypes(List<Value> items) {
+    List<FieldPath> fields = FieldPath.parseAll(toStrings(items.get(0).asList()));
+    List<String> names = toStrings(items.get(1).asList());
+    ImmutableSortedMap.Builder<FieldPath, FieldType> types = ImmutableSortedMap.naturalOrder();
+    for (int index = 0; index < fields.size(); index++) {
+      types.put(fields.get(index), FieldType.parse(names.get(index)));
+    }
+    return types.buildOrThrow();
+  }
+
   public @Nullable Table findTable(String name) {
     return tables.get(name);
   }
@@ -141,7 +162,7 @@ public final class Catalog {
   public List<String> listDroppedKeys(String table) {
     List<String> keys = new ArrayList<>();
     listIndexes(table).forEach(index -> keys.add(getIndexKey(table, index.name())));
-    keys.addAll(List.of(getTableKey(table), getDropKey(table)));
+    keys.addAll(List.of(getTypesKey(table), getTableKey(table), getDropKey(table)));
     return keys;
   }
 
@@ -179,12 +200,23 @@ public final class Catalog {
     return "table/" + name;
   }
 
+  public static String getTypesKey(String table) {
+    return "types/" + table;
+  }
+
   public static String getDropKey(String table) {
     return "drop/" + table;
   }
 
   public static String getIndexKey(String table, String name) {
     return "index/" + table + "/" + name;
+  }
+
+  public static Value toDefinition(Map<FieldPath, FieldType> types) {
+    return Value.from(
+        List.of(
+            toDefinition(List.copyOf(types.keySet())),
+            types.values().stream().map(FieldType::getWireName).toList()));
   }
 
   public static Value toDefinition(Table table) {

@@ -5,6 +5,7 @@ import io.curie.protocol.CurieException;
 import io.curie.protocol.ImportPreview;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
+import io.curie.protocol.Response.Failure;
 import io.curie.shard.admission.RequestSize;
 import io.curie.shard.catalog.Catalog;
 import io.curie.shard.replica.RecordExecutor;
@@ -23,15 +24,20 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The gateway side of the dry run of imports. */
 record PreviewService(SiteClient siteClient, WriteCommandFactory commandFactory) {
   void previewImports(
       Catalog.Table table, Request.PreviewImports request, Consumer<Response> callback) {
     List<RequestSize> sizes = request.imports().stream().map(RequestSize::of).toList();
+    List<@Nullable Failure> refusals = new ArrayList<>();
+    request
+        .imports()
+        .forEach(row -> refusals.add(findRefusal(table, row, sizes.get(refusals.size()))));
     List<PreviewedRow> rows =
         IntStream.range(0, sizes.size())
-            .filter(index -> sizes.get(index).findViolation() == null)
+            .filter(index -> refusals.get(index) == null)
             .mapToObj(index -> createRow(table, request.imports().get(index), sizes.get(index)))
             .toList();
     int actor = commandFactory.directory().getLayout().actor();
@@ -48,8 +54,18 @@ record PreviewService(SiteClient siteClient, WriteCommandFactory commandFactory)
                 rows.stream().filter(row -> partitions.get(row.key().partition())).toList(),
                 actor,
                 timestampMillis),
-        parts -> onResponse.accept(mergeParts(sizes, rows, parts)),
+        parts -> onResponse.accept(mergeParts(refusals, rows, parts)),
         onResponse);
+  }
+
+  private @Nullable Failure findRefusal(
+      Catalog.Table table, Request.ImportRecord request, RequestSize size) {
+    try {
+      var _ = commandFactory.createImport(table, request);
+      return size.findViolation();
+    } catch (CurieException e) {
+      return Failure.of(e);
+    }
   }
 
   private PreviewedRow createRow(
@@ -66,7 +82,7 @@ record PreviewService(SiteClient siteClient, WriteCommandFactory commandFactory)
   }
 
   private static Response mergeParts(
-      List<RequestSize> sizes,
+      List<@Nullable Failure> refusals,
       List<PreviewedRow> rows,
       List<Scatter.Part<ReplicaReply.Previews>> parts) {
     Map<Integer, Iterator<ImportPreview>> previewsByPartition = new HashMap<>();
@@ -76,8 +92,7 @@ record PreviewService(SiteClient siteClient, WriteCommandFactory commandFactory)
     }
     Iterator<PreviewedRow> sentRows = rows.iterator();
     List<ImportPreview> merged = new ArrayList<>();
-    for (RequestSize size : sizes) {
-      Response.Failure violation = size.findViolation();
+    for (Failure violation : refusals) {
       merged.add(
           violation == null
               ? Objects.requireNonNull(previewsByPartition.get(sentRows.next().key().partition()))

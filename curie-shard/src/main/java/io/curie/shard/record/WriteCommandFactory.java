@@ -24,13 +24,16 @@ record WriteCommandFactory(ContextAuthenticator contextAuthenticator, SiteDirect
   /**
    * Returns the command of {@code operation}.
    *
-   * @throws CurieException if its context is not authentic
+   * @throws CurieException if its context is not authentic, or a value lacks its field's type
    */
   WriteCommand createCommand(
       Catalog.Table table, RecordKey key, Request.RecordWrite operation, WriteId id) {
     return switch (operation) {
       case Request.UpdateRecord request -> {
-        Update update = request.update();
+        Update update =
+            table.fieldTypes().isEmpty()
+                ? request.update()
+                : new TypeChecker(table.fieldTypes()).checkUpdate(request.update());
         CurieException refusal =
             update.keep() && update.require() != Requirement.ABSENT ? findKeepRefusal() : null;
         if (refusal != null) {
@@ -61,6 +64,7 @@ record WriteCommandFactory(ContextAuthenticator contextAuthenticator, SiteDirect
   }
 
   Mutation.Import createImport(Catalog.Table table, Request.ImportRecord request) {
+    new TypeChecker(table.fieldTypes()).checkImport(request.row());
     return new Mutation.Import(
         request.row(),
         table.requiresContext() ? Protection.TYPES : Protection.NONE,
