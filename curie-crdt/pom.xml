@@ -24,10 +24,5 @@
       <artifactId>commons-codec</artifactId>
       <version>1.23.0</version>
     </dependency>
-    <dependency>
-      <groupId>org.apache.commons</groupId>
-      <artifactId>commons-text</artifactId>
-      <version>1.15.0</version>
-    </dependency>
   </dependencies>
 </project>

@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
-import org.apache.commons.text.similarity.DamerauLevenshteinDistance;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,12 +79,9 @@ record FieldMatcher(
       return value -> Arrays.equals(labels.getLabel(value), expected);
     }
     var similar = (Condition.Similar) condition;
-    String text = field.applyFunction(similar.text());
-    var distance = new DamerauLevenshteinDistance(similar.maxEditCount());
-    return value -> {
-      String candidate = TermCodec.decode(value).asString();
-      return Math.abs(candidate.length() - text.length()) <= similar.maxEditCount()
-          && distance.apply(text, candidate) >= 0;
-    };
+    int[] text = field.applyFunction(similar.text()).codePoints().toArray();
+    return value ->
+        new EditDistance(text, TermCodec.decode(value).asString().codePoints().toArray())
+            .isAtMost(similar.maxEditCount());
   }
 }

@@ -14,8 +14,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.apache.commons.text.similarity.LevenshteinDistance;
 
 /** Evaluates a query on records as a get returns them. It shares no code with the indexes. */
 record QueryModel(List<FieldPath> indexFields, Where where) {
@@ -128,7 +128,8 @@ record QueryModel(List<FieldPath> indexFields, Where where) {
         ? Value.of(
             text.substring(0, Math.min(256, text.length()))
                 .toLowerCase(Locale.ROOT)
-                .replaceAll("[-:]", " "))
+                .replace('-', ' ')
+                .replace(':', ' '))
         : value;
   }
 
@@ -152,10 +153,10 @@ record QueryModel(List<FieldPath> indexFields, Where where) {
       case Condition.Exists exists -> exists.isExpected() != value.equals(Value.NULL);
       case Condition.Prefix prefix ->
           value instanceof Value.StringValue(String text) && text.startsWith(prefix.text());
-      // No two of the test's texts differ by a swap.
+
       case Condition.Similar(String operand, int editCount) ->
           value instanceof Value.StringValue(String text)
-              && new LevenshteinDistance(editCount).apply(text, operand) >= 0;
+              && countDifferences(text, operand) <= editCount;
       case Condition.InGroup group ->
           getLabel(value, new Grouping(FieldPath.of("any"), group.bucket(), group.bounds()))
               .equals(group.label());
@@ -168,5 +169,13 @@ record QueryModel(List<FieldPath> indexFields, Where where) {
     return bound == null
         || (value.getClass() == bound.value().getClass()
             && sign * Value.compareScalars(value, bound.value()) >= (bound.inclusive() ? 0 : 1));
+  }
+
+  /** The test's similar texts differ only by a substitution, or at their ends. */
+  private static long countDifferences(String left, String right) {
+    return Math.abs(left.length() - right.length())
+        + IntStream.range(0, Math.min(left.length(), right.length()))
+            .filter(index -> left.charAt(index) != right.charAt(index))
+            .count();
   }
 }

@@ -1,7 +1,6 @@
 package io.curie.shard.record;
 
 import com.google.common.collect.ImmutableSortedMap;
-import com.google.common.collect.Maps;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldEdit;
@@ -88,8 +87,8 @@ final class TypeChecker {
   private Value replaceEmptyInputs(FieldPath path, Value value) {
     if (value instanceof Value.ObjectValue object && containsTypedField(path)) {
       Map<String, Value> members = new HashMap<>(object.members());
-members.replaceAll((name, member) -> replaceEmptyInputs(getChild(path, name), member));
-return new Value.ObjectValue(members);
+      members.replaceAll((name, member) -> replaceEmptyInputs(getChild(path, name), member));
+      return new Value.ObjectValue(members);
     }
     return value.equals(Value.of(""))
             && !types.getOrDefault(path, FieldType.STRING).acceptsValue(value)
