@@ -62,25 +62,6 @@ final class ExamplesTest {
     }
   }
 
-  @Test
-  void pythonSessionKeepsItsWriteAfterAnOlderRead() throws IOException {
-    String script =
-        """
-        import registry
-        table = registry.Table(["unused"], "token", "cases")
-        for method, version in [("PATCH", "BBBB"), ("GET", "AAAA"), ("GET", "AAAA")]:
-            table._send_once = lambda *call: {"version": version, **call[-1]}
-            response = table.send_request(method, "")
-        print(response["Curie-After"])
-        """;
-    Process process =
-        new ProcessBuilder("python3", "-B", "-c", script)
-            .directory(EXAMPLES.resolve("python").toFile())
-            .redirectErrorStream(true)
-            .start();
-    assertThat(process.inputReader(UTF_8).lines()).containsExactly("BBBB");
-  }
-
   private static Process startExample(List<String> command, ClusterFile cluster)
       throws IOException {
     var builder = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
@@ -89,6 +70,7 @@ final class ExamplesTest {
         .environment()
         .put("CURIE_FAILOVER_URL", cluster.sites().get(1).nodes().getFirst().http());
     builder.environment().put("CURIE_TOKEN", cluster.token());
+    builder.environment().put("PYTHONPATH", "../clients/python/src");
     return builder.start();
   }
 }

@@ -1,0 +1,227 @@
+"""The operations on one table."""
+
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Any
+
+from .dispatcher import RECORD_TIMEOUT_SECONDS, Call, Dispatcher
+from .encoding import Json, escape_segment, format_query, list_names
+from .errors import CurieError
+from .feed import Change, ChangePage
+from .index import Index
+from .record import Record
+from .writes import BulkCall, Delete, Requirement, Update, WriteResult, encode_write
+
+FOLLOW_WAIT_SECONDS = 5
+
+
+class Table:
+    """A handle of a table. Each write returns its version. Thread-safe."""
+
+    def __init__(self, dispatcher: Dispatcher, name: str) -> None:
+        self.name = name
+        self._dispatcher = dispatcher
+        self._path = f"/v1/tables/{escape_segment(name)}"
+
+    def create(self, **definition: Any) -> None:
+        """Declares the table for all sites, with the HTTP API's members."""
+        self._dispatcher.change_definition("PUT", self._path, definition)
+
+    def drop(self) -> None:
+        self._dispatcher.change_definition("DELETE", self._path)
+
+    def get_index(self, name: str) -> Index:
+        """Returns a handle, without checking that the index exists."""
+        return Index(self._dispatcher, self, self._get_index_path(name))
+
+    def create_index(self, name: str, fields: Sequence[str]) -> Index:
+        """Defines or replaces an index, which is then built in the background."""
+        self._dispatcher.change_definition(
+            "PUT", self._get_index_path(name), {"fields": list_names(fields)}
+        )
+        return self.get_index(name)
+
+    def get(
+        self, key: str, *, fields: Sequence[str] = (), omit_context: bool = False
+    ) -> Record | None:
+        """Returns None if the record is absent."""
+        target = self._get_record_path(key) + format_query(
+            fields, omit_context=omit_context
+        )
+        try:
+            return Record(
+                self,
+                self._dispatcher.execute(
+                    Call("GET", target, None, RECORD_TIMEOUT_SECONDS)
+                ),
+            )
+        except CurieError as error:
+            if error.code == "not_found":
+                return None
+            raise
+
+    def get_many(
+        self,
+        keys: Sequence[str],
+        *,
+        fields: Sequence[str] = (),
+        omit_context: bool = False,
+    ) -> list[Record | None]:
+        """Returns records that are causally consistent with each other."""
+        body = {
+            "keys": list_names(keys),
+            "fields": list_names(fields),
+            "omit_context": omit_context,
+        }
+        response = self._dispatcher.execute(
+            Call("POST", self._path + "/multi-get", body)
+        )
+        return [self._decode_record(content) for content in response["records"]]
+
+    def update(
+        self, key: str, update: Update, *, idempotency_key: str | None = None
+    ) -> str:
+        """Updates or creates the record."""
+        return self._write_record(
+            "PATCH", self._get_record_path(key), encode_write(update), idempotency_key
+        )
+
+    def delete(
+        self,
+        key: str,
+        *,
+        context: str | None = None,
+        require: Requirement | None = None,
+        overwrite: bool | None = None,
+        idempotency_key: str | None = None,
+    ) -> str:
+        # Unlike a URL, a bulk has room for any context.
+        delete = Delete(context=context, require=require, overwrite=overwrite)
+        (result,) = self.write_bulk([(key, delete)], idempotency_key=idempotency_key)
+        if result.error is not None:
+            raise result.error
+        return str(result.version)
+
+    def erase(self, key: str) -> str:
+        """Erases the record for good: later writes of its key fail in every site."""
+        return self._write_record(
+            "POST", self._get_record_path(key) + "/erase", None, None
+        )
+
+    def write_bulk(
+        self,
+        writes: Iterable[tuple[str, Update | Delete]],
+        *,
+        idempotency_key: str | None = None,
+    ) -> list[WriteResult]:
+        """Applies each write on its own. It raises an error that all of them share."""
+        operations = [{"key": key, **encode_write(write)} for key, write in writes]
+        call = BulkCall(self._path + "/bulk", operations, idempotency_key)
+        try:
+            self._dispatcher.execute(call)
+        except CurieError as error:
+            if not call.has_results():
+                raise
+            return call.list_results(error)
+        return call.list_results(None)
+
+    def scan(
+        self,
+        *,
+        fields: Sequence[str] = (),
+        omit_context: bool = False,
+        segment: int = 0,
+        segment_count: int = 1,
+        page_size: int = 1000,
+    ) -> Iterator[Record]:
+        """Yields every record of the segment, in no order. A scan is not a snapshot."""
+        for page in self._read_pages(
+            "/records",
+            fields,
+            limit=page_size,
+            omit_context=omit_context,
+            segment=segment,
+            segment_count=segment_count,
+        ):
+            yield from (Record(self, content) for content in page["records"])
+
+    def list_conflicts(self, field: str | None = None) -> Iterator[str]:
+        """Yields the keys of records with a conflict, or with one in `field`."""
+        for page in self._read_pages("/conflicts", (), limit=1000, field=field):
+            yield from page["keys"]
+
+    def read_changes(
+        self,
+        cursor: str | None = None,
+        *,
+        follow: bool = False,
+        fields: Sequence[str] = (),
+        omit_context: bool = False,
+        segment: int = 0,
+        segment_count: int = 1,
+        any_site: bool = False,
+        page_size: int = 1000,
+    ) -> Iterator[ChangePage]:
+        """Yields the change feed up to an empty page, or with `follow` without end.
+
+        Without a `cursor` it starts with every record, and with "now" without any.
+        """
+        wait_seconds = FOLLOW_WAIT_SECONDS if follow else 0
+        while True:
+            query = format_query(
+                fields,
+                cursor=cursor,
+                limit=page_size,
+                wait_s=wait_seconds,
+                omit_context=omit_context,
+                segment=segment,
+                segment_count=segment_count,
+                any_site=any_site,
+            )
+            page = self._dispatcher.execute(
+                Call("GET", f"{self._path}/changes{query}", wait_seconds=wait_seconds)
+            )
+            changes = [
+                Change(each["key"], self._decode_record(each["record"]))
+                for each in page["changes"]
+            ]
+            cursor = page["cursor"]
+            yield ChangePage(changes, page["cursor"])
+            if not (follow or page["changes"]):
+                return
+
+    def _read_pages(
+        self, suffix: str, fields: Sequence[str], **parameters: object
+    ) -> Iterator[Json]:
+        cursor = None
+        while True:
+            target = (
+                self._path + suffix + format_query(fields, cursor=cursor, **parameters)
+            )
+            page = self._dispatcher.execute(Call("GET", target))
+            yield page
+            if (cursor := page["cursor"]) is None:
+                return
+
+    def _write_record(
+        self, method: str, target: str, body: Json | None, idempotency_key: str | None
+    ) -> str:
+        call = Call(
+            method,
+            target,
+            body,
+            RECORD_TIMEOUT_SECONDS,
+            is_write=True,
+            idempotency_key=idempotency_key,
+        )
+        return str(self._dispatcher.execute(call)["version"])
+
+    def _decode_record(self, content: Json | None) -> Record | None:
+        return None if content is None else Record(self, content)
+
+    def _get_record_path(self, key: str) -> str:
+        if not key:
+            raise CurieError("invalid_request", "key is empty")
+        return f"{self._path}/records/{escape_segment(key)}"
+
+    def _get_index_path(self, name: str) -> str:
+        return f"{self._path}/indexes/{escape_segment(name)}"

@@ -1,0 +1,115 @@
+"""Sequences of responses that a real cluster does not produce on demand."""
+
+import pytest
+
+from curie import Client, CurieError, Update
+
+INCREMENT = Update(increment={"count": 1})
+WRITTEN = {"version": "BBBB"}
+RECORD = {
+    "key": "k",
+    "fields": {},
+    "conflicts": {},
+    "deleted_concurrently": False,
+    "context": "",
+    "version": "AAAA",
+}
+
+
+def respond_in_order(*responses):
+    """The last response repeats."""
+    remaining = list(responses)
+    return lambda request: remaining.pop(0) if len(remaining) > 1 else remaining[0]
+
+
+def connect(first, *others, **options):
+    return Client(
+        first.url,
+        token="token",
+        failover_sites=[site.url for site in others],
+        request_timeout_seconds=3,
+        failover_delay_seconds=0.1,
+        **options,
+    ).get_table("cases")
+
+
+def create_error(code):
+    return {"error": {"code": code, "message": ""}}
+
+
+def test_retries_share_one_idempotency_key(start_mock_site):
+    site = start_mock_site(respond_in_order(None, "no_quorum", WRITTEN))
+    assert connect(site).update("k", INCREMENT) == "BBBB"
+    keys = [request.headers["Idempotency-Key"] for request in site.requests]
+    assert keys[0] and keys == [keys[0]] * 3
+
+
+@pytest.mark.parametrize("later_code", ["no_quorum", "unauthenticated", "disk_full"])
+def test_write_of_unknown_outcome_stays_in_its_site(start_mock_site, later_code):
+    first = start_mock_site(respond_in_order(None, later_code))
+    second = start_mock_site(respond_in_order(WRITTEN))
+    with pytest.raises(CurieError, match="^outcome_unknown"):
+        connect(first, second).update("k", INCREMENT)
+    assert second.requests == []
+
+
+def test_write_with_own_key_stays_in_first_site(start_mock_site):
+    first = start_mock_site(respond_in_order("no_quorum"))
+    second = start_mock_site(respond_in_order(WRITTEN))
+    with pytest.raises(CurieError, match="^no_quorum"):
+        connect(first, second).update("k", INCREMENT, idempotency_key="message-1")
+    assert second.requests == []
+
+
+def test_new_site_waits_for_a_write_that_preceded_an_older_read(start_mock_site):
+    first = start_mock_site(respond_in_order(WRITTEN, RECORD, "no_quorum"))
+    second = start_mock_site(respond_in_order("site_behind", RECORD))
+    events = []
+    cases = connect(first, second, on_failover=events.append)
+    cases.update("k", INCREMENT)
+    for _ in range(3):
+        cases.get("k")
+    assert [request.headers["Curie-After"] for request in second.requests] == [
+        "BBBB",
+        None,
+        None,
+    ]
+    assert [event.type for event in events] == ["site_changed", "changes_missing"]
+
+
+def test_bulk_moves_only_keys_without_an_applied_operation(start_mock_site):
+    first = start_mock_site(
+        respond_in_order({"results": [WRITTEN, create_error("no_quorum")]}, "no_quorum")
+    )
+    second = start_mock_site(respond_in_order({"results": [{"version": "CCCC"}]}))
+    results = connect(first, second).write_bulk([("a", INCREMENT), ("b", INCREMENT)])
+    assert [result.version for result in results] == ["BBBB", "CCCC"]
+    assert [each["key"] for each in second.requests[0].body["operations"]] == ["b"]
+
+
+def test_partly_applied_bulk_ends_with_its_results(start_mock_site):
+    partial = {"results": [WRITTEN, create_error("outcome_unknown")]}
+    first = start_mock_site(respond_in_order(partial, "no_quorum"))
+    second = start_mock_site(respond_in_order({"results": [WRITTEN] * 2}))
+    results = connect(first, second).write_bulk([("a", INCREMENT)] * 2)
+    assert (results[0].version, results[1].error.code) == ("BBBB", "outcome_unknown")
+    assert len(first.requests[-1].body["operations"]) == 2
+    assert second.requests == []
+
+
+def test_query_starts_over_and_skips_yielded_keys(start_mock_site):
+    site = start_mock_site(
+        respond_in_order(
+            {"keys": ["a"], "cursor": "C"},
+            "cursor_expired",
+            {"keys": ["a", "b"], "cursor": None},
+        )
+    )
+    assert list(connect(site).get_index("index").query_keys({})) == ["a", "b"]
+    assert [request.body["cursor"] for request in site.requests] == [None, "C", None]
+
+
+def test_invalid_token_is_not_shown(start_mock_site):
+    site = start_mock_site(respond_in_order(RECORD))
+    with pytest.raises(ValueError, match="^token must consist of printable ASCII"):
+        Client(site.url, token="secret\nsecret").list_tables()
