@@ -85,3 +85,34 @@ round's median, in µs. A lookup pays about 0.2 µs. A shortcut around the produ
 | Patient lookup | 2.1, 2.0, 2.2 | 2.3, 2.3, 2.7 |
 | Postcode's count by status | 4.5, 5.2, 5.3 | 4.9, 5.0, 6.1 |
 | Disease's count by status | 11.7, 12.0, 11.7 | 12.0, 11.8, 13.6 |
+
+## Listing a group
+
+A count showed the groups `null` and `2026-03-31`, and queries for those values listed nothing: no condition matched an absent field, and a day is no timestamp. `exists: false` now matches
+exactly the `null` group, so it includes explicit nulls. A period is no exact range, because `2026-03-31?` sorts inside it. It is a range and a test of each value, and so is `similar`.
+
+`QueryModelTest` found one mistake: with `include_conflicts`, a page took the range from the concurrent values and the test from the displayed ones. The benchmark found another: the binary protocol
+dropped the bounds of a single grouping.
+
+## The cost of each form
+
+docs/performance.md has the set-up and the final figures.
+
+Timestamps were one case of a wider kind: many distinct terms fall into few groups. Bands, and a grouping by a later field, are others.
+
+| Option | Result |
+| --- | --- |
+| A posting flag for a valid timestamp | Not built. It needs a rebuild of all indexes, and helps only timestamps. |
+| Labels from the first 11 characters | [Counts free text](bug-date-bucket-free-text.md) |
+| **Each leaf caches its counts by group** | Chosen. For 500,000 timestamps, the first count takes 985 ms and later ones 12; for dates, 109 and 19. |
+
+A leaf keeps the summaries of two groupings. A third that alternates with them pays the first count's price each time.
+
+**A wrong guess.** The first measurement still showed 700 ms, which was blamed on the leaves' unmerged changes, so those got a cached result too. That showed 802 ms. The benchmark ran each count four times on three nodes, so
+most runs were a node's first. The gain of caching the changes was not measured by itself.
+
+A page of an `in` opened a cursor for each value before its position, and visited each one after its end. It now bisects. Paging through 5,000 values fell from 16.3 to 2.4 s, and descending from 4.3 to 2.2 s.
+The rest is probably for sending and sorting the list for each page.
+
+A filter on indexed fields now tests the posting, and reads no record that fails: a count of 500,000 takes 0.29 s, against 6.3 s for another field. Its pages at first still fetched 256 candidates for 100 keys.
+Without that, a month's group fell from 1.65 to 0.70 s. These runs had different loads beside them.

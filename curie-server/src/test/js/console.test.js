@@ -336,6 +336,11 @@ test("a chosen value is shown and kept exactly, and markup stays text", async ()
 
 test("a kept counter and a kept set keep their types, and a removed element stays removed", async () => {
   await clickButton("mixed");
+  await waitForRow(/^2 site0 \S+ counter/);
+  await waitForRow(/"fever" ?\] site0 \S+ set/);
+  await waitForRow(/^"none" site1 \S+ string/);
+  await waitForText(/Only a set accepts later adds/);
+  await assertAccessible();
   await keepValue("visits", "site0");
   await updateRecord(0, "mixed", '{"remove": {"signs": ["cough"]}}');
   await keepValue("signs", "site0");
@@ -362,6 +367,7 @@ test("a choice does not replace a value that the page has not shown", async () =
 test("a concurrently deleted record is kept or deleted", async () => {
   await clickButton("case-1");
   await page.getByRole("heading", { name: "case-1" }).waitFor();
+  await waitForText(/^Only the concurrently edited fields below survive/);
   await clickButton("Keep the record");
   await waitForText("1 key");
   await clickButton("case-2");
@@ -510,6 +516,73 @@ test("a search starts over if its cursor expires", async () => {
   await waitForText("1 key so far");
   await clickButton("Load more");
   await waitForText("3 keys");
+});
+
+test("Back restores the loaded pages and the list's position", async () => {
+  await page.getByLabel("Find by").selectOption("Key");
+  await clickButton("Search");
+  await clickButton("Load more");
+  await waitForText(/^\d\d keys$/);
+  const list = page.locator(".keys");
+  await list.getByRole("button").last().click();
+  await waitForText("Field");
+  const expected = await list.getByRole("button").count();
+  await openPage("Overview");
+  await waitForText("3 of 3");
+  await page.goBack();
+  await waitForText(`${expected} keys`);
+  await waitUntil(async () => assert.ok((await list.evaluate((keys) => keys.scrollTop)) > 500));
+});
+
+test("a mistyped name is found, and an open record says that it has changed", async () => {
+  await cluster.send(
+    0,
+    "PUT",
+    `${TABLE}/indexes/by_name`,
+    '{"fields": ["family.$fold1", "onset"]}',
+  );
+  for (const [number, family] of ["Müller", "Muller", "Mulder"].entries()) {
+    await updateRecord(
+      0,
+      `case-2${number}`,
+      JSON.stringify({ set: { family, onset: `2027-01-0${number + 2}` } }),
+    );
+  }
+  await page.reload();
+  await page.getByLabel("Find by").selectOption({ index: 2 });
+  await page.getByRole("textbox", { name: "family" }).fill("Mulelr");
+  await clickButton("Search");
+  await waitForText("Matches: 2");
+  await waitForText('["Müller","2027-01-02"]');
+  await clickButton("case-20");
+  await waitForRow(/^age 20$/);
+  await updateRecord(0, "case-20", '{"set": {"ward": "B"}}');
+  await waitForText(/^This record has changed/);
+  await assertAccessible();
+  await clickButton("Show the current record");
+  await waitForRow(/^ward "B"$/);
+  assert.equal(await page.getByText(/^This record has changed/).count(), 0);
+});
+
+test("a chart counts the matches by week", async () => {
+  await page.getByRole("textbox", { name: "family" }).fill("mul*");
+  await page.getByLabel("Chart").selectOption("Count by MMWR week of onset");
+  await clickButton("Search");
+  await waitForRow(/^"2026-W52" 1/);
+  await waitForRow(/^"2027-W01" 2/);
+  const widths = await page
+    .locator(".count-chart rect")
+    .evaluateAll((bars) => bars.map((bar) => bar.getAttribute("width")));
+  assert.deepEqual(widths, ["50%", "100%"]);
+  await assertAccessible();
+});
+
+test("the error of a read clears once the read succeeds", async () => {
+  await page.route("**/query", (route) => route.abort(), { times: 1 });
+  await clickButton("Search");
+  await waitForText(/did not respond$/);
+  await waitForText("3 keys");
+  assert.equal(await page.locator("#error").textContent(), "");
 });
 
 test("the header shows a cut between two other sites", async () => {

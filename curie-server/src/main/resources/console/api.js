@@ -14,12 +14,14 @@ import { parseExactJson } from "./exact-json.js";
  *   partitions: {count: number, available_count: number | null, moving_count: number,
  *     backlog_bytes: number | null},
  *   scrub: {replica_mismatch_count: number, index_mismatch_count: number} | null}} Status
- * @typedef {{value: unknown, site: string, time: string, id: string}} ConflictValue
+ * @typedef {{value: unknown, site: string, time: string, id: string,
+ *   type?: string}} ConflictValue
  * @typedef {{key: string, fields: Record<string, unknown>,
  *   conflicts: Record<string, ConflictValue[]>, deleted_concurrently: boolean,
  *   surviving_edit?: {site: string, time: string}, context: string}} CurieRecord
  * @typedef {{name: string, fields: string[], state: string}} Index
- * @typedef {{keys: string[], cursor: string | null}} KeyPage
+ * @typedef {{keys: string[], cursor: string | null, records?: CurieRecord[]}} KeyPage
+ * @typedef {{groups: {value: unknown, count: unknown}[], suppressed?: boolean}} Counts
  */
 
 const TOKEN_KEY = "curie-token";
@@ -37,6 +39,7 @@ export class ApiError extends Error {
   constructor({ code, message }) {
     super(`${message} (${code})`);
     this.code = code;
+    this.isTransient = ["no_quorum", "site_behind", "overloaded"].includes(code);
   }
 }
 
@@ -62,7 +65,7 @@ export function clearSession() {
 async function fetchText(path, options = {}) {
   const signal = AbortSignal.timeout(TIMEOUT_MILLIS);
   const response = await fetch(path, { signal, ...options }).catch(() => {
-    throw new Error(`${location.host} did not respond`);
+    throw Object.assign(new Error(`${location.host} did not respond`), { isTransient: true });
   });
   const text = await response.text();
   if (!response.ok) {
@@ -147,9 +150,13 @@ export async function scanKeys(table, cursor) {
   return { keys: page.records.map((record) => record.key), cursor: page.cursor };
 }
 
-/** @type {(table: string, index: string, where: object, cursor: string | null) => Promise<KeyPage>} */
-export const queryKeys = (table, index, where, cursor) =>
-  callTable(table, `/indexes/${index}/query`, { where, limit: PAGE_SIZE, cursor });
+/** @type {(table: string, index: string, query: object, cursor: string | null) => Promise<KeyPage>} */
+export const queryKeys = (table, index, query, cursor) =>
+  callTable(table, `/indexes/${index}/query`, { ...query, limit: PAGE_SIZE, cursor });
+
+/** @type {(table: string, index: string, query: object) => Promise<Counts>} */
+export const countGroups = (table, index, query) =>
+  callTable(table, `/indexes/${index}/count`, query);
 
 /** @type {(table: string, index: string, where: object) => Promise<string>} */
 export const countMatches = async (table, index, where) =>
@@ -167,8 +174,13 @@ export const fetchRecord = async (table, key) =>
  */
 export async function writeRecord(table, { key, context }, operation) {
   const operations = [{ key, context, ...operation }];
-  const [result] = (await callTable(table, "/bulk", { operations })).results;
-  if (result.error) {
-    throw new ApiError(result.error);
+  try {
+    const [result] = (await callTable(table, "/bulk", { operations })).results;
+    if (result.error) {
+      throw new ApiError(result.error);
+    }
+  } catch (error) {
+    // A recovery does not repeat a write, so its error must stay on the page.
+    throw Object.assign(/** @type {Error} */ (error), { isTransient: false });
   }
 }

@@ -146,6 +146,17 @@ export function confirmAction(actionLabel, ...question) {
   });
 }
 
+/** @type {number | null} when the banner began to show an error that a repeated read can end */
+let transientErrorMillis = null;
+
+/**
+ * Returns whether the banner has shown such an error for `minMillis`.
+ * @param {number} minMillis
+ */
+export function hasTransientError(minMillis) {
+  return transientErrorMillis !== null && performance.now() - transientErrorMillis >= minMillis;
+}
+
 /**
  * Runs a user's action, and shows its failure at the top of the page.
  * @param {() => Promise<unknown>} action
@@ -153,10 +164,12 @@ export function confirmAction(actionLabel, ...question) {
 export async function runAction(action) {
   const banner = getElement("#error");
   banner.textContent = "";
+  transientErrorMillis = null;
   try {
     await action();
   } catch (error) {
     banner.textContent = error instanceof Error ? error.message : String(error);
+    transientErrorMillis = Object(error).isTransient ? performance.now() : null;
     banner.scrollIntoView({ block: "nearest" });
   }
 }

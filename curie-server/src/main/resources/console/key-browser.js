@@ -4,6 +4,7 @@ import { ApiError } from "./api.js";
 import { createButton, createElement, setContent } from "./dom.js";
 import { createKey } from "./key-text.js";
 import { RecordView } from "./record-view.js";
+import { createValue } from "./value-view.js";
 import { getViewState, pushViewState, replaceViewState } from "./view-state.js";
 
 /** @typedef {(cursor: string | null) => Promise<import("./api.js").KeyPage>} PageLoader */
@@ -13,7 +14,10 @@ const REFRESH_INTERVAL_MILLIS = 5000;
 export class KeyBrowser {
   #list = createElement("ul", { class: "keys" });
   #summary = createElement("p", { class: "muted", role: "status" });
-  #moreButton = createButton("Load more", () => this.#enqueueLoad(() => this.#loadNextPage()));
+  #moreButton = createButton("Load more", async () => {
+    await this.#enqueueLoad(() => this.#loadNextPage());
+    this.#savePosition();
+  });
   /** @type {Map<string, HTMLElement>} */
   #buttonsByKey = new Map();
   /** @type {string | null} */
@@ -37,6 +41,7 @@ export class KeyBrowser {
     this.#pageLoader = pageLoader;
     this.#recordView = new RecordView(table, () => this.#refresh());
     this.#moreButton.hidden = true;
+    this.#list.addEventListener("scrollend", () => this.#savePosition());
     this.element = createElement(
       "div",
       { class: "browser" },
@@ -53,13 +58,32 @@ export class KeyBrowser {
     this.#scheduleRefresh(isLive);
   }
 
-  /** Loads the first page, and the record that this history entry had selected. */
+  /** Loads the pages and the record that this history entry had shown. */
   async load() {
     await Promise.all([
       this.#loadTitle(),
-      this.#enqueueLoad(() => this.#loadNextPage()),
+      this.#enqueueLoad(() => this.#restorePages()),
       this.#selectedKey && this.#recordView.show(this.#selectedKey),
     ]);
+  }
+
+  async #restorePages() {
+    const { pageCount = 1, scrollTop = 0 } = getViewState();
+    for (let count = 0; count < pageCount; count++) {
+      await this.#loadNextPage();
+    }
+    this.#list.scrollTop = scrollTop;
+  }
+
+  #savePosition() {
+    // A list that has left the page belongs to another history entry.
+    if (this.element.isConnected) {
+      replaceViewState({
+        ...getViewState(),
+        pageCount: Math.max(1, this.#pageCount),
+        scrollTop: this.#list.scrollTop,
+      });
+    }
   }
 
   async #loadTitle() {
@@ -72,7 +96,7 @@ export class KeyBrowser {
       if (this.element.isConnected) {
         if (!document.hidden) {
           // The header reports a node that does not answer.
-          await Promise.allSettled([this.#recordView.hideIfAbsent(), isLive && this.#refresh()]);
+          await Promise.allSettled([this.#recordView.checkForChanges(), isLive && this.#refresh()]);
         }
         this.#scheduleRefresh(isLive);
       }
@@ -113,9 +137,11 @@ export class KeyBrowser {
   async #reloadPages(pageCount = this.#pageCount) {
     let page = await this.#pageLoader(null);
     const keys = [...page.keys];
+    const records = [...(page.records ?? [])];
     for (let count = 1; count < pageCount && page.cursor !== null; count++) {
       page = await this.#pageLoader(page.cursor);
       keys.push(...page.keys);
+      records.push(...(page.records ?? []));
     }
     const currentKeys = new Set(keys);
     for (const [key, button] of this.#buttonsByKey) {
@@ -124,17 +150,22 @@ export class KeyBrowser {
         this.#buttonsByKey.delete(key);
       }
     }
-    this.#appendPage({ ...page, keys });
+    this.#appendPage({ ...page, keys, records });
     await this.#loadTitle();
   }
 
   /** @param {import("./api.js").KeyPage} page */
-  #appendPage({ keys, cursor }) {
+  #appendPage({ keys, cursor, records = [] }) {
     for (const key of new Set(keys.filter((key) => !this.#buttonsByKey.has(key)))) {
       const button = createButton(createKey(key), () => this.#selectKey(key));
       button.ariaCurrent = key === this.#selectedKey ? "true" : null;
       this.#buttonsByKey.set(key, button);
       this.#list.append(createElement("li", {}, button));
+    }
+    for (const { key, fields } of records) {
+      const button = this.#buttonsByKey.get(key);
+      button?.nextSibling?.remove();
+      button?.after(createValue(Object.values(fields)));
     }
     this.#cursor = cursor;
     this.#moreButton.hidden = cursor === null;
@@ -145,6 +176,7 @@ export class KeyBrowser {
 
   /** @param {string} key */
   async #selectKey(key) {
+    this.#savePosition();
     // Back from a record returns to its list.
     const saveViewState = this.#selectedKey ? replaceViewState : pushViewState;
     this.#selectedKey = key;

@@ -1,7 +1,7 @@
 /** Signs the user in, switches between the pages and polls the status. */
 
 import { ApiError, clearSession, fetchMetrics, fetchStatus, hasToken, saveToken } from "./api.js";
-import { createElement, getElement, runAction, setContent } from "./dom.js";
+import { createElement, getElement, hasTransientError, runAction, setContent } from "./dom.js";
 import { isExactJsonSupported } from "./exact-json.js";
 import { createBadge } from "./format.js";
 import { Overview } from "./overview.js";
@@ -10,6 +10,7 @@ import { createConflictsPage, createRecordsPage } from "./table-pages.js";
 import { Traffic } from "./traffic.js";
 
 const POLL_INTERVAL_MILLIS = 1000;
+const RETRY_DELAY_MILLIS = 3000;
 const SIGN_OUT_REASON_KEY = "curie-sign-out-reason";
 
 const overview = new Overview();
@@ -40,6 +41,9 @@ async function pollStatus() {
     overview.update(status, traffic.samples);
     setContent(getElement("#site-summary"), createSiteSummary(status));
     banner.replaceChildren();
+    if (hasTransientError(RETRY_DELAY_MILLIS)) {
+      runAction(showPage);
+    }
   } catch (error) {
     if (error instanceof ApiError && error.code === "unauthenticated") {
       signOut("You were signed out, because your token has expired or was revoked.");

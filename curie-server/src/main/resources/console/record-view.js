@@ -27,8 +27,9 @@ export class RecordView {
   #table;
   #onWritten;
   #requestCount = 0;
-  /** @type {string | undefined} */
-  #shownKey;
+  /** @type {CurieRecord | null} */
+  #shownRecord = null;
+  #notice = createElement("p", { class: "controls", role: "status" });
 
   /**
    * @param {string} table
@@ -47,11 +48,12 @@ export class RecordView {
    */
   async show(key, disabledMillis = 0) {
     const requestCount = ++this.#requestCount;
-    this.#shownKey = undefined;
+    this.#shownRecord = null;
+    this.#notice.replaceChildren();
     const heading = createElement("h2", { tabindex: -1 }, createKey(key));
     const content = createElement("fieldset", { disabled: "" }, "Loading…");
     ignoreRepeatedClicks(content);
-    this.element.replaceChildren(heading, content);
+    this.element.replaceChildren(heading, content, this.#notice);
     heading.focus();
     try {
       const [record, isWritable] = await Promise.all([fetchRecord(this.#table, key), canWrite()]);
@@ -60,7 +62,7 @@ export class RecordView {
       );
       setTimeout(() => content.removeAttribute("disabled"), disabledMillis);
       if (requestCount === this.#requestCount) {
-        this.#shownKey = record?.key;
+        this.#shownRecord = record;
       }
     } catch (error) {
       content.replaceChildren("This record could not be read.");
@@ -68,12 +70,25 @@ export class RecordView {
     }
   }
 
-  /** Removes the record from the page if it has been deleted or erased. */
-  async hideIfAbsent() {
-    const [key, requestCount] = [this.#shownKey, this.#requestCount];
-    if (key && !(await fetchRecord(this.#table, key)) && requestCount === this.#requestCount) {
-      this.#shownKey = undefined;
+  /** Removes the record from the page if it is gone, and otherwise says whether it has changed. */
+  async checkForChanges() {
+    const shown = this.#shownRecord;
+    const current = shown && (await fetchRecord(this.#table, shown.key));
+    if (!shown || shown !== this.#shownRecord) {
+      return;
+    }
+    if (!current) {
+      this.#shownRecord = null;
+      this.#notice.replaceChildren();
       this.element.querySelector("fieldset")?.replaceChildren(ABSENT_MESSAGE);
+    } else if (formatContent(current) === formatContent(shown)) {
+      this.#notice.replaceChildren();
+    } else if (!this.#notice.hasChildNodes()) {
+      // It follows the record, so that it moves no button under the pointer.
+      this.#notice.append(
+        "This record has changed since it was read.",
+        createButton("Show the current record", () => this.show(shown.key)),
+      );
     }
   }
 
@@ -136,6 +151,11 @@ export class RecordView {
       "div",
       { class: "conflict" },
       createElement("p", {}, `This record was deleted, but the delete did not see ${edit}.`),
+      createElement(
+        "p",
+        {},
+        "Only the concurrently edited fields below survive. Keeping the record does not restore the others.",
+      ),
       ...(isWritable ? [controls] : []),
     );
   }
@@ -147,19 +167,34 @@ export class RecordView {
    */
   #createValueChoice(record, path, isWritable) {
     const candidates = record.conflicts[path];
-    const rows = candidates.map(({ value, site, time, id }) => {
+    const rows = candidates.map((candidate) => {
+      const { value, site, time, id } = candidate;
       const button = createButton("Keep", () =>
         this.#applyOperation(record, () => this.#keepValue(record, path, id)),
       );
       button.ariaLabel = `Keep the ${path} from ${site}`;
-      return [createValue(value), site, time, ...(isWritable ? [button] : [])];
+      return [
+        createValue(value),
+        site,
+        time,
+        describeType(candidate),
+        ...(isWritable ? [button] : []),
+      ];
     });
     const table = createTable(
-      ["Value", "Site", "Written", ...(isWritable ? ["Choice"] : [])],
+      ["Value", "Site", "Written", "Type", ...(isWritable ? ["Choice"] : [])],
       rows,
     );
     table.createCaption().append("Conflict in ", createCode(path));
-    return createElement("div", { class: "conflict" }, table);
+    const hasSeveralTypes = new Set(candidates.map(({ type }) => type)).size > 1;
+    const warning =
+      "The field keeps the type that you choose. Only a set accepts later adds, and only a counter increments.";
+    return createElement(
+      "div",
+      { class: "conflict" },
+      table,
+      ...(hasSeveralTypes ? [createElement("p", {}, warning)] : []),
+    );
   }
 
   /**
@@ -213,4 +248,16 @@ export class RecordView {
  */
 function listValueIds({ conflicts }, path) {
   return Object.hasOwn(conflicts, path) ? conflicts[path].map(({ id }) => id).sort() : [];
+}
+
+/** @param {import("./api.js").ConflictValue} candidate */
+function describeType({ type, value }) {
+  // The page holds an exact number as an object.
+  const plain = JSON.parse(JSON.stringify(value));
+  return type ?? (Array.isArray(plain) ? "array" : plain === null ? "null" : typeof plain);
+}
+
+/** @param {CurieRecord} record */
+function formatContent(record) {
+  return JSON.stringify([record.fields, record.conflicts, record.deleted_concurrently]);
 }

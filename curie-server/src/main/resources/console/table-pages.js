@@ -8,6 +8,7 @@ import {
   queryKeys,
   scanKeys,
 } from "./api.js";
+import { createCountChart, listGroupings } from "./count-chart.js";
 import { createCard, createElement, createLabel, runAction } from "./dom.js";
 import { parseExactJson } from "./exact-json.js";
 import { KeyBrowser } from "./key-browser.js";
@@ -15,6 +16,9 @@ import { parseKey, quoteText } from "./key-text.js";
 import { getViewState, pushViewState, replaceViewState } from "./view-state.js";
 
 /** @typedef {import("./api.js").Index} Index */
+
+const NAME_FUNCTION = /\.\$(fold|phonetic)1$/;
+const FOLD_SUFFIX = ".$fold1";
 
 export function createConflictsPage() {
   return createTablePage(async (table, _controls, results) => {
@@ -41,37 +45,56 @@ export function createRecordsPage() {
       ),
     );
     const filters = createElement("div", { class: "controls" });
+    const chartSelect = createElement("select", { "aria-label": "Chart" });
     const form = createElement(
       "form",
       { class: "controls" },
       createLabel("Find by", indexSelect),
       filters,
+      chartSelect,
       createElement("button", { class: "primary" }, "Search"),
     );
     /** @type {() => Index | undefined} */
     const getIndex = () => indexes[indexSelect.selectedIndex - 1];
-    const showFilters = (/** @type {string[]} */ texts) =>
+    const showFilters = (/** @type {string[]} */ texts) => {
       filters.replaceChildren(
         ...(getIndex()?.fields ?? ["Key"]).map((name, position) =>
           createFilter(name, getIndex(), texts[position] ?? ""),
         ),
       );
+      chartSelect.hidden = !getIndex();
+      chartSelect.replaceChildren(
+        new Option("No chart", ""),
+        ...[...listGroupings(getIndex()).keys()].map((name) => new Option(name, name)),
+      );
+    };
     const getTexts = () => [...filters.querySelectorAll("input")].map((input) => input.value);
     const search = () => {
       const index = getIndex();
-      return index ? searchIndex(table, index, getTexts(), results) : listRecords(table, results);
+      return index
+        ? searchIndex(table, index, getTexts(), chartSelect.value, results)
+        : listRecords(table, results);
     };
     indexSelect.addEventListener("change", () => showFilters([]));
     form.addEventListener("submit", (event) => {
       event.preventDefault();
       const [index, texts] = [getIndex()?.name, getTexts()];
-      pushViewState({ table, index, texts, key: index ? undefined : parseKey(texts[0]) });
+      pushViewState({
+        table,
+        index,
+        texts,
+        grouping: chartSelect.value,
+        key: index ? undefined : parseKey(texts[0]),
+      });
       runAction(search);
     });
     controls.replaceChildren(form);
     const state = getViewState();
     indexSelect.selectedIndex = 1 + indexes.findIndex(({ name }) => name === state.index);
     showFilters(getIndex()?.name === state.index ? (state.texts ?? []) : []);
+    chartSelect.value = listGroupings(getIndex()).has(state.grouping ?? "")
+      ? String(state.grouping)
+      : "";
     await search();
   });
 }
@@ -116,7 +139,11 @@ async function createTablePage(showTable) {
  * @param {string} value
  */
 function createFilter(name, index, value) {
-  const placeholder = index ? "text, or =JSON" : "all records";
+  const placeholder = name.endsWith(FOLD_SUFFIX)
+    ? "similar name, or prefix*"
+    : index
+      ? "text, or =JSON"
+      : "all records";
   const input = createElement("input", { placeholder, value, autocomplete: "off" });
   // The browser would replace each line break by a space.
   const keepLineBreaks = (/** @type {Event} */ event, /** @type {DataTransfer | null} */ data) => {
@@ -149,29 +176,50 @@ async function listRecords(table, results) {
  * @param {string} table
  * @param {Index} index
  * @param {string[]} texts the user's input for each of the index's fields
+ * @param {string} grouping the chart's name, or empty for none
  * @param {Element} results
  */
-async function searchIndex(table, index, texts, results) {
+async function searchIndex(table, index, texts, grouping, results) {
   results.replaceChildren();
   const where = Object.fromEntries(
     index.fields.flatMap((field, position) =>
-      texts[position] === "" ? [] : [[field, parseCondition(field, texts[position])]],
+      texts[position] === ""
+        ? []
+        : [
+            [
+              field,
+              parseCondition(field, texts[position], texts.slice(position + 1).join("") === ""),
+            ],
+          ],
     ),
   );
   const loadTitle = async () => `Matches: ${await countMatches(table, index.name, where)}`;
+  // The matches of a name search differ from its text, so the list shows their indexed values.
+  const fields = index.fields.some((field) => NAME_FUNCTION.test(field))
+    ? index.fields.map((field) => field.replace(NAME_FUNCTION, ""))
+    : undefined;
   const browser = new KeyBrowser(table, loadTitle, (cursor) =>
-    queryKeys(table, index.name, where, cursor),
+    queryKeys(table, index.name, { where, fields, omit_context: true }, cursor),
   );
-  results.replaceChildren(browser.element);
-  await browser.load();
+  const stack = createElement("div", { class: "stack" }, browser.element);
+  results.replaceChildren(stack);
+  await Promise.all([
+    browser.load(),
+    grouping &&
+      createCountChart(table, index, where, grouping).then((chart) => stack.prepend(chart)),
+  ]);
 }
 
 /**
  * Types are never guessed, so that 02134 stays a string. Text that starts with "=" is JSON.
  * @param {string} field
  * @param {string} text
+ * @param {boolean} isLast whether no later field has a condition, so that this one may be inexact
  */
-function parseCondition(field, text) {
+function parseCondition(field, text, isLast) {
+  if (field.endsWith(FOLD_SUFFIX) && !text.startsWith("=")) {
+    return text.endsWith("*") ? { prefix: text.slice(0, -1) } : isLast ? { similar: text } : text;
+  }
   try {
     return text.startsWith("=") ? parseExactJson(text.slice(1)) : text;
   } catch {

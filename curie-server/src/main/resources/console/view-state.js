@@ -3,7 +3,10 @@
  * The state is in session storage, so keys stay out of URLs and end with the session.
  */
 
-/** @typedef {{table: string, index?: string, texts?: string[], key?: string}} ViewState */
+/**
+ * @typedef {{table: string, index?: string, texts?: string[], grouping?: string, key?: string,
+ *   pageCount?: number, scrollTop?: number}} ViewState
+ */
 
 const LAST_TABLE_KEY = "curie-table";
 
