@@ -194,9 +194,12 @@ public final class CrdtRecord {
 
   /** Returns a hash of the content that is equal in converged sites; 0 if absent and not erased. */
   public long getDigest() {
-    return isPresent() || isErased()
+    if (!isPresent() && !isErased()) {
+      return 0;
+    }
+    return hasFlag(HAS_ORPHAN_FLOORS | HAS_RESOLUTIONS)
         ? Entries.computeDigest(removeOrphanFloors(listStoredEntries()))
-        : 0;
+        : Entries.computeDigest(openReader());
   }
 
   /** Like {@link #getDigest}, but it also covers the conflict flag, which each replica derives. */

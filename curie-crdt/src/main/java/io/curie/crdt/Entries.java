@@ -162,16 +162,30 @@ final class Entries {
   static long computeDigest(List<Entry> entries) {
     long digest = 0;
     for (Entry entry : entries) {
-      long contentHash =
-          Hashing.farmHashFingerprint64()
-              .hashBytes(entry.bytes(), entry.offset(), entry.getLength())
-              .asLong();
-      digest = Summary.mixBits(digest + contentHash);
-      digest = Summary.mixBits(digest + entry.getDot().actor());
-      digest = Summary.mixBits(digest + entry.getDot().sequence());
-      digest = Summary.mixBits(digest + entry.stamp().timestampMillis());
+      long contentHash = ContentDigest.hashBytes(entry.bytes(), entry.offset(), entry.getLength());
+      Dot dot = entry.getDot();
+      digest = mixStamp(digest + contentHash, dot.actor(), dot.sequence(), entry.stamp().timestampMillis());
     }
     return digest;
+  }
+
+  /** Like {@link #computeDigest(List)} of all entries of {@code reader}, but it decodes none. */
+  static long computeDigest(EntryReader reader) {
+    long digest = 0;
+    for (int segmentIndex = 0; segmentIndex < reader.getSegmentCount(); segmentIndex++) {
+      Segment segment = reader.getSegment(segmentIndex);
+      long[] hashes = segment.getContentHashes();
+      for (int index = 0; index < hashes.length; index++) {
+        int stamp = segment.getStampIndex(index);
+        digest = mixStamp(digest + hashes[index], segment.getActor(stamp), segment.getSequence(stamp), segment.getTimestamp(stamp));
+      }
+    }
+    return digest;
+  }
+
+  private static long mixStamp(long hash, int actor, long sequence, long timestampMillis) {
+    long dotHash = Summary.mixBits(Summary.mixBits(Summary.mixBits(hash) + actor) + sequence);
+    return Summary.mixBits(dotHash + timestampMillis);
   }
 
   static boolean containsResolution(List<Entry> entries) {

@@ -148,6 +148,9 @@ class SlotTableTest {
         || !Entries.isPairwise(entries, expectedEntries, Entry::hasSameId)) {
       assertThat(describeEntries(entries)).isEqualTo(describeEntries(expectedEntries));
     }
+    if (actual.isPresent()) {
+      assertThat(actual.getDigest()).isEqualTo(Entries.computeDigest(Entries.removeOrphanFloors(expectedEntries)));
+    }
     assertThat(actual.getFrontier()).isEqualTo(expected.getFrontier());
     assertThat(actual.getSummary()).isEqualTo(expected.getSummary());
     assertThat(actual.getStateDigest()).isEqualTo(expected.getStateDigest());

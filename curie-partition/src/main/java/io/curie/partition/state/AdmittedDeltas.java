@@ -1,5 +1,6 @@
 package io.curie.partition.state;
 
+import io.curie.records.RecordStore;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.curie.crdt.Delta;
@@ -43,11 +44,11 @@ final class AdmittedDeltas {
 
   private final SequencedMap<RecordKey, List<Delta>> deltasByKey = new LinkedHashMap<>();
   private final DeltaLog log;
-  private final Consumer<List<RecordKey>> prefetcher;
+  private final RecordStore records;
   private final Listener listener;
 
-  AdmittedDeltas(DeltaLog log, Consumer<List<RecordKey>> prefetcher, Listener listener) {
-    this.prefetcher = prefetcher;
+  AdmittedDeltas(DeltaLog log, RecordStore records, Listener listener) {
+    this.records = records;
     this.log = log;
     this.listener = listener;
   }
@@ -118,11 +119,15 @@ final class AdmittedDeltas {
 
   /** Like {@link #merge(BooleanSupplier)}, but stops before deltas that fail {@code isReady}. */
   int merge(BooleanSupplier hasTime, BiPredicate<RecordKey, List<Delta>> isReady) {
+    return records.getIndexes().runBatch(() -> mergeNextKeys(hasTime, isReady));
+  }
+
+  private int mergeNextKeys(BooleanSupplier hasTime, BiPredicate<RecordKey, List<Delta>> isReady) {
     int deltaCount = 0;
     for (int keyCount = 0; !isEmpty() && (deltaCount == 0 || hasTime.getAsBoolean()); keyCount++) {
       // A slice that ends after one key would waste the prefetch.
       if (keyCount % PREFETCHED_KEY_COUNT == 1) {
-        prefetcher.accept(
+        records.prefetchCached(
             Lists.newArrayList(Iterables.limit(deltasByKey.keySet(), PREFETCHED_KEY_COUNT)));
       }
       Map.Entry<RecordKey, List<Delta>> next = deltasByKey.firstEntry();

@@ -26,7 +26,7 @@ public record RecordStamp(@Fixed long digest, long position) {
 
   /** Returns true only if {@code key} has not changed since it had this stamp. */
   public boolean isCurrent(Partition partition, RecordKey key) {
-    RecordStamp current = of(partition, partition.getRecord(key));
+    RecordStamp current = of(partition, partition.borrowRecord(key));
     if (equals(current)) {
       return true;
     }
