@@ -23,7 +23,12 @@ One run each on 2 x 3 nodes with 256 MiB of heap, without the optimizing compile
   - A retry was evaluated before its outcome was looked up, so a write that timed out once did so forever. The lookup now separates two tasks.
   - Large gets ran on the worker, where a single one timed out behind the writes.
   - The catalog's read waited for partition 0's whole merge. It now merges only its own keys, also beside a partly merged one.
-- **Still open.** The requests of the update's own partition wait for its evaluation, so many concurrent ones still time out. The shard's thread still renders each response,
+- **Gets of the same partition.** While the next entry waits for the worker, a get passes its confirmed barrier if the entries up to the read index are committed here, none names its key,
+  and the key has no staged change. Its result is then the same before and after them. `UnappliedKeys` scans each entry once into a bitmap of key hashes; an entry of a catch-up
+  blocks all keys. The leader's unapplied writes cannot simply count as unacknowledged, because a faster follower may have shown them.
+- **Still open.** The writes and queries of the update's own partition wait for its evaluation, so many concurrent ones still time out. A write's dot is its position among the
+  partition's writes, so none can overtake. That needs two entries: one that stores the request in the replicated state and locks its key, and a later one that takes the dot.
+  Snapshots, salvages and purges would all have to carry the stored request. The shard's thread still renders each response,
   merges a key that a request needs before its plan is ready, and applies the changes of a record that a catch-up has prepared.
 - **Cost.** A hand-off between threads for each large change, and up to 16 MiB or one plan of heap per shard. A large request that waits 10 s for the worker gets `overloaded`. Throughput was not measured.
-- **Tests.** `LargeUpdateStepTest`, `ChangePlannerTest` and `WorkerTest`. Random simulations use the worker from 64 bytes to 4 KiB on. `slowUpdateDelaysNoOtherKeyOfItsPartition` is expected to fail.
+- **Tests.** `LargeUpdateStepTest`, `ChangePlannerTest` and `WorkerTest`. Random simulations use the worker from 64 bytes to 4 KiB on. The mutation `get-awaits-own-key` makes a get stale. `slowUpdateDelaysNoWriteOfAnotherKey` is expected to fail.

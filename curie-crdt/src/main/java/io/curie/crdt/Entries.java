@@ -1,7 +1,6 @@
 package io.curie.crdt;
 
 import com.google.common.collect.Lists;
-import com.google.common.hash.Hashing;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -164,7 +163,9 @@ final class Entries {
     for (Entry entry : entries) {
       long contentHash = ContentDigest.hashBytes(entry.bytes(), entry.offset(), entry.getLength());
       Dot dot = entry.getDot();
-      digest = mixStamp(digest + contentHash, dot.actor(), dot.sequence(), entry.stamp().timestampMillis());
+      digest =
+          mixStamp(
+              digest + contentHash, dot.actor(), dot.sequence(), entry.stamp().timestampMillis());
     }
     return digest;
   }
@@ -177,7 +178,12 @@ final class Entries {
       long[] hashes = segment.getContentHashes();
       for (int index = 0; index < hashes.length; index++) {
         int stamp = segment.getStampIndex(index);
-        digest = mixStamp(digest + hashes[index], segment.getActor(stamp), segment.getSequence(stamp), segment.getTimestamp(stamp));
+        digest =
+            mixStamp(
+                digest + hashes[index],
+                segment.getActor(stamp),
+                segment.getSequence(stamp),
+                segment.getTimestamp(stamp));
       }
     }
     return digest;

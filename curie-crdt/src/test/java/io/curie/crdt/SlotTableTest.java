@@ -149,7 +149,8 @@ class SlotTableTest {
       assertThat(describeEntries(entries)).isEqualTo(describeEntries(expectedEntries));
     }
     if (actual.isPresent()) {
-      assertThat(actual.getDigest()).isEqualTo(Entries.computeDigest(Entries.removeOrphanFloors(expectedEntries)));
+      assertThat(actual.getDigest())
+          .isEqualTo(Entries.computeDigest(Entries.removeOrphanFloors(expectedEntries)));
     }
     assertThat(actual.getFrontier()).isEqualTo(expected.getFrontier());
     assertThat(actual.getSummary()).isEqualTo(expected.getSummary());

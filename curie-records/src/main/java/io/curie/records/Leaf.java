@@ -219,7 +219,8 @@ final class Leaf {
 
   /** Loads what {@link #addChange} will write, and returns an arbitrary number. */
   int touchArrays() {
-    return counts.length + (unsortedBytes < unsortedChanges.length ? unsortedChanges[unsortedBytes] : 0);
+    return counts.length
+        + (unsortedBytes < unsortedChanges.length ? unsortedChanges[unsortedBytes] : 0);
   }
 
   int getSortedBytes() {

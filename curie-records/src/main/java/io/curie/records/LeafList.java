@@ -99,7 +99,8 @@ final class LeafList {
         sum += bounds[offsets[index + count / 2]];
       }
       for (int keyIndex = 0; keyIndex < keys.length; keyIndex++) {
-        indexes[keyIndex] += compareBound(indexes[keyIndex] + count / 2, keys[keyIndex]) <= 0 ? count / 2 : 0;
+        indexes[keyIndex] +=
+            compareBound(indexes[keyIndex] + count / 2, keys[keyIndex]) <= 0 ? count / 2 : 0;
       }
     }
     for (int index : indexes) {

@@ -150,7 +150,9 @@ final class PostingTree {
     int version = leaves.getVersion();
     int[] leafIndexes = leaves.findAll(keys);
     for (int index = 0; index < keys.length; index++) {
-      applyChange(leaves.getVersion() == version ? leafIndexes[index] : leaves.find(keys[index]), changes.get(index));
+      applyChange(
+          leaves.getVersion() == version ? leafIndexes[index] : leaves.find(keys[index]),
+          changes.get(index));
     }
   }
 

@@ -110,6 +110,9 @@ public final class SequenceLog {
 
   /** Returns the highest {@code end} such that the log holds all of {@code (sequence, end]}. */
   public long getContiguousEnd(long sequence) {
+    if (lastChunk != null && sequence + 1 >= lastChunk.firstSequence) {
+      return Math.max(sequence, lastChunk.getLastSequence());
+    }
     for (long[] run : runs) {
       if (run[0] <= sequence + 1 && sequence < run[1]) {
         return run[1];

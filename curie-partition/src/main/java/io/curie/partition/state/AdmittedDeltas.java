@@ -1,6 +1,5 @@
 package io.curie.partition.state;
 
-import io.curie.records.RecordStore;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.curie.crdt.Delta;
@@ -10,6 +9,7 @@ import io.curie.partition.migration.Version3Admission;
 import io.curie.partition.stream.DeltaLog;
 import io.curie.partition.stream.StreamEntry.Header;
 import io.curie.protocol.Encoded;
+import io.curie.records.RecordStore;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**

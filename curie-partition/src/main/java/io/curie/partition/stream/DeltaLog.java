@@ -1,6 +1,7 @@
 package io.curie.partition.stream;
 
 import com.google.common.collect.Iterators;
+import com.google.common.primitives.Ints;
 import io.curie.crdt.Delta;
 import io.curie.crdt.Dot;
 import io.curie.crdt.RecordKey;
@@ -61,6 +62,16 @@ public final class DeltaLog implements DeltaLogView {
   private long truncationCount;
   private VersionVector uncounted = VersionVector.EMPTY;
 
+  /** Whether {@link #uncounted} has entries that are not applied. */
+  private boolean hasUncounted;
+
+  /** The epoch of each actor's first staged entry, which each read asks about; null if unknown. */
+  private @Nullable VersionVector firstStagedEpochs;
+
+  // A copy of logs, whose lookups would box the actor and follow several references.
+  private int[] logActors = {};
+  private SequenceLog[] logsByIndex = {};
+
   /** Opens the log from {@code saved}, or empty if that is null. */
   public DeltaLog(Store store, int partition, int chunkBytes, @Nullable Saved saved) {
     this.store = store;
@@ -109,6 +120,9 @@ public final class DeltaLog implements DeltaLogView {
     if (hasOtherLastEntry(log, run)) {
       return;
     }
+    if (firstStagedEpochs != null && firstStagedEpochs.get(run.actor()) == 0) {
+      firstStagedEpochs = null;
+    }
     for (long index = skippedCount; index >= 0 && index < run.entries().size(); index++) {
       byte[] entry = run.entries().get((int) index);
       log.append(run.firstSequence() + index, entry);
@@ -135,12 +149,12 @@ public final class DeltaLog implements DeltaLogView {
 
   /** Returns false only if no admission of staged entries can change any key. */
   public boolean hasUnapplied() {
-    return unappliedCount != 0 || !appliedSequences.covers(uncounted);
+    return unappliedCount != 0 || hasUncounted;
   }
 
   @Override
   public boolean mayHaveStaged(RecordKey key) {
-    return unappliedCounts[getBucket(key)] != 0 || !appliedSequences.covers(uncounted);
+    return unappliedCounts[getBucket(key)] != 0 || hasUncounted;
   }
 
   /** Returns whether an entry for {@code key} is not applied yet. It may read all such entries. */
@@ -177,12 +191,27 @@ public final class DeltaLog implements DeltaLogView {
 
   /** Returns whether {@code epochs} covers a staged entry. */
   public boolean hasStagedWithin(VersionVector epochs) {
-    for (int index = 0; index < epochs.size(); index++) {
-      if (hasStagedWithin(epochs.getActor(index), epochs.getCounter(index))) {
+    if (firstStagedEpochs == null) {
+      firstStagedEpochs = findFirstStagedEpochs();
+    }
+    for (int index = 0; index < firstStagedEpochs.size(); index++) {
+      if (firstStagedEpochs.getCounter(index) <= epochs.get(firstStagedEpochs.getActor(index))) {
         return true;
       }
     }
     return false;
+  }
+
+  private VersionVector findFirstStagedEpochs() {
+    VersionVector epochs = VersionVector.EMPTY;
+    for (int actor : logActors) {
+      long applied = appliedSequences.get(actor);
+      if (getStagedSequence(actor) > applied) {
+        // A vector has no counter 0, and any epoch of the actor covers that one.
+        epochs = epochs.with(actor, Math.max(1, getEpoch(actor, applied + 1)));
+      }
+    }
+    return epochs;
   }
 
   private boolean hasStagedWithin(int actor, long epoch) {
@@ -207,6 +236,7 @@ public final class DeltaLog implements DeltaLogView {
       appliedSequences =
           appliedSequences.with(actor, findEpochEnd(actor, epochs.getCounter(index)));
     }
+    refreshStagedState();
   }
 
   /** An exponential search, because most admissions are small. */
@@ -423,13 +453,17 @@ public final class DeltaLog implements DeltaLogView {
   }
 
   private SequenceLog getLog(int actor) {
-    SequenceLog log = logs.get(actor);
-    if (log == null) {
-      byte[] prefix =
-          new ByteWriter().writeShort(partition).writeByte('d').writeInt(actor).toByteArray();
-      log = new SequenceLog(store, prefix, chunkBytes);
-      logs.put(actor, log);
+    for (int index = 0; index < logActors.length; index++) {
+      if (logActors[index] == actor) {
+        return logsByIndex[index];
+      }
     }
+    byte[] prefix =
+        new ByteWriter().writeShort(partition).writeByte('d').writeInt(actor).toByteArray();
+    var log = new SequenceLog(store, prefix, chunkBytes);
+    logs.put(actor, log);
+    logActors = Ints.toArray(logs.keySet());
+    logsByIndex = logs.values().toArray(SequenceLog[]::new);
     return log;
   }
 
@@ -447,6 +481,13 @@ public final class DeltaLog implements DeltaLogView {
     unappliedCount = 0;
     uncounted = VersionVector.EMPTY;
     logs.forEach((actor, log) -> uncounted = uncounted.with(actor, log.getLastSequence()));
+    refreshStagedState();
+  }
+
+  /** Must follow each change that applies or drops staged entries. */
+  private void refreshStagedState() {
+    hasUncounted = !appliedSequences.covers(uncounted);
+    firstStagedEpochs = null;
   }
 
   private static int getBucket(RecordKey key) {
