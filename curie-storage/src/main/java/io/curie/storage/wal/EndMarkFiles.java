@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * sequence:8 logPosition:8 checkpointPosition:8 segmentId:8 checksum:4 summaryLength:4 summary checksum:4
  * </pre>
  *
- * Each checksum covers all bytes before it, and the mark is valid without the summary. The sequence
+ * Zeros may pad a file to one block. Each checksum covers all bytes before it, and the mark is valid without the summary. The sequence
  * is negated if the mark is exact. Writes alternate between the files and are synced, so a power
  * loss cannot garble both. Not thread-safe.
  */
@@ -32,27 +32,42 @@ final class EndMarkFiles implements AutoCloseable {
   /** A file stays within its first block, so that a full disk can store the mark. */
   static final int MAX_SUMMARY_BYTES = Disk.BLOCK_BYTES - SUMMARY_OFFSET - Integer.BYTES;
 
+  /** One of the files. {@code writer} bypasses the page cache, which makes a sync cheaper. */
+  private record MarkFile(FileChannel reader, FileChannel writer) implements AutoCloseable {
+    static MarkFile open(Path file) throws IOException {
+      return new MarkFile(FileChannel.open(file, CREATE, READ, WRITE), LogSegmentWriter.openChannel(file));
+    }
+
+    @Override
+    public void close() throws IOException {
+      try (reader) {
+        writer.close();
+      }
+    }
+  }
+
   private final ByteBuffer buffer = ByteBuffer.allocate(Disk.BLOCK_BYTES);
-  private FileChannel activeFile;
-  private FileChannel syncedFile;
+  private final ByteBuffer block = LogSegmentWriter.allocateBlocks(Disk.BLOCK_BYTES);
+  private MarkFile activeFile;
+  private MarkFile syncedFile;
   private long sequence;
   private boolean hasInvalidFile;
 
   EndMarkFiles(Path directory) throws IOException {
-    activeFile = FileChannel.open(directory.resolve("end0"), CREATE, READ, WRITE);
-    syncedFile = FileChannel.open(directory.resolve("end1"), CREATE, READ, WRITE);
+    activeFile = MarkFile.open(directory.resolve("end0"));
+    syncedFile = MarkFile.open(directory.resolve("end1"));
     FileSync.syncPath(directory);
   }
 
   /** Returns the latest intact mark, or null if there is none. Call it before the first write. */
   @Nullable EndMark read() throws IOException {
-    EndMark syncedMark = readIfNewer(syncedFile);
-    EndMark activeMark = readIfNewer(activeFile);
+    EndMark syncedMark = readIfNewer(syncedFile.reader);
+    EndMark activeMark = readIfNewer(activeFile.reader);
     if (activeMark != null) {
       swapFiles();
     }
     // The previous process may have ended before its sync.
-    syncedFile.force(/* metaData= */ false);
+    syncedFile.writer.force(/* metaData= */ false);
     EndMark mark = activeMark == null ? syncedMark : activeMark;
     // An invalid file may have held a later mark.
     return mark != null && hasInvalidFile ? mark.toInexact() : mark;
@@ -67,11 +82,13 @@ final class EndMarkFiles implements AutoCloseable {
         .putInt(computeChecksum(CHECKSUM_OFFSET))
         .putInt(mark.summary().length)
         .put(mark.summary());
-    buffer.putInt(computeChecksum(buffer.position())).flip();
-    while (buffer.hasRemaining()) {
-      activeFile.write(buffer, buffer.position());
+    buffer.putInt(computeChecksum(buffer.position()));
+    Arrays.fill(buffer.array(), buffer.position(), Disk.BLOCK_BYTES, (byte) 0);
+    block.clear().put(0, buffer.array());
+    while (block.hasRemaining()) {
+      activeFile.writer.write(block, block.position());
     }
-    activeFile.force(/* metaData= */ false);
+    activeFile.writer.force(/* metaData= */ false);
     swapFiles();
   }
 
@@ -109,7 +126,7 @@ final class EndMarkFiles implements AutoCloseable {
   }
 
   private void swapFiles() {
-    FileChannel previousFile = activeFile;
+    MarkFile previousFile = activeFile;
     activeFile = syncedFile;
     syncedFile = previousFile;
   }

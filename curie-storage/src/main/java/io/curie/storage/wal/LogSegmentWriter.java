@@ -24,11 +24,13 @@ final class LogSegmentWriter implements AutoCloseable {
   private static final byte[] ZEROS = new byte[BLOCK_BYTES];
   private static final byte[] BLANK_BLOCK = Sectors.createBlankBlock();
 
-  private final ByteBuffer buffer =
-      ByteBuffer.allocateDirect(BUFFER_BYTES + BLOCK_BYTES)
-          .alignedSlice(BLOCK_BYTES)
-          .slice(0, BUFFER_BYTES);
+  private final ByteBuffer buffer = allocateBlocks(BUFFER_BYTES);
   private @Nullable FileChannel channel;
+
+  /** Returns a buffer for the writes to a channel of {@link #openChannel}. */
+  static ByteBuffer allocateBlocks(int byteCount) {
+    return ByteBuffer.allocateDirect(byteCount + BLOCK_BYTES).alignedSlice(BLOCK_BYTES).slice(0, byteCount);
+  }
 
   /** Closes the previous file and opens the existing {@code file}. */
   void open(Path file) throws IOException {
@@ -83,7 +85,8 @@ final class LogSegmentWriter implements AutoCloseable {
     return requireNonNull(channel, "no file is open");
   }
 
-  private static FileChannel openChannel(Path file) throws IOException {
+  /** Opens the existing {@code file} for writes of whole blocks. */
+ static FileChannel openChannel(Path file) throws IOException {
     try {
       // Direct writes must be aligned to the file system's blocks.
       if (BLOCK_BYTES % Files.getFileStore(file).getBlockSize() == 0) {
