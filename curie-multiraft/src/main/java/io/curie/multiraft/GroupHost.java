@@ -60,7 +60,7 @@ public final class GroupHost {
   private final Peers peers;
   private final SharedRounds sharedRounds;
   private final ReplicaDriver driver;
-  private final DelayProbe delayProbe;
+  private final DelayProbe delayProbe; private final Checkpointer checkpointer;
   private final SnapshotSenders snapshotSenders;
   private final SnapshotReceivers snapshotReceivers;
   private final Map<Integer, GroupReplica<?>> replicasById = new HashMap<>();
@@ -100,7 +100,8 @@ public final class GroupHost {
     sharedRounds = new SharedRounds(peers, expiredReadTag);
     driver = new ReplicaDriver(environment, work, this.log, sharedRounds, this::flush);
     delayProbe = new DelayProbe(environment.clock(), this.log);
-    snapshotSenders = new SnapshotSenders(environment, store, work);
+    checkpointer = new Checkpointer(environment, this.log, driver::requestRun);
+snapshotSenders = new SnapshotSenders(environment, store, work);
     snapshotReceivers = new SnapshotReceivers(environment, this.log, driver);
   }
 
@@ -644,25 +645,6 @@ public final class GroupHost {
       peers.flush();
     }
     delayProbe.checkProgress();
-    // A checkpoint must save the rest of each entry in progress, so it prefers to wait for them.
-    if (log.isCheckpointDue()
-        && (log.isCheckpointOverdue()
-            || replicas.stream().noneMatch(replica -> replica.applier.isInsideEntry()))) {
-      checkpoint();
-    }
-  }
-
-  private void checkpoint() {
-    for (GroupReplica<?> replica : replicas) {
-      if (replica.hasState()) {
-        replica.saveState();
-      }
-    }
-
-    // A short applied suffix spares slightly lagging members a snapshot after a restart.
-    int suffixBytes = environment.tuning().chunkBytes();
-    log.checkpoint(
-        groupId -> requireNonNull(replicasById.get(groupId)).findRetainedStart(suffixBytes),
-        driver::requestRun);
-  }
+    checkpointer.runStep(replicas);
+ }
 }

@@ -320,7 +320,10 @@ final class ShardLog {
     store.setCheckpointAwaited(true);
   }
 
-  boolean isCheckpointDue() {
+  /** Returns whether neither a caller nor a full disk waits for the next checkpoint. */
+ boolean isCheckpointRoutine() { return checkpointCallbacks.isEmpty() && hasSpace(); }
+
+boolean isCheckpointDue() {
     if (gapReplay != null && gapReplay.hasDeferredUpdates()) {
       return false;
     }

@@ -34,7 +34,7 @@ final class Stages {
       List.of(
           new Rule(
               "checkpoint",
-              "GroupHost.checkpoint",
+              "Checkpointer.(saveAhead|start)",
               "GroupReplica.saveState",
               "PartitionState.save"),
           new Rule("metrics", "MetricsScraper"),
