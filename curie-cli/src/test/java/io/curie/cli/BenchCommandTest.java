@@ -38,7 +38,7 @@ final class BenchCommandTest extends TlsClusterFixture {
   void runsTheRegistryThroughASplit() throws IOException {
     List<JsonNode> phases =
         runBenchmark(
-            "--workload registry --records 300 --warmup 0 --duration 1 --split 1 --rate 300");
+            "--workload registry --records 300 --warmup 0 --duration 1 --split 1 --rate 300 --counts");
 
     assertThat(phases)
         .extracting(phase -> phase.path("name").asText())
@@ -48,7 +48,10 @@ final class BenchCommandTest extends TlsClusterFixture {
     assertThat(steady.path("operations_per_second").asDouble()).isPositive();
     assertThat(steady.path("server_cpu_micros_per_operation").asDouble()).isPositive();
     assertThat(steady.path("p99_ms").path("write").asDouble()).isPositive();
+    assertThat(List.of("allocated_kb", "iterations", "messages", "frames", "syncs"))
+        .allMatch(count -> steady.path("per_operation").path(count).asDouble() > 0);
     assertThat(phases.get(3).path("convergence_seconds").asDouble()).isPositive();
+    execute("bench --workload registry --profiler missing.so").assertFailure(2, "--profiler is not a file");
   }
 
   @Test
