@@ -35,18 +35,14 @@ record Launcher(DevDirectory directory) {
   private static final List<String> COLLECTOR_OPTIONS =
       List.of(
           "-XX:+UseG1GC",
-          "-XX:MaxGCPauseMillis=5",
+          "-XX:MaxGCPauseMillis=8",
           "-XX:MaxTenuringThreshold=1",
           "-XX:G1HeapRegionSize=2m",
           "-XX:-G1UseAdaptiveIHOP",
           "-XX:InitiatingHeapOccupancyPercent=70",
-          "-XX:+UnlockExperimentalVMOptions");
+          "-XX:+UnlockExperimentalVMOptions",
+          "-XX:G1NewSizePercent=15");
 
-  
-  /** The least young generation. G1 enlarges it if the pauses stay short. */
-  private static final int YOUNG_MEBIBYTES_PER_SHARD = 128;
-
-  private static final int MAX_YOUNG_PERCENT = 15;
   private static final List<String> PROXY_JVM_OPTIONS =
       List.of("-Xmx128m", "-Xmn16m", "-XX:MaxDirectMemorySize=2g", "-XX:+UseSerialGC");
 
@@ -106,8 +102,6 @@ record Launcher(DevDirectory directory) {
     options.add("-XX:ActiveProcessorCount=" + (state.shape().shardCount() + 1));
     if (extraOptions.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
       options.addAll(COLLECTOR_OPTIONS);
-      int youngPercent = 100 * YOUNG_MEBIBYTES_PER_SHARD * state.shape().shardCount() / state.options().heapMebibytes();
-      options.add("-XX:G1NewSizePercent=" + Math.clamp(youngPercent, 1, MAX_YOUNG_PERCENT));
       // Collector threads that share a core spin while they wait for each other.
       options.add("-XX:ParallelGCThreads=" + state.shape().shardCount());
       if (System.getProperty("os.name").equals("Linux")) {
