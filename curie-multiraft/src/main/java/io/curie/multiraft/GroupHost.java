@@ -60,7 +60,7 @@ public final class GroupHost {
   private final Peers peers;
   private final SharedRounds sharedRounds;
   private final ReplicaDriver driver;
-  private final DelayProbe delayProbe; private final Checkpointer checkpointer;
+  private final DelayProbe delayProbe;
   private final SnapshotSenders snapshotSenders;
   private final SnapshotReceivers snapshotReceivers;
   private final Map<Integer, GroupReplica<?>> replicasById = new HashMap<>();
@@ -100,8 +100,7 @@ public final class GroupHost {
     sharedRounds = new SharedRounds(peers, expiredReadTag);
     driver = new ReplicaDriver(environment, work, this.log, sharedRounds, this::flush);
     delayProbe = new DelayProbe(environment.clock(), this.log);
-    checkpointer = new Checkpointer(environment, this.log, driver::requestRun);
-snapshotSenders = new SnapshotSenders(environment, store, work);
+    snapshotSenders = new SnapshotSenders(environment, store, work);
     snapshotReceivers = new SnapshotReceivers(environment, this.log, driver);
   }
 
@@ -645,6 +644,25 @@ snapshotSenders = new SnapshotSenders(environment, store, work);
       peers.flush();
     }
     delayProbe.checkProgress();
-    checkpointer.runStep(replicas);
- }
+    // A checkpoint must save the rest of each entry in progress, so it prefers to wait for them.
+    if (log.isCheckpointDue()
+        && (log.isCheckpointOverdue()
+            || replicas.stream().noneMatch(replica -> replica.applier.isInsideEntry()))) {
+      checkpoint();
+    }
+  }
+
+  private void checkpoint() {
+    for (GroupReplica<?> replica : replicas) {
+      if (replica.hasState()) {
+        replica.saveState();
+      }
+    }
+
+    // A short applied suffix spares slightly lagging members a snapshot after a restart.
+    int suffixBytes = environment.tuning().chunkBytes();
+    log.checkpoint(
+        groupId -> requireNonNull(replicasById.get(groupId)).findRetainedStart(suffixBytes),
+        driver::requestRun);
+  }
 }

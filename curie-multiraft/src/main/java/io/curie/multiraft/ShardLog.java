@@ -320,10 +320,7 @@ final class ShardLog {
     store.setCheckpointAwaited(true);
   }
 
-  /** Returns whether neither a caller nor a full disk waits for the next checkpoint. */
- boolean isCheckpointRoutine() { return checkpointCallbacks.isEmpty() && hasSpace(); }
-
-boolean isCheckpointDue() {
+  boolean isCheckpointDue() {
     if (gapReplay != null && gapReplay.hasDeferredUpdates()) {
       return false;
     }

@@ -34,7 +34,7 @@ final class Stages {
       List.of(
           new Rule(
               "checkpoint",
-              "Checkpointer.(saveAhead|start)",
+              "GroupHost.checkpoint",
               "GroupReplica.saveState",
               "PartitionState.save"),
           new Rule("metrics", "MetricsScraper"),
