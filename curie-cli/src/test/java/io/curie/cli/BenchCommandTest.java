@@ -51,7 +51,8 @@ final class BenchCommandTest extends TlsClusterFixture {
     assertThat(List.of("allocated_kb", "iterations", "messages", "frames", "syncs"))
         .allMatch(count -> steady.path("per_operation").path(count).asDouble() > 0);
     assertThat(phases.get(3).path("convergence_seconds").asDouble()).isPositive();
-    execute("bench --workload registry --profiler missing.so").assertFailure(2, "--profiler is not a file");
+    execute("bench --workload registry --profiler missing.so")
+        .assertFailure(2, "--profiler is not a file");
   }
 
   @Test

@@ -44,11 +44,13 @@ final class BackgroundThreads {
   }
 
   /**
-   * Linux truncates thread names to 15 characters. Of the collectors only the concurrent threads of
-   * G1 are listed: a shard stalls if it allocates faster than ZGC frees.
+   * Linux truncates thread names to 15 characters. Curie's own threads count unless a request waits
+   * for them. Of the collectors only the concurrent threads of G1 are listed: a shard stalls if it
+   * allocates faster than ZGC frees.
    */
   private static final Pattern BACKGROUND_NAME =
-      Pattern.compile("audit|curie-(checkpoin|compactio|wal-alloc)|rocksdb:|G1 (Conc|Refine)");
+      Pattern.compile(
+          "audit|curie-(?!wal-write|reader|loader|worker|priority)|rocksdb:|G1 (Conc|Refine)");
 
   private static final Pattern COMPILER_NAME = Pattern.compile("C[12] Compiler");
   private static final int PRIO_PROCESS = 0;

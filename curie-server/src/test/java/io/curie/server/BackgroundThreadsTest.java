@@ -28,6 +28,7 @@ class BackgroundThreadsTest {
     try (ExecutorService shard = startThread("shard0");
         ExecutorService writer = startThread("curie-wal-writer");
         ExecutorService checkpoint = startThread("curie-checkpoint");
+        ExecutorService collector = startThread("curie-collector");
         ExecutorService compiler = startThread("C2 CompilerThread9")) {
       int normalNice = readOwnNice();
       int loweredNice = Math.min(MAX_NICE, normalNice + BackgroundThreads.NICE_INCREMENT);
@@ -40,6 +41,7 @@ class BackgroundThreadsTest {
       threads.lowerPriorities(/* includesCompilers= */ true);
       assertThat(readNice(compiler)).isEqualTo(loweredNice);
       assertThat(readNice(checkpoint)).isEqualTo(loweredNice);
+      assertThat(readNice(collector)).isEqualTo(loweredNice);
       assertThat(readNice(shard)).isEqualTo(normalNice);
       assertThat(readNice(writer)).isEqualTo(normalNice);
     }

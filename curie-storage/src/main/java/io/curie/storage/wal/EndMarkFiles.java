@@ -20,9 +20,9 @@ import org.jspecify.annotations.Nullable;
  * sequence:8 logPosition:8 checkpointPosition:8 segmentId:8 checksum:4 summaryLength:4 summary checksum:4
  * </pre>
  *
- * Zeros may pad a file to one block. Each checksum covers all bytes before it, and the mark is valid without the summary. The sequence
- * is negated if the mark is exact. Writes alternate between the files and are synced, so a power
- * loss cannot garble both. Not thread-safe.
+ * Zeros may pad a file to one block. Each checksum covers all bytes before it, and the mark is
+ * valid without the summary. The sequence is negated if the mark is exact. Writes alternate between
+ * the files and are synced, so a power loss cannot garble both. Not thread-safe.
  */
 final class EndMarkFiles implements AutoCloseable {
   private static final int CHECKSUM_OFFSET = 4 * Long.BYTES;
@@ -35,7 +35,8 @@ final class EndMarkFiles implements AutoCloseable {
   /** One of the files. {@code writer} bypasses the page cache, which makes a sync cheaper. */
   private record MarkFile(FileChannel reader, FileChannel writer) implements AutoCloseable {
     static MarkFile open(Path file) throws IOException {
-      return new MarkFile(FileChannel.open(file, CREATE, READ, WRITE), LogSegmentWriter.openChannel(file));
+      return new MarkFile(
+          FileChannel.open(file, CREATE, READ, WRITE), LogSegmentWriter.openChannel(file));
     }
 
     @Override

@@ -29,7 +29,9 @@ final class LogSegmentWriter implements AutoCloseable {
 
   /** Returns a buffer for the writes to a channel of {@link #openChannel}. */
   static ByteBuffer allocateBlocks(int byteCount) {
-    return ByteBuffer.allocateDirect(byteCount + BLOCK_BYTES).alignedSlice(BLOCK_BYTES).slice(0, byteCount);
+    return ByteBuffer.allocateDirect(byteCount + BLOCK_BYTES)
+        .alignedSlice(BLOCK_BYTES)
+        .slice(0, byteCount);
   }
 
   /** Closes the previous file and opens the existing {@code file}. */
@@ -86,7 +88,7 @@ final class LogSegmentWriter implements AutoCloseable {
   }
 
   /** Opens the existing {@code file} for writes of whole blocks. */
- static FileChannel openChannel(Path file) throws IOException {
+  static FileChannel openChannel(Path file) throws IOException {
     try {
       // Direct writes must be aligned to the file system's blocks.
       if (BLOCK_BYTES % Files.getFileStore(file).getBlockSize() == 0) {
