@@ -166,3 +166,12 @@ def test_untrusted_certificate_is_refused(cluster):
     with cluster.connect(0, ca_file=None, request_timeout_seconds=2) as client:
         with pytest.raises(CurieError, match="CERTIFICATE_VERIFY_FAILED"):
             client.list_tables()
+
+
+def test_older_event_does_not_replace_a_result(cases):
+    time = datetime.datetime(2020, 1, 7, tzinfo=datetime.timezone.utc)
+    cases.update("k", Update(set={"result": "positive"}, event_time=time))
+    earlier = time - datetime.timedelta(days=1)
+    update = Update(set={"result": "negative"}, event_time=earlier, overwrite=True)
+    with pytest.raises(CurieError, match="later event_time"):
+        cases.update("k", update)

@@ -42,6 +42,7 @@ class Counts:
     aggregate: Json | None = field(repr=False)
     groups: list[Group]
     as_of: dict[str, str]
+    suppressed: bool  # Whether small groups were omitted for a count token.
 
     def to_data_frame(self) -> "pandas.DataFrame":
         """Returns a row for each group."""
@@ -135,7 +136,13 @@ class Index:
             Group(each["value"], each["count"], each.get("aggregate"))
             for each in result.get("groups") or ()
         ]
-        return Counts(result["count"], result.get("aggregate"), groups, result["as_of"])
+        return Counts(
+            result["count"],
+            result.get("aggregate"),
+            groups,
+            result["as_of"],
+            result.get("suppressed", False),
+        )
 
     def _read_hits(self, query: Json) -> Iterator[tuple[str, Any]]:
         """Starts over if the cursor expires, and skips the keys that it has yielded."""

@@ -20,6 +20,7 @@ class Candidate:
     site: str
     time: str
     id: str
+    type: str | None  # "set" or "counter", and None for any other value.
 
 
 class Record:
@@ -30,7 +31,13 @@ class Record:
         self.fields: dict[str, Any] = content["fields"]
         self.conflicts: dict[str, list[Candidate]] = {
             name: [
-                Candidate(each["value"], each["site"], each["time"], each["id"])
+                Candidate(
+                    each["value"],
+                    each["site"],
+                    each["time"],
+                    each["id"],
+                    each.get("type"),
+                )
                 for each in candidates
             ]
             for name, candidates in content["conflicts"].items()

@@ -2,6 +2,7 @@
 
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
+from datetime import datetime
 from typing import Any, Literal
 
 from .dispatcher import Call
@@ -24,6 +25,7 @@ class Update:
     types: Mapping[str, str] | None = None
     discard: Mapping[str, Sequence[str]] | None = None
     keep: bool | None = None
+    event_time: datetime | str | None = None
     context: str | None = None
     require: Requirement | None = None
     overwrite: bool | None = None

@@ -49,10 +49,15 @@ final class AccessControlTest {
   private static MockProvider provider;
 
   @BeforeAll
-  static void startCluster() throws Exception {
-    provider = new MockProvider();
+  static void startCluster(@TempDir Path providerDirectory) throws Exception {
+    provider = new MockProvider(providerDirectory);
     cluster = DevCluster.create(directory, ClusterShape.of(1, 1));
-    execute("provider " + provider.issuer + " --audience curie").assertSuccess();
+    execute(
+            "provider "
+                + provider.issuer
+                + " --audience curie --provider-ca-file "
+                + provider.caCertificate)
+        .assertSuccess();
     cluster.start(RunOptions.SMALL);
     for (String command :
         List.of(

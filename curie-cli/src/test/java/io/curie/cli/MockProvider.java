@@ -11,10 +11,18 @@ import com.nimbusds.jose.jwk.RSAKey;
 import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
-import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import io.curie.runtime.ClusterConfig;
+import io.curie.server.ClusterInitializer;
+import io.curie.server.NodeConfig;
 import io.curie.support.FreePorts;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Supplier;
@@ -22,18 +30,39 @@ import java.util.function.Supplier;
 /** An OpenID Connect provider on loopback, with one signing key at a time. */
 final class MockProvider implements AutoCloseable {
   final String issuer;
-  private final HttpServer server;
+  final Path caCertificate;
+  private final HttpsServer server;
   private volatile RSAKey key;
 
-  MockProvider() throws Exception {
+  /**
+   * Borrows the authority and loopback certificate of a cluster that it initializes in {@code
+   * directory}.
+   */
+  MockProvider(Path directory) throws Exception {
+    var site =
+        new ClusterConfig.Site(
+            "provider", List.of(new ClusterConfig.Node(0, "a", "127.0.0.1:1", "127.0.0.1:2")));
+    NodeConfig.Tls tls =
+        ClusterInitializer.initialize(directory, List.of(site), 1, 1, true)
+            .nodes()
+            .getFirst()
+            .config()
+            .tls();
+    caCertificate = tls.caCertificate();
+    var context =
+        (JdkSslContext)
+            SslContextBuilder.forServer(tls.certificate().toFile(), tls.privateKey().toFile())
+                .sslProvider(SslProvider.JDK)
+                .build();
     replaceKey("first");
     int port = FreePorts.findRange(1);
-    issuer = "http://127.0.0.1:" + port + "/realm";
-    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 0);
+    issuer = "https://127.0.0.1:" + port + "/realm";
+    server = HttpsServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 0);
     servePath(
         "/realm/.well-known/openid-configuration",
         () -> "{\"issuer\": \"%1$s\", \"jwks_uri\": \"%1$s/keys\"}".formatted(issuer));
     servePath("/realm/keys", () -> new JWKSet(key).toString());
+    server.setHttpsConfigurator(new HttpsConfigurator(context.context()));
     server.start();
   }
 
