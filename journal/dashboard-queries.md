@@ -114,5 +114,5 @@ most runs were a node's first. The gain of caching the changes was not measured 
 A page of an `in` opened a cursor for each value before its position, and visited each one after its end. It now bisects. Paging through 5,000 values fell from 16.3 to 2.4 s, and descending from 4.3 to 2.2 s.
 The rest is probably for sending and sorting the list for each page.
 
-A filter on indexed fields now tests the posting, and reads no record that fails: a count of 500,000 takes 0.29 s, against 6.3 s for another field. Its pages at first still fetched 256 candidates for 100 keys.
+A filter on indexed fields now tests the posting, and reads no record that fails: a count of 500,000 took 0.29 s, against 6.3 s for another field. Testing each term once, not each posting, then gave 0.04 s. Its pages at first still fetched 256 candidates for 100 keys.
 Without that, a month's group fell from 1.65 to 0.70 s. These runs had different loads beside them.

@@ -149,6 +149,8 @@ final class AccessControlTest {
     String token =
         provider.signClaims(provider.createClaims("manager", "south", "west", "personnel"));
     assertThat(scanKeys(token)).containsExactlyInAnyOrder("south", "west");
+    assertThat(execute(token, "table list").getLines()).hasSize(2);
+    assertThat(execute(signNurse("north"), "table list").getLines()).hasSize(1);
     execute(token, "update staff k --set a=b").assertSuccess();
     execute(token, "update cases south --set a=b").assertFailure(1, "forbidden");
     Polling.waitUntil(

@@ -1,5 +1,7 @@
 package io.curie.records;
 
+import static java.util.Objects.requireNonNull;
+
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.IndexTerms;
 import io.curie.crdt.NumberSummary;
@@ -23,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * filter}. A record is read only for a field that its posting lacks.
  */
 public final class IndexCount implements IndexTask {
+
+  /** A posting without any of these is the only one of its record. */
+  private static final int SEVERAL_TERMS_FLAGS = (1 << Posting.TAG_SHIFT) - 1 - Posting.REMOVAL;
 
   private final IndexReader reader;
   private final TermQuery query;
@@ -75,10 +80,7 @@ public final class IndexCount implements IndexTask {
     isGrouped = !termGroups.getDimensions().isEmpty();
     // A PrefixCounter subtracts removed postings, which a minimum cannot.
     prefixFieldCount = aggregatedField == null ? countPrefixFields(reader, termGroups) : 0;
-    for (int index = 0; aggregatedField != null && index < fields.size(); index++) {
-      recordFlags |=
-          Posting.getEarlierValueFlag(index, false) | Posting.getEarlierValueFlag(index, true);
-    }
+    recordFlags |= aggregatedField == null ? 0 : SEVERAL_TERMS_FLAGS;
     for (TermGroups.Dimension dimension : termGroups.getDimensions()) {
       int flag = Posting.getEarlierValueFlag(dimension.fieldIndex(), false);
       groupedFieldFlags |= flag;
@@ -193,6 +195,8 @@ public final class IndexCount implements IndexTask {
         if (cellCounter != null || aggregatedField != null) {
           budget.chargeValueTest();
         }
+      } else if (posting.flags() == 0 && !readsAllRecords) {
+        countFilteredTerm(posting, cursor, range, budget);
       } else if (isSelected) {
         examinePosting(posting, budget);
       }
@@ -203,6 +207,21 @@ public final class IndexCount implements IndexTask {
         }
         return;
       }
+    }
+  }
+
+  /** Tests the filter once for all records whose only term is that of {@code first}. */
+  private void countFilteredTerm(
+      Posting first, AscendingCursor cursor, TermRange range, StepBudget budget) {
+    byte[] termEnd =
+        StoreKeys.getMinimum(
+            requireNonNull(StoreKeys.getPrefixEnd(first.copyTerm())), range.toExclusive());
+    long recordCount =
+        (reader.getPartitions().get(first.getPartition()) ? 1 : 0)
+            + cursor.countBelow(termEnd, SEVERAL_TERMS_FLAGS, reader.getPartitions());
+    budget.chargeValueTest();
+    if (query.mayPassFilter(first.key())) {
+      addRecords(first.key(), recordCount);
     }
   }
 

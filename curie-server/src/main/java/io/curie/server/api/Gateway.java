@@ -100,6 +100,7 @@ public final class Gateway {
     IdentityProvider provider = backend.getIdentityProvider();
     if (provider != null
         && session.hasJwt()
+        && backend.findCredential(session.getTokenHash(), loop.getWallMillis()) == null
         && session.findIdentity(provider, loop.getWallMillis()) == null) {
       session.verifyJwt(
           provider, loop, () -> awaitCredential(session, request, onSuccess, onFailure), onFailure);
@@ -449,12 +450,19 @@ public final class Gateway {
           response);
     }
 
+    /** Each of a user's groups may permit other tables. */
+    private boolean isTableAllowed(String table) {
+      Credential current =
+          session.getUser() == null
+              ? credential
+              : findCredential(session, new Request.GetTable(table));
+      return current != null && operation.isAllowed(current, table);
+    }
+
     private Response restrictResponse(Response response) {
       if (response instanceof Response.Tables all) {
         return new Response.Tables(
-            all.tables().stream()
-                .filter(table -> operation.isAllowed(credential, table.name()))
-                .toList());
+            all.tables().stream().filter(table -> isTableAllowed(table.name())).toList());
       }
       if (operation == Operation.DESCRIBE && response instanceof Response.Admin status) {
         Map<String, Object> members = new HashMap<>(status.result().asMap());
