@@ -16,8 +16,8 @@ public final class AdmissionBudget {
   /** A shard follows two partitions for each that it leads, and all admit the same epochs. */
   private static final int REPLICAS_PER_LEADER = 3;
 
-  /** Half of the bound on a partition's staged deltas, as a multiple of the backlog bound. */
-  private static final int MAX_BYTES_FACTOR = 512;
+  /** Bounds the step that loads an admission on a large heap, to 32 MiB by default. */
+  private static final long MAX_CHUNK_COUNT = 512;
 
   private static final int INITIAL_DELTA_COUNT = 16;
   private static final long INITIAL_NANOS_PER_DELTA = 20_000;
@@ -39,7 +39,7 @@ public final class AdmissionBudget {
     maxBytes =
         Math.min(
             tuning.getMemory().getAdmittedDeltaBytes() / REPLICAS_PER_LEADER,
-            MAX_BYTES_FACTOR * tuning.backlogBytes());
+            MAX_CHUNK_COUNT * tuning.chunkBytes());
     resetEstimate();
   }
 
