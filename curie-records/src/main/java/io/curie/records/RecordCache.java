@@ -165,6 +165,11 @@ final class RecordCache {
     return RecordJoin.decode(new ByteReader(join)).applyTo(current);
   }
 
+  /** Returns whether {@code key} has a prepared version that only its row holds. */
+  boolean lacksPrepared(RecordKey key) {
+    return isPrepared(key) && !contains(getPreparedKey(key));
+  }
+
   void putPrepared(RecordKey key, CrdtRecord record) {
     removePrepared(key);
     add(getPreparedKey(key), DeltaChain.of(record));

@@ -42,6 +42,13 @@ record RecordRows(Store store, RecordCache cache, Generations generations, ByteW
     return cache.contains(key);
   }
 
+  /** Returns whether a change of the record, which reaches both its versions, needs no row. */
+  boolean isCachedForUpdate(int partition, RecordKey key) {
+    return isCached(partition, key)
+        && !(generations.get(partition).phase() == Generation.Phase.PREPARING
+            && cache.lacksPrepared(key));
+  }
+
   private void refreshEntry(Generation generation, RecordKey key) {
     if (generation.phase() == Generation.Phase.PUBLISHED) {
       cache.promoteIfPrepared(key);

@@ -17,6 +17,7 @@ import io.curie.storage.ValueCache;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -112,17 +113,33 @@ public final class RecordStore {
         || store.isInMemory(StoreTable.RECORDS, RecordKeys.encode(partition, key));
   }
 
-  /** Returns those of {@code keys} that fail {@link #isInMemory}, but for rare omissions. */
+  /** Like {@link #isInMemory}, for a change of the record. */
+  public boolean isInMemoryForUpdate(int partition, RecordKey key) {
+    return rows.isCachedForUpdate(partition, key)
+        || store.isInMemory(StoreTable.RECORDS, RecordKeys.encode(partition, key));
+  }
+
+  /**
+   * Returns those of {@code keys} that fail {@link #isInMemoryForUpdate}, but for rare omissions.
+   */
   public List<RecordKey> listKeysOnDisk(int partition, List<RecordKey> keys) {
     List<RecordKey> candidates =
         hasOneVersion(partition) ? cache.listMissing(keys) : new ArrayList<>(keys);
-    candidates.removeIf(key -> isInMemory(partition, key));
+    candidates.removeIf(key -> isInMemoryForUpdate(partition, key));
     return candidates;
   }
 
   /** Prepares a {@link #get} of each of {@code keys}; see {@link Store#load}. */
   public void load(int partition, List<RecordKey> keys, Runnable onLoaded) {
     store.load(StoreTable.RECORDS, listUncachedKeys(partition, keys), onLoaded);
+  }
+
+  /** Like {@link #load}, for a change of each of {@code keys}. */
+  public void loadForUpdate(int partition, List<RecordKey> keys, Runnable onLoaded) {
+    store.load(
+        StoreTable.RECORDS,
+        listStoreKeys(partition, keys, key -> !rows.isCachedForUpdate(partition, key)),
+        onLoaded);
   }
 
   /** Like {@link #load(int, List, Runnable)}, for background work; see {@link Store#prefetch}. */
@@ -407,9 +424,14 @@ public final class RecordStore {
   }
 
   private List<byte[]> listUncachedKeys(int partition, List<RecordKey> keys) {
+    return listStoreKeys(partition, keys, key -> !rows.isCached(partition, key));
+  }
+
+  private static List<byte[]> listStoreKeys(
+      int partition, List<RecordKey> keys, Predicate<RecordKey> filter) {
     List<byte[]> storeKeys = new ArrayList<>();
     for (RecordKey key : keys) {
-      if (!rows.isCached(partition, key)) {
+      if (filter.test(key)) {
         storeKeys.add(RecordKeys.encode(partition, key));
       }
     }

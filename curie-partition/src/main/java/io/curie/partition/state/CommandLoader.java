@@ -47,10 +47,10 @@ final class CommandLoader {
     }
     switch (Command.fromBytes(command)) {
       case Command.Advance advance ->
-          records.load(partition, pollAdmittedKeys(advance.epoch().vector()), onLoaded);
-      case Command.PruneFloors prune -> records.load(partition, prune.keys(), onLoaded);
+          records.loadForUpdate(partition, pollAdmittedKeys(advance.epoch().vector()), onLoaded);
+      case Command.PruneFloors prune -> records.loadForUpdate(partition, prune.keys(), onLoaded);
       case Command.StageRows stage ->
-          records.load(partition, stage.chunk().listUnplannedKeys(), onLoaded);
+          records.loadForUpdate(partition, stage.chunk().listUnplannedKeys(), onLoaded);
       default -> onLoaded.run();
     }
   }
@@ -58,14 +58,14 @@ final class CommandLoader {
   /** The outcome is loaded only with a record, so a write to a cached one is not decoded here. */
   private void loadWrite(byte[] command, Runnable onLoaded) {
     RecordKey key = Command.Write.readKey(command);
-    if (records.isInMemory(partition, key)) {
+    if (records.isInMemoryForUpdate(partition, key)) {
       onLoaded.run();
       return;
     }
     if (command.length <= MAX_DECODED_WRITE_BYTES) {
       idempotency.loadOutcome(((Command.Write) Command.fromBytes(command)).write().id());
     }
-    records.load(partition, List.of(key), onLoaded);
+    records.loadForUpdate(partition, List.of(key), onLoaded);
   }
 
   /** Staging reads no record, so only the admission waits for this. */
@@ -84,7 +84,7 @@ final class CommandLoader {
         // The admission need not list these keys again.
         loadedSequences = loadedSequences.with(actor, loadedSequence + run.keys().size());
       }
-      records.load(partition, missingKeys, () -> {});
+      records.loadForUpdate(partition, missingKeys, () -> {});
     }
   }
 
