@@ -208,10 +208,12 @@ public final class ChangeIndex {
 
   /** Counts the changes of {@code transfer} as applied. */
   void recordAdmission(Transfer transfer) {
-    indexWholeBacklog();
+    // The other actors' backlogs are left to the pruning, because requests wait for an admission.
+    VersionVector supplied = transfer.getSuppliedSequences(deltas.getAppliedSequences());
+    indexBacklog(supplied.min(deltas.getAppliedSequences()));
     deltas.closeGap(transfer.getSequences());
     // The deltas that arrived between the pins have rows too, and recordJoin indexes those.
-    indexedSequences = deltas.getAppliedSequences();
+    indexedSequences = indexedSequences.max(supplied);
     if (transfer.isFullSync()) {
       // The rows do not name the keys that the source deleted, so this index cannot either.
       raiseHorizon(transfer.getSequences());
