@@ -1,10 +1,13 @@
 package io.curie.storage;
 
 import com.google.common.base.Suppliers;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -28,6 +31,7 @@ final class RowLoader implements StoreReader {
   /** Holds the rows of the remote changes that a shard stages in about a second. */
   private static final int VALUE_CAPACITY_BYTES = 8 << 20;
 
+  private static final int MAX_AWAITED_KEY_COUNT = 4096;
   private static final int EXPECTED_VALUE_BYTES = 512;
   private static final int RANGE_CAPACITY_BYTES = 4 << 20;
   private static final int MAX_RANGE_COUNT = 32;
@@ -91,6 +95,9 @@ final class RowLoader implements StoreReader {
   private final Supplier<ValueCache> values =
       Suppliers.memoize(() -> new ValueCache(VALUE_CAPACITY_BYTES, EXPECTED_VALUE_BYTES));
 
+  /** The latest keys of {@link #load} that no {@link #get} has read yet, by their cache keys. */
+  private final SequencedMap<ByteBuffer, RowKey> awaitedKeys = new LinkedHashMap<>();
+
   /** Oldest first. */
   private final List<LoadedRange> ranges = new ArrayList<>();
 
@@ -122,6 +129,16 @@ final class RowLoader implements StoreReader {
 
   /** See {@link Store#load}. With a full queue, the caller reads the keys itself. */
   void load(StoreTable table, List<byte[]> keys, Runnable onLoaded) {
+    for (byte[] key : keys) {
+      awaitedKeys.put(ByteBuffer.wrap(getCacheKey(table, key)), new RowKey(table, key));
+      if (awaitedKeys.size() > MAX_AWAITED_KEY_COUNT) {
+        awaitedKeys.pollFirstEntry();
+      }
+    }
+    queueLoad(table, keys, onLoaded);
+  }
+
+  private void queueLoad(StoreTable table, List<byte[]> keys, Runnable onLoaded) {
     if (keys.isEmpty() || queuedKeyCount >= MAX_QUEUED_KEY_COUNT) {
       onLoaded.run();
       return;
@@ -173,12 +190,18 @@ final class RowLoader implements StoreReader {
     }
   }
 
-  /** Drops all rows, also those of the loads in progress. */
+  /**
+   * Drops all rows, also those of the loads in progress. It loads the unread ones once more,
+   * because on a busy shard many requests wait across a checkpoint, and each would then block it.
+   */
   void invalidate() {
     generation++;
     hasValues = false;
     ranges.clear();
     rangeBytes = 0;
+    List<RowKey> unreadKeys = List.copyOf(awaitedKeys.values());
+    awaitedKeys.clear();
+    unreadKeys.forEach(unread -> queueLoad(unread.table(), List.of(unread.key()), () -> {}));
   }
 
   StoreStatistics.Loads getStatistics() {
@@ -191,6 +214,7 @@ final class RowLoader implements StoreReader {
       byte[] cacheKey = getCacheKey(table, key);
       int tag = values.get().getTag(cacheKey);
       if (Math.abs(tag) == generation) {
+        awaitedKeys.remove(ByteBuffer.wrap(cacheKey));
         return tag < 0 ? null : values.get().get(cacheKey);
       }
     }
