@@ -10,6 +10,7 @@ import io.curie.crdt.VersionVector;
 import io.curie.protocol.Update;
 import io.curie.storage.MemoryStorage;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -57,6 +58,21 @@ final class PublishedCacheTest {
 
     assertThat(records.get(0, KEY).toBytes())
         .isEqualTo((isPublished ? prepared : current).toBytes());
+    assertThat(storage.getReadRowCount()).isEqualTo(startReadCount);
+  }
+
+  @Test
+  void changeOfARecordThatAGetHasCachedLoadsItsHiddenVersion() {
+    storage.setReadSlow(true);
+    joinChange(CrdtRecord.EMPTY);
+    records.getStore().checkpoint(() -> {});
+    CrdtRecord current = records.get(0, KEY);
+    long startReadCount = storage.getReadRowCount();
+    assertThat(records.isInMemoryForUpdate(0, KEY)).isFalse();
+
+    records.loadForUpdate(0, List.of(KEY), () -> {});
+    records.apply(0, KEY, current, List.of(createDelta(current, 10)));
+
     assertThat(storage.getReadRowCount()).isEqualTo(startReadCount);
   }
 

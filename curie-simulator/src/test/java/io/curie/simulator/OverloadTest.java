@@ -26,7 +26,6 @@ import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Scenarios under load, on slow machines that a few thousand requests a second saturate. */
 final class OverloadTest {
@@ -60,7 +59,6 @@ final class OverloadTest {
   }
 
   @Test
-  @ExpectedToFail("during a catch-up, a write to a transferred key changes two versions")
   void replayNearSaturationFailsNoRequest() {
     isDataCached = false;
     startCluster(2);

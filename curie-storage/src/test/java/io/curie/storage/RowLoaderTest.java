@@ -88,6 +88,24 @@ final class RowLoaderTest {
   }
 
   @Test
+  void unreadRowIsLoadedAgainAfterOneCheckpoint() {
+    startLoad("keys", listKeys(0, 3));
+    runDiskTasks();
+    assertThat(store.get(RECORDS, Ints.toByteArray(0))).isNotNull();
+    store.put(RECORDS, Ints.toByteArray(1), new byte[7]);
+
+    store.checkpointAndWait();
+    runDiskTasks();
+
+    assertThat(listKeys(0, 3))
+        .map(key -> store.isInMemory(RECORDS, key))
+        .containsExactly(false, true, true);
+    assertThat(store.get(RECORDS, Ints.toByteArray(1))).hasSize(7);
+    store.checkpointAndWait();
+    assertThat(runDiskTasks()).isZero();
+  }
+
+  @Test
   void prefetchContinuesOnceAfterAllOfItsTasks() {
     List<Integer> remainingTaskCounts = new ArrayList<>();
 

@@ -8,6 +8,8 @@ import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.CatchUpMessage.Position;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.stream.DeltaLog;
+import io.curie.partition.stream.DeltaRun;
+import io.curie.protocol.ByteWriter;
 import io.curie.runtime.Tuning;
 import io.curie.storage.MemoryStorage;
 import io.curie.storage.Store;
@@ -68,6 +70,30 @@ final class ChangeIndexScanTest {
           .isEqualTo(List.copyOf(expected.tailSet(after, false)));
     }
     assertThat(index.listRuns()).hasSize(16);
+  }
+
+  @Test
+  void admissionLeavesOtherActorsToALaterPin() {
+    var deltas = new DeltaLog(store, 0, 256, null);
+    index = new ChangeIndex(store, 0, Tuning.DEFAULT, deltas, null);
+    for (int actor = 1; actor <= 2; actor++) {
+      var entry = new ByteWriter().writeVarLong(1).writeVarLong(1);
+      createKey(actor).encode(entry);
+      deltas.stage(new DeltaRun(actor, 1, List.of(entry.toByteArray())));
+    }
+    deltas.admit(createSequences(1).with(2, 1));
+    var transfer = new Transfer();
+    var end = new Position(0, null, false, true);
+    assertThat(
+            transfer.accept(
+                new RowChunk(0, 0, 0, 0, createSequences(5), null, end, 0, new byte[0])))
+        .isTrue();
+
+    index.recordAdmission(transfer);
+
+    assertThat(listKeys(null, 0)).containsExactly(createKey(1));
+    index.indexWholeBacklog();
+    assertThat(listKeys(null, 0)).containsExactly(createKey(1), createKey(2));
   }
 
   /** Reopens the index after each chunk. */
