@@ -105,18 +105,14 @@ final class LargeAdmissionTest {
     if (fillsDisks) {
       nodes.forEach(node -> node.setDiskFull(true));
       sites.runSeconds(1);
-      long startBytes = stores.stream().mapToLong(Store::getBufferedBytes).sum();
-      operator.execute("salvage.stop", Map.of());
-      assertThat(stores.stream().mapToLong(Store::getBufferedBytes).sum() - startBytes)
-          .isLessThan(tuning.checkpointBytes());
-      return;
     }
+    // A running checkpoint may hold staged deltas, so only the growth is the salvage's.
+    long startBytes = stores.stream().mapToLong(Store::getBufferedBytes).sum();
 
     operator.execute("salvage.stop", Map.of());
 
-    assertThat(stores)
-        .map(Store::getBufferedBytes)
-        .allMatch(sizeBytes -> sizeBytes < 4 * tuning.checkpointBytes());
+    assertThat(stores.stream().mapToLong(Store::getBufferedBytes).sum() - startBytes)
+        .isLessThan(tuning.checkpointBytes());
   }
 
   @Test
