@@ -19,8 +19,21 @@ only the last epoch, and no node needs access to the backup's storage.
 ## Incremental backups
 
 The change index would name the changed keys, but it is dropped as soon as all sites have caught up. Keeping it for a backup would put
-a write to the change index on every update, in a cluster that otherwise has none. An incremental backup therefore lists every key,
-with only the ids of unchanged entries. It saves space and transfer, not reads.
+a write to the change index on every update, in a cluster that otherwise has none. An incremental backup therefore first listed every key,
+with only the ids of unchanged entries. That saved space and transfer, not reads.
+
+The change feed already names the changed keys, in bounded space. So a manifest now stores each partition's feed position and branch id, and the next backup reads only the keys after it, into a sparse file.
+The random branch id refuses a position from another site or from before a rollback. The old form remains for those cases, and for a rejoin, which needs the pruning of floors that the feed omits.
+A sparse file's digest covers only its rows, so nothing at run time would notice a change that the feed missed. The simulator's `IncrementalBackupCheck` compares two whole backups with the feed instead.
+At the registry's peak, a day has about 30 changes per record, so a daily backup reads everything; the feed pays for intervals of a few hours.
+
+## Throughput
+
+Pages of 64 KiB travelled as Base64 in JSON, all through one node: 28 MB/s at 25 million records. They are now binary and 512 KiB, and each partition uses another gateway.
+They stay on HTTP, so that proxies keep working. [sizing.md](../docs/sizing.md) has the figures; the changes were not timed separately.
+
+Letting the nodes write the files was rejected, because each would need the backup's storage. Instead further processes claim partitions by file locks, which a crash releases.
+A restore needed no such protocol: it is level-triggered, so several processes can each send some partitions.
 
 Each page carries the digest of its whole records. Checksums alone would accept a chain whose files are intact but do not fit together.
 
@@ -67,4 +80,4 @@ oversubscribed. Times are of the whole command, JVM start included.
 | `restore` into an empty, cut-off site | 11.8 s | |
 | `create --full`, and `restore`, with the coordinator's node killed meanwhile | 6.6 s, and 15.1 s | |
 
-All rows pass through one command, 16 partitions at a time. Larger data sets and the effect on request latency are not measured.
+All rows passed through one command, 16 partitions at a time.

@@ -48,4 +48,7 @@ decoding 6 and evaluating 5; the collector 18%; flushes and compactions 11%.
 Several loads ran at 10,000/s for tens of seconds while the load generator's heap grew, probably because these machines are slow to touch a page for the first time.
 Use `-Xms` and `-XX:+AlwaysPreTouch` for the generator.
 
-Not built: a client that splits a bulk by leader, which would save decoding and forwarding two thirds of the records once more.
+The Java client now splits a bulk by the node that leads each key, unless the parts would average under four operations. Splitting by shard too was not built: in a site of 320 shards most parts would have one operation.
+The split's gain was not measured; it needs separate machines. A bulk's operations are also measured once instead of twice, which was 4.8% of a node's CPU, and [value files](value-layout.md) removed most of the compaction.
+
+Not built: passing the decoded command from the gateway to the apply. That second decoding is 4.9% of a lone node's CPU, and two of three replicas must decode anyway, so a real site would gain under 2%.

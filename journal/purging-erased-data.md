@@ -41,10 +41,11 @@ Each shard purges by itself, for all erasures since its last purge at once. Pend
 2. It rewrites the index blocks that have pending changes, or whose bound comes from a removed posting.
 3. It moves the write-ahead log to new segments, checkpoints, and deletes the old ones, recycled segments included.
 4. It waits for the readers of older states: backups, catch-ups, replica moves and `verify`.
-5. It compacts the partition's records, backlog and staged rows and **all** of the shard's indexes, and starts a new RocksDB manifest.
+5. It compacts the partition's records, backlog and staged rows and **all** of the shard's indexes, rewrites the [value files](value-layout.md) that hold the records, and starts a new RocksDB manifest.
 
 It then pauses for four times the duration of step 5, so frequent erasures keep one compaction thread per shard busy a fifth of the
-time at most. A node that gives up a replica purges it too, since it would miss later erasures. That purge waits until no replica has moved
+time at most. That did not bound a small table's purges, each of which prewrites new log segments: one erasure a second wrote 10 MiB/s.
+So after a burst of about four, purges start 15 s apart. Waiting for a quiet period instead would not bound erasures that arrive just outside it. A node that gives up a replica purges it too, since it would miss later erasures. That purge waits until no replica has moved
 for 5 s, or for 10 minutes.
 
 With 100,000 records of 2 KB on `curie dev up --sites 2` (32 cores, oversubscribed), one `erase --wait` took 4.8 s, of which step 5 took

@@ -8,14 +8,18 @@ import io.curie.cli.backup.Manifest;
 import io.curie.cli.backup.SiteRestore;
 import io.curie.cli.backup.TableRestore;
 import io.curie.cli.text.TextTable;
+import io.curie.cli.transfer.Progress;
 import io.curie.client.CurieClient;
 import io.curie.protocol.Limits;
+import io.curie.protocol.ScanSegment;
 import io.curie.server.ServerCommand;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,6 +31,7 @@ import picocli.CommandLine.Parameters;
     description = "Create, list, verify and restore backups.",
     subcommands = {
       BackupCommand.Create.class,
+      BackupCommand.Assist.class,
       BackupCommand.ListBackups.class,
       BackupCommand.Verify.class,
       BackupCommand.Restore.class,
@@ -77,14 +82,36 @@ final class BackupCommand {
 
     @Override
     void run() throws IOException {
+      var progress = Progress.createForConsole(getErrorWriter());
       Manifest manifest;
       try (var _ = new InterruptOnShutdown()) {
         manifest =
-            new BackupWriter(connect(), new BackupDirectory(root), this::printRemark)
+            new BackupWriter(connect(), new BackupDirectory(root), this::printRemark, progress)
                 .createBackup(isFull ? BackupWriter.Mode.FULL : BackupWriter.Mode.INCREMENTAL);
+      } finally {
+        progress.eraseBar();
       }
       printResult(manifest.id());
       printRemark("Created the " + describeBackup(manifest) + ".");
+    }
+  }
+
+  @Command(
+      name = "assist",
+      description = "Write partitions of the backup that another process is creating.")
+  static final class Assist extends SiteCommand {
+    @Parameters(paramLabel = "BACKUPS", description = "The shared directory of backups.")
+    private Path root;
+
+    @Override
+    void run() throws IOException {
+      var progress = Progress.createForConsole(getErrorWriter());
+      try {
+        new BackupWriter(connect(), new BackupDirectory(root), this::printRemark, progress)
+            .assistBackup(target.getTimeout());
+      } finally {
+        progress.eraseBar();
+      }
     }
   }
 
@@ -140,6 +167,25 @@ final class BackupCommand {
         description = "Restore even if the backup cannot be compared with every unretired site.")
     private boolean isForced;
 
+    @Option(
+        names = "--part",
+        paramLabel = "I/N",
+        description = "Send only part I, from 1 to N, while other processes send the others.")
+    private String part = "1/1";
+
+    private ScanSegment parsePart(int partitionCount) {
+      Matcher numbers = Pattern.compile("([1-9][0-9]{0,4})/([0-9]{1,5})").matcher(part);
+      if (numbers.matches()) {
+        int number = Integer.parseInt(numbers.group(1));
+        int count = Integer.parseInt(numbers.group(2));
+        if (number <= count && count <= partitionCount) {
+          return new ScanSegment(number - 1, count);
+        }
+      }
+      throw new IllegalArgumentException(
+          "--part must be I/N with 1 <= I <= N <= %d, but is %s".formatted(partitionCount, part));
+    }
+
     @Override
     void run() throws IOException {
       Manifest manifest = selection.readManifest();
@@ -149,9 +195,19 @@ final class BackupCommand {
         ClusterFile cluster = target.describeCluster();
         otherSites.remove(cluster.sites().get(findTargetSite(cluster)).name());
       }
-      boolean hasChanged =
-          new SiteRestore(connect(), selection.getDirectory())
-              .restoreBackup(manifest, otherSites, isForced, this::printRemark);
+      var progress = Progress.createForConsole(getErrorWriter());
+      boolean hasChanged;
+      try {
+        hasChanged =
+            new SiteRestore(
+                    connect(),
+                    selection.getDirectory(),
+                    parsePart(manifest.partitionCount()),
+                    progress)
+                .restoreBackup(manifest, otherSites, isForced, this::printRemark);
+      } finally {
+        progress.eraseBar();
+      }
       printResult(
           hasChanged
               ? "Restored " + manifest.id() + "."

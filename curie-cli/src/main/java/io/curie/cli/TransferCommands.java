@@ -10,7 +10,6 @@ import io.curie.cli.transfer.WritePolicy;
 import io.curie.client.CurieClient;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordImport;
-import java.io.Console;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.FileAlreadyExistsException;
@@ -53,11 +52,9 @@ final class TransferCommands {
     }
 
     @Override
-    @SuppressWarnings("SystemConsoleNull") // Java 25 returns null again without a terminal.
     final void run() throws IOException {
       Format fileFormat = format == null ? Format.fromFileName(file.toString()) : format;
-      Console console = System.console();
-      var progress = new Progress(getErrorWriter(), console != null && console.isTerminal());
+      var progress = Progress.createForConsole(getErrorWriter());
       try (CurieClient client = target.openClient(site)) {
         transfer(client, fileFormat, progress);
       } finally {

@@ -23,6 +23,7 @@ import io.curie.protocol.Response;
 import io.curie.protocol.TypedValue;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
+import io.curie.support.Parallel;
 import io.curie.support.Polling;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -87,6 +88,8 @@ final class RecoveryTest {
     String incremental = execute("backup create " + backups).getLines().getFirst();
     var saved = new BackupDirectory(backups);
     assertThat(saved.readManifest(incremental).parent()).isEqualTo(full);
+    assertThat(saved.readManifest(incremental).files())
+        .anyMatch(file -> file.isSparse() && file.rowCount() > 0);
     assertThat(saved.readManifest(incremental).countBytes())
         .isLessThan(saved.readManifest(full).countBytes() / 3);
     CommandResult.execute("backup verify " + backups).assertSuccess();
@@ -98,8 +101,14 @@ final class RecoveryTest {
 
     wipeSite(0);
     assertThat(execute("status").output()).contains("has not had its first sync");
-    assertThat(execute("backup restore " + backups).getLines())
-        .containsExactly("Restored " + incremental + ".");
+    Parallel.runForRange(
+        2,
+        2,
+        index ->
+            assertThat(
+                    execute("backup restore %s --part %d/2".formatted(backups, index + 1))
+                        .getLines())
+                .containsExactly("Restored " + incremental + "."));
     assertThat(scanFields(0)).isEqualTo(expectedScan);
     update(0, "z", "{'set':{'status':'open'}}");
     assertThat(listTokenStates()).containsExactly("kept=suspended", "revoked=suspended");
@@ -223,9 +232,7 @@ final class RecoveryTest {
             () ->
                 cluster
                     .connectToSite(0)
-                    .send(
-                        ApiRequest.administer(
-                            AdminOperation.BACKUP_WRITE, Map.of("chunk", "AQID"))))
+                    .send(ApiRequest.upload(AdminOperation.BACKUP_WRITE, new byte[] {1, 2, 3})))
         .hasMessageContaining("chunk is malformed");
   }
 

@@ -143,6 +143,10 @@ final class SnapshotSender {
     chunks.close();
   }
 
+  boolean isSendingState() {
+    return stateMessageCount == Long.MAX_VALUE;
+  }
+
   boolean isInstalled() {
     return acknowledgedCount >= stateMessageCount;
   }

@@ -87,7 +87,7 @@ final class SnapshotSenders {
       }
       cancel(replica);
     }
-    if (leader != null && waitingNode != null && senders.size() < MAX_TRANSFER_COUNT) {
+    if (leader != null && waitingNode != null && hasFreeSlot()) {
       start(replica, leader, waitingNode, tickCount);
     }
   }
@@ -97,6 +97,13 @@ final class SnapshotSenders {
     if (sender != null) {
       sender.close();
     }
+  }
+
+  /** A transfer that waits for its receiver's checkpoint uses neither the disk nor the network. */
+  private boolean hasFreeSlot() {
+    return senders.size() < 2 * MAX_TRANSFER_COUNT
+        && senders.values().stream().filter(SnapshotSender::isSendingState).count()
+            < MAX_TRANSFER_COUNT;
   }
 
   private static boolean isOver(

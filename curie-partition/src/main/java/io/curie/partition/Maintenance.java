@@ -3,7 +3,9 @@ package io.curie.partition;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.multiraft.StoppedReplica;
+import io.curie.partition.catchup.BackupChanges;
 import io.curie.partition.catchup.BackupPage;
+import io.curie.partition.catchup.BackupSelection;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import java.util.List;
 import java.util.function.Consumer;
@@ -15,9 +17,17 @@ public interface Maintenance {
   void readBackupPage(
       int partition,
       long pinId,
-      VersionVector knownSequences,
-      @Nullable RecordKey after,
+      BackupSelection selection,
       Consumer<@Nullable BackupPage> callback);
+
+  /**
+   * Lists the changes after {@code start}. {@code callback} gets null without that pinned state.
+   */
+  void listBackupChanges(
+      int partition,
+      long pinId,
+      BackupChanges.Position start,
+      Consumer<@Nullable BackupChanges> callback);
 
   /** Stages a validated chunk of a restore. After false, it may be sent again to any replica. */
   void stageRestoredChunk(RowChunk chunk, Consumer<Boolean> callback);

@@ -9,6 +9,7 @@ import io.curie.crdt.VersionVector;
 import io.curie.multiraft.Group;
 import io.curie.multiraft.SnapshotSource;
 import io.curie.multiraft.StateMachine;
+import io.curie.partition.catchup.BackupChanges;
 import io.curie.partition.catchup.BackupPage;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.catchup.CatchUpSource;
@@ -534,6 +535,10 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
   @Override
   public FeedEpochs getFeedEpochs() {
     return state.getFeed().getMarks();
+  }
+
+  BackupChanges listBackupChanges(BackupChanges.Position start, long endPosition) {
+    return state.getFeed().listBackupChanges(start, endPosition);
   }
 
   @Override

@@ -7,7 +7,9 @@ import io.curie.crdt.VersionVector;
 import io.curie.multiraft.Group;
 import io.curie.multiraft.StateMachine;
 import io.curie.multiraft.StoppedReplica;
+import io.curie.partition.catchup.BackupChanges;
 import io.curie.partition.catchup.BackupPage;
+import io.curie.partition.catchup.BackupSelection;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.catchup.SweepPacer;
 import io.curie.partition.purge.Purger;
@@ -162,14 +164,29 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
   public void readBackupPage(
       int partition,
       long pinId,
-      VersionVector knownSequences,
-      @Nullable RecordKey after,
+      BackupSelection selection,
       Consumer<@Nullable BackupPage> callback) {
     if (findState(partition) == null) {
       callback.accept(null);
     } else {
-      getReplica(partition).getCatchUpSource().readPage(pinId, knownSequences, after, callback);
+      getReplica(partition).getCatchUpSource().readPage(pinId, selection, callback);
     }
+  }
+
+  @Override
+  public void listBackupChanges(
+      int partition,
+      long pinId,
+      BackupChanges.Position start,
+      Consumer<@Nullable BackupChanges> callback) {
+    Runnable step =
+        () -> {
+          var state = findState(partition);
+          long end =
+              state == null ? -1 : getReplica(partition).getCatchUpSource().findFeedPosition(pinId);
+          callback.accept(end < 0 ? null : getReplica(partition).listBackupChanges(start, end));
+        };
+    services.work().submit(WorkClass.BACKUP, step);
   }
 
   @Override

@@ -1,5 +1,8 @@
 package io.curie.protocol;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** The API's limits, and checks that throw {@link CurieException} when a request exceeds one. */
 public final class Limits {
   public static final int MAX_KEY_BYTES = 1024;
@@ -128,5 +131,19 @@ public final class Limits {
       throw CurieException.tooLarge(
           parameter + " has " + byteCount + " bytes; the maximum is " + maxBytes);
     }
+  }
+
+  static void checkRecordAddress(String table, String key) {
+    checkTableName(table);
+    checkKey(key);
+  }
+
+  static void checkIndex(String table, String index) {
+    checkTableName(table);
+    checkName("index", index);
+  }
+
+  static void checkProjection(@Nullable List<FieldPath> fields) {
+    checkItemCount("field count", fields == null ? 0 : fields.size());
   }
 }

@@ -14,6 +14,7 @@ public final class ReadOnlyOperations {
           AdminOperation.SITE_GET_EPOCHS,
           AdminOperation.BACKUP_CHECK,
           AdminOperation.BACKUP_READ,
+          AdminOperation.BACKUP_LIST_CHANGES,
           AdminOperation.SALVAGE_READ,
           AdminOperation.ERASURE_FILTER,
           AdminOperation.ERASURE_STATUS,

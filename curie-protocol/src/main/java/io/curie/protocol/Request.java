@@ -133,7 +133,7 @@ public sealed interface Request {
     public Get {
       Limits.checkTableName(table);
       Limits.checkKey(key);
-      checkProjection(fields);
+      Limits.checkProjection(fields);
     }
   }
 
@@ -146,7 +146,7 @@ public sealed interface Request {
       @With(IdempotencyKeyCodec.class) @Nullable IdempotencyKey idempotencyKey)
       implements RecordWrite {
     public UpdateRecord {
-      checkRecordAddress(table, key);
+      Limits.checkRecordAddress(table, key);
     }
   }
 
@@ -171,7 +171,7 @@ public sealed interface Request {
         Requirement require,
         boolean overwrite,
         @Nullable IdempotencyKey idempotencyKey) {
-      checkRecordAddress(table, key);
+      Limits.checkRecordAddress(table, key);
       Update.checkContext(context, require, overwrite);
       this.table = table;
       this.key = key;
@@ -214,7 +214,7 @@ public sealed interface Request {
         RecordImport row,
         byte @Nullable [] context,
         @Nullable IdempotencyKey idempotencyKey) {
-      checkRecordAddress(table, key);
+      Limits.checkRecordAddress(table, key);
       if ((row.mode() == RecordImport.Mode.EDIT) != (context != null)) {
         throw CurieException.invalidRequest(
             "mode edit needs context, and no other mode accepts it");
@@ -248,7 +248,7 @@ public sealed interface Request {
       @With(IdempotencyKeyCodec.class) @Nullable IdempotencyKey idempotencyKey)
       implements RecordWrite {
     public EraseRecord {
-      checkRecordAddress(table, key);
+      Limits.checkRecordAddress(table, key);
     }
   }
 
@@ -303,7 +303,7 @@ public sealed interface Request {
       Limits.checkItemCount("key count", keys.size());
       keys = List.copyOf(keys);
       keys.forEach(Limits::checkKey);
-      checkProjection(fields);
+      Limits.checkProjection(fields);
     }
   }
 
@@ -341,7 +341,7 @@ public sealed interface Request {
         boolean omitsContext) {
       Limits.checkTableName(table);
       Limits.checkPageSize(limit);
-      checkProjection(fields);
+      Limits.checkProjection(fields);
       this.table = table;
       this.limit = limit;
       this.cursor = cursor;
@@ -398,7 +398,7 @@ public sealed interface Request {
 
     public ReadChanges(
         String table, int limit, byte @Nullable [] cursor, long waitMillis, FeedOptions options) {
-      checkProjection(options.fields());
+      Limits.checkProjection(options.fields());
       Limits.checkTableName(table);
       Limits.checkPageSize(limit);
       if (waitMillis < 0 || waitMillis > Limits.MAX_WAIT_MILLIS) {
@@ -481,9 +481,9 @@ public sealed interface Request {
         byte @Nullable [] cursor,
         @Nullable List<FieldPath> fields,
         boolean omitsContext) {
-      checkIndex(table, index);
+      Limits.checkIndex(table, index);
       Limits.checkPageSize(limit);
-      checkProjection(fields);
+      Limits.checkProjection(fields);
       this.table = table;
       this.index = index;
       this.where = where;
@@ -511,7 +511,7 @@ public sealed interface Request {
       int topCount)
       implements TableRequest {
     public Count {
-      checkIndex(table, index);
+      Limits.checkIndex(table, index);
       groupings = List.copyOf(groupings);
       if (topCount < 0
           || topCount > Limits.MAX_GROUP_COUNT
@@ -610,7 +610,7 @@ public sealed interface Request {
   @Tag(15)
   record PutIndex(String table, String index, List<FieldPath> fields) implements TableRequest {
     public PutIndex {
-      checkIndex(table, index);
+      Limits.checkIndex(table, index);
       fields = List.copyOf(fields);
       fields.forEach(TextFunction::checkVersion);
       if (fields.isEmpty()
@@ -626,7 +626,7 @@ public sealed interface Request {
   @Tag(16)
   record GetIndex(String table, String index) implements TableRequest {
     public GetIndex {
-      checkIndex(table, index);
+      Limits.checkIndex(table, index);
     }
   }
 
@@ -634,7 +634,7 @@ public sealed interface Request {
   @Tag(17)
   record DropIndex(String table, String index) implements TableRequest {
     public DropIndex {
-      checkIndex(table, index);
+      Limits.checkIndex(table, index);
     }
   }
 
@@ -653,15 +653,36 @@ public sealed interface Request {
   @Tag(19)
   record GetTopology() implements Request {}
 
-  /** An administrative operation, such as {@code status}; returns {@link Response.Admin}. */
-  @Tag(20)
-  record Admin(String operation, Value arguments) implements Request {
+  /** An administrative operation, such as {@code status}. Only a restore has a payload. */
+  @Tag({20, 70})
+  record Admin(String operation, Value arguments, byte[] payload) implements Request {
+
+    public Admin(String operation, Value arguments) {
+      this(operation, arguments, new byte[0]);
+    }
+
     public Admin {
       Limits.checkName("operation", operation);
     }
 
     public Admin(AdminOperation operation, Value arguments) {
       this(operation.getWireName(), arguments);
+    }
+
+    int getTag() {
+      return payload.length == 0 ? 20 : 70;
+    }
+
+    void encodeFields(ByteWriter writer) {
+      arguments.encode(writer.writeString(operation));
+      if (payload.length > 0) {
+        writer.writeBytes(payload);
+      }
+    }
+
+    static Admin decodeFields(ByteReader reader, int tag) {
+      return new Admin(
+          reader.readString(), Value.decode(reader), tag == 20 ? new byte[0] : reader.readBytes());
     }
 
     /** Returns null for an unknown name, which a client may still send to a newer server. */
@@ -673,19 +694,5 @@ public sealed interface Request {
       AdminOperation known = findOperation();
       return known != null && known.changesCatalog();
     }
-  }
-
-  private static void checkRecordAddress(String table, String key) {
-    Limits.checkTableName(table);
-    Limits.checkKey(key);
-  }
-
-  private static void checkIndex(String table, String index) {
-    Limits.checkTableName(table);
-    Limits.checkName("index", index);
-  }
-
-  private static void checkProjection(@Nullable List<FieldPath> fields) {
-    Limits.checkItemCount("field count", fields == null ? 0 : fields.size());
   }
 }

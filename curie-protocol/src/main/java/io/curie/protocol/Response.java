@@ -31,6 +31,7 @@ public sealed interface Response
         Response.IndexInfo,
         Response.Indexes,
         Response.Admin,
+        Response.Binary,
         Topology {
   default void encode(ByteWriter writer) {
     ResponseCodec.encode(this, writer);
@@ -269,4 +270,8 @@ public sealed interface Response
   /** The result of an administrative operation. */
   @Tag(17)
   record Admin(Value result) implements Response {}
+
+  /** The result of an administrative operation that reads the rows of a backup or salvage. */
+  @Tag(70)
+  record Binary(byte[] content) implements Response {}
 }

@@ -82,7 +82,8 @@ final class Samples {
         new Request.DropIndex("cases", "by_status"),
         new Request.ListIndexes("cases"),
         new Request.GetTopology(),
-        new Request.Admin("node.add", NESTED));
+        new Request.Admin("node.add", NESTED),
+        new Request.Admin("backup.write", NESTED, new byte[] {1, 2}));
   }
 
   static List<Response> createResponses() {
@@ -119,7 +120,8 @@ final class Samples {
             List.of(new Topology.Node(4, "host.example:7100")),
             new int[] {4, -1},
             SiteAvailability.DRAINED),
-        new Response.Admin(NESTED));
+        new Response.Admin(NESTED),
+        new Response.Binary(new byte[] {1, 2}));
   }
 
   /** Encodes {@code {"status": "closed", "lab": {"tags": [1]}}} with a conflict in status. */

@@ -65,6 +65,7 @@ record ReplicaServer(
       case ReplicaRequest.VerifyShard verify -> verifier.verifyShard(verify, isCancelled, callback);
       case ReplicaRequest.ReadVerificationProgress _ -> callback.accept(verifier.getProgress());
       case ReplicaRequest.ReadBackupPage read -> maintenance.readBackupPage(read, callback);
+      case ReplicaRequest.ListBackupChanges list -> maintenance.listBackupChanges(list, callback);
       case ReplicaRequest.StageRestoredChunk stage -> maintenance.stageChunk(stage, callback);
       case ReplicaRequest.UploadChunkPart part -> maintenance.uploads().addPart(part, callback);
       case ReplicaRequest.ReadTips read -> maintenance.readTips(read, callback);

@@ -199,7 +199,7 @@ final class RequestDispatcher {
     }
     var arguments = new AdminArguments(request.arguments());
     switch (operation.getService()) {
-      case MAINTENANCE -> maintenance.execute(operation, arguments, callback);
+      case MAINTENANCE -> maintenance.execute(operation, arguments, request.payload(), callback);
       case CREDENTIALS -> credentials.execute(operation, arguments, callback);
       case VERIFICATION ->
           SiteVerification.execute(siteClient.forClient(callback), operation, arguments, callback);
@@ -313,7 +313,7 @@ final class RequestDispatcher {
       case Request.Count count ->
           selectIndex(catalog, table, count.index())
               .count(count, origin.allowsStaleness(), callback);
-      case Request.Bulk bulk -> writes.writeBulk(table, bulk, callback);
+      case Request.Bulk bulk -> writes.writeBulk(table, bulk, origin.size(), callback);
       case Request.PreviewImports preview -> writes.previewImports(table, preview, callback);
       case Request.MultiGet get -> new MultiGet(siteClient, epochs, get, callback).startAttempt();
       case Request.Scan scan -> queries.scan(scan, callback);

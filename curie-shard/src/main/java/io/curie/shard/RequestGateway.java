@@ -126,6 +126,8 @@ final class RequestGateway {
         && (admin.findOperation() == AdminOperation.BACKUP_READ
             || admin.findOperation() == AdminOperation.BACKUP_COMPARE
             || admin.findOperation() == AdminOperation.BACKUP_WRITE
+            || admin.findOperation() == AdminOperation.BACKUP_WRITE_PART
+            || admin.findOperation() == AdminOperation.BACKUP_LIST_CHANGES
             || admin.findOperation() == AdminOperation.CREDENTIAL_SUSPEND);
   }
 

@@ -1,5 +1,8 @@
 package io.curie.simulator;
 
+import io.curie.partition.catchup.BackupPage;
+import io.curie.partition.catchup.CatchUpMessage.RowChunk;
+import io.curie.protocol.ByteWriter;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Value;
@@ -20,6 +23,21 @@ record AdminCalls(SimulatedCluster cluster) {
     Response response = cluster.call(site, new Request.Admin(operation, Value.from(arguments)));
     cluster.log(() -> "site%d %s -> %.300s".formatted(site, operation, response));
     return response instanceof Response.Admin(Value result) ? result.asMap() : null;
+  }
+
+  /** Returns null if the request fails. */
+  @Nullable BackupPage tryReadPage(int site, String operation, Map<String, ?> arguments) {
+    return cluster.call(site, new Request.Admin(operation, Value.from(arguments)))
+            instanceof Response.Binary(byte[] page)
+        ? BackupPage.fromBytes(page)
+        : null;
+  }
+
+  boolean tryWriteChunk(int site, RowChunk chunk) {
+    var payload = new ByteWriter();
+    chunk.encode(payload);
+    var request = new Request.Admin("backup.write", Value.from(Map.of()), payload.toByteArray());
+    return cluster.call(site, request) instanceof Response.Admin;
   }
 
   /** Repeats the request until it succeeds. */

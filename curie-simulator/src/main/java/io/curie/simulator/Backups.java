@@ -7,7 +7,6 @@ import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.BackupPage;
-import io.curie.partition.catchup.BackupPageCodec;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.catchup.RestoreChunks;
 import io.curie.partition.catchup.Row;
@@ -81,22 +80,25 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
         () -> {
           Map<String, Value> pin =
               admin.callUntil(site, "backup.pin", lease, result -> result.containsKey("id"));
-          Image image =
-              tryRead(
-                  site,
-                  "backup.read",
-                  pin,
-                  _ ->
-                      Map.of(
-                          "id",
-                          getMember(pin, "id"),
-                          "known_sequences",
-                          AdminArguments.encode(VersionVector.EMPTY::encode)));
-          admin.call(site, "backup.unpin", lease);
-          // Until an epoch drops the pin, the same request would be granted it again.
-          cluster.getEvents().runFor(Duration.ofSeconds(1));
+          Image image = tryReadPin(site, pin);
+          releasePin(site, lease);
           return image;
         });
+  }
+
+  @Nullable Image tryReadPin(int site, Map<String, Value> pin) {
+    String knownSequences = AdminArguments.encode(VersionVector.EMPTY::encode);
+    return tryRead(
+        site,
+        "backup.read",
+        pin,
+        _ -> Map.of("id", getMember(pin, "id"), "known_sequences", knownSequences));
+  }
+
+  void releasePin(int site, Map<String, ?> lease) {
+    admin.call(site, "backup.unpin", lease);
+    // Until an epoch drops the pin, the same request would be granted it again.
+    cluster.getEvents().runFor(Duration.ofSeconds(1));
   }
 
   Map<String, Value> checkBackup(int site, Image backup) {
@@ -278,9 +280,7 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
       int site, long restoreId, BiFunction<Long, Integer, List<RowChunk>> chunks) {
     for (int partition = 0; partition < cluster.getSettings().partitionCount(); partition++) {
       for (RowChunk chunk : chunks.apply(restoreId, partition)) {
-        if (admin.tryCall(
-                site, "backup.write", Map.of("chunk", AdminArguments.encode(chunk::encode)))
-            == null) {
+        if (!admin.tryWriteChunk(site, chunk)) {
           return false;
         }
       }
@@ -310,13 +310,10 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
         partitions.add(new PartitionImage(VersionVector.EMPTY, records));
       }
       while (partitions.size() == partition) {
-        Map<String, Value> result = admin.tryCall(site, operation, arguments);
-        if (result == null) {
+        BackupPage page = admin.tryReadPage(site, operation, arguments);
+        if (page == null) {
           return null;
         }
-        BackupPage page =
-            BackupPageCodec.decode(
-                AdminArguments.openEncoded(getMember(result, "page").asString()));
         for (Row row : Row.decodeAll(page.rows())) {
           records.put(
               row.key(), CrdtRecord.EMPTY.join(VersionVector.EMPTY, row.diff(), page.sequences()));

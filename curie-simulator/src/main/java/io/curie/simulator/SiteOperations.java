@@ -188,6 +188,7 @@ final class SiteOperations {
     faults.suspendFaults(site);
     startFaults.run();
     int source = random.nextBoolean() ? site : random.nextInt(cluster.getSiteCount());
+    new IncrementalBackupCheck(backups, source).run(this::runForRandomTime);
     History.Read start = history.startRead(source, null);
     Backups.Image backup = backups.createBackup(source);
     long[] heardNanos = cluster.getNetwork().getHeardNanos(source);

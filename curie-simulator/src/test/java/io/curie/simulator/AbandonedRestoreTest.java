@@ -59,7 +59,7 @@ final class AbandonedRestoreTest {
 
   /** Fails unless the site stages {@code chunk}. */
   private void pushChunk(RowChunk chunk) {
-    operator.execute("backup.write", Map.of("chunk", AdminArguments.encode(chunk::encode)));
+    assertThat(new AdminCalls(sites.cluster).tryWriteChunk(0, chunk)).isTrue();
   }
 
   private static List<RowChunk> createChunks(long restoreId) {

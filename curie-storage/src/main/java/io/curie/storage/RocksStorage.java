@@ -1,5 +1,6 @@
 package io.curie.storage;
 
+import com.github.luben.zstd.util.Native;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -64,6 +65,8 @@ public final class RocksStorage implements AutoCloseable {
 
   static {
     loadNativeLibrary();
+    // The disk may be full by the first read of a value file.
+    Native.load();
   }
 
   private final Deque<AbstractNativeReference> nativeResources = new ConcurrentLinkedDeque<>();

@@ -1,5 +1,8 @@
 package io.curie.storage;
 
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import java.io.IOException;
@@ -9,18 +12,17 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.zip.CRC32C;
-import net.jpountz.lz4.LZ4Compressor;
-import net.jpountz.lz4.LZ4Factory;
-import net.jpountz.lz4.LZ4SafeDecompressor;
 
 /**
  * An immutable file of values, to which rows of RocksDB point. Thread-safe.
  *
  * <pre>
  * file  = entry* index int(length of index) int(crc32c(index))
- * entry = int(crc32c(key, rest of entry)) int(length of value) lz4(value)
+ * entry = int(crc32c(key, rest of entry)) int(length of value) zstd(value)
  * index = (bytes(key) varint(length of entry))*
  * </pre>
  */
@@ -33,9 +35,15 @@ record ValueFile(long number, Path path, FileChannel channel, long sizeBytes) {
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
   private static final int TRAILER_BYTES = 2 * Integer.BYTES;
   private static final byte[] NO_KEY = {};
-  private static final LZ4Compressor COMPRESSOR = LZ4Factory.safeInstance().fastCompressor();
-  private static final LZ4SafeDecompressor DECOMPRESSOR =
-      LZ4Factory.safeInstance().safeDecompressor();
+
+  /**
+   * A negative level omits the entropy coding of literals, whose tables cost too much per value.
+   */
+  private static final int COMPRESSION_LEVEL = -1;
+
+  // The idle contexts. There are at most as many as threads that have used one at the same time.
+  private static final Deque<ZstdCompressCtx> COMPRESSORS = new ConcurrentLinkedDeque<>();
+  private static final Deque<ZstdDecompressCtx> DECOMPRESSORS = new ConcurrentLinkedDeque<>();
 
   /** The key and location of a value. */
   record IndexEntry(byte[] key, ValuePointer pointer) {}
@@ -45,8 +53,16 @@ record ValueFile(long number, Path path, FileChannel channel, long sizeBytes) {
   }
 
   static ByteBuffer encodeEntry(byte[] key, byte[] value) {
-    var entry = new byte[HEADER_BYTES + COMPRESSOR.maxCompressedLength(value.length)];
-    int length = HEADER_BYTES + COMPRESSOR.compress(value, 0, value.length, entry, HEADER_BYTES);
+    var entry = new byte[HEADER_BYTES + (int) Zstd.compressBound(value.length)];
+    ZstdCompressCtx compressor = COMPRESSORS.poll();
+    if (compressor == null) {
+      compressor = new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL);
+    }
+    int length =
+        HEADER_BYTES
+            + compressor.compressByteArray(
+                entry, HEADER_BYTES, entry.length - HEADER_BYTES, value, 0, value.length);
+    COMPRESSORS.push(compressor);
     ByteBuffer buffer = ByteBuffer.wrap(entry, 0, length).putInt(Integer.BYTES, value.length);
     return buffer.putInt(0, computeChecksum(key, entry, Integer.BYTES, length));
   }
@@ -67,8 +83,13 @@ record ValueFile(long number, Path path, FileChannel channel, long sizeBytes) {
         pointer.offset());
     int valueLength = entry.getInt(Integer.BYTES);
     var value = new byte[valueLength + suffix.length];
-    DECOMPRESSOR.decompress(
-        bytes, HEADER_BYTES, pointer.length() - HEADER_BYTES, value, 0, valueLength);
+    ZstdDecompressCtx decompressor = DECOMPRESSORS.poll();
+    if (decompressor == null) {
+      decompressor = new ZstdDecompressCtx();
+    }
+    decompressor.decompressByteArray(
+        value, 0, valueLength, bytes, HEADER_BYTES, bytes.length - HEADER_BYTES);
+    DECOMPRESSORS.push(decompressor);
     System.arraycopy(suffix, 0, value, valueLength, suffix.length);
     return value;
   }

@@ -93,12 +93,14 @@ public final class HttpClient implements AutoCloseable {
     if (!UTF_8.newEncoder().canEncode(body)) {
       throw new IllegalArgumentException("the request has an unpaired surrogate");
     }
+    return createRequest(method, target, headers, body.getBytes(UTF_8));
+  }
+
+  public static FullHttpRequest createRequest(
+      String method, String target, Map<String, String> headers, byte[] body) {
     var request =
         new DefaultFullHttpRequest(
-            HttpVersion.HTTP_1_1,
-            HttpMethod.valueOf(method),
-            target,
-            Unpooled.wrappedBuffer(body.getBytes(UTF_8)));
+            HttpVersion.HTTP_1_1, HttpMethod.valueOf(method), target, Unpooled.wrappedBuffer(body));
     headers.forEach(
         (name, value) -> {
           // Netty would send each such character as a question mark.

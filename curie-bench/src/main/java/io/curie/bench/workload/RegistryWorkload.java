@@ -28,7 +28,9 @@ public final class RegistryWorkload implements Workload {
       double halfRate = Math.max(1, steady.operationsPerSecond() / 2);
       runSplit(run, source, pacing.isOpenLoop() ? pacing : Pacing.createOpenLoop(halfRate));
     }
-    Steps.runVerification(run);
+    if (!options.skipsFinalScan) {
+      Steps.runVerification(run);
+    }
   }
 
   private Pacing findPacing(Run run, Load.Source source) throws IOException, InterruptedException {

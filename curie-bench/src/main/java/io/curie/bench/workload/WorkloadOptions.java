@@ -54,6 +54,12 @@ public final class WorkloadOptions {
   boolean hasUniformKeys;
 
   @Option(
+      names = "--skip-final-scan",
+      description =
+          "registry: check the answers during the run, but do not read all records after it.")
+  boolean skipsFinalScan;
+
+  @Option(
       names = "--mix",
       paramLabel = "NAME[=WEIGHT]",
       split = ",",

@@ -1,6 +1,7 @@
 package io.curie.cli.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.BinaryNode;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Limits;
 import io.curie.support.HttpClient;
@@ -47,7 +48,7 @@ public final class ApiClient {
   private final String token;
   private final Duration timeout;
   private final AtomicInteger preferredIndex = new AtomicInteger();
-  private final Map<String, String> sitesByUrl = new ConcurrentHashMap<>();
+  private final Map<String, String> sitesByUrl;
   private boolean checksSite;
 
   /**
@@ -67,6 +68,22 @@ public final class ApiClient {
     this.urls = urls.stream().map(url -> url.replaceFirst("/$", "")).toList();
     this.token = token;
     this.timeout = timeout;
+    sitesByUrl = new ConcurrentHashMap<>();
+  }
+
+  private ApiClient(ApiClient other, int urlIndex) {
+    httpClient = other.httpClient;
+    urls = other.urls;
+    token = other.token;
+    timeout = other.timeout;
+    sitesByUrl = other.sitesByUrl;
+    checksSite = other.checksSite;
+    preferredIndex.set(urlIndex);
+  }
+
+  /** Returns a client that tries another node first for each consecutive {@code index}. */
+  public ApiClient selectNode(int index) {
+    return new ApiClient(this, index % urls.size());
   }
 
   /**
@@ -88,6 +105,20 @@ public final class ApiClient {
 
   /** The wall time of {@code clock} also advances while the machine is suspended. */
   JsonNode send(ApiRequest request, InstantSource clock) throws IOException {
+    return sendWithRetries(request, clock, this::sendOnce);
+  }
+
+  /** Like {@link #send}, for a response that is not JSON. */
+  public byte[] download(ApiRequest request) throws IOException {
+    return sendWithRetries(request, InstantSource.system(), this::downloadOnce);
+  }
+
+  private interface Attempt<T> {
+    T send(String url, ApiRequest request, Duration attemptTimeout) throws IOException;
+  }
+
+  private <T> T sendWithRetries(ApiRequest request, InstantSource clock, Attempt<T> attempt)
+      throws IOException {
     Instant resendDeadline = Instant.MAX;
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     Duration attemptTimeout = FIRST_ATTEMPT_TIMEOUT;
@@ -107,7 +138,7 @@ public final class ApiClient {
           checkSite(url, attemptTimeout);
         }
         isSent = true;
-        return sendOnce(url, request, attemptTimeout.plus(request.serverWait()));
+        return attempt.send(url, request, attemptTimeout.plus(request.serverWait()));
       } catch (ApiException e) {
         // A proxy answers 502 if the node's connection ends.
         mayHaveApplied |= isSent && List.of(500, 502, 504).contains(e.getStatus());
@@ -262,23 +293,36 @@ public final class ApiClient {
 
   private JsonNode sendOnce(String url, ApiRequest request, Duration attemptTimeout)
       throws IOException {
+    return parseBody(url, 200, downloadOnce(url, request, attemptTimeout));
+  }
+
+  private byte[] downloadOnce(String url, ApiRequest request, Duration attemptTimeout)
+      throws IOException {
     var headers = new HashMap<>(request.headers());
     headers.put("Authorization", "Bearer " + token);
-    headers.put("Content-Type", "application/json");
-    String body = Objects.toString(request.body(), "");
-    var message = HttpClient.createRequest(request.method(), request.target(), headers, body);
+    headers.put(
+        "Content-Type",
+        request.body() instanceof BinaryNode ? "application/octet-stream" : "application/json");
+    var message =
+        request.body() instanceof BinaryNode payload
+            ? HttpClient.createRequest(
+                request.method(), request.target(), headers, payload.binaryValue())
+            : HttpClient.createRequest(
+                request.method(), request.target(), headers, Objects.toString(request.body(), ""));
     HttpClient.Reply response = httpClient.send(url, message, attemptTimeout);
-    int status = response.status();
-    JsonNode result;
+    if (response.status() / 100 != 2) {
+      throw ApiException.fromResponse(
+          response.status(), parseBody(url, response.status(), response.body()));
+    }
+    return response.body();
+  }
+
+  private static JsonNode parseBody(String url, int status, byte[] body) throws ApiException {
     try {
-      result = response.body().length == 0 ? Json.createObject() : Json.parse(response.body());
+      return body.length == 0 ? Json.createObject() : Json.parse(body);
     } catch (IllegalArgumentException e) {
       throw new ApiException(status, "invalid_response", url + " did not respond with JSON");
     }
-    if (status / 100 != 2) {
-      throw ApiException.fromResponse(status, result);
-    }
-    return result;
   }
 
   private static IOException describeUnknownOutcome(ApiRequest request, IOException failure) {

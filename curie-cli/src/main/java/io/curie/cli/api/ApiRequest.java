@@ -3,6 +3,7 @@ package io.curie.cli.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.BinaryNode;
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.IdempotencyKey;
 import io.curie.protocol.ReadOnlyOperations;
@@ -37,6 +38,11 @@ public record ApiRequest(
     return operation.changesCatalog() || operation.changesNodes()
         ? createWrite("POST", path, body)
         : create("POST", path, body);
+  }
+
+  /** Returns a request whose body is {@code payload} instead of JSON. */
+  public static ApiRequest upload(AdminOperation operation, byte[] payload) {
+    return create("POST", "/v1/admin/" + operation.getWireName(), BinaryNode.valueOf(payload));
   }
 
   /** Checks {@code tables}, or all tables if that is empty. */

@@ -39,7 +39,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record BackupDirectory(Path root) {
   /** The number of partitions that are read or written at a time. */
-  static final int THREAD_COUNT = 16;
+  static final int THREAD_COUNT =
+      Math.clamp(2L * Runtime.getRuntime().availableProcessors(), 16, 64);
 
   private static final Pattern ID = Pattern.compile("[0-9]{8}T[0-9.]{10}Z-.+");
   private static final DateTimeFormatter ID_FORMAT =
@@ -218,13 +219,18 @@ public record BackupDirectory(Path root) {
 
   /** Runs {@code task} on several partitions at a time. */
   void forEachPartition(Manifest manifest, PartitionTask task) throws IOException {
+    forEachPartition(manifest, manifest.files(), task);
+  }
+
+  /** As above, for some of the backup's {@code files}. */
+  void forEachPartition(Manifest manifest, List<Manifest.PartitionFile> files, PartitionTask task)
+      throws IOException {
     List<Manifest> chain = readChain(manifest);
     Parallel.runForRange(
-        manifest.files().size(),
+        files.size(),
         THREAD_COUNT,
         index -> {
-          try (var reader =
-              PartitionReader.open(this, chain, manifest.files().get(index).partition())) {
+          try (var reader = PartitionReader.open(this, chain, files.get(index).partition())) {
             task.run(reader);
           }
         });

@@ -1,28 +1,24 @@
 package io.curie.cli.backup;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.github.luben.zstd.ZstdOutputStream;
 import com.google.common.collect.Iterables;
 import io.curie.cli.api.ApiClient;
 import io.curie.cli.api.ApiException;
 import io.curie.cli.api.ApiRequest;
 import io.curie.cli.backup.Manifest.PartitionFile;
+import io.curie.cli.transfer.Progress;
 import io.curie.control.api.AdminArguments;
-import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
-import io.curie.partition.catchup.BackupPage;
-import io.curie.partition.catchup.BackupPageCodec;
 import io.curie.protocol.AdminOperation;
 import io.curie.server.PrivateFiles;
-import io.curie.storage.FileSync;
 import io.curie.support.Parallel;
+import io.curie.support.Polling;
 import java.io.Closeable;
-import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -34,11 +30,11 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Copies a site's state at the end of one epoch into a directory, while the site serves. */
-public record BackupWriter(ApiClient site, BackupDirectory directory, Consumer<String> warnings) {
+public record BackupWriter(
+    ApiClient site, BackupDirectory directory, Consumer<String> warnings, Progress progress) {
   /** Bounds the files that a restore reads at once, and the backups that one damaged file ruins. */
   private static final int MAX_CHAIN_LENGTH = 32;
 
@@ -46,7 +42,34 @@ public record BackupWriter(ApiClient site, BackupDirectory directory, Consumer<S
   public enum Mode {
     /** The changes since the latest backup in the directory, if that is a usable parent. */
     INCREMENTAL,
+    /** Like {@link #INCREMENTAL}, but it reads every record, and so also omits pruned floors. */
+    INCREMENTAL_BY_SCAN,
     FULL
+  }
+
+  public BackupWriter(ApiClient site, BackupDirectory directory, Consumer<String> warnings) {
+    this(site, directory, warnings, Progress.createSilent());
+  }
+
+  /** Writes partitions of the backup that another process is creating, until none is free. */
+  public void assistBackup(Duration startTimeout) throws IOException {
+    Polling.waitUntil(
+        "a backup is being created in " + directory.root(),
+        startTimeout,
+        () -> Files.isDirectory(directory.root()) && BackupJob.findLatest(directory) != null);
+    BackupJob job = BackupJob.findLatest(directory);
+    if (job == null) {
+      return;
+    }
+    try {
+      job.writeFreePartitions(site, directory, progress, new ConcurrentSkipListMap<>());
+    } catch (NoSuchFileException e) {
+      // The creator deletes the claims once all partitions are written.
+      Polling.waitUntil(
+          "the backup completes without " + e.getFile(),
+          startTimeout,
+          () -> directory.hasManifest(job.id()));
+    }
   }
 
   /** Creates a backup. A failure leaves no files. */
@@ -156,46 +179,35 @@ public record BackupWriter(ApiClient site, BackupDirectory directory, Consumer<S
   }
 
   private Manifest writeBackup(String id, JsonNode pin, Mode mode) throws IOException {
-    Manifest parent = mode == Mode.INCREMENTAL ? findParent(id, pin) : null;
+    Manifest parent = mode == Mode.FULL ? null : findParent(id, pin);
     int partitionCount = pin.path("partition_count").asInt();
+    String parentId = parent == null ? null : parent.id();
     List<PartitionFile> files =
-        writePartitions(
-            id,
-            partitionCount,
-            partition -> {
-              VersionVector knownSequences =
-                  parent == null
-                      ? VersionVector.EMPTY
-                      : parent.getFile(partition).decodeSequences();
-              return ApiRequest.administer(
-                  AdminOperation.BACKUP_READ,
-                  Map.of(
-                      "id",
-                      pin.path("id").asLong(),
-                      "partition",
-                      partition,
-                      "known_sequences",
-                      AdminArguments.encode(knownSequences::encode)));
-            });
-    return createManifest(
-        id, parent == null ? null : parent.id(), pin, null, partitionCount, files);
+        new BackupJob(
+                id, pin.path("id").asLong(), partitionCount, parentId, mode == Mode.INCREMENTAL)
+            .runToCompletion(site, directory, progress);
+    return createManifest(id, parentId, pin, null, partitionCount, files);
   }
 
   private Manifest writeSalvage(
       String id, JsonNode stop, JsonNode sourceNodes, Manifest.Salvage salvage) throws IOException {
-    List<PartitionFile> files =
-        writePartitions(
-            id,
-            sourceNodes.size(),
-            partition -> {
-              int node = sourceNodes.path(partition).asInt();
-              return node < 0
-                  ? null
-                  : ApiRequest.administer(
-                          AdminOperation.SALVAGE_READ, Map.of("node", node, "partition", partition))
-                      .withParameter("detached", salvage.isEstimate() ? true : null);
-            });
-    Manifest manifest = createManifest(id, null, stop, salvage, sourceNodes.size(), files);
+    var writer = new PartitionWriter(site, directory, id, _ -> {});
+    Map<Integer, PartitionFile> files = new ConcurrentSkipListMap<>();
+    Parallel.runForRange(
+        sourceNodes.size(),
+        BackupDirectory.THREAD_COUNT,
+        partition -> {
+          int node = sourceNodes.path(partition).asInt();
+          if (node >= 0) {
+            ApiRequest request =
+                ApiRequest.administer(
+                        AdminOperation.SALVAGE_READ, Map.of("node", node, "partition", partition))
+                    .withParameter("detached", salvage.isEstimate() ? true : null);
+            files.put(partition, writer.writeSalvage(partition, request));
+          }
+        });
+    Manifest manifest =
+        createManifest(id, null, stop, salvage, sourceNodes.size(), List.copyOf(files.values()));
     // The operator wipes the site next.
     directory.verifyBackup(manifest);
     return manifest;
@@ -223,25 +235,6 @@ public record BackupWriter(ApiClient site, BackupDirectory directory, Consumer<S
             ? source.path("closed_actors").valueStream().map(JsonNode::asInt).toList()
             : null,
         salvage == null ? source.path("terms").textValue() : null);
-  }
-
-  /** Writes each partition for which {@code requests} has the request of its first page. */
-  private List<PartitionFile> writePartitions(
-      String id, int partitionCount, IntFunction<@Nullable ApiRequest> requests)
-      throws IOException {
-    Map<Integer, PartitionFile> files = new ConcurrentSkipListMap<>();
-    Parallel.runForRange(
-        partitionCount,
-        BackupDirectory.THREAD_COUNT,
-        partition -> {
-          ApiRequest request = requests.apply(partition);
-          if (request != null) {
-            files.put(
-                partition,
-                writePartition(directory.getPartitionFile(id, partition), partition, request));
-          }
-        });
-    return List.copyOf(files.values());
   }
 
   /** Returns the latest backup, or null if it cannot be a parent. */
@@ -291,36 +284,5 @@ public record BackupWriter(ApiClient site, BackupDirectory directory, Consumer<S
         Thread.currentThread().interrupt();
       }
     }
-  }
-
-  private PartitionFile writePartition(Path path, int partition, ApiRequest request)
-      throws IOException {
-    Files.createFile(
-        path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-    long rowCount = 0;
-    long digest = 0;
-    BackupPage page;
-    try (var output = new DataOutputStream(new ZstdOutputStream(Files.newOutputStream(path)))) {
-      String after = null;
-      do {
-        JsonNode response = site.send(request.withParameter("after", after));
-        page = BackupPageCodec.decode(AdminArguments.openEncoded(response.path("page").asText()));
-        output.writeInt(page.rows().length);
-        output.write(page.rows());
-        rowCount += page.rowCount();
-        digest += page.digest();
-        RecordKey lastKey = page.lastKey();
-        after = lastKey == null ? null : AdminArguments.encode(lastKey::encode);
-      } while (after != null);
-      output.writeInt(0);
-    }
-    FileSync.syncPath(path);
-    return new PartitionFile(
-        partition,
-        AdminArguments.encode(page.sequences()::encode),
-        rowCount,
-        digest,
-        Files.size(path),
-        BackupDirectory.computeSha256(path));
   }
 }

@@ -55,15 +55,27 @@ public record Manifest(
    * @param sequences the causal context of the records
    * @param digest the sum of {@link BackupPage#computeDigest} over the records, as the site had
    *     them
+   * @param feedPosition of the partition's change feed; null in a salvage and before version 4
+   * @param isSparse whether a key without a row keeps the parent's record; otherwise it is empty
    */
   public record PartitionFile(
-      int partition, String sequences, long rowCount, long digest, long sizeBytes, String sha256) {
+      int partition,
+      String sequences,
+      long rowCount,
+      long digest,
+      long sizeBytes,
+      String sha256,
+      @Nullable String feedPosition,
+      boolean isSparse) {
     VersionVector decodeSequences() {
       return VersionVector.decode(AdminArguments.openEncoded(sequences));
     }
   }
 
-  /** Returns the number of stored keys, which includes erased keys and the catalog's. */
+  /**
+   * Returns the number of rows, which includes erased keys and the catalog's, and omits the
+   * unchanged keys of sparse files.
+   */
   public long countRows() {
     return files.stream().mapToLong(PartitionFile::rowCount).sum();
   }

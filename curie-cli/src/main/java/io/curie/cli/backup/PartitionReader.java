@@ -27,7 +27,7 @@ final class PartitionReader implements Closeable {
   private final @Nullable PartitionReader parent;
   private final DataInputStream input;
   private final Queue<Row> rows = new ArrayDeque<>();
-  private @Nullable KeyedRecord current;
+  private @Nullable KeyedRecord next;
   private long digest;
   private boolean isAtEnd;
 
@@ -64,11 +64,35 @@ final class PartitionReader implements Closeable {
 
   /** Returns the next record, or null once all are read and have the digest that the site gave. */
   @Nullable KeyedRecord readRecord() throws IOException {
+    KeyedRecord result = peekRecord();
+    next = null;
+    return result;
+  }
+
+  private @Nullable KeyedRecord peekRecord() throws IOException {
+    while (next == null) {
+      KeyedRecord merged = mergeNextKey();
+      if (merged == null) {
+        return null;
+      }
+      next = file.isSparse() && merged.record().isEmpty() ? null : merged;
+    }
+    return next;
+  }
+
+  private @Nullable KeyedRecord mergeNextKey() throws IOException {
     while (rows.isEmpty() && !isAtEnd) {
       int length = input.readInt();
       isAtEnd = length == 0;
       if (!isAtEnd) {
         rows.addAll(Row.decodeAll(input.readNBytes(length)));
+      }
+    }
+    if (file.isSparse() && parent != null) {
+      KeyedRecord unchanged = parent.peekRecord();
+      if (unchanged != null
+          && (rows.isEmpty() || unchanged.key().compareTo(rows.element().key()) < 0)) {
+        return parent.readRecord();
       }
     }
     Row row = rows.poll();
@@ -77,25 +101,34 @@ final class PartitionReader implements Closeable {
         throw new IOException(
             path + " does not reproduce the site's records: their digest differs");
       }
-      current = null;
+
       return null;
     }
     CrdtRecord record =
         parent == null
             ? CrdtRecord.EMPTY.join(VersionVector.EMPTY, row.diff(), sequences)
-            : parent.seekRecord(row.key()).join(parent.sequences, row.diff(), sequences);
+            : parent.takeRecord(row.key()).join(parent.sequences, row.diff(), sequences);
     digest += BackupPage.computeDigest(row.key(), record);
-    current = new KeyedRecord(row.key(), record);
-    return current;
+    return new KeyedRecord(row.key(), record);
   }
 
   /** Returns the record of {@code key}, which is empty if there is none. Keys must ascend. */
   CrdtRecord seekRecord(RecordKey key) throws IOException {
-    KeyedRecord found = current == null ? readRecord() : current;
+    KeyedRecord found = peekRecord();
     while (found != null && found.key().compareTo(key) < 0) {
-      found = readRecord();
+      next = null;
+      found = peekRecord();
     }
     return found != null && found.key().equals(key) ? found.record() : CrdtRecord.EMPTY;
+  }
+
+  /** Like {@link #seekRecord}, and moves past {@code key}. */
+  private CrdtRecord takeRecord(RecordKey key) throws IOException {
+    CrdtRecord record = seekRecord(key);
+    if (next != null && next.key().equals(key)) {
+      next = null;
+    }
+    return record;
   }
 
   @Override

@@ -278,7 +278,8 @@ public final class SiteRejoin {
 
   private RejoinPlan mergeSalvage(Manifest salvage, Consumer<String> progress) throws IOException {
     Manifest current =
-        new BackupWriter(site, workDirectory, progress).createBackup(BackupWriter.Mode.INCREMENTAL);
+        new BackupWriter(site, workDirectory, progress)
+            .createBackup(BackupWriter.Mode.INCREMENTAL_BY_SCAN);
     Map<Integer, SalvageMerge> merges = planMerges(salvage, current);
     if (!isForced) {
       checkForksKnown(salvage, current, merges);

@@ -4,13 +4,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
 import io.curie.cli.api.ApiClient;
 import io.curie.cli.api.ApiRequest;
-import io.curie.control.api.AdminArguments;
+import io.curie.cli.transfer.Progress;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.catchup.RestoreChunks;
 import io.curie.partition.catchup.Row;
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.ByteWriter;
+import io.curie.protocol.ScanSegment;
 import io.curie.records.KeyedRecord;
 import io.curie.shard.catalog.Credential;
 import io.curie.support.Polling;
@@ -20,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -27,12 +29,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * Pushes a backup into a site as a full sync. That is a join, so it never undoes a change that the
  * site has seen, and the other sites' later changes apply on top of it.
+ *
+ * @param part the partitions that this process sends; the restore ends once all are sent
  */
-public record SiteRestore(ApiClient site, BackupDirectory directory) {
+public record SiteRestore(
+    ApiClient site, BackupDirectory directory, ScanSegment part, Progress progress) {
   private static final int SUSPENSION_BATCH_SIZE = 100;
   private static final int PART_BYTES = 2 << 20;
   private static final int MAX_UPLOAD_RESTART_COUNT = 10;
   private static final Duration EXCLUSION_TIMEOUT = Duration.ofMinutes(2);
+
+  public SiteRestore(ApiClient site, BackupDirectory directory) {
+    this(site, directory, ScanSegment.WHOLE_TABLE, Progress.createSilent());
+  }
 
   /** Sends the rows of all partitions to the restore {@code restoreId}. */
   @FunctionalInterface
@@ -76,9 +85,20 @@ public record SiteRestore(ApiClient site, BackupDirectory directory) {
             restoreId -> {
               suspendTokens(manifest);
               var lastChunk = new AtomicReference<RowChunk>();
+              List<Manifest.PartitionFile> files =
+                  manifest.files().stream()
+                      .filter(file -> part.containsPartition(file.partition()))
+                      .toList();
+              var sentCount = new AtomicInteger();
+              Runnable rowCounter =
+                  () -> progress.addRows(1, (double) sentCount.get() / files.size());
               directory.forEachPartition(
                   manifest,
-                  reader -> sendChunk(lastChunk.getAndSet(pushPartition(restoreId, reader))));
+                  files,
+                  reader -> {
+                    sendChunk(lastChunk.getAndSet(pushPartition(restoreId, reader, rowCounter)));
+                    sentCount.incrementAndGet();
+                  });
               // Another site may have brought another branch before the restore was listed.
               comparison.checkMergeable();
               // A site that the backup has retired may have returned.
@@ -120,7 +140,7 @@ public record SiteRestore(ApiClient site, BackupDirectory directory) {
       transfer.run(id);
       Polling.waitUntil(
           "the site admits the backup",
-          Duration.ofMinutes(10),
+          part.equals(ScanSegment.WHOLE_TABLE) ? Duration.ofMinutes(10) : Duration.ofHours(12),
           () -> site.send(request).path("id").asLong() != id);
       if (!lease.awaitStateOtherThan("applying").path("state").asText().equals("done")) {
         throw new IOException("the site aborted the restore; it is safe to repeat");
@@ -133,12 +153,10 @@ public record SiteRestore(ApiClient site, BackupDirectory directory) {
     if (chunk == null) {
       return;
     }
-    var encoded = new ByteWriter();
+    var encoded = new ByteWriter(chunk.rows().length + 256);
     chunk.encode(encoded);
     if (encoded.size() <= PART_BYTES) {
-      site.send(
-          ApiRequest.administer(
-              AdminOperation.BACKUP_WRITE, Map.of("chunk", encodePart(encoded, 0))));
+      site.send(ApiRequest.upload(AdminOperation.BACKUP_WRITE, encoded.toByteArray()));
     } else {
       uploadParts(chunk.partition(), encoded);
     }
@@ -150,20 +168,12 @@ public record SiteRestore(ApiClient site, BackupDirectory directory) {
     int restartCount = 0;
     int offset = 0;
     while (offset < chunk.size()) {
-      Map<String, ?> arguments =
-          Map.of(
-              "partition",
-              partition,
-              "upload_id",
-              uploadId,
-              "total_bytes",
-              chunk.size(),
-              "offset",
-              offset,
-              "part",
-              encodePart(chunk, offset));
+      int length = Math.min(PART_BYTES, chunk.size() - offset);
+      var payload = new ByteWriter(length + 32).writeVarInt(partition).writeVarLong(uploadId);
+      payload.writeVarInt(chunk.size()).writeVarInt(offset);
+      payload.writeVarInt(length).writeRaw(chunk.array(), offset, length);
       int nextOffset =
-          site.send(ApiRequest.administer(AdminOperation.BACKUP_WRITE, arguments))
+          site.send(ApiRequest.upload(AdminOperation.BACKUP_WRITE_PART, payload.toByteArray()))
               .path("next_offset")
               .asInt();
       if (nextOffset <= offset && ++restartCount > MAX_UPLOAD_RESTART_COUNT) {
@@ -174,22 +184,19 @@ public record SiteRestore(ApiClient site, BackupDirectory directory) {
     }
   }
 
-  private static String encodePart(ByteWriter chunk, int offset) {
-    return AdminArguments.encode(
-        writer ->
-            writer.writeRaw(chunk.array(), offset, Math.min(PART_BYTES, chunk.size() - offset)));
-  }
-
   /**
    * Returns the last chunk unsent. It follows the digest check, so a damaged backup is never
    * admitted.
    */
-  private RowChunk pushPartition(long restoreId, PartitionReader reader) throws IOException {
+  private RowChunk pushPartition(long restoreId, PartitionReader reader, Runnable rowCounter)
+      throws IOException {
+    var sender = new SiteRestore(site.selectNode(reader.getPartition()), directory);
     var chunks =
         new RestoreChunks(
             reader.getPartition(), restoreId, reader.getSequences(), /* isFullSync= */ true);
     for (KeyedRecord next = reader.readRecord(); next != null; next = reader.readRecord()) {
-      sendChunk(chunks.add(new Row(next.key(), next.record().diff(VersionVector.EMPTY))));
+      sender.sendChunk(chunks.add(new Row(next.key(), next.record().diff(VersionVector.EMPTY))));
+      rowCounter.run();
     }
     return chunks.finish();
   }

@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Streams a table to a file. Pages are fetched and converted in parallel. */
 public final class Exporter {
-  private static final int CONVERTER_COUNT = 4;
+  private static final int CONVERTER_COUNT =
+      Math.clamp(Runtime.getRuntime().availableProcessors(), 4, 32);
   private static final int SAMPLE_KEY_COUNT = 100;
 
   /**

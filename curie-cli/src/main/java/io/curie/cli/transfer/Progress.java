@@ -1,6 +1,8 @@
 package io.curie.cli.transfer;
 
+import java.io.Console;
 import java.io.PrintWriter;
+import java.io.Writer;
 import java.time.Duration;
 import java.util.Locale;
 
@@ -23,8 +25,19 @@ public final class Progress {
     intervalNanos = Duration.ofMillis(isTerminal ? 200 : 10_000).toNanos();
   }
 
+  /** Draws in place if the process has a terminal. */
+  @SuppressWarnings("SystemConsoleNull") // Java 25 returns null again without a terminal.
+  public static Progress createForConsole(PrintWriter output) {
+    Console console = System.console();
+    return new Progress(output, console != null && console.isTerminal());
+  }
+
+  public static Progress createSilent() {
+    return new Progress(new PrintWriter(Writer.nullWriter()), false);
+  }
+
   /** Counts rows; {@code fraction} is the part of the work that is done, or NaN if unknown. */
-  void addRows(long addedCount, double fraction) {
+  public synchronized void addRows(long addedCount, double fraction) {
     rowCount += addedCount;
     long nowNanos = System.nanoTime();
     if (nowNanos - lastDrawNanos < intervalNanos) {

@@ -15,7 +15,6 @@ import io.curie.crdt.Mutation;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.BackupPage;
-import io.curie.partition.catchup.BackupPageCodec;
 import io.curie.partition.stream.BranchTipCodec;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.Limits;
@@ -92,7 +91,7 @@ final class BackupWriterTest {
                 "detached_nodes",
                 List.of(List.of(0)),
                 "page",
-                AdminArguments.encode(writer -> BackupPageCodec.encode(page, writer))));
+                page.toBytes()));
     var directory = new BackupDirectory(root);
 
     BackupWriter.createSalvages(List.of(node), directory, _ -> {});
@@ -201,7 +200,7 @@ final class BackupWriterTest {
             Map.of("actor", 2, "incarnation", "4", "site", "east", "awaiting_first_sync", false));
     response.put("partition_count", 1);
     response.put("vector", AdminArguments.encode(VersionVector.EMPTY::encode));
-    response.put("page", AdminArguments.encode(writer -> BackupPageCodec.encode(page, writer)));
+    response.put("page", page.toBytes());
     response.put(
         "tips",
         AdminArguments.encode(writer -> writer.writeList(List.of(), BranchTipCodec::encode)));
@@ -272,6 +271,9 @@ final class BackupWriterTest {
           Map<String, ?> refusal =
               Map.of("error", Map.of("code", lacksTable ? "unknown_table" : "no_quorum"));
           byte[] body = Json.toTree(status == 200 ? response : refusal).toString().getBytes(UTF_8);
+          if (status == 200 && exchange.getRequestURI().getPath().endsWith(".read")) {
+            body = (byte[]) response.get("page");
+          }
           exchange.sendResponseHeaders(status, body.length);
           exchange.getResponseBody().write(body);
           exchange.close();

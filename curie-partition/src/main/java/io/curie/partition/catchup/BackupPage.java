@@ -4,6 +4,8 @@ import com.google.common.collect.Iterators;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
 import io.curie.protocol.Encoded;
 import io.curie.protocol.Encoded.Fixed;
 import io.curie.records.KeyedRecord;
@@ -17,8 +19,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Consecutive rows of a pinned partition. Every stored key has a row, so a key without one is
- * empty.
+ * Consecutive rows of a pinned partition. Unless the page is of given keys, every stored key has a
+ * row.
  *
  * @param sequences the causal context of the partition's records
  * @param rows the output of {@link Row#encodeAll}
@@ -33,11 +35,20 @@ public record BackupPage(
     @Fixed long digest,
     @Nullable RecordKey lastKey) {
 
-  /** Bounds the time for which one page, or one restored chunk, blocks a shard. */
-  public static final int MAX_ROW_COUNT = 128;
+  public static final int MAX_ROW_COUNT = 1024;
 
-  /** A page ends with the row that reaches this size. A gateway encodes it in about 0.5 ms. */
-  public static final int TARGET_BYTES = 64 << 10;
+  /** A page ends with the row that reaches this size. Another thread reads it in about 5 ms. */
+  private static final int TARGET_BYTES = 512 << 10;
+
+  public static BackupPage fromBytes(byte[] bytes) {
+    return BackupPageCodec.decode(new ByteReader(bytes));
+  }
+
+  public byte[] toBytes() {
+    var writer = new ByteWriter(rows.length + 256);
+    BackupPageCodec.encode(this, writer);
+    return writer.toByteArray();
+  }
 
   public static long computeDigest(RecordKey key, CrdtRecord record) {
     return record.getDigest() ^ Arrays.hashCode(key.toBytes());
@@ -80,7 +91,7 @@ public record BackupPage(
     return read(sequences, knownSequences, records, /* includesEmpty= */ false);
   }
 
-  private static BackupPage read(
+  static BackupPage read(
       VersionVector sequences,
       VersionVector knownSequences,
       Supplier<@Nullable KeyedRecord> records,

@@ -1,8 +1,6 @@
 package io.curie.partition.catchup;
 
 import io.curie.control.api.Pin;
-import io.curie.crdt.RecordKey;
-import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.CatchUpMessage.PinLost;
 import io.curie.partition.catchup.CatchUpMessage.Position;
 import io.curie.partition.catchup.CatchUpMessage.RowRequest;
@@ -20,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The pinned states of one replica, and the transfers that it serves from them. */
 public final class CatchUpSource {
-  /** The time to encode a backup page as Base64 and JSON, and to send it. */
-  private static final long GATEWAY_NANOS_PER_PAGE_BYTE = 12;
+  /** The time to encode a backup page and to send it. */
+  private static final long GATEWAY_NANOS_PER_PAGE_BYTE = 2;
 
   private final Environment environment;
   private final WorkScheduler work;
@@ -86,12 +84,15 @@ public final class CatchUpSource {
     sender.acknowledge(request.stagedSequence());
   }
 
+  /** Returns the position of the change feed in a pinned state, or -1 without that state. */
+  public long findFeedPosition(long pinId) {
+    PinnedState state = pinnedStates.get(pinId);
+    return state == null ? -1 : state.getFeedPosition();
+  }
+
   /** Reads a page in a background step. {@code callback} gets null without that pinned state. */
   public void readPage(
-      long pinId,
-      VersionVector knownSequences,
-      @Nullable RecordKey after,
-      Consumer<@Nullable BackupPage> callback) {
+      long pinId, BackupSelection selection, Consumer<@Nullable BackupPage> callback) {
     work.submit(
         WorkClass.BACKUP,
         () -> {
@@ -102,7 +103,7 @@ public final class CatchUpSource {
             work.runOffThread(
                 WorkClass.BACKUP,
                 state::readInBackground,
-                () -> state.readPage(knownSequences, after),
+                () -> state.readPage(selection),
                 page -> {
                   work.charge(WorkClass.BACKUP, page.rows().length * GATEWAY_NANOS_PER_PAGE_BYTE);
                   callback.accept(page);

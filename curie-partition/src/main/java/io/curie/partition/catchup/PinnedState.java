@@ -39,12 +39,15 @@ public final class PinnedState {
   private final VersionVector horizon;
   private final VersionVector sequences;
   private final List<KeyRun> runs;
+  private final long feedPosition;
   private final StoreSnapshot snapshot;
 
   /** One until {@link #close}, and one for each running read. */
   private int referenceCount = 1;
 
-  public PinnedState(Store store, int partition, DeltaLogView deltas, ChangeIndex changes) {
+  public PinnedState(
+      Store store, int partition, DeltaLogView deltas, ChangeIndex changes, long feedPosition) {
+    this.feedPosition = feedPosition;
     this.store = store;
     this.partition = partition;
     this.deltas = deltas;
@@ -58,6 +61,10 @@ public final class PinnedState {
   /** Releases the snapshot once the running reads have ended. */
   public void close() {
     releaseReference();
+  }
+
+  long getFeedPosition() {
+    return feedPosition;
   }
 
   VersionVector getSequences() {
@@ -109,12 +116,19 @@ public final class PinnedState {
             batch -> RecordLookup.readAll(snapshot, partition, batch)));
   }
 
-  /**
-   * Returns the rows that follow {@code after}, for a backup that has {@code knownSequences}.
-   * Thread-safe.
-   */
-  BackupPage readPage(VersionVector knownSequences, @Nullable RecordKey after) {
-    try (var cursor = new RecordCursor(snapshot, partition, null, after)) {
+  /** Thread-safe. */
+  BackupPage readPage(BackupSelection selection) {
+    VersionVector knownSequences = selection.knownSequences();
+    if (selection.keys() != null) {
+      Iterator<KeyedRecord> records =
+          readRecords(KeyCursor.of(selection.keys().iterator(), () -> {}));
+      return BackupPage.read(
+          sequences,
+          knownSequences,
+          () -> records.hasNext() ? records.next() : null,
+          /* includesEmpty= */ true);
+    }
+    try (var cursor = new RecordCursor(snapshot, partition, null, selection.after())) {
       return BackupPage.read(
           sequences,
           knownSequences,

@@ -11,6 +11,10 @@ public final class RestoreChunks {
   /** Leaves room for the envelope in a frame between nodes. */
   public static final int MAX_CHUNK_BYTES = 127 << 20;
 
+  // These bound the time for which a chunk blocks a shard.
+  private static final int MAX_ROW_COUNT = 128;
+  private static final int TARGET_BYTES = 64 << 10;
+
   private final int partition;
   private final long restoreId;
   private final VersionVector sequences;
@@ -30,10 +34,8 @@ public final class RestoreChunks {
   /** Returns a chunk if {@code row} fills one. */
   public CatchUpMessage.@Nullable RowChunk add(Row row) {
     rows.add(row);
-    byteCount += row.diff().toBytes().length;
-    return rows.size() == BackupPage.MAX_ROW_COUNT || byteCount >= BackupPage.TARGET_BYTES
-        ? createChunk(false)
-        : null;
+    byteCount += row.diff().estimateSize();
+    return rows.size() == MAX_ROW_COUNT || byteCount >= TARGET_BYTES ? createChunk(false) : null;
   }
 
   /** Returns the last chunk, which may be empty. */

@@ -2,6 +2,7 @@ package io.curie.partition.state;
 
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
+import io.curie.partition.catchup.BackupChanges;
 import io.curie.partition.state.FeedMarks.Mark;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
@@ -150,6 +151,23 @@ public final class ChangeFeed {
       keys.add(key);
     }
     return keys;
+  }
+
+  /** Returns the first changes after {@code start} that precede a pin at {@code endPosition}. */
+  public BackupChanges listBackupChanges(BackupChanges.Position start, long endPosition) {
+    var end = new BackupChanges.Position(endPosition, getBranchId(endPosition));
+    long position = start.sequence();
+    int count = Math.clamp(endPosition - position, 0, BackupChanges.MAX_CHANGE_COUNT);
+    boolean isAncestor =
+        position <= endPosition
+            && start.branchId() != 0
+            && start.branchId() == getBranchId(position);
+    List<RecordKey> keys = isAncestor ? read(position, count) : null;
+    if (keys == null) {
+      return new BackupChanges(end, null, List.of());
+    }
+    var next = new BackupChanges.Position(position + count, getBranchId(position + count));
+    return new BackupChanges(end, next, keys.stream().distinct().toList());
   }
 
   private long getPreparedCount() {

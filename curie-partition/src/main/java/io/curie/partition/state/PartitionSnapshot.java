@@ -4,7 +4,6 @@ import io.curie.multiraft.SnapshotSource;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.records.RecordStore;
-import io.curie.storage.KeyRange;
 import io.curie.storage.Store;
 import io.curie.storage.StoreCursor;
 import io.curie.storage.StoreKeys;
@@ -57,7 +56,7 @@ public final class PartitionSnapshot implements SnapshotSource {
   private final int partition;
   private final int chunkBytes;
   private int sectionIndex;
-  private byte[] lastKey = {};
+  private @Nullable StoreCursor cursor;
 
   public PartitionSnapshot(Store store, int partition, int chunkBytes) {
     this.snapshot = store.openSnapshot();
@@ -117,28 +116,35 @@ public final class PartitionSnapshot implements SnapshotSource {
     var chunk = new ByteWriter(chunkBytes).writeByte(sectionIndex);
     if (copyRows(SECTIONS.get(sectionIndex), chunk)) {
       sectionIndex++;
-      lastKey = new byte[0];
+      closeCursor();
     }
     return chunk.toByteArray();
   }
 
   @Override
   public void close() {
+    closeCursor();
     snapshot.close();
+  }
+
+  private void closeCursor() {
+    if (cursor != null) {
+      cursor.close();
+      cursor = null;
+    }
   }
 
   /** Fills {@code chunk}, and returns true if {@code section} has ended. */
   private boolean copyRows(Section section, ByteWriter chunk) {
     int maxRowCount = section == Section.RECORDS ? MAX_CHUNK_RECORD_COUNT : Integer.MAX_VALUE;
-    KeyRange range = KeyRange.ofPrefix(section.getKeyPrefix(partition)).startAfter(lastKey);
-    try (StoreCursor cursor = range.openCursor(snapshot, section.table, false)) {
-      for (int rowCount = 0; rowCount < maxRowCount && chunk.size() < chunkBytes; rowCount++) {
-        if (!cursor.next()) {
-          return true;
-        }
-        lastKey = cursor.getKey();
-        chunk.writeBytes(lastKey).writeBytes(cursor.getValue());
+    if (cursor == null) {
+      cursor = snapshot.openPrefixCursor(section.table, section.getKeyPrefix(partition));
+    }
+    for (int rowCount = 0; rowCount < maxRowCount && chunk.size() < chunkBytes; rowCount++) {
+      if (!cursor.next()) {
+        return true;
       }
+      chunk.writeBytes(cursor.getKey()).writeBytes(cursor.getValue());
     }
     return false;
   }

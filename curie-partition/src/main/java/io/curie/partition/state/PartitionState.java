@@ -581,7 +581,8 @@ public final class PartitionState implements PartitionView {
 
   private void takePin(Pin pin) {
     if (!rows.hasUnjoinedRows()) {
-      listener.onPinReached(pin.catchUpId(), new PinnedState(store, partition, deltas, changes));
+      listener.onPinReached(
+          pin.catchUpId(), new PinnedState(store, partition, deltas, changes, feed.getPosition()));
     }
   }
 

@@ -3,7 +3,7 @@ package io.curie.server.api;
 import com.google.common.collect.Multimaps;
 import io.curie.control.api.AdminArguments;
 import io.curie.crdt.RecordKey;
-import io.curie.partition.catchup.BackupPageCodec;
+import io.curie.partition.catchup.BackupPage;
 import io.curie.partition.catchup.Row;
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.CurieException;
@@ -60,9 +60,7 @@ final class AuditEvents {
   private static List<Access> listAccesses(
       Request request, List<Value> invalidKeys, @Nullable Response response) {
     List<RecordKey> keys =
-        request instanceof Request.Admin admin && response instanceof Response.Admin(Value result)
-            ? listTransferredKeys(admin, result)
-            : List.of();
+        request instanceof Request.Admin admin ? listTransferredKeys(admin, response) : List.of();
     if (keys.isEmpty()) {
       List<String> namedKeys = addValidKeys(getKeys(request, response), invalidKeys);
       return List.of(new Access(getTable(request), namedKeys, false));
@@ -86,11 +84,16 @@ final class AuditEvents {
     return allKeys;
   }
 
-  private static List<RecordKey> listTransferredKeys(Request.Admin admin, Value result) {
+  private static List<RecordKey> listTransferredKeys(
+      Request.Admin admin, @Nullable Response response) {
+    if (response instanceof Response.Binary(byte[] page)) {
+      return Row.decodeKeys(BackupPage.fromBytes(page).rows());
+    }
+    if (!(response instanceof Response.Admin(Value result))) {
+      return List.of();
+    }
     return switch (admin.findOperation()) {
-      case BACKUP_READ, SALVAGE_READ ->
-          Row.decodeKeys(new AdminArguments(result).decode("page", BackupPageCodec::decode).rows());
-      case BACKUP_WRITE ->
+      case BACKUP_WRITE, BACKUP_WRITE_PART, BACKUP_LIST_CHANGES ->
           new AdminArguments(result).decode("keys", reader -> reader.readList(RecordKey::decode));
       case null, default -> List.of();
     };

@@ -1,5 +1,6 @@
 package io.curie.server.http;
 
+import io.curie.protocol.AdminOperation;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.FeedOptions;
 import io.curie.protocol.FieldPath;
@@ -92,6 +93,16 @@ final class Arguments {
   /** Returns the unvalidated key of each invalid operation of a bulk. */
   List<Value> getInvalidBulkKeys() {
     return invalidBulkKeys;
+  }
+
+  Request parseAdminRequest() {
+    String operation = getPathVariable("operation");
+    if (!operation.startsWith(AdminOperation.BACKUP_WRITE.getWireName())) {
+      return new Request.Admin(operation, parseOptionalBody());
+    }
+    var payload = new byte[body.remaining()];
+    body.get(payload);
+    return new Request.Admin(operation, EMPTY_OBJECT, payload);
   }
 
   Request parseUpdate() {

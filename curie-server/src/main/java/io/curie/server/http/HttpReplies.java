@@ -48,6 +48,9 @@ final class HttpReplies {
 
   /** The {@code fields} are those that a read selected, or null. */
   static FullHttpResponse create(Response response, @Nullable List<FieldPath> fields) {
+    if (response instanceof Response.Binary(byte[] bytes)) {
+      return create(HttpResponseStatus.OK, HttpHeaderValues.APPLICATION_OCTET_STREAM, bytes);
+    }
     // Escapes can make JSON six times as large as its records, so this grows without copying.
     ByteBuf content = Unpooled.compositeBuffer(Integer.MAX_VALUE);
     try (JsonGenerator json = JsonValues.createGenerator(new ByteBufOutputStream(content))) {

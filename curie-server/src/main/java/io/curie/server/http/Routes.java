@@ -123,10 +123,7 @@ final class Routes {
               GET,
               "/v1/status",
               in -> new Request.Admin(AdminOperation.STATUS, Arguments.EMPTY_OBJECT)),
-          new Route(
-              POST,
-              "/v1/admin/{operation}",
-              in -> new Request.Admin(in.getPathVariable("operation"), in.parseOptionalBody())));
+          new Route(POST, "/v1/admin/{operation}", Arguments::parseAdminRequest));
 
   private Routes() {}
 

@@ -122,7 +122,7 @@ public final class JsonResponses {
                 json.writeStringField("name", index.name());
                 writeMembers(index);
               });
-      case Response.Admin _, Topology _ ->
+      case Response.Admin _, Response.Binary _, Topology _ ->
           throw new IllegalArgumentException(
               response.getClass().getSimpleName() + " has no JSON members");
     }

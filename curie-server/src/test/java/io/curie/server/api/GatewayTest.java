@@ -8,7 +8,6 @@ import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.BackupPage;
-import io.curie.partition.catchup.BackupPageCodec;
 import io.curie.partition.catchup.Row;
 import io.curie.protocol.Condition;
 import io.curie.protocol.ErrorCode;
@@ -110,6 +109,11 @@ final class GatewayTest implements Backend {
 
   private void startRequest(Request request) {
     runOnLoop(() -> gateway.serve(session, request, responses::add));
+  }
+
+  private void readBackupPage(BackupPage page) {
+    startRequest(new Request.Admin("backup.read", Value.from(Map.of("after", ""))));
+    runOnLoop(() -> responder.accept(new Response.Binary(page.toBytes())));
   }
 
   private void runAdmin(String operation, Map<String, ?> arguments, Map<String, ?> result) {
@@ -277,10 +281,7 @@ final class GatewayTest implements Backend {
   void auditsAdministrativeAndRefusedRequests() throws IOException {
     var row = new Row(RecordKey.of("cases", "case-17"), CrdtRecord.EMPTY.diff(VersionVector.EMPTY));
     var page = new BackupPage(VersionVector.EMPTY, 1, Row.encodeAll(List.of(row)), 0, null);
-    runAdmin(
-        "backup.read",
-        Map.of(),
-        Map.of("page", AdminArguments.encode(writer -> BackupPageCodec.encode(page, writer))));
+    readBackupPage(page);
     runAdmin("erasure.status", Map.of("table", "cases", "key", "case-18"), Map.of());
     runAdmin("table.drop", Map.of("table", "contacts"), Map.of());
     tables = List.of("statistics");
@@ -366,10 +367,7 @@ final class GatewayTest implements Backend {
                     new Row(RecordKey.of("cases", key), CrdtRecord.EMPTY.diff(VersionVector.EMPTY)))
             .toList();
     var page = new BackupPage(VersionVector.EMPTY, 3, Row.encodeAll(rows), 0, rows.getLast().key());
-    runAdmin(
-        "backup.read",
-        Map.of("after", ""),
-        Map.of("page", AdminArguments.encode(writer -> BackupPageCodec.encode(page, writer))));
+    readBackupPage(page);
     return readAuditLog();
   }
 

@@ -4,6 +4,7 @@ import io.curie.crdt.Dot;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.Maintenance;
 import io.curie.partition.Partition;
+import io.curie.partition.catchup.BackupChanges;
 import io.curie.partition.catchup.BackupPage;
 import io.curie.partition.stream.BranchTip;
 import io.curie.shard.replica.ReadBatcher;
@@ -25,13 +26,25 @@ public record MaintenanceExecutor(
     replicas.readBackupPage(
         request.partition(),
         request.pinId(),
-        request.knownSequences(),
-        request.after(),
+        request.selection(),
         page ->
             callback.accept(
                 page == null
                     ? createRefusal(request.partition())
                     : new ReplicaReply.BackedUp(page)));
+  }
+
+  public void listBackupChanges(
+      ReplicaRequest.ListBackupChanges request, Consumer<ReplicaReply> callback) {
+    replicas.listBackupChanges(
+        request.partition(),
+        request.pinId(),
+        new BackupChanges.Position(request.sequence(), request.branchId()),
+        changes ->
+            callback.accept(
+                changes == null
+                    ? createRefusal(request.partition())
+                    : new ReplicaReply.ChangedKeys(changes)));
   }
 
   public void stageChunk(

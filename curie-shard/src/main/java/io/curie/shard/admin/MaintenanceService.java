@@ -4,12 +4,15 @@ import io.curie.control.api.AdminArguments;
 import io.curie.control.api.SiteDirectory;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
-import io.curie.partition.catchup.BackupPageCodec;
+import io.curie.partition.catchup.BackupChanges;
+import io.curie.partition.catchup.BackupSelection;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.catchup.RestoreChunks;
 import io.curie.partition.catchup.Row;
 import io.curie.partition.stream.BranchTipCodec;
 import io.curie.protocol.AdminOperation;
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.CurieException;
 import io.curie.protocol.Limits;
 import io.curie.protocol.Response;
 import io.curie.protocol.Value;
@@ -22,26 +25,28 @@ import io.curie.shard.rpc.SiteClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The administrative operations that move the rows of backups and report on erasures. */
 public record MaintenanceService(SiteClient siteClient, SiteDirectory directory) {
   private static final Duration PURGE_CHECK_TIMEOUT = Duration.ofSeconds(2);
 
   public void execute(
-      AdminOperation operation, AdminArguments arguments, Consumer<Response> callback) {
+      AdminOperation operation,
+      AdminArguments arguments,
+      byte[] payload,
+      Consumer<Response> callback) {
     switch (operation) {
       case BACKUP_READ -> readBackupPage(arguments, callback);
       case BACKUP_COMPARE -> readTips(arguments, callback);
-      case BACKUP_WRITE -> {
-        if (arguments.contains("part")) {
-          uploadChunkPart(arguments, callback);
-        } else {
-          stageRestoredChunk(arguments, callback);
-        }
-      }
+      case BACKUP_LIST_CHANGES -> listBackupChanges(arguments, callback);
+      case BACKUP_WRITE -> stageRestoredChunk(payload, callback);
+      case BACKUP_WRITE_PART -> uploadChunkPart(payload, callback);
       case SALVAGE_IDENTIFY ->
           respond(
               Map.of(
@@ -68,25 +73,66 @@ public record MaintenanceService(SiteClient siteClient, SiteDirectory directory)
         new ReplicaRequest.ReadBackupPage(
             partition,
             arguments.getLong("id", 1, Long.MAX_VALUE),
-            arguments.decode("known_sequences", VersionVector::decode),
-            arguments.contains("after") ? arguments.decode("after", RecordKey::decode) : null);
+            new BackupSelection(
+                arguments.decode("known_sequences", VersionVector::decode),
+                arguments.contains("after") ? arguments.decode("after", RecordKey::decode) : null,
+                arguments.contains("keys")
+                    ? arguments.decode("keys", reader -> reader.readList(RecordKey::decode))
+                    : null));
     Scatter.start(
         siteClient,
         partition,
         ReplicaReply.BackedUp.class,
         request,
-        reply ->
-            respond(
-                Map.of(
-                    "page",
-                    AdminArguments.encode(writer -> BackupPageCodec.encode(reply.page(), writer))),
-                callback),
+        reply -> callback.accept(new Response.Binary(reply.page().toBytes())),
         callback);
   }
 
-  private void stageRestoredChunk(AdminArguments arguments, Consumer<Response> callback) {
+  /** The argument {@code after} and the positions in the result are opaque to the caller. */
+  private void listBackupChanges(AdminArguments arguments, Consumer<Response> callback) {
+    BackupChanges.Position start =
+        arguments.contains("after")
+            ? arguments.decode(
+                "after",
+                reader -> new BackupChanges.Position(reader.readVarLong(), reader.readLong()))
+            : new BackupChanges.Position(0, 0);
+    var request =
+        new ReplicaRequest.ListBackupChanges(
+            getPartition(arguments),
+            arguments.getLong("id", 1, Long.MAX_VALUE),
+            start.sequence(),
+            start.branchId());
+    Scatter.start(
+        siteClient,
+        request.partition(),
+        ReplicaReply.ChangedKeys.class,
+        request,
+        reply -> {
+          BackupChanges changes = reply.changes();
+          respond(
+              Map.of(
+                  "end",
+                  encodePosition(changes.pinPosition()),
+                  "next",
+                  encodePosition(changes.nextPosition()),
+                  "keys",
+                  encodeKeys(changes.keys())),
+              callback);
+        },
+        callback);
+  }
+
+  private static Value encodePosition(BackupChanges.@Nullable Position position) {
+    return position == null
+        ? Value.NULL
+        : Value.of(
+            AdminArguments.encode(
+                writer -> writer.writeVarLong(position.sequence()).writeLong(position.branchId())));
+  }
+
+  private void stageRestoredChunk(byte[] payload, Consumer<Response> callback) {
     RowChunk chunk =
-        arguments.decode("chunk", reader -> ChunkUploads.decodeChunk(reader, getPartitionCount()));
+        decodePayload(payload, reader -> ChunkUploads.decodeChunk(reader, getPartitionCount()));
     Scatter.start(
         siteClient,
         chunk.partition(),
@@ -104,16 +150,34 @@ public record MaintenanceService(SiteClient siteClient, SiteDirectory directory)
     return AdminArguments.encode(writer -> writer.writeList(keys, RecordKey::encode));
   }
 
-  private void uploadChunkPart(AdminArguments arguments, Consumer<Response> callback) {
-    int totalBytes = (int) arguments.getLong("total_bytes", 1, RestoreChunks.MAX_CHUNK_BYTES);
-    byte[] bytes = arguments.decode("part", reader -> reader.readRaw(reader.remaining()));
-    var request =
+  private static <T> T decodePayload(byte[] payload, Function<ByteReader, T> decoder) {
+    try {
+      return decoder.apply(new ByteReader(payload));
+    } catch (RuntimeException _) {
+      throw CurieException.invalidRequest("chunk is malformed");
+    }
+  }
+
+  /**
+   * A part is {@code varint(partition) varlong(upload id) varint(total bytes) varint(offset)
+   * bytes}.
+   */
+  private ReplicaRequest.UploadChunkPart decodePart(ByteReader reader) {
+    var part =
         new ReplicaRequest.UploadChunkPart(
-            getPartition(arguments),
-            arguments.getLong("upload_id", 0, Long.MAX_VALUE),
-            totalBytes,
-            (int) arguments.getLong("offset", 0, totalBytes - bytes.length),
-            bytes);
+            reader.readVarInt(),
+            reader.readVarLong(),
+            reader.readVarInt(),
+            reader.readVarInt(),
+            reader.readBytes());
+    Objects.checkIndex(part.partition(), getPartitionCount());
+    Objects.checkIndex(part.totalBytes() - 1, RestoreChunks.MAX_CHUNK_BYTES);
+    Objects.checkFromIndexSize(part.offset(), part.bytes().length, part.totalBytes());
+    return part;
+  }
+
+  private void uploadChunkPart(byte[] payload, Consumer<Response> callback) {
+    ReplicaRequest.UploadChunkPart request = decodePayload(payload, this::decodePart);
     Scatter.start(
         siteClient,
         request.partition(),

@@ -5,7 +5,6 @@ import io.curie.control.api.SiteDirectory;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.BackupPage;
-import io.curie.partition.catchup.BackupPageCodec;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Response;
@@ -60,12 +59,7 @@ record SalvageService(SiteClient siteClient, SiteDirectory directory) {
             reply ->
                 callback.accept(
                     reply instanceof ReplicaReply.BackedUp(BackupPage page)
-                        ? new Response.Admin(
-                            Value.from(
-                                Map.of(
-                                    "page",
-                                    AdminArguments.encode(
-                                        writer -> BackupPageCodec.encode(page, writer)))))
+                        ? new Response.Binary(page.toBytes())
                         : new Response.Failure(
                             ErrorCode.NO_QUORUM,
                             "node %d has no stopped replica of partition %d that it can read; repeat the salvage"

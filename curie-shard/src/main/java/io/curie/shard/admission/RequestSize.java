@@ -13,6 +13,7 @@ import io.curie.protocol.Response.Failure;
 import io.curie.protocol.TypedValue;
 import io.curie.protocol.Value;
 import io.curie.protocol.Where;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,7 @@ public final class RequestSize {
   private final Request request;
   private long decodedBytes = 2 * OBJECT_BYTES;
   private long entryPathBytes;
+  private List<RequestSize> operationSizes = List.of();
   private boolean hasOversizedCounter;
 
   private RequestSize(Request request) {
@@ -45,6 +47,11 @@ public final class RequestSize {
     var size = new RequestSize(request);
     size.addRequest();
     return size;
+  }
+
+  /** Returns the size of a bulk's operation at {@code index}. */
+  public RequestSize getOperationSize(int index) {
+    return operationSizes.get(index);
   }
 
   public long getExpandedBytes() {
@@ -123,6 +130,10 @@ public final class RequestSize {
 
   private void addOperation(Request.RecordWrite operation) {
     RequestSize size = of(operation);
+    if (operationSizes.isEmpty()) {
+      operationSizes = new ArrayList<>();
+    }
+    operationSizes.add(size);
     decodedBytes += size.decodedBytes;
     // An operation above its own limit fails alone, without being expanded.
     entryPathBytes += size.findViolation() == null ? size.entryPathBytes : 0;

@@ -48,6 +48,7 @@ final class BulkWrite {
 
   private final SiteClient siteClient;
   private final Request.Bulk bulk;
+  private final RequestSize bulkSize;
   private final OperationWriter writer;
   private final Consumer<Response> callback;
   private final long startNanos;
@@ -71,10 +72,12 @@ final class BulkWrite {
   BulkWrite(
       SiteClient siteClient,
       Request.Bulk bulk,
+      RequestSize bulkSize,
       OperationWriter writer,
       Consumer<Response> callback) {
     this.siteClient = siteClient;
     this.bulk = bulk;
+    this.bulkSize = bulkSize;
     this.writer = writer;
     this.callback = callback;
     startNanos = siteClient.environment().clock().getMonotonicNanos();
@@ -128,7 +131,7 @@ final class BulkWrite {
   }
 
   private void startOperation(int index) {
-    var size = RequestSize.of(bulk.operations().get(index));
+    RequestSize size = bulkSize.getOperationSize(index);
     Failure violation = size.findViolation();
     if (violation != null) {
       onResult(index, violation);

@@ -95,7 +95,8 @@ public final class WriteService {
         callback);
   }
 
-  public void writeBulk(Catalog.Table table, Request.Bulk bulk, Consumer<Response> callback) {
+  public void writeBulk(
+      Catalog.Table table, Request.Bulk bulk, RequestSize bulkSize, Consumer<Response> callback) {
     Supplier<WriteIds> ids =
         bulk.idempotencyKey() instanceof IdempotencyKey.Named named
             ? Suppliers.memoize(() -> assignBulkIds(named, bulk))
@@ -113,11 +114,9 @@ public final class WriteService {
                   guard.recordResult(result);
                   onResult.accept(result);
                 });
-    var write = new BulkWrite(siteClient, bulk, writer, callback);
+    var write = new BulkWrite(siteClient, bulk, bulkSize, writer, callback);
     long hashedBytes =
-        bulk.idempotencyKey() instanceof IdempotencyKey.Named
-            ? RequestSize.of(bulk).getExpandedBytes()
-            : 0;
+        bulk.idempotencyKey() instanceof IdempotencyKey.Named ? bulkSize.getExpandedBytes() : 0;
     worker.computeResult(hashedBytes, ids, _ -> write.startOperations());
   }
 

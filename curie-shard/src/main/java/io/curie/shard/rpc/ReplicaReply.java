@@ -4,6 +4,7 @@ import io.curie.crdt.NumberSummary;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.multiraft.StoppedReplica;
+import io.curie.partition.catchup.BackupChanges;
 import io.curie.partition.catchup.BackupPage;
 import io.curie.partition.stream.BranchTip;
 import io.curie.protocol.Encoded;
@@ -316,4 +317,8 @@ public interface ReplicaReply {
   /** The requested keys whose records are erased. */
   @Tag(22)
   record ErasedKeys(List<RecordKey> keys) implements ReplicaReply {}
+
+  /** The reply to {@link ReplicaRequest.ListBackupChanges}. */
+  @Tag(100)
+  record ChangedKeys(BackupChanges changes) implements ReplicaReply {}
 }

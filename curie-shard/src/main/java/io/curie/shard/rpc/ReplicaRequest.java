@@ -6,6 +6,7 @@ import io.curie.crdt.RecordKey;
 import io.curie.crdt.Restriction;
 import io.curie.crdt.RestrictionCodec;
 import io.curie.crdt.VersionVector;
+import io.curie.partition.catchup.BackupSelection;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.state.EncodedWrite;
 import io.curie.partition.stream.BranchTip;
@@ -196,8 +197,12 @@ public sealed interface ReplicaRequest {
 
   /** Reads from the state that {@code pinId} keeps; {@link ReplicaReply.BackedUp}. */
   @Tag(20)
-  record ReadBackupPage(
-      int partition, @Fixed long pinId, VersionVector knownSequences, @Nullable RecordKey after)
+  record ReadBackupPage(int partition, @Fixed long pinId, BackupSelection selection)
+      implements ReplicaRequest {}
+
+  /** Lists the keys that changed before the pin {@code pinId}; {@link ReplicaReply.ChangedKeys}. */
+  @Tag(100)
+  record ListBackupChanges(int partition, @Fixed long pinId, long sequence, @Fixed long branchId)
       implements ReplicaRequest {}
 
   /** Asks the leader to stage a chunk of a restore; {@link ReplicaReply.Confirmed}. */
