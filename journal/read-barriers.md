@@ -81,12 +81,21 @@ With 256 partitions, the bytes sent to peers fell from 509 to 229. **These runs 
 a load average near 50, while the compiler still used 13% to 29% of the CPU. The first pair of each size also shared those cores with other jobs. So they neither prove nor exclude a loss; repeat them on an idle machine.
 Both versions then ran at the same time on those cores, with 256 partitions and 5,000 records. Two windows of 12 s gave 363 / 321 and 265 / 246 µs, at 1,260 / 1,530 and 1,970 / 2,030 operations/s. Their code was far from compiled.
 
+## Polling only the changed partitions
+
+With five sites and 256 partitions, a query's polls took 26% of `StreamCostBenchmark`, far more than the 8% of the one-site profile: each poll
+also looks for staged deltas, and misses the processor's caches in about ten objects.
+
+`FreshnessCache` now keeps each poll's result, per required epoch. A round reuses it if the answering peer's row and the local row confirm the same term, neither has changed since
+the group was last reported as changed, no read tag has expired, and the replica has applied nothing. Those rows hold everything that the poll read from Raft. A change that precedes
+a read is published before that read's round starts, so it always clears the bit. The rest of a round is operations on bit sets.
+
+The polls fell to 5%, and the benchmark from 314 to 193 µs per request. We had expected to save half of the polls.
+
 ## What remains
 
 Shares are of the shard's thread with 256 partitions, from one profile.
 
-- **A query still polls each partition** (4.9%), and checks twice that it is scannable (3.1%). A bit set of partitions that have had no event since their last poll would make both follow the changes. It must be
-  cleared by `ReplicaDriver.schedule`, by a changed status, and by every merge outside the log. With five sites most partitions change several times an epoch, so we expect it to save half.
 - **Appends and their replies** are 3.1 messages per operation and about 10%, against 0.5 messages with 12 partitions. By their period, half of them are the heartbeats of groups and their replies. A status round
   every 100 ms could replace those. A leader would skip a member that has its whole log and commit index, and whose status confirms the term; either side would count a new answered round as contact.
   The follower's status must then also say that it has its state, its entries and disk space. A one-way batch must not count as contact: a follower that cannot reach its former leader would keep a stale copy and refuse pre-votes.

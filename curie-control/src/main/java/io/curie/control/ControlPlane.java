@@ -396,6 +396,7 @@ public final class ControlPlane implements EpochService {
         services.reconciler().listLaggingNodes(),
         services.host().hasDiskSpace(),
         services.reconciler().hasRecoveringReplica());
+    services.leaderBalancer().measureLoad();
     if (!hasPins()) {
       services.leaderBalancer().requestLeaderships();
     }

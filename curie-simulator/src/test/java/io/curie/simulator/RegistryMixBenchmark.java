@@ -1,5 +1,8 @@
 package io.curie.simulator;
 
+import java.util.Collections;
+import java.lang.management.ManagementFactory;
+import com.sun.management.ThreadMXBean;
 import io.curie.runtime.Tuning;
 import io.curie.runtime.Worker;
 import io.curie.shard.rpc.RequestMessage;
@@ -8,9 +11,11 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Prints the messages and simulated latencies of a {@link RegistryLoad} in a large site. */
+/** Prints the messages, CPU time and simulated latencies of a {@link RegistryLoad} in a large site. */
 final class RegistryMixBenchmark {
-  private static final int PARTITIONS_PER_NODE = 4;
+  /** As for 1,024 partitions on 80 shards. */
+  private static final int PARTITIONS_PER_NODE = 13;
+
   private static final int CASE_COUNT = 100_000;
   private static final Duration WARMUP = Duration.ofSeconds(4);
   private static final Duration WINDOW = Duration.ofSeconds(2);
@@ -40,10 +45,14 @@ final class RegistryMixBenchmark {
     load.sendRequests(requestsPerSecond, WARMUP);
 
     Map<String, Integer> messageCounts = new TreeMap<>();
+    Map<Integer, Integer> receivedCounts = new TreeMap<>();
     cluster
         .getNetwork()
         .addObserver(
-            (source, _, message) -> {
+            (source, destination, message) -> {
+              if (destination.site() == 0) {
+                receivedCounts.merge(destination.node(), 1, Integer::sum);
+              }
               if (source.site() == 0) {
                 Object content =
                     message instanceof RequestMessage.Call call ? call.request() : message;
@@ -51,9 +60,18 @@ final class RegistryMixBenchmark {
                 messageCounts.merge("total", 1, Integer::sum);
               }
             });
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+    long startNanos = threads.getCurrentThreadCpuTime();
     load.sendRequests(requestsPerSecond, WINDOW);
 
     double requestCount = (double) requestsPerSecond * WINDOW.toSeconds();
+    System.out.printf(
+        "cpu_micros=%.0f allocated_bytes=%.0f busiest_receiver_ratio=%.2f%n",
+        (threads.getCurrentThreadCpuTime() - startNanos) / 1e3 / requestCount,
+        (threads.getCurrentThreadAllocatedBytes() - startBytes) / requestCount,
+        Collections.max(receivedCounts.values())
+            / receivedCounts.values().stream().mapToInt(count -> count).average().orElseThrow());
     messageCounts.forEach(
         (type, count) -> System.out.printf("%s=%.2f ", type, count / requestCount));
     for (Operation operation : Operation.values()) {

@@ -1,5 +1,6 @@
 package io.curie.simulator;
 
+import io.curie.protocol.Request;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.multiraft.GroupMessage;
@@ -47,6 +48,31 @@ final class SlowNodeTest {
     getNode(nodeId).setCpuSlowdown(1);
     runSeconds(15);
     assertThat(sites.listLeaders(0)).isEqualTo(initialLeaders);
+  }
+
+  @Test
+  void slowLeaderSeparatesItsTwoBusyPartitions() {
+    var site = new ScriptedCluster(1, ClusterSettings.of(1, 3, 48, 1, Tuning.DEFAULT));
+    List<Integer> leaders = site.listLeaders(0);
+    List<Integer> busyPartitions = List.of(leaders.lastIndexOf(1), leaders.indexOf(1));
+    SimulatedNode node = site.cluster.getNodes(0).get(1);
+    Update update = Update.builder().increment("count", 1).build();
+    List<String> keys = busyPartitions.stream().map(site::findKey).toList();
+    for (int index = 0; index < 3000; index++) {
+      if (index == 1500) {
+        node.setSyncNanos(Duration.ofMillis(22).toNanos());
+      } else if (index % 100 == 0 && !site.listLeaders(0).equals(leaders)) {
+        break;
+      }
+      String key = keys.get(index % 4 / 3);
+      site.cluster.submit(node, new Request.UpdateRecord(ScriptedCluster.TABLE, key, update, null), _ -> {});
+      site.runSeconds(0.002);
+    }
+    node.setSyncNanos(Duration.ofMillis(1).toNanos());
+    site.runSeconds(0.5);
+
+    assertThat(site.listLeaders(0).get(busyPartitions.getFirst())).isEqualTo(1);
+    assertThat(site.listLeaders(0).get(busyPartitions.getLast())).isNotEqualTo(1);
   }
 
   /** Checks the premise of {@link #REQUESTS_PER_SECOND}. Messages take the rest of the 60%. */

@@ -1,5 +1,7 @@
 package io.curie.control.layout;
 
+import java.util.stream.Collectors;
+import java.util.Comparator;
 import io.curie.control.api.ShardWeight;
 import io.curie.control.api.SiteDirectory;
 import io.curie.control.layout.LayoutMessage.LeadershipRequest;
@@ -34,6 +36,7 @@ public final class LeaderBalancer {
   private final GroupHost host;
   private final SiteDirectory directory;
   private final int localNode;
+  private final BusyPartitions busyPartitions = new BusyPartitions();
   private boolean isStopping;
 
   public LeaderBalancer(Environment environment, GroupHost host, SiteDirectory directory) {
@@ -41,6 +44,12 @@ public final class LeaderBalancer {
     this.host = host;
     this.directory = directory;
     localNode = environment.address().node();
+  }
+
+  /** Samples the growth of the logs. It must be called at a fixed period. */
+  public void measureLoad() {
+    busyPartitions.recordCommitIndexes(
+        listPreferredGroups().stream().collect(Collectors.toMap(Group::getId, Group::getCommitIndex)));
   }
 
   /** Asks for the leadership of some partitions that this shard should lead. */
@@ -128,12 +137,18 @@ public final class LeaderBalancer {
 
   /** Returns as many of the partitions that prefer this node as its weight allows. */
   private List<Group<?>> listAssignedGroups() {
+    List<Group<?>> groups = listPreferredGroups();
+    groups.sort(Comparator.comparingInt(group -> busyPartitions.getSheddingPriority(group.getId())));
+    return groups.subList(0, groups.size() * getWeightPercent(localNode) / ShardWeight.FULL);
+  }
+
+  private List<Group<?>> listPreferredGroups() {
     List<Group<?>> groups = new ArrayList<>(host.getGroups());
     groups.removeIf(
         group ->
             group.getId() == GroupHost.CONTROL_GROUP
                 || getPreferredNode(group.getId()) != localNode);
-    return groups.subList(0, groups.size() * getWeightPercent(localNode) / ShardWeight.FULL);
+    return groups;
   }
 
   private List<Integer> listOtherVoters(Group<?> group, int minWeightPercent) {
