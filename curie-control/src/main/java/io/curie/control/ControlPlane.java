@@ -223,8 +223,8 @@ public final class ControlPlane implements EpochService {
   }
 
   @Override
-  public Duration getStagingDelay() {
-    return grantTimer.getStagingDelay();
+  public Duration getGrantDuration() {
+    return grantTimer.getGrantDuration();
   }
 
   @Override

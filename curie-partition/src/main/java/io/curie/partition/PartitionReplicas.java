@@ -80,14 +80,11 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
 
   private void learnEpoch(Epoch epoch) {
     replicas.values().forEach(replica -> replica.learnEpoch(epoch));
-    Duration delay = services.epochs().getStagingDelay();
-    if (!delay.isZero()) {
-      services
-          .environment()
-          .scheduler()
-          .schedule(
-              delay, () -> replicas.values().forEach(PartitionReplica::proposeDelayedCommands));
-    }
+    // The second half leaves a busy shard the time to commit them before its report.
+    services
+        .environment()
+        .scheduler()
+        .schedule(services.epochs().getGrantDuration().dividedBy(2), () -> replicas.values().forEach(PartitionReplica::proposeDelayedCommands));
   }
 
   /** Creates the state machine of the partition that {@code group} replicates. */

@@ -93,7 +93,7 @@ public record Tuning(
 
   /** Returns the size up to which a partition's received deltas may wait for a shared append. */
   public int getSmallRunBytes() {
-    return chunkBytes / 2;
+    return chunkBytes / 4;
   }
 
   /** Returns the size of the term directory's filter, which needs about two bytes per term. */

@@ -44,11 +44,8 @@ public interface EpochService {
   /** Returns the last epoch whose grant the shard's leaders must no longer use. It only grows. */
   long getReleasedEpoch();
 
-  /**
-   * Returns how long after the start of the latest epoch deltas can be proposed and still be staged
-   * at its release, or zero if the epoch is too short to delay them.
-   */
-  default Duration getStagingDelay() {
+  /** Returns how long after learning an epoch the shard releases it. */
+  default Duration getGrantDuration() {
     return Duration.ZERO;
   }
 

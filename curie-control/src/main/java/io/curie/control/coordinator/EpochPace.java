@@ -9,13 +9,10 @@ final class EpochPace {
   static final Duration MIN_GRANT_DURATION = Duration.ofMillis(100);
 
   /** Keeps remote visibility under 1 s; see journal/stream-cost.md. */
-  private static final Duration MAX_GRANT_DURATION = Duration.ofMillis(300);
+  private static final Duration MAX_GRANT_DURATION = Duration.ofMillis(250);
 
   /** Limits the coordinator to 1,000 releases a second, in sites of up to 300 shards. */
   private static final long GRANT_NANOS_PER_SHARD = 1_000_000;
-
-  /** The time before the release in which the delayed deltas of all partitions must be staged. */
-  private static final Duration STAGING_DURATION = Duration.ofMillis(50);
 
   private static final Duration MIN_REPORT_INTERVAL = Duration.ofMillis(10);
 
@@ -40,12 +37,6 @@ final class EpochPace {
             GRANT_NANOS_PER_SHARD * shardCount);
     long maxNanos = MAX_GRANT_DURATION.toNanos() - 2 * Math.max(0, turnoverNanos);
     return Duration.ofNanos(Math.max(minNanos, Math.min(economicNanos, maxNanos)));
-  }
-
-  /** See {@link io.curie.control.api.EpochService#getStagingDelay}. */
-  static Duration getStagingDelay(Duration grantDuration) {
-    Duration delay = grantDuration.minus(STAGING_DURATION);
-    return delay.compareTo(MIN_GRANT_DURATION) < 0 ? Duration.ZERO : delay;
   }
 
   static Duration getReportInterval(int nodeCount, int shardsPerNode) {

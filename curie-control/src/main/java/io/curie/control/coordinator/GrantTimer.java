@@ -16,7 +16,6 @@ public final class GrantTimer {
   private long latestEpoch;
   private long releasedEpoch;
   private Duration grantDuration = EpochPace.MIN_GRANT_DURATION;
-  private Duration stagingDelay = Duration.ZERO;
 
   public GrantTimer(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -27,14 +26,12 @@ public final class GrantTimer {
     grantDuration = duration;
   }
 
-  /** See {@link io.curie.control.api.EpochService#getStagingDelay}. */
-  public Duration getStagingDelay() {
-    return stagingDelay;
+  public Duration getGrantDuration() {
+    return grantDuration;
   }
 
   public void learnEpoch(Epoch epoch) {
     latestEpoch = epoch.number();
-    stagingDelay = EpochPace.getStagingDelay(grantDuration);
     scheduler.schedule(
         grantDuration,
         () -> {

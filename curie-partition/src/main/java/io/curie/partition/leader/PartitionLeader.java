@@ -94,7 +94,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
     delayedCommands =
         new DelayedCommands(
             services.environment().tuning().getSmallRunBytes(),
-            () -> !isReleased() && !services.epochs().getStagingDelay().isZero(),
+            () -> !isReleased(),
             this::propose);
     catalogChanges = new CatalogChangeTracker(state.getDeltas());
 
@@ -207,7 +207,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
     update.run();
   }
 
-  /** Called {@link EpochService#getStagingDelay} after the start of an epoch. */
+  /** Called in the middle of each grant. */
   public void proposeDelayedCommands() {
     delayedCommands.proposeAll();
   }

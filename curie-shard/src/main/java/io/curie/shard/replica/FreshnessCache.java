@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FreshnessCache {
   /** The gateways require only a few different epochs at a time. */
-  private static final int MAX_EPOCH_COUNT = 16;
+  private static final int MAX_EPOCH_COUNT = 8;
 
   /** The {@link Freshness} of several partitions. */
   static final class FreshnessSet {
