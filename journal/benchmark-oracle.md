@@ -119,6 +119,18 @@ all sites throughout. Only process 0 polls the nodes during the heal, and only i
 Under `registry`, a process that uses one site edits its own cases on one side only, so only the shared cases conflict. Under `heal`, each process changes each of its
 cases in one site of each side, so every merge is checked.
 
+## Tables of any size
+
+The oracle takes about 1 KB per case, and the final check read every case through a client. Each process also held a status byte for every case of all processes,
+and a Zipf table for every rank: 720 MB at 400 million records. Now `--checked-records` selects a sample, statuses are kept only for a process's own cases, and ranks beyond 65,536 come from the integral of the weights.
+Lost writes outside the sample show only if replicas or sites differ.
+
+On separate machines, links are cut by whoever controls the network. `--external-faults` therefore only observes the sites' statuses. A cut counts once all its links are `down`, and the oracle
+drops it before it asks for the heal, so the checks stay sound.
+
+`bin/bench-cluster` was rehearsed on four cores: the load, the peak with killed nodes, a refill, `verify` and `check` on 2 x 4 nodes with 20,000 records, and the heal on 3 x 3 with 6,000. Nothing larger has run.
+Killing the coordinator beside a node that was down took a majority from partitions of that small site, hence the rule in the manual. With a node down, defining the indexes took 20 s, so all sites now do that at once.
+
 ## Comparing sites
 
 `curie verify` read every record of every site through one process, and had not finished 30 million after 336 s. The nodes already hashed their replicas to compare

@@ -75,6 +75,14 @@ With 80,000 a second offered for 25 s, the site served 42,700, and all weights w
 `SlowNodeTest` has these scenarios on the simulator's cost model. Without weights, its slow node causes 6.7 s of replication lag within 10 s (now 0.15 s), and its restart a p99 of 1,370 ms (now under 43).
 Its first cost model charged 90 µs for each message. A slow node then never recovered, because the model does not merge a backlog of batches into fewer reads.
 
+## Busy partitions
+
+A reduced weight used to shed partitions in the order of their ids. That could move the hottest key's partition, and the overload with it, or keep two busy partitions together.
+`BusyPartitions` now finds those whose log grows at least four times as fast as the shard's median. The busiest is shed last, and the other busy ones first.
+
+Log growth is known on every replica, so the order does not change when a leadership moves, and it needs no report. It misses a partition that is busy only with reads.
+A shard that is not slow keeps all its partitions, since moving them would gain nothing. `SlowNodeTest` shows the separation; its effect on throughput was not measured.
+
 ## What remains
 
 - Each relapse of a node that is slow only under load costs about a second of slow requests.

@@ -84,7 +84,9 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
     services
         .environment()
         .scheduler()
-        .schedule(services.epochs().getGrantDuration().dividedBy(2), () -> replicas.values().forEach(PartitionReplica::proposeDelayedCommands));
+        .schedule(
+            services.epochs().getGrantDuration().dividedBy(2),
+            () -> replicas.values().forEach(PartitionReplica::proposeDelayedCommands));
   }
 
   /** Creates the state machine of the partition that {@code group} replicates. */

@@ -1,17 +1,19 @@
 package io.curie.simulator;
 
-import java.util.Collections;
-import java.lang.management.ManagementFactory;
 import com.sun.management.ThreadMXBean;
 import io.curie.runtime.Tuning;
 import io.curie.runtime.Worker;
 import io.curie.shard.rpc.RequestMessage;
 import io.curie.simulator.RegistryLoad.Operation;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Prints the messages, CPU time and simulated latencies of a {@link RegistryLoad} in a large site. */
+/**
+ * Prints the messages, CPU time and simulated latencies of a {@link RegistryLoad} in a large site.
+ */
 final class RegistryMixBenchmark {
   /** As for 1,024 partitions on 80 shards. */
   private static final int PARTITIONS_PER_NODE = 13;

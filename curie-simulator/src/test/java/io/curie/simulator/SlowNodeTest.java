@@ -1,10 +1,10 @@
 package io.curie.simulator;
 
-import io.curie.protocol.Request;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.multiraft.GroupMessage;
 import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Request;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.raft.RaftMessage;
@@ -65,7 +65,8 @@ final class SlowNodeTest {
         break;
       }
       String key = keys.get(index % 4 / 3);
-      site.cluster.submit(node, new Request.UpdateRecord(ScriptedCluster.TABLE, key, update, null), _ -> {});
+      site.cluster.submit(
+          node, new Request.UpdateRecord(ScriptedCluster.TABLE, key, update, null), _ -> {});
       site.runSeconds(0.002);
     }
     node.setSyncNanos(Duration.ofMillis(1).toNanos());

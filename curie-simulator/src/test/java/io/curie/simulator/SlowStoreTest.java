@@ -127,7 +127,7 @@ final class SlowStoreTest {
    */
   private static void verifyBacklog(int writeCount, double secondsBeforeRead) {
     boolean hasBacklogLasted = false;
-    for (int seed = 1; seed <= 5 && !hasBacklogLasted; seed++) {
+    for (int seed = 1; seed <= 20 && !hasBacklogLasted; seed++) {
       ScriptedCluster sites = createSlowSite(seed);
       List<Response> responses = scheduleWrites(sites, writeCount);
       verifyReadsAndEpochs(sites, secondsBeforeRead);

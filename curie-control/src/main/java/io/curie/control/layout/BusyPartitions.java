@@ -34,7 +34,8 @@ final class BusyPartitions {
         (id, index) -> {
           Sample last = previous.getOrDefault(id, new Sample(index, 0));
           long growth = Math.max(0, index - last.commitIndex());
-          samples.put(id, new Sample(index, last.rate() + SMOOTHING_FACTOR * (growth - last.rate())));
+          samples.put(
+              id, new Sample(index, last.rate() + SMOOTHING_FACTOR * (growth - last.rate())));
         });
     double[] rates = samples.values().stream().mapToDouble(Sample::rate).sorted().toArray();
     double medianRate = rates.length == 0 ? 0 : rates[(rates.length - 1) / 2];

@@ -1,7 +1,5 @@
 package io.curie.control.layout;
 
-import java.util.stream.Collectors;
-import java.util.Comparator;
 import io.curie.control.api.ShardWeight;
 import io.curie.control.api.SiteDirectory;
 import io.curie.control.layout.LayoutMessage.LeadershipRequest;
@@ -10,9 +8,11 @@ import io.curie.multiraft.GroupHost;
 import io.curie.runtime.Environment;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Moves leadership to the preferred replicas, as far as their {@link ShardWeight} allows, and away
@@ -49,7 +49,8 @@ public final class LeaderBalancer {
   /** Samples the growth of the logs. It must be called at a fixed period. */
   public void measureLoad() {
     busyPartitions.recordCommitIndexes(
-        listPreferredGroups().stream().collect(Collectors.toMap(Group::getId, Group::getCommitIndex)));
+        listPreferredGroups().stream()
+            .collect(Collectors.toMap(Group::getId, Group::getCommitIndex)));
   }
 
   /** Asks for the leadership of some partitions that this shard should lead. */
@@ -138,7 +139,8 @@ public final class LeaderBalancer {
   /** Returns as many of the partitions that prefer this node as its weight allows. */
   private List<Group<?>> listAssignedGroups() {
     List<Group<?>> groups = listPreferredGroups();
-    groups.sort(Comparator.comparingInt(group -> busyPartitions.getSheddingPriority(group.getId())));
+    groups.sort(
+        Comparator.comparingInt(group -> busyPartitions.getSheddingPriority(group.getId())));
     return groups.subList(0, groups.size() * getWeightPercent(localNode) / ShardWeight.FULL);
   }
 

@@ -2,7 +2,6 @@ package io.curie.partition.leader;
 
 import io.curie.control.api.CatchUp;
 import io.curie.control.api.Epoch;
-import io.curie.control.api.EpochService;
 import io.curie.control.api.PartitionProgress;
 import io.curie.control.api.TransferSize;
 import io.curie.crdt.VersionVector;
@@ -93,9 +92,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
     sealer = new Sealer(group, update);
     delayedCommands =
         new DelayedCommands(
-            services.environment().tuning().getSmallRunBytes(),
-            () -> !isReleased(),
-            this::propose);
+            services.environment().tuning().getSmallRunBytes(), () -> !isReleased(), this::propose);
     catalogChanges = new CatalogChangeTracker(state.getDeltas());
 
     stepProposer = new StepProposer(state.getRows(), this::proposeStep);
