@@ -18,3 +18,15 @@ tests:
         exp_samples:
           - {labels: '{site="dead"}', value: 1}
           - {labels: '{site="minority"}', value: 1}
+  - name: one alert names a stalled site, whichever sites report it
+    interval: 1m
+    input_series:
+      - {series: 'curie_outage_partitions{site="east", stalled_site="east", nodes_to_start="4,5"}', values: 32x2}
+      - {series: 'curie_outage_partitions{site="west", stalled_site="east", nodes_to_start="4,5"}', values: 32x2}
+    alert_rule_test:
+      - alertname: CurieSiteStalled
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: critical, stalled_site: east, nodes_to_start: "4,5"}
+            exp_annotations:
+              summary: "east does not replicate, because 32 partitions have no majority; nodes to start: 4,5."

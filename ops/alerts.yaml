@@ -26,6 +26,23 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} partitions of {{ $labels.site }} have no leader and refuse requests."
+      - alert: CurieSiteStalled
+        expr: max by (stalled_site, nodes_to_start) (curie_outage_partitions)
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.stalled_site }} does not replicate, because {{ $value }} partitions have no majority; nodes to start: {{ or $labels.nodes_to_start \"none, see curie status\" }}."
+      - alert: CurieSiteAvoided
+        expr: max by (site, availability) (curie_site_availability{availability=~"drained|catching_up"})
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }} has been {{ $labels.availability }} for an hour, so its clients use other sites."
+      - alert: CuriePlacementAtRisk
+        expr: max by (site, code) (curie_site_warning{code=~"zone_loss|rebuild_space"})
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }} has the warning {{ $labels.code }}; see curie status."
       - alert: CurieNodesDiverged
         expr: max by (site) (curie_shard_diverged_peers) > 0
         labels: {severity: critical}
@@ -103,3 +120,26 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+      - alert: CurieTokenExpiring
+        expr: min(curie_token_expiry_timestamp_seconds) - time() < 7 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "A token expires in {{ $value | humanizeDuration }}; see curie token list."
+      - alert: CurieBackupOverdue
+        expr: time() - max(curie_site_last_backup_timestamp_seconds) > 26 * 3600
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "No site has completed a backup for over a day."
+      - alert: CuriePurgeOverdue
+        expr: curie_purge_pending_partitions > 0
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has had erased data in its files for six hours."
+      - alert: CurieReleasesDiffer
+        expr: count(count by (release) (curie_release)) > 1
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: "The nodes run {{ $value }} releases; finish the upgrade."

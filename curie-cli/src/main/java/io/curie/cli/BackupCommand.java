@@ -1,5 +1,7 @@
 package io.curie.cli;
 
+import io.curie.protocol.AdminOperation;
+import io.curie.cli.api.ApiRequest;
 import io.curie.cli.api.ApiClient;
 import io.curie.cli.api.ClusterFile;
 import io.curie.cli.backup.BackupDirectory;
@@ -93,6 +95,11 @@ final class BackupCommand {
       }
       printResult(manifest.id());
       printRemark("Created the " + describeBackup(manifest) + ".");
+      try {
+        send(ApiRequest.administer(AdminOperation.BACKUP_RECORD, Map.of()));
+      } catch (IOException e) {
+        printRemark("The backup is complete, but the site's metrics do not show it: " + e.getMessage());
+      }
     }
   }
 

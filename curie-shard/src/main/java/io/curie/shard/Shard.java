@@ -68,7 +68,8 @@ public final class Shard {
   private final RequestRouter router;
   private final GroupHost groups;
   private final Scrubber scrubber;
-  private final Purger purger;
+  private final PurgeQueue purges;
+private final Purger purger;
   private final MajorityMonitor majorityMonitor;
 
   public Shard(Environment host, WriteAheadLog log, Store store, CacheBudget caches) {
@@ -86,7 +87,8 @@ public final class Shard {
     SiteDirectory directory = control.getDirectory();
     work = new WorkScheduler(environment.clock(), environment.scheduler(), this::isStoreBehind);
     statusPacer = new StatusPacer(environment);
-    var services =
+    purges = new PurgeQueue(store);
+var services =
         new ShardServices(
             environment,
             records,
@@ -94,7 +96,7 @@ public final class Shard {
             directory,
             work,
             new ScrubForwarder(),
-            new PurgeQueue(store),
+            purges,
             new RowWindows(environment),
             new LargeMessageLimit(environment.clock()),
             statusPacer,
@@ -220,6 +222,12 @@ public final class Shard {
     return groups.isReplicating() && control.isReady() && majorityMonitor.hasMajority();
   }
 
+  /** Returns when the next credential expires, or {@link Long#MAX_VALUE}. */
+  public long getNextTokenExpiryMillis() {
+    SiteDirectory directory = control.getDirectory();
+    return directory.hasLayout() ? router.getCatalog().getCredentials().getNextExpiryMillis(directory.getLayout(), host.clock().getWallMillis()) : Long.MAX_VALUE;
+  }
+
   public SiteAvailability getSiteAvailability() {
     return control.getDirectory().getAvailability();
   }
@@ -303,7 +311,7 @@ public final class Shard {
         groups.getGroups().stream()
             .filter(group -> group.isLeader() && group.getId() != GroupHost.CONTROL_GROUP)
             .mapToLong(group -> records.countConflicts(group.getId()))
-            .sum(),
+            .sum(), purges.countPartitions(),
         records.getCacheStatistics());
   }
 

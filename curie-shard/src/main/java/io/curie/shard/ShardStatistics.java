@@ -18,5 +18,5 @@ public record ShardStatistics(
     long loggedEntryCount,
     long lostLeadershipCount,
     int divergedPeerCount,
-    long conflictCount,
+    long conflictCount, int purgingPartitionCount,
     ValueCache.Statistics recordCache) {}

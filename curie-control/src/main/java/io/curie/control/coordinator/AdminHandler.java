@@ -1,5 +1,6 @@
 package io.curie.control.coordinator;
 
+import io.curie.multiraft.Group;
 import com.google.common.hash.Hashing;
 import io.curie.control.api.AdminArguments;
 import io.curie.control.api.LayoutVersion;
@@ -29,7 +30,8 @@ import java.util.function.Supplier;
 final class AdminHandler {
 
   private final Environment environment;
-  private final LeadershipTerm term;
+  private final Group<Boolean> group;
+private final LeadershipTerm term;
   private final ControlState state;
   private final LayoutManager layoutManager;
   private final NodeTracker nodes;
@@ -42,7 +44,7 @@ final class AdminHandler {
 
   AdminHandler(
       Environment environment,
-      LeadershipTerm term,
+      Group<Boolean> group, LeadershipTerm term,
       ControlState state,
       LayoutManager layoutManager,
       NodeTracker nodes,
@@ -51,7 +53,7 @@ final class AdminHandler {
       List<SiteLink> links,
       Supplier<StatusReport> statusSupplier) {
     this.environment = environment;
-    this.term = term;
+    this.group = group; this.term = term;
     this.state = state;
     this.layoutManager = layoutManager;
     this.nodes = nodes;
@@ -114,7 +116,8 @@ final class AdminHandler {
       case SITE_FENCE -> onResult.accept(retirements.fence(new AdminArguments(arguments)));
       case BACKUP_PIN, BACKUP_UNPIN, BACKUP_CHECK, BACKUP_RESTORE ->
           onResult.accept(backups.execute(operation, new AdminArguments(arguments), retirements));
-      case SITE_OPEN -> commitEdit(LayoutEditor::openSite, onResult);
+      case BACKUP_RECORD -> group.propose(new ControlCommand.RecordBackup(Math.max(1, environment.clock().getWallMillis())).toBytes(), term.createListener(() -> onResult.accept(Value.from(Map.of()))));
+case SITE_OPEN -> commitEdit(LayoutEditor::openSite, onResult);
       case SITE_DRAIN, SITE_RESUME -> commitKeyedEdit(request, () -> planDrain(request), onResult);
       case SITE_RETIRE -> commitEdit(retirements.retire(new AdminArguments(arguments)), onResult);
       case NODE_OK_TO_STOP ->

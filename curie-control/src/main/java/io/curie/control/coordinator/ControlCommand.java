@@ -64,7 +64,11 @@ sealed interface ControlCommand {
     }
   }
 
-  default byte[] toBytes() {
+  /** A backup of this site was completed at the wall time {@code millis}. */
+  @Tag(9)
+  record RecordBackup(long millis) implements ControlCommand {}
+
+default byte[] toBytes() {
     return FORMAT.toBytes(this);
   }
 

@@ -61,7 +61,7 @@ final class ControlState {
       TermHistory terms,
       List<@Signed Integer> completeActors,
       List<@Fixed Long> requestIds,
-      SetIdleTimes idleTimes) {}
+      SetIdleTimes idleTimes, long lastBackupMillis) {}
 
   private final Queue<Long> requestIds = EvictingQueue.create(MAX_REQUEST_ID_COUNT);
   private final Store store;
@@ -70,6 +70,7 @@ final class ControlState {
   private @Nullable SiteLayout layout;
   private @Nullable Epoch epoch;
   private boolean isRolledBack;
+  private long lastBackupMillis;
   private TermHistory terms = TermHistory.EMPTY;
   private SetIdleTimes idleTimes = SetIdleTimes.createEmpty();
 
@@ -89,7 +90,7 @@ final class ControlState {
       completeActors.addAll(saved.completeActors());
       requestIds.clear();
       requestIds.addAll(saved.requestIds());
-      idleTimes = saved.idleTimes();
+      idleTimes = saved.idleTimes(); lastBackupMillis = saved.lastBackupMillis();
     }
   }
 
@@ -102,7 +103,7 @@ final class ControlState {
             terms,
             List.copyOf(completeActors),
             List.copyOf(requestIds),
-            idleTimes);
+            idleTimes, lastBackupMillis);
     store.put(StoreTable.STREAMS, KEY_PREFIX, FORMAT.toBytes(saved));
     histories.values().forEach(SequenceLog::save);
   }
@@ -116,7 +117,8 @@ final class ControlState {
         requestIds.add(request.requestId());
       }
       case MarkRolledBack _ -> isRolledBack = true;
-      case SetIdleTimes times -> idleTimes = times;
+      case ControlCommand.RecordBackup(long millis) -> lastBackupMillis = millis;
+case SetIdleTimes times -> idleTimes = times;
       case ControlCommand.MarkComplete(int actor) -> completeActors.add(actor);
     }
   }
@@ -150,7 +152,10 @@ final class ControlState {
     return completeActors.contains(actor);
   }
 
-  SetIdleTimes getIdleTimes() {
+  /** Returns 0 if the site has had no backup. */
+  long getLastBackupMillis() { return lastBackupMillis; }
+
+SetIdleTimes getIdleTimes() {
     return idleTimes;
   }
 

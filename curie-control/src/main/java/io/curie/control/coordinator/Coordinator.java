@@ -132,7 +132,7 @@ public final class Coordinator {
             asOfPlanner);
     adminHandler =
         new AdminHandler(
-            environment,
+            environment, group,
             term,
             state,
             layoutManager,
@@ -542,7 +542,7 @@ public final class Coordinator {
             links,
             stalls.getStalls(),
             health,
-            returnTracker,
+            returnTracker, state.getLastBackupMillis(),
             state.isRolledBack(),
             catchUpLogger.getStepNanos());
     return new StatusReport(

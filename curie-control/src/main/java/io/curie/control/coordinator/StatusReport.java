@@ -45,7 +45,7 @@ final class StatusReport {
       List<SiteLink> links,
       Map<Integer, Stall> stallsBySite,
       SiteHealth health,
-      ReturnTracker returnTracker,
+      ReturnTracker returnTracker, long lastBackupMillis,
       boolean isRolledBack,
       long catchUpNanos) {}
 
@@ -101,7 +101,8 @@ final class StatusReport {
         "former_incarnation_sites", epoch == null ? null : listFormerIncarnationSites(epoch));
     status.put("epoch", epoch == null ? null : epoch.number());
     status.put("coordinator", view == null ? null : environment.address().node());
-    status.put("nodes", describeNodes());
+    status.put("last_backup_ms", view == null ? null : view.lastBackupMillis());
+status.put("nodes", describeNodes());
     status.put("partitions", describePartitions());
     status.put(
         "scrub",

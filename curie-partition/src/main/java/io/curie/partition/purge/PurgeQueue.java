@@ -1,5 +1,6 @@
 package io.curie.partition.purge;
 
+import com.google.common.collect.Sets;
 import io.curie.crdt.RecordKey;
 import io.curie.protocol.ByteWriter;
 import io.curie.storage.Store;
@@ -66,7 +67,10 @@ public final class PurgeQueue {
     return waitingPartitions.computeIfAbsent(partition, _ -> new Scope());
   }
 
-  public boolean contains(int partition, RecordKey key) {
+  /** Returns the number of partitions that wait for a purge or are in one. */
+  public int countPartitions() { return Sets.union(waitingPartitions.keySet(), purgingPartitions.keySet()).size(); }
+
+public boolean contains(int partition, RecordKey key) {
     return Stream.of(waitingPartitions.get(partition), purgingPartitions.get(partition))
         .anyMatch(scope -> scope != null && (scope.hasAllKeys || scope.keys.contains(key)));
   }

@@ -1,5 +1,7 @@
 package io.curie.server.monitoring;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import io.curie.server.net.ShardLoop;
 import io.curie.shard.ShardStatistics;
 import io.curie.storage.Store;
@@ -26,6 +28,8 @@ public final class ShardMetrics {
 
   /** Each shard publishes its statistics, so that a scrape does not wait for a busy one. */
   static final Duration SAMPLE_PERIOD = Duration.ofMillis(500);
+
+  private static final Duration TOKEN_SAMPLE_PERIOD = Duration.ofSeconds(5);
 
   private final PrometheusRegistry registry;
   private final StoreMetrics storeMetrics;
@@ -59,7 +63,7 @@ public final class ShardMetrics {
     addGauge(
         "curie_unresolved_conflicts",
         "Records with conflicts in the partitions that the shard leads",
-        ShardStatistics::conflictCount);
+        ShardStatistics::conflictCount); addGauge("curie_purge_pending_partitions", "Partitions whose erased or dropped data may still be in the shard's files", ShardStatistics::purgingPartitionCount);
     CounterWithCallback.builder()
         .name("curie_shard_work_seconds_total")
         .help("Time spent on each class of work")
@@ -106,6 +110,17 @@ public final class ShardMetrics {
     Runnable sample = () -> statisticsByShard.put(shard, statistics.get());
     sample.run();
     loop.getScheduler().repeat(SAMPLE_PERIOD, sample);
+  }
+
+  /** Exports the result of {@code expiryMillisSource}, unless it is {@link Long#MAX_VALUE}. */
+  public void observeTokenExpiry(ShardLoop loop, LongSupplier expiryMillisSource) {
+    var expiryMillis = new AtomicLong(Long.MAX_VALUE);
+    loop.getScheduler().repeat(TOKEN_SAMPLE_PERIOD, () -> expiryMillis.set(expiryMillisSource.getAsLong()));
+    GaugeWithCallback.builder().name("curie_token_expiry_timestamp_seconds").help("Earliest expiry of a valid token that has no successor")
+        .callback(gauge -> {
+          long millis = expiryMillis.get();
+          if (millis != Long.MAX_VALUE) { gauge.call(Unit.millisToSeconds(millis)); }
+        }).register(registry);
   }
 
   private static void reportWork(

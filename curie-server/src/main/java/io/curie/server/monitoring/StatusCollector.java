@@ -1,5 +1,7 @@
 package io.curie.server.monitoring;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Value;
 import io.prometheus.metrics.model.registry.MultiCollector;
@@ -26,10 +28,23 @@ final class StatusCollector implements MultiCollector {
   @Override
   public MetricSnapshots collect() {
     Value status = statusSource.get();
-    List<Value> peers =
-        findMember(status, "peers") instanceof Value.ArrayValue array
-            ? array.elements()
-            : List.of();
+    List<Value> peers = listElements(status, "peers");
+    return new MetricSnapshots(Stream.concat(createOperationGauges(status, peers).stream(), createReplicationGauges(status, peers).stream()).toList());
+  }
+
+  private static MetricSnapshots createOperationGauges(Value status, List<Value> peers) {
+    List<Value> sites = Stream.concat(Stream.of(status), peers.stream()).toList();
+ return MetricSnapshots.of(
+        createGauge("release", "1, labelled with the release that this node runs", List.of(Release.VERSION), release -> Labels.of("release", release), _ -> 1.0),
+        createGauge("site_availability", "1, labelled with the status of /sitez", List.of(findText(status, "availability")), name -> Labels.of("availability", name), name -> name.isEmpty() ? null : 1.0),
+        createGauge("site_warning", "1 for each warning in the status", listElements(status, "warnings"), warning -> Labels.of("code", findText(warning, "code")), _ -> 1.0),
+        createGauge("outage_partitions", "Partitions without a majority, in this site or another", sites.stream().filter(site -> !listElements(site, "outage.partitions").isEmpty()).toList(),
+            site -> Labels.of("stalled_site", findText(site, "site"), "nodes_to_start", listElements(site, "outage.nodes_to_start").stream().map(id -> Long.toString(id.asLong())).collect(Collectors.joining(","))),
+            site -> (double) listElements(site, "outage.partitions").size()),
+        createSiteGauge("site_last_backup_timestamp_seconds", "End of the site's last backup, or 0", findNumber(status, "last_backup_ms", MILLIS_PER_SECOND)));
+  }
+
+  private static MetricSnapshots createReplicationGauges(Value status, List<Value> peers) {
     Function<Value, Labels> peerLabels = peer -> Labels.of("peer_site", findText(peer, "site"));
     return MetricSnapshots.of(
         createSiteGauge(
@@ -137,7 +152,9 @@ final class StatusCollector implements MultiCollector {
         : null;
   }
 
-  private static String findText(Value item, String path) {
+  private static List<Value> listElements(Value item, String path) { return findMember(item, path) instanceof Value.ArrayValue array ? array.elements() : List.of(); }
+
+private static String findText(Value item, String path) {
     return findMember(item, path) instanceof Value.StringValue text ? text.value() : "";
   }
 

@@ -199,6 +199,20 @@ public final class Credentials {
         .toList();
   }
 
+  /**
+   * Returns the earliest time at which a name loses its last valid token, or {@link Long#MAX_VALUE}.
+   * So the end of a rotation's grace period does not count.
+   */
+  public long getNextExpiryMillis(SiteLayout layout, long nowMillis) {
+    Map<String, Long> expiryMillisByName = new HashMap<>();
+    credentialsByHash.forEach((hash, credential) -> {
+      if (findValid(hash, layout, nowMillis) != null) {
+        expiryMillisByName.merge(credential.name(), getExpiryMillis(hash), Math::max);
+      }
+    });
+    return expiryMillisByName.values().stream().reduce(Long.MAX_VALUE, Math::min);
+  }
+
   /** Returns {@link Long#MAX_VALUE} for a token that does not expire. */
   public long getExpiryMillis(String tokenHash) {
     Long expiryMillis = expiryMillisByHash.get(tokenHash);
