@@ -593,11 +593,37 @@ test("the header shows a cut between two other sites", async () => {
     );
     await page
       .locator("#site-summary")
-      .filter({ hasText: "link between other sites", hasNotText: "healthy" })
+      .filter({ hasText: "link between site1 and site2 down", hasNotText: "healthy" })
       .waitFor();
+    await openPage("Overview");
+    await waitForRow(/^site1 up from site2 down/);
   } finally {
     await cluster.run("dev heal");
   }
+});
+
+test("the overview locates outages, stalls and the problems of nodes", async () => {
+  const status = JSON.parse(await cluster.send(0, "GET", "/v1/status"));
+  status.state = "degraded";
+  status.nodes[0].relayed_links = [{ site: "site1", node: 2 }];
+  status.nodes[1].recovering = true;
+  status.nodes[2].diverged = true;
+  status.peers[0].outage = { partitions: [1, 2, 3, 7], nodes_to_start: [4, 5] };
+  status.peers[1].stall = { cause: "stream", partition_count: 2, nodes: [1] };
+  await page.route("**/v1/status", (route) => route.fulfill({ json: status }));
+  await waitForText(/site1 does not replicate, because its partitions 1-3, 7 .* its nodes 4, 5/);
+  await waitForText(/Nothing arrives from site2, because 2 partitions on node 1/);
+  await waitForText(/has a cut or slow link to node 2 of site1/);
+  await waitForRow(/^1.* recovering/);
+  await waitForRow(/^2.* diverged/);
+  await waitForRow(/^site1 stalled/);
+  await assertAccessible();
+
+  const error = { code: "no_quorum", message: "the node is not ready to check tokens" };
+  await page.route("**/v1/status", (route) => route.fulfill({ status: 503, json: { error } }));
+  await waitForText(/reaches no majority of its site/);
+  await waitForHeader(/^no majority$/);
+  await page.unroute("**/v1/status");
 });
 
 test("a limited token gets a clear error, and its revocation signs the user out", async () => {

@@ -4,13 +4,19 @@ import { parseExactJson } from "./exact-json.js";
 
 /**
  * @typedef {{id: number, zone: string, endpoint: string, state: string, drained: boolean,
- *   disk_full: boolean, replica_count: number, leader_count: number | null}} NodeStatus
+ *   disk_full: boolean, recovering: boolean, diverged: boolean, control_member: boolean,
+ *   relayed_links: {site: string, node: number}[] | null, rebuild_in_s: number | null,
+ *   release: string | null, replica_count: number, leader_count: number | null}} NodeStatus
  * @typedef {{state: string, bytes?: number, percent?: number, remaining_s?: number | null}} CatchUp
  * @typedef {{site: string, link: string, lag_ms: number | null, sending_catch_up: boolean,
  *   catch_up: CatchUp | null, down_nodes: number[] | null,
- *   silent_sites: string[] | null}} PeerStatus
+ *   silent_sites: string[] | null, availability: string | null, outage: Outage | null,
+ *   stall: {cause: string, partition_count: number, nodes: number[]} | null}} PeerStatus
+ * @typedef {{partitions: number[], nodes_to_start: number[]}} Outage
  * @typedef {{site: string, state: string, coordinator: number | null, nodes: NodeStatus[],
  *   peers: PeerStatus[], awaiting_first_sync: boolean | null, token_role: string,
+ *   availability: string, outage: Outage | null, warnings: {message: string}[],
+ *   catching_up: {sites: string[], percent: number} | null,
  *   partitions: {count: number, available_count: number | null, moving_count: number,
  *     backlog_bytes: number | null},
  *   scrub: {replica_mismatch_count: number, index_mismatch_count: number} | null}} Status

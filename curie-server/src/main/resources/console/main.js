@@ -49,9 +49,16 @@ async function pollStatus() {
       signOut("You were signed out, because your token has expired or was revoked.");
       return;
     }
-    const reason = error instanceof Error ? error.message : error;
+    const lacksMajority = error instanceof ApiError && error.code === "no_quorum";
+    const message = error instanceof Error ? error.message : error;
+    const reason = lacksMajority
+      ? `${location.host} runs, but reaches no majority of its site. Start the site's other nodes.`
+      : message;
     overview.markStale();
-    setContent(getElement("#site-summary"), createBadge("no_status"));
+    setContent(
+      getElement("#site-summary"),
+      createBadge(lacksMajority ? "no_majority" : "no_status"),
+    );
     setContent(banner, new Text(`The status is out of date: ${reason}`));
   }
   setTimeout(pollStatus, POLL_INTERVAL_MILLIS);

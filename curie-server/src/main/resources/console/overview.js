@@ -3,12 +3,14 @@
 import { createCard, createElement, createTable, setContent } from "./dom.js";
 import { createBadge, formatBytes, formatDuration, UNKNOWN } from "./format.js";
 import { createPlot } from "./plot.js";
+import { createProblemCards, formatNodes, listUnheardSites } from "./problems.js";
 import { createSiteMap } from "./site-map.js";
 
 /** @typedef {import("./api.js").Status} Status */
 
 export class Overview {
   #summary = createElement("div", { class: "card" });
+  #problems = createElement("div", { hidden: "" });
   #map = createElement("div");
   #links = createElement("div");
   #nodes = createElement("div");
@@ -18,6 +20,7 @@ export class Overview {
   element = createElement(
     "div",
     { class: "stack" },
+    this.#problems,
     this.#summary,
     createElement(
       "div",
@@ -49,6 +52,9 @@ export class Overview {
    */
   update(status, samples) {
     this.element.classList.remove("stale");
+    const problemCards = createProblemCards(status);
+    this.#problems.hidden = problemCards.length === 0;
+    setContent(this.#problems, createElement("div", {}, ...problemCards));
     setContent(this.#summary, createSummary(status));
     setContent(this.#map, createSiteMap(status));
     setContent(this.#links, createLinkTable(status));
@@ -75,17 +81,43 @@ function createSummary({ nodes, peers, partitions, scrub }) {
 }
 
 /** @param {Status} status */
-function createLinkTable({ peers }) {
+function createLinkTable(status) {
   return createTable(
     ["Site", "Link", "Nodes", "Lag", "Catch-up"],
-    peers.map((peer) => [
+    status.peers.map((peer) => [
       peer.site,
-      createBadge(peer.link),
-      describeDownNodes(peer.down_nodes),
+      describeLink(status, peer),
+      peer.availability === "drained" ? createBadge("drained") : describeDownNodes(peer.down_nodes),
       formatDuration(peer.lag_ms),
       describeCatchUp(peer),
     ]),
   );
+}
+
+/**
+ * @param {Status} status
+ * @param {import("./api.js").PeerStatus} peer
+ */
+function describeLink(status, peer) {
+  if (peer.link === "up" && (peer.stall || peer.outage)) {
+    return createBadge("stalled");
+  }
+  const cuts = listUnheardSites(status, peer).map((site) =>
+    createElement("div", {}, createBadge("down", `from ${site} `)),
+  );
+  return createElement("div", {}, createBadge(peer.link), ...cuts);
+}
+
+/** @param {import("./api.js").NodeStatus} node */
+function getNodeState(node) {
+  const conditions = {
+    diverged: node.diverged,
+    down: node.state === "down",
+    disk_full: node.disk_full,
+    recovering: node.recovering,
+    relayed: node.relayed_links?.length,
+  };
+  return Object.entries(conditions).find(([, applies]) => applies)?.[0] ?? node.state;
 }
 
 /** @param {number[] | null} nodeIds */
@@ -95,7 +127,7 @@ function describeDownNodes(nodeIds) {
   }
   return nodeIds.length === 0
     ? createBadge("up", "all ")
-    : createBadge("down", `${nodeIds.length === 1 ? "node" : "nodes"} ${nodeIds.join(", ")} `);
+    : createBadge("down", `${formatNodes(nodeIds)} `);
 }
 
 /** @param {import("./api.js").PeerStatus} peer */
@@ -115,14 +147,15 @@ function describeCatchUp({ site, catch_up: catchUp, sending_catch_up: isSending 
 /** @param {Status} status */
 function createNodeTable({ nodes, coordinator }) {
   return createTable(
-    ["Node", "State", "Address", "Zone", "Replicas", "Leaders"],
+    ["Node", "State", "Address", "Zone", "Replicas", "Leaders", "Release"],
     nodes.map((node) => [
       `${node.id}${node.id === coordinator ? ", coordinator" : ""}${node.drained ? ", drained" : ""}`,
-      createBadge(node.state === "up" && node.disk_full ? "disk_full" : node.state),
+      createBadge(getNodeState(node)),
       createElement("a", { href: `//${node.endpoint}/console/` }, node.endpoint),
       node.zone,
       `${node.replica_count}`,
       `${node.leader_count ?? UNKNOWN}`,
+      node.release ?? UNKNOWN,
     ]),
   );
 }

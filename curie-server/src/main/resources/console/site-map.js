@@ -14,14 +14,15 @@ export function createSiteMap(status) {
     const x = Math.round(RADIUS_X * Math.cos(angle));
     const y = Math.round(RADIUS_Y * Math.sin(angle));
     const lag = formatDuration(peer.lag_ms);
+    const state = peer.link === "up" && (peer.stall || peer.outage) ? "stalled" : peer.link;
     return createSvgElement(
       "g",
-      { class: getStateClass(peer.link) },
+      { class: getStateClass(state) },
       createSvgElement("line", { x2: x, y2: y }),
       createSvgElement(
         "text",
         { x: x / 2, y: y / 2 },
-        peer.link === "up" ? lag : `${formatState(peer.link)}, ${lag}`,
+        state === "up" ? lag : `${formatState(state)}, ${lag}`,
       ),
       createSvgElement(
         "g",

@@ -2,24 +2,28 @@
 
 import { createElement } from "./dom.js";
 import { createBadge } from "./format.js";
+import { listUnheardSites } from "./problems.js";
 
 /**
  * Shows "healthy" only if neither this site nor another has a problem.
  * @param {import("./api.js").Status} status
  */
-export function createSiteSummary({ site, state, peers, awaiting_first_sync: isClosed }) {
+export function createSiteSummary(status) {
+  const { site, state, peers, awaiting_first_sync: isClosed } = status;
   const activePeers = peers.filter(({ link }) => link !== "retired" && link !== "unknown");
   const isCutOff = activePeers.length > 0 && activePeers.every(({ link }) => link === "down");
   // A site that this one cannot reach either has a badge of its own.
-  const linkedSites = activePeers.filter(({ link }) => link === "up").map((peer) => peer.site);
-  const hasOtherCut = activePeers.some((peer) =>
-    peer.silent_sites?.some((other) => linkedSites.includes(other)),
+  const otherCuts = new Set(
+    activePeers.flatMap((peer) =>
+      listUnheardSites(status, peer).map((other) => [peer.site, other].sort().join(" and ")),
+    ),
   );
   const problems = [
     ...(state === "healthy" ? [] : [createBadge(state)]),
+    ...(status.availability === "drained" ? [createBadge("drained")] : []),
     ...(isClosed ? [createBadge("awaiting_first_sync")] : []),
     ...(isCutOff ? [createBadge("cut_off")] : activePeers.flatMap(listPeerProblems)),
-    ...(hasOtherCut ? [createBadge("down", "link between other sites ")] : []),
+    ...[...otherCuts].map((sites) => createBadge("down", `link between ${sites} `)),
   ];
   return createElement(
     "span",
@@ -30,9 +34,12 @@ export function createSiteSummary({ site, state, peers, awaiting_first_sync: isC
 }
 
 /** @param {import("./api.js").PeerStatus} peer */
-function listPeerProblems({ site, link, down_nodes: downNodes, catch_up: catchUp }) {
+function listPeerProblems({ site, link, stall, outage, down_nodes: downNodes, catch_up: catchUp }) {
   if (link !== "up") {
     return [createBadge(link, `link to ${site} `)];
+  }
+  if (stall || outage) {
+    return [createBadge("stalled", `${site} `)];
   }
   return [
     ...(downNodes?.length ? [createBadge("degraded", `${site} `)] : []),

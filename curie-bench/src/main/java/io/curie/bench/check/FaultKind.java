@@ -38,7 +38,11 @@ public enum FaultKind {
    */
   SITE_SALVAGE,
   /** Starts a site from old copies of its disks, writes to it, and rejoins it with a salvage. */
-  SITE_ROLLBACK;
+  SITE_ROLLBACK,
+  /** Kills all nodes of a site but one, under a Java client that has failover sites. */
+  SITE_FAILOVER,
+  /** Drains, restarts and resumes a site, under such a client. */
+  SITE_DRAIN;
 
   /** Returns whether an operator causes this on purpose, or has to repair it. */
   public boolean changesMembership() {

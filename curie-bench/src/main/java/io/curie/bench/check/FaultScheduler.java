@@ -86,7 +86,12 @@ final class FaultScheduler {
   }
 
   private void runSiteOperation(FaultKind kind) throws IOException, InterruptedException {
-    new SiteOperation(cluster, random.nextInt(siteCount), http, recorder, findings).run(kind);
+    int site = random.nextInt(siteCount);
+    if (kind == FaultKind.SITE_FAILOVER || kind == FaultKind.SITE_DRAIN) {
+      new SiteOutage(cluster, site, http, recorder, findings).run(kind);
+      return;
+    }
+    new SiteOperation(cluster, site, http, recorder, findings).run(kind);
     if (kind == FaultKind.SITE_ADDITION) {
       siteOperations.remove(kind);
       siteCount++;

@@ -54,6 +54,8 @@ public enum Guarantee {
   INDEX_EQUALS_SCAN,
   /** The Java client reports no error while its site has a majority, whatever links are cut. */
   AVAILABILITY,
+  /** A Java client leaves a failed or drained site, and returns once. A drain fails no request. */
+  SITE_FAILOVER,
   /** No valid request gets an error that is not documented for it. */
   DOCUMENTED_ERRORS,
   /** No node exits by itself, and each site becomes healthy again after a fault. */

@@ -22,6 +22,9 @@ public final class LeaderWrite {
    */
   public record CheckedWrite(EncodedWrite encoded, long catalogEpoch, Runnable onOutdated) {}
 
+  /** No replica was asked, so this is no evidence of an outage, which would move clients away. */
+  private static final Failure QUEUE_TIMEOUT = new Failure(ErrorCode.OVERLOADED, "the write waited too long to be encoded");
+
   private final SiteClient siteClient;
   private final int partition;
   private final Consumer<? super Response.WriteResult> callback;
@@ -51,8 +54,7 @@ public final class LeaderWrite {
 
   /** Sends {@code command}. Its deadlines count from the creation of this object. */
   public void startAttempt(CheckedWrite command) {
-    if (siteClient.hasPassed(callDeadlineNanos)) {
-      fail(deadline.createFailure(partition));
+    if (siteClient.hasPassed(callDeadlineNanos)) { fail(attemptCount == 0 ? QUEUE_TIMEOUT : deadline.createFailure(partition));
       return;
     }
     attemptCount++;
