@@ -94,7 +94,7 @@ final class ShardHost implements Backend {
                 new HostStatus(
                     Release.VERSION,
                     storage.store().getDiskBytes(),
-                    dataDirectory.getUsableSpace()));
+                    dataDirectory.getUsableSpace(), network.listIncompatibleSites()));
     hostReporter.run();
     loop.getScheduler().repeat(HOST_REPORT_PERIOD, hostReporter);
     if (network.getAddress().shard() == 0) { shardMetrics.observeTokenExpiry(loop, shard::getNextTokenExpiryMillis); }

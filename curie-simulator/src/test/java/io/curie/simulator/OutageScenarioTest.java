@@ -228,4 +228,18 @@ final class OutageScenarioTest {
         ? topology.availability()
         : SiteAvailability.NO_COORDINATOR;
   }
+
+  @Test
+  void timeOfTheLastBackupOutlastsARestart() {
+    createSites(1, 3);
+    var site = new SiteOperator(sites, 0);
+    assertThat(site.getStatus("last_backup_ms").asLong()).isZero();
+    site.execute("backup.record", Map.of());
+    long recordedMillis = site.getStatus("last_backup_ms").asLong();
+
+    restartSite(1);
+    sites.runSeconds(5);
+
+    assertThat(site.getStatus("last_backup_ms").asLong()).isPositive().isEqualTo(recordedMillis);
+  }
 }

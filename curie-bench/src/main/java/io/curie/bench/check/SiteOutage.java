@@ -1,5 +1,6 @@
 package io.curie.bench.check;
 
+import io.curie.protocol.Value;
 import io.curie.bench.driver.Endpoints;
 import io.curie.bench.run.FaultInjector.NodeFault;
 import io.curie.client.CurieClient;
@@ -62,7 +63,7 @@ final class SiteOutage {
                   isFinished = true;
                 }
               }));
-      long count = client.getTable(http.getTableName(Table.BACKLOG)).get(key).map(record -> record.getLong("count")).orElse(0L);
+      long count = client.getTable(http.getTableName(Table.BACKLOG)).get(key).flatMap(record -> record.getField("count")).map(Value::asLong).orElse(0L);
       findings.check(
           Guarantee.EXACT_COUNTERS,
           count >= acknowledgedCount && count <= acknowledgedCount + errors.size(),

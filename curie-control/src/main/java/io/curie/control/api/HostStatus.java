@@ -1,5 +1,6 @@
 package io.curie.control.api;
 
+import java.util.List;
 import io.curie.protocol.Encoded;
 
 /**
@@ -8,10 +9,11 @@ import io.curie.protocol.Encoded;
  * @param release empty until the host has reported
  * @param storeBytes the size of this shard's store
  * @param freeBytes the usable space of the disk that the node's shards share
+ * @param incompatibleSites the sites with a node that shares no wire version with this one
  */
 @Encoded
-public record HostStatus(String release, long storeBytes, long freeBytes) {
-  public static final HostStatus UNKNOWN = new HostStatus("", 0, 0);
+public record HostStatus(String release, long storeBytes, long freeBytes, List<Integer> incompatibleSites) {
+  public static final HostStatus UNKNOWN = new HostStatus("", 0, 0, List.of());
 
   public boolean isKnown() {
     return !release.isEmpty();

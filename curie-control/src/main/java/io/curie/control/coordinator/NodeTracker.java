@@ -188,7 +188,7 @@ final class NodeTracker {
             report.host(),
             (sum, next) ->
                 new HostStatus(
-                    next.release(), sum.storeBytes() + next.storeBytes(), next.freeBytes()));
+                    next.release(), sum.storeBytes() + next.storeBytes(), next.freeBytes(), sum.incompatibleSites()));
       }
     }
     return statuses;

@@ -93,7 +93,7 @@ final class StatusReport {
         "warnings",
         view == null || layout == null
             ? List.of()
-            : StatusWarnings.listWarnings(
+            : StatusWarnings.listWarnings(environment.cluster(), 
                 layout, view.nodes().getHostStatuses(layout), view.links()));
     status.put("awaiting_first_sync", layout == null ? null : !layout.isOpen());
     status.put("incarnation", layout == null ? null : Integer.toHexString(layout.actor()));

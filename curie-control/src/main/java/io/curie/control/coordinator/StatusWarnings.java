@@ -1,5 +1,7 @@
 package io.curie.control.coordinator;
 
+import java.util.stream.IntStream;
+import io.curie.runtime.ClusterConfig;
 import io.curie.control.api.HostStatus;
 import io.curie.control.api.SiteLayout;
 import io.curie.control.layout.PlacementRisks;
@@ -14,8 +16,7 @@ import java.util.TreeSet;
 final class StatusWarnings {
   private StatusWarnings() {}
 
-  static List<Map<String, String>> listWarnings(
-      SiteLayout layout, Map<Integer, HostStatus> hosts, List<SiteLink> links) {
+  static List<Map<String, String>> listWarnings(ClusterConfig cluster, SiteLayout layout, Map<Integer, HostStatus> hosts, List<SiteLink> links) {
     List<Map<String, String>> warnings = new ArrayList<>();
     var risks = new PlacementRisks(layout);
     risks
@@ -55,7 +56,10 @@ final class StatusWarnings {
               "release_mismatch",
               "The cluster's nodes run the releases %s. Finish the upgrade.".formatted(releases)));
     }
-    return warnings;
+    List<String> incompatibleSites = IntStream.range(0, cluster.sites().size())
+   .filter(site -> hosts.values().stream().anyMatch(host -> host.incompatibleSites().contains(site))).mapToObj(site -> cluster.sites().get(site).name()).toList();
+ if (!incompatibleSites.isEmpty()) { warnings.add(createWarning("incompatible_release", "Nodes of the sites %s run a release with another wire version, and exchange nothing with this one. Finish the upgrade.".formatted(incompatibleSites))); }
+ return warnings;
   }
 
   private static Map<String, String> createWarning(String code, String message) {

@@ -31,7 +31,11 @@ final class Handshake {
   private static final int MIN_VERSION = 4;
   private static final int MAX_VERSION = 4;
   private static final int REFUSAL = 0;
-  private static final int NONCE_BYTES = 16;
+  
+/** Every release starts its refusal of a wire version with this text. */
+private static final String VERSION_REFUSAL = "the acceptor supports only wire versions ";
+
+private static final int NONCE_BYTES = 16;
   private static final String MAC_ALGORITHM = "HmacSHA256";
   private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -62,7 +66,9 @@ final class Handshake {
       super(reason);
     }
 
-    byte[] toRefusal() {
+    boolean isVersionMismatch() { return String.valueOf(getMessage()).startsWith(VERSION_REFUSAL); }
+
+byte[] toRefusal() {
       return new ByteWriter()
           .writeVarInt(REFUSAL)
           .writeString(String.valueOf(getMessage()))
@@ -103,7 +109,7 @@ final class Handshake {
     int version = Math.min(MAX_VERSION, reader.readVarInt());
     if (version < lowestVersion) {
       throw new RefusedException(
-          "the acceptor supports only wire versions %d to %d".formatted(MIN_VERSION, MAX_VERSION));
+          VERSION_REFUSAL + MIN_VERSION + " to " + MAX_VERSION);
     }
     var hello =
         new Hello(

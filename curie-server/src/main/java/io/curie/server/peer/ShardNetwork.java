@@ -1,5 +1,6 @@
 package io.curie.server.peer;
 
+import java.util.TreeMap;
 import io.curie.protocol.MalformedDataException;
 import io.curie.runtime.Address;
 import io.curie.runtime.Message;
@@ -22,6 +23,7 @@ import java.util.function.Consumer;
  */
 public final class ShardNetwork implements Network {
   private static final Duration TICK = Duration.ofMillis(250);
+ private static final Duration VERSION_MISMATCH_LIFETIME = Duration.ofSeconds(5);
 
   /** Each acknowledgment wakes its receiver, which is a large part of an idle node's work. */
   private static final Duration ACKNOWLEDGMENT_PERIOD = Duration.ofMillis(500);
@@ -33,7 +35,8 @@ public final class ShardNetwork implements Network {
   private final MulticastEncoder multicastEncoder;
   private final MemoryLimit siblingOutputLimit;
   private final AtomicLong siblingOutputBytes = new AtomicLong();
-  private final Map<Address, Link> liveLinks = new HashMap<>();
+  private final Map<Integer, Long> versionMismatchNanosBySite = new TreeMap<>();
+private final Map<Address, Link> liveLinks = new HashMap<>();
   private final Map<Address, Link> bulkLinks = new HashMap<>();
   private final Map<Integer, SiblingLink> siblingLinks = new HashMap<>();
   private BiConsumer<Address, Message> receiver = (source, message) -> {};
@@ -47,6 +50,15 @@ public final class ShardNetwork implements Network {
     multicastEncoder = new MulticastEncoder(transport.getCodec());
     peerOutput = new MemoryPool(memory.getPeerOutputLimit());
     siblingOutputLimit = memory.getSiblingOutputLimit();
+  }
+
+  void recordVersionMismatch(int site) { versionMismatchNanosBySite.put(site, loop.getMonotonicNanos()); }
+
+  /** Returns the sites in which a node has recently refused this one's wire version. */
+  public List<Integer> listIncompatibleSites() {
+    long oldestNanos = loop.getMonotonicNanos() - VERSION_MISMATCH_LIFETIME.toNanos();
+    versionMismatchNanosBySite.values().removeIf(nanos -> nanos < oldestNanos);
+    return List.copyOf(versionMismatchNanosBySite.keySet());
   }
 
   /** Delivers all later messages to {@code newReceiver}, whose exceptions are fatal. */
