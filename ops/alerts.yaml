@@ -27,7 +27,7 @@ groups:
         annotations:
           summary: "{{ $value }} partitions of {{ $labels.site }} have no leader and refuse requests."
       - alert: CurieSiteStalled
-        expr: max by (stalled_site, nodes_to_start) (curie_outage_partitions)
+        expr: max by (stalled_site, nodes_to_start) (curie_outage_partitions) > 0
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.stalled_site }} does not replicate, because {{ $value }} partitions have no majority; nodes to start: {{ or $labels.nodes_to_start \"none, see curie status\" }}."
@@ -38,7 +38,7 @@ groups:
         annotations:
           summary: "{{ $labels.site }} has been {{ $labels.availability }} for an hour, so its clients use other sites."
       - alert: CuriePlacementAtRisk
-        expr: max by (site, code) (curie_site_warning{code=~"zone_loss|rebuild_space"})
+        expr: max by (site, code) (curie_site_warning{code=~"zone_loss|rebuild_space"}) > 0
         for: 30m
         labels: {severity: warning}
         annotations:

@@ -1,8 +1,7 @@
 package io.curie.cli;
 
-import io.curie.protocol.AdminOperation;
-import io.curie.cli.api.ApiRequest;
 import io.curie.cli.api.ApiClient;
+import io.curie.cli.api.ApiRequest;
 import io.curie.cli.api.ClusterFile;
 import io.curie.cli.backup.BackupDirectory;
 import io.curie.cli.backup.BackupWriter;
@@ -12,6 +11,7 @@ import io.curie.cli.backup.TableRestore;
 import io.curie.cli.text.TextTable;
 import io.curie.cli.transfer.Progress;
 import io.curie.client.CurieClient;
+import io.curie.protocol.AdminOperation;
 import io.curie.protocol.Limits;
 import io.curie.protocol.ScanSegment;
 import io.curie.server.ServerCommand;
@@ -98,7 +98,8 @@ final class BackupCommand {
       try {
         send(ApiRequest.administer(AdminOperation.BACKUP_RECORD, Map.of()));
       } catch (IOException e) {
-        printRemark("The backup is complete, but the site's metrics do not show it: " + e.getMessage());
+        printRemark(
+            "The backup is complete, but the site's metrics do not show it: " + e.getMessage());
       }
     }
   }

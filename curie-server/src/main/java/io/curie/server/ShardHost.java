@@ -94,11 +94,14 @@ final class ShardHost implements Backend {
                 new HostStatus(
                     Release.VERSION,
                     storage.store().getDiskBytes(),
-                    dataDirectory.getUsableSpace(), network.listIncompatibleSites()));
+                    dataDirectory.getUsableSpace(),
+                    network.listIncompatibleSites()));
     hostReporter.run();
     loop.getScheduler().repeat(HOST_REPORT_PERIOD, hostReporter);
-    if (network.getAddress().shard() == 0) { shardMetrics.observeTokenExpiry(loop, shard::getNextTokenExpiryMillis); }
-var limits = new ConnectionLimits(loop, memory, CLIENT_TRANSFER_TIMEOUT);
+    if (network.getAddress().shard() == 0) {
+      shardMetrics.observeTokenExpiry(loop, shard::getNextTokenExpiryMillis);
+    }
+    var limits = new ConnectionLimits(loop, memory, CLIENT_TRANSFER_TIMEOUT);
     AuditBuffer audit = auditLog == null ? null : auditLog.createBuffer(loop.getScheduler());
     gateway = new Gateway(loop, this, config.adminTokenSha256(), audit, metrics, limits);
   }

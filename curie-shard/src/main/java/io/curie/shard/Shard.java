@@ -69,7 +69,7 @@ public final class Shard {
   private final GroupHost groups;
   private final Scrubber scrubber;
   private final PurgeQueue purges;
-private final Purger purger;
+  private final Purger purger;
   private final MajorityMonitor majorityMonitor;
 
   public Shard(Environment host, WriteAheadLog log, Store store, CacheBudget caches) {
@@ -88,7 +88,7 @@ private final Purger purger;
     work = new WorkScheduler(environment.clock(), environment.scheduler(), this::isStoreBehind);
     statusPacer = new StatusPacer(environment);
     purges = new PurgeQueue(store);
-var services =
+    var services =
         new ShardServices(
             environment,
             records,
@@ -225,7 +225,12 @@ var services =
   /** Returns when the next credential expires, or {@link Long#MAX_VALUE}. */
   public long getNextTokenExpiryMillis() {
     SiteDirectory directory = control.getDirectory();
-    return directory.hasLayout() ? router.getCatalog().getCredentials().getNextExpiryMillis(directory.getLayout(), host.clock().getWallMillis()) : Long.MAX_VALUE;
+    return directory.hasLayout()
+        ? router
+            .getCatalog()
+            .getCredentials()
+            .getNextExpiryMillis(directory.getLayout(), host.clock().getWallMillis())
+        : Long.MAX_VALUE;
   }
 
   public SiteAvailability getSiteAvailability() {
@@ -311,7 +316,8 @@ var services =
         groups.getGroups().stream()
             .filter(group -> group.isLeader() && group.getId() != GroupHost.CONTROL_GROUP)
             .mapToLong(group -> records.countConflicts(group.getId()))
-            .sum(), purges.countPartitions(),
+            .sum(),
+        purges.countPartitions(),
         records.getCacheStatistics());
   }
 

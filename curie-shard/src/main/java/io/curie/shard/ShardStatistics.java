@@ -18,5 +18,6 @@ public record ShardStatistics(
     long loggedEntryCount,
     long lostLeadershipCount,
     int divergedPeerCount,
-    long conflictCount, int purgingPartitionCount,
+    long conflictCount,
+    int purgingPartitionCount,
     ValueCache.Statistics recordCache) {}

@@ -117,15 +117,20 @@ final class HttpTransport implements Transport, AutoCloseable {
     return !reply.error().equals(Reply.UNREACHABLE);
   }
 
-  String getTableName(Table table) { return table.getName(tablePrefix); }
+  String getTableName(Table table) {
+    return table.getName(tablePrefix);
+  }
 
   /** Runs an operation on the layout that has no arguments, and returns whether it succeeded. */
   boolean administer(int site, String operation) throws InterruptedException {
-    return exchange(selectUrl(site), buildRequest("POST", "/v1/admin/" + operation, "{}"), REQUEST_TIMEOUT).isOk();
+    return exchange(
+            selectUrl(site), buildRequest("POST", "/v1/admin/" + operation, "{}"), REQUEST_TIMEOUT)
+        .isOk();
   }
 
   String readAvailability(String url) throws InterruptedException {
-    return exchange(url, buildRequest("GET", "/v1/status", ""), REQUEST_TIMEOUT).getText("/availability");
+    return exchange(url, buildRequest("GET", "/v1/status", ""), REQUEST_TIMEOUT)
+        .getText("/availability");
   }
 
   /** Returns the state in the status of {@code site}. */

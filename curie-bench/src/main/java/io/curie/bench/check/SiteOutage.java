@@ -1,6 +1,5 @@
 package io.curie.bench.check;
 
-import io.curie.protocol.Value;
 import io.curie.bench.driver.Endpoints;
 import io.curie.bench.run.FaultInjector.NodeFault;
 import io.curie.client.CurieClient;
@@ -9,6 +8,7 @@ import io.curie.client.FailoverEvent;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Update;
+import io.curie.protocol.Value;
 import io.curie.support.Parallel;
 import io.curie.support.Polling;
 import java.io.IOException;
@@ -39,7 +39,8 @@ final class SiteOutage {
   private long maxLatencyMicros;
   private volatile boolean isFinished;
 
-  SiteOutage(ManagedCluster cluster, int site, HttpTransport http, Recorder recorder, Findings findings) {
+  SiteOutage(
+      ManagedCluster cluster, int site, HttpTransport http, Recorder recorder, Findings findings) {
     this.cluster = cluster;
     this.site = site;
     this.http = http;
@@ -63,13 +64,20 @@ final class SiteOutage {
                   isFinished = true;
                 }
               }));
-      long count = client.getTable(http.getTableName(Table.BACKLOG)).get(key).flatMap(record -> record.getField("count")).map(Value::asLong).orElse(0L);
+      long count =
+          client
+              .getTable(http.getTableName(Table.BACKLOG))
+              .get(key)
+              .flatMap(record -> record.getField("count"))
+              .map(Value::asLong)
+              .orElse(0L);
       findings.check(
           Guarantee.EXACT_COUNTERS,
           count >= acknowledgedCount && count <= acknowledgedCount + errors.size(),
           () -> "after %s, count=%d but acknowledged=%d".formatted(kind, count, acknowledgedCount));
     }
-    long moveCount = events.stream().filter(event -> event.type() == FailoverEvent.Type.SITE_CHANGED).count();
+    long moveCount =
+        events.stream().filter(event -> event.type() == FailoverEvent.Type.SITE_CHANGED).count();
     boolean isAsPromised =
         isPlanned
             ? errors.isEmpty() && events.size() == moveCount
@@ -78,10 +86,13 @@ final class SiteOutage {
         Guarantee.SITE_FAILOVER,
         isAsPromised && moveCount == 2,
         () -> "in %s, the client had errors=%s and events=%s".formatted(kind, errors, events));
-    recorder.printProgress("the client is back in site %d; its longest write took %d ms".formatted(site, maxLatencyMicros / 1000));
+    recorder.printProgress(
+        "the client is back in site %d; its longest write took %d ms"
+            .formatted(site, maxLatencyMicros / 1000));
   }
 
-  private void injectOutage(boolean isPlanned, CurieClient client) throws IOException, InterruptedException {
+  private void injectOutage(boolean isPlanned, CurieClient client)
+      throws IOException, InterruptedException {
     Thread.sleep(1000);
     List<Integer> nodes = cluster.listNodes(site);
     if (isPlanned) {
@@ -93,7 +104,10 @@ final class SiteOutage {
     List<Integer> stoppedNodes = nodes.subList(isPlanned ? 0 : 1, nodes.size());
     injectFaults(NodeFault.KILL, stoppedNodes);
     Thread.sleep(DOWNTIME);
-    findings.check(Guarantee.SITE_FAILOVER, client.getCurrentSiteIndex() != 0, () -> "the client stayed in a site without a majority");
+    findings.check(
+        Guarantee.SITE_FAILOVER,
+        client.getCurrentSiteIndex() != 0,
+        () -> "the client stayed in a site without a majority");
     injectFaults(NodeFault.RESTART, stoppedNodes);
     if (isPlanned) {
       awaitAvailability("drained");
@@ -105,13 +119,19 @@ final class SiteOutage {
   }
 
   /** A restart waits until its node is ready, which needs the others. */
-  private void injectFaults(NodeFault fault, List<Integer> nodes) throws IOException, InterruptedException {
-    Parallel.runAll(nodes.stream().<Parallel.Action>map(node -> () -> cluster.getFaultInjector().injectFault(fault, site, node)).toList());
+  private void injectFaults(NodeFault fault, List<Integer> nodes)
+      throws IOException, InterruptedException {
+    Parallel.runAll(
+        nodes.stream()
+            .<Parallel.Action>map(
+                node -> () -> cluster.getFaultInjector().injectFault(fault, site, node))
+            .toList());
   }
 
   private void awaitAvailability(String expected) throws IOException {
     String url = http.listUrls(site).getFirst();
-    Polling.waitUntil("the site is " + expected, TIMEOUT, () -> http.readAvailability(url).equals(expected));
+    Polling.waitUntil(
+        "the site is " + expected, TIMEOUT, () -> http.readAvailability(url).equals(expected));
   }
 
   private void incrementUntilFinished(CurieClient client) throws InterruptedException {
@@ -132,7 +152,8 @@ final class SiteOutage {
   private CurieClient createClient() throws IOException {
     Endpoints endpoints = cluster.getEndpoints();
     List<List<String>> urls = endpoints.urlsBySite();
-    CurieClientBuilder builder = CurieClient.builder(urls.get(site)).token(endpoints.token()).onFailover(events::add);
+    CurieClientBuilder builder =
+        CurieClient.builder(urls.get(site)).token(endpoints.token()).onFailover(events::add);
     for (int offset = 1; offset < urls.size(); offset++) {
       builder.addFailoverSite(urls.get((site + offset) % urls.size()));
     }

@@ -71,7 +71,8 @@ public record ClusterFile(String token, @Nullable String caCertificate, List<Sit
   }
 
   public void write(Path directory) throws IOException {
-    Json.writeFile(directory.resolve(FILE_NAME), this); FleetFiles.writeFiles(this, directory);
+    Json.writeFile(directory.resolve(FILE_NAME), this);
+    FleetFiles.writeFiles(this, directory);
   }
 
   /** Returns a copy that also lists the node of {@code config}. */

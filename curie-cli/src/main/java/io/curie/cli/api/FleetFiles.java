@@ -22,9 +22,12 @@ final class FleetFiles {
       for (ClusterFile.Node node : site.nodes()) {
         String endpoint = URI.create(node.http()).getAuthority();
         group.withArrayProperty("targets").add(endpoint);
-        hosts.putObject(site.name() + "-node" + node.id())
+        hosts
+            .putObject(site.name() + "-node" + node.id())
             .put("ansible_host", HostAndPort.fromString(endpoint).getHost())
-            .put("curie_site", site.name()).put("curie_node_id", node.id()).put("curie_url", node.http());
+            .put("curie_site", site.name())
+            .put("curie_node_id", node.id())
+            .put("curie_url", node.http());
       }
       targetGroups.add(group);
     }

@@ -1,7 +1,7 @@
 package io.curie.control.api;
 
-import java.util.List;
 import io.curie.protocol.Encoded;
+import java.util.List;
 
 /**
  * What a shard's host knows about its process and disk.
@@ -12,7 +12,8 @@ import io.curie.protocol.Encoded;
  * @param incompatibleSites the sites with a node that shares no wire version with this one
  */
 @Encoded
-public record HostStatus(String release, long storeBytes, long freeBytes, List<Integer> incompatibleSites) {
+public record HostStatus(
+    String release, long storeBytes, long freeBytes, List<Integer> incompatibleSites) {
   public static final HostStatus UNKNOWN = new HostStatus("", 0, 0, List.of());
 
   public boolean isKnown() {

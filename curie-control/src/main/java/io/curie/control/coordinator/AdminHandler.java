@@ -1,6 +1,5 @@
 package io.curie.control.coordinator;
 
-import io.curie.multiraft.Group;
 import com.google.common.hash.Hashing;
 import io.curie.control.api.AdminArguments;
 import io.curie.control.api.LayoutVersion;
@@ -11,6 +10,7 @@ import io.curie.control.coordinator.CoordinatorMessage.AdminRequest;
 import io.curie.control.coordinator.CoordinatorMessage.AdminRetry;
 import io.curie.control.layout.LayoutEditor;
 import io.curie.crdt.VersionVector;
+import io.curie.multiraft.Group;
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.Value;
@@ -31,7 +31,7 @@ final class AdminHandler {
 
   private final Environment environment;
   private final Group<Boolean> group;
-private final LeadershipTerm term;
+  private final LeadershipTerm term;
   private final ControlState state;
   private final LayoutManager layoutManager;
   private final NodeTracker nodes;
@@ -44,7 +44,8 @@ private final LeadershipTerm term;
 
   AdminHandler(
       Environment environment,
-      Group<Boolean> group, LeadershipTerm term,
+      Group<Boolean> group,
+      LeadershipTerm term,
       ControlState state,
       LayoutManager layoutManager,
       NodeTracker nodes,
@@ -53,7 +54,8 @@ private final LeadershipTerm term;
       List<SiteLink> links,
       Supplier<StatusReport> statusSupplier) {
     this.environment = environment;
-    this.group = group; this.term = term;
+    this.group = group;
+    this.term = term;
     this.state = state;
     this.layoutManager = layoutManager;
     this.nodes = nodes;
@@ -116,8 +118,12 @@ private final LeadershipTerm term;
       case SITE_FENCE -> onResult.accept(retirements.fence(new AdminArguments(arguments)));
       case BACKUP_PIN, BACKUP_UNPIN, BACKUP_CHECK, BACKUP_RESTORE ->
           onResult.accept(backups.execute(operation, new AdminArguments(arguments), retirements));
-      case BACKUP_RECORD -> group.propose(new ControlCommand.RecordBackup(Math.max(1, environment.clock().getWallMillis())).toBytes(), term.createListener(() -> onResult.accept(Value.from(Map.of()))));
-case SITE_OPEN -> commitEdit(LayoutEditor::openSite, onResult);
+      case BACKUP_RECORD ->
+          group.propose(
+              new ControlCommand.RecordBackup(Math.max(1, environment.clock().getWallMillis()))
+                  .toBytes(),
+              term.createListener(() -> onResult.accept(Value.from(Map.of()))));
+      case SITE_OPEN -> commitEdit(LayoutEditor::openSite, onResult);
       case SITE_DRAIN, SITE_RESUME -> commitKeyedEdit(request, () -> planDrain(request), onResult);
       case SITE_RETIRE -> commitEdit(retirements.retire(new AdminArguments(arguments)), onResult);
       case NODE_OK_TO_STOP ->

@@ -68,7 +68,7 @@ sealed interface ControlCommand {
   @Tag(9)
   record RecordBackup(long millis) implements ControlCommand {}
 
-default byte[] toBytes() {
+  default byte[] toBytes() {
     return FORMAT.toBytes(this);
   }
 

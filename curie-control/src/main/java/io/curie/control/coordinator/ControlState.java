@@ -61,7 +61,8 @@ final class ControlState {
       TermHistory terms,
       List<@Signed Integer> completeActors,
       List<@Fixed Long> requestIds,
-      SetIdleTimes idleTimes, long lastBackupMillis) {}
+      SetIdleTimes idleTimes,
+      long lastBackupMillis) {}
 
   private final Queue<Long> requestIds = EvictingQueue.create(MAX_REQUEST_ID_COUNT);
   private final Store store;
@@ -90,7 +91,8 @@ final class ControlState {
       completeActors.addAll(saved.completeActors());
       requestIds.clear();
       requestIds.addAll(saved.requestIds());
-      idleTimes = saved.idleTimes(); lastBackupMillis = saved.lastBackupMillis();
+      idleTimes = saved.idleTimes();
+      lastBackupMillis = saved.lastBackupMillis();
     }
   }
 
@@ -103,7 +105,8 @@ final class ControlState {
             terms,
             List.copyOf(completeActors),
             List.copyOf(requestIds),
-            idleTimes, lastBackupMillis);
+            idleTimes,
+            lastBackupMillis);
     store.put(StoreTable.STREAMS, KEY_PREFIX, FORMAT.toBytes(saved));
     histories.values().forEach(SequenceLog::save);
   }
@@ -118,7 +121,7 @@ final class ControlState {
       }
       case MarkRolledBack _ -> isRolledBack = true;
       case ControlCommand.RecordBackup(long millis) -> lastBackupMillis = millis;
-case SetIdleTimes times -> idleTimes = times;
+      case SetIdleTimes times -> idleTimes = times;
       case ControlCommand.MarkComplete(int actor) -> completeActors.add(actor);
     }
   }
@@ -153,9 +156,11 @@ case SetIdleTimes times -> idleTimes = times;
   }
 
   /** Returns 0 if the site has had no backup. */
-  long getLastBackupMillis() { return lastBackupMillis; }
+  long getLastBackupMillis() {
+    return lastBackupMillis;
+  }
 
-SetIdleTimes getIdleTimes() {
+  SetIdleTimes getIdleTimes() {
     return idleTimes;
   }
 

@@ -132,7 +132,8 @@ public final class Coordinator {
             asOfPlanner);
     adminHandler =
         new AdminHandler(
-            environment, group,
+            environment,
+            group,
             term,
             state,
             layoutManager,
@@ -542,7 +543,8 @@ public final class Coordinator {
             links,
             stalls.getStalls(),
             health,
-            returnTracker, state.getLastBackupMillis(),
+            returnTracker,
+            state.getLastBackupMillis(),
             state.isRolledBack(),
             catchUpLogger.getStepNanos());
     return new StatusReport(

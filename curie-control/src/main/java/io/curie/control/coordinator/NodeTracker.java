@@ -188,7 +188,10 @@ final class NodeTracker {
             report.host(),
             (sum, next) ->
                 new HostStatus(
-                    next.release(), sum.storeBytes() + next.storeBytes(), next.freeBytes(), sum.incompatibleSites()));
+                    next.release(),
+                    sum.storeBytes() + next.storeBytes(),
+                    next.freeBytes(),
+                    sum.incompatibleSites()));
       }
     }
     return statuses;

@@ -45,7 +45,8 @@ final class StatusReport {
       List<SiteLink> links,
       Map<Integer, Stall> stallsBySite,
       SiteHealth health,
-      ReturnTracker returnTracker, long lastBackupMillis,
+      ReturnTracker returnTracker,
+      long lastBackupMillis,
       boolean isRolledBack,
       long catchUpNanos) {}
 
@@ -93,8 +94,8 @@ final class StatusReport {
         "warnings",
         view == null || layout == null
             ? List.of()
-            : StatusWarnings.listWarnings(environment.cluster(), 
-                layout, view.nodes().getHostStatuses(layout), view.links()));
+            : StatusWarnings.listWarnings(
+                environment.cluster(), layout, view.nodes().getHostStatuses(layout), view.links()));
     status.put("awaiting_first_sync", layout == null ? null : !layout.isOpen());
     status.put("incarnation", layout == null ? null : Integer.toHexString(layout.actor()));
     status.put(
@@ -102,7 +103,7 @@ final class StatusReport {
     status.put("epoch", epoch == null ? null : epoch.number());
     status.put("coordinator", view == null ? null : environment.address().node());
     status.put("last_backup_ms", view == null ? null : view.lastBackupMillis());
-status.put("nodes", describeNodes());
+    status.put("nodes", describeNodes());
     status.put("partitions", describePartitions());
     status.put(
         "scrub",

@@ -1,22 +1,26 @@
 package io.curie.control.coordinator;
 
-import java.util.stream.IntStream;
-import io.curie.runtime.ClusterConfig;
 import io.curie.control.api.HostStatus;
 import io.curie.control.api.SiteLayout;
 import io.curie.control.layout.PlacementRisks;
 import io.curie.control.layout.PlacementRisks.Shortage;
+import io.curie.runtime.ClusterConfig;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /** The status document's {@code warnings}: conditions that fail no request yet. */
 final class StatusWarnings {
   private StatusWarnings() {}
 
-  static List<Map<String, String>> listWarnings(ClusterConfig cluster, SiteLayout layout, Map<Integer, HostStatus> hosts, List<SiteLink> links) {
+  static List<Map<String, String>> listWarnings(
+      ClusterConfig cluster,
+      SiteLayout layout,
+      Map<Integer, HostStatus> hosts,
+      List<SiteLink> links) {
     List<Map<String, String>> warnings = new ArrayList<>();
     var risks = new PlacementRisks(layout);
     risks
@@ -56,10 +60,22 @@ final class StatusWarnings {
               "release_mismatch",
               "The cluster's nodes run the releases %s. Finish the upgrade.".formatted(releases)));
     }
-    List<String> incompatibleSites = IntStream.range(0, cluster.sites().size())
-   .filter(site -> hosts.values().stream().anyMatch(host -> host.incompatibleSites().contains(site))).mapToObj(site -> cluster.sites().get(site).name()).toList();
- if (!incompatibleSites.isEmpty()) { warnings.add(createWarning("incompatible_release", "Nodes of the sites %s run a release with another wire version, and exchange nothing with this one. Finish the upgrade.".formatted(incompatibleSites))); }
- return warnings;
+    List<String> incompatibleSites =
+        IntStream.range(0, cluster.sites().size())
+            .filter(
+                site ->
+                    hosts.values().stream()
+                        .anyMatch(host -> host.incompatibleSites().contains(site)))
+            .mapToObj(site -> cluster.sites().get(site).name())
+            .toList();
+    if (!incompatibleSites.isEmpty()) {
+      warnings.add(
+          createWarning(
+              "incompatible_release",
+              "Nodes of the sites %s run a release with another wire version, and exchange nothing with this one. Finish the upgrade."
+                  .formatted(incompatibleSites)));
+    }
+    return warnings;
   }
 
   private static Map<String, String> createWarning(String code, String message) {

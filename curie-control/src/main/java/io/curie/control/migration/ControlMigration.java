@@ -41,8 +41,7 @@ public final class ControlMigration {
       target.writeVarInt(0).writeVarInt(0);
       ControlMigrationIdleTimesCodec.encode(new IdleTimes(0, 0, 0, 0), target);
     }
- target.writeVarLong(0); // No backup was recorded.
-
+    target.writeVarLong(0); // No backup was recorded.
   }
 
   public static void convertCommand(ByteReader source, ByteWriter target) {

@@ -289,7 +289,8 @@ final class PlacementTest {
     Map<Integer, HostStatus> hosts = new TreeMap<>();
     for (int id = 0; id < 7; id++) {
       long replicaCount = id % 3 == 0 ? 20 : 30;
-      hosts.put(id, new HostStatus("1", replicaCount << 30, (id == 5 ? 31L : 15L) << 30, List.of()));
+      hosts.put(
+          id, new HostStatus("1", replicaCount << 30, (id == 5 ? 31L : 15L) << 30, List.of()));
     }
 
     assertThat(new PlacementRisks(layout).listShortages(hosts))

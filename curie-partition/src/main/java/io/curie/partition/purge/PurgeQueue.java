@@ -68,9 +68,11 @@ public final class PurgeQueue {
   }
 
   /** Returns the number of partitions that wait for a purge or are in one. */
-  public int countPartitions() { return Sets.union(waitingPartitions.keySet(), purgingPartitions.keySet()).size(); }
+  public int countPartitions() {
+    return Sets.union(waitingPartitions.keySet(), purgingPartitions.keySet()).size();
+  }
 
-public boolean contains(int partition, RecordKey key) {
+  public boolean contains(int partition, RecordKey key) {
     return Stream.of(waitingPartitions.get(partition), purgingPartitions.get(partition))
         .anyMatch(scope -> scope != null && (scope.hasAllKeys || scope.keys.contains(key)));
   }

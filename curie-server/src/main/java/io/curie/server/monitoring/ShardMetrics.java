@@ -1,7 +1,5 @@
 package io.curie.server.monitoring;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongSupplier;
 import io.curie.server.net.ShardLoop;
 import io.curie.shard.ShardStatistics;
 import io.curie.storage.Store;
@@ -16,7 +14,9 @@ import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 
@@ -63,7 +63,11 @@ public final class ShardMetrics {
     addGauge(
         "curie_unresolved_conflicts",
         "Records with conflicts in the partitions that the shard leads",
-        ShardStatistics::conflictCount); addGauge("curie_purge_pending_partitions", "Partitions whose erased or dropped data may still be in the shard's files", ShardStatistics::purgingPartitionCount);
+        ShardStatistics::conflictCount);
+    addGauge(
+        "curie_purge_pending_partitions",
+        "Partitions whose erased or dropped data may still be in the shard's files",
+        ShardStatistics::purgingPartitionCount);
     CounterWithCallback.builder()
         .name("curie_shard_work_seconds_total")
         .help("Time spent on each class of work")
@@ -112,15 +116,23 @@ public final class ShardMetrics {
     loop.getScheduler().repeat(SAMPLE_PERIOD, sample);
   }
 
-  /** Exports the result of {@code expiryMillisSource}, unless it is {@link Long#MAX_VALUE}. */
+  /** Exports the result of {@code expiryMillisSource}, which is {@link Long#MAX_VALUE} for none. */
   public void observeTokenExpiry(ShardLoop loop, LongSupplier expiryMillisSource) {
     var expiryMillis = new AtomicLong(Long.MAX_VALUE);
-    loop.getScheduler().repeat(TOKEN_SAMPLE_PERIOD, () -> expiryMillis.set(expiryMillisSource.getAsLong()));
-    GaugeWithCallback.builder().name("curie_token_expiry_timestamp_seconds").help("Earliest expiry of a valid token that has no successor")
-        .callback(gauge -> {
-          long millis = expiryMillis.get();
-          if (millis != Long.MAX_VALUE) { gauge.call(Unit.millisToSeconds(millis)); }
-        }).register(registry);
+    loop.getScheduler()
+        .repeat(TOKEN_SAMPLE_PERIOD, () -> expiryMillis.set(expiryMillisSource.getAsLong()));
+    GaugeWithCallback.builder()
+        .name("curie_token_expiry_timestamp_seconds")
+        .help("Earliest expiry of a valid token that has no successor, or infinity")
+        .callback(
+            gauge -> {
+              long millis = expiryMillis.get();
+              gauge.call(
+                  millis == Long.MAX_VALUE
+                      ? Double.POSITIVE_INFINITY
+                      : Unit.millisToSeconds(millis));
+            })
+        .register(registry);
   }
 
   private static void reportWork(

@@ -1,7 +1,5 @@
 package io.curie.server.monitoring;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Value;
 import io.prometheus.metrics.model.registry.MultiCollector;
@@ -13,11 +11,15 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Exports the site's status document as gauges. A value that is unknown has no sample. */
 final class StatusCollector implements MultiCollector {
   private static final double MILLIS_PER_SECOND = 1000;
+  private static final List<String> WARNING_CODES =
+      List.of("zone_loss", "rebuild_space", "release_mismatch", "incompatible_release");
 
   private final Supplier<Value> statusSource;
 
@@ -29,19 +31,58 @@ final class StatusCollector implements MultiCollector {
   public MetricSnapshots collect() {
     Value status = statusSource.get();
     List<Value> peers = listElements(status, "peers");
-    return new MetricSnapshots(Stream.concat(createOperationGauges(status, peers).stream(), createReplicationGauges(status, peers).stream()).toList());
+    return new MetricSnapshots(
+        Stream.concat(
+                createOperationGauges(status, peers).stream(),
+                createReplicationGauges(status, peers).stream())
+            .toList());
   }
 
   private static MetricSnapshots createOperationGauges(Value status, List<Value> peers) {
     List<Value> sites = Stream.concat(Stream.of(status), peers.stream()).toList();
- return MetricSnapshots.of(
-        createGauge("release", "1, labelled with the release that this node runs", List.of(Release.VERSION), release -> Labels.of("release", release), _ -> 1.0),
-        createGauge("site_availability", "1, labelled with the status of /sitez", List.of(findText(status, "availability")), name -> Labels.of("availability", name), name -> name.isEmpty() ? null : 1.0),
-        createGauge("site_warning", "1 for each warning in the status", listElements(status, "warnings"), warning -> Labels.of("code", findText(warning, "code")), _ -> 1.0),
-        createGauge("outage_partitions", "Partitions without a majority, in this site or another", sites.stream().filter(site -> !listElements(site, "outage.partitions").isEmpty()).toList(),
-            site -> Labels.of("stalled_site", findText(site, "site"), "nodes_to_start", listElements(site, "outage.nodes_to_start").stream().map(id -> Long.toString(id.asLong())).collect(Collectors.joining(","))),
+    return MetricSnapshots.of(
+        createGauge(
+            "release",
+            "1, labelled with the release that this node runs",
+            List.of(Release.VERSION),
+            release -> Labels.of("release", release),
+            _ -> 1.0),
+        createGauge(
+            "site_availability",
+            "1, labelled with the status of /sitez",
+            List.of(findText(status, "availability")),
+            name -> Labels.of("availability", name),
+            name -> name.isEmpty() ? null : 1.0),
+        createGauge(
+            "site_warning",
+            "Whether the status has the warning",
+            WARNING_CODES,
+            code -> Labels.of("code", code),
+            code ->
+                (double)
+                    listElements(status, "warnings").stream()
+                        .filter(warning -> findText(warning, "code").equals(code))
+                        .count()),
+        createGauge(
+            "outage_partitions",
+            "Partitions without a majority, in this site or another",
+            sites.stream()
+                .filter(
+                    site -> !List.of("", "no_coordinator").contains(findText(site, "availability")))
+                .toList(),
+            site ->
+                Labels.of(
+                    "stalled_site",
+                    findText(site, "site"),
+                    "nodes_to_start",
+                    listElements(site, "outage.nodes_to_start").stream()
+                        .map(id -> Long.toString(id.asLong()))
+                        .collect(Collectors.joining(","))),
             site -> (double) listElements(site, "outage.partitions").size()),
-        createSiteGauge("site_last_backup_timestamp_seconds", "End of the site's last backup, or 0", findNumber(status, "last_backup_ms", MILLIS_PER_SECOND)));
+        createSiteGauge(
+            "site_last_backup_timestamp_seconds",
+            "End of the site's last backup, or 0",
+            findNumber(status, "last_backup_ms", MILLIS_PER_SECOND)));
   }
 
   private static MetricSnapshots createReplicationGauges(Value status, List<Value> peers) {
@@ -152,9 +193,11 @@ final class StatusCollector implements MultiCollector {
         : null;
   }
 
-  private static List<Value> listElements(Value item, String path) { return findMember(item, path) instanceof Value.ArrayValue array ? array.elements() : List.of(); }
+  private static List<Value> listElements(Value item, String path) {
+    return findMember(item, path) instanceof Value.ArrayValue array ? array.elements() : List.of();
+  }
 
-private static String findText(Value item, String path) {
+  private static String findText(Value item, String path) {
     return findMember(item, path) instanceof Value.StringValue text ? text.value() : "";
   }
 

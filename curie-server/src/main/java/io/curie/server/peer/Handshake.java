@@ -31,11 +31,11 @@ final class Handshake {
   private static final int MIN_VERSION = 4;
   private static final int MAX_VERSION = 4;
   private static final int REFUSAL = 0;
-  
-/** Every release starts its refusal of a wire version with this text. */
-private static final String VERSION_REFUSAL = "the acceptor supports only wire versions ";
 
-private static final int NONCE_BYTES = 16;
+  /** Every release starts its refusal of a wire version with this text. */
+  private static final String VERSION_REFUSAL = "the acceptor supports only wire versions ";
+
+  private static final int NONCE_BYTES = 16;
   private static final String MAC_ALGORITHM = "HmacSHA256";
   private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -66,9 +66,11 @@ private static final int NONCE_BYTES = 16;
       super(reason);
     }
 
-    boolean isVersionMismatch() { return String.valueOf(getMessage()).startsWith(VERSION_REFUSAL); }
+    boolean isVersionMismatch() {
+      return String.valueOf(getMessage()).startsWith(VERSION_REFUSAL);
+    }
 
-byte[] toRefusal() {
+    byte[] toRefusal() {
       return new ByteWriter()
           .writeVarInt(REFUSAL)
           .writeString(String.valueOf(getMessage()))
@@ -108,8 +110,7 @@ byte[] toRefusal() {
     int lowestVersion = Math.max(MIN_VERSION, reader.readVarInt());
     int version = Math.min(MAX_VERSION, reader.readVarInt());
     if (version < lowestVersion) {
-      throw new RefusedException(
-          VERSION_REFUSAL + MIN_VERSION + " to " + MAX_VERSION);
+      throw new RefusedException(VERSION_REFUSAL + MIN_VERSION + " to " + MAX_VERSION);
     }
     var hello =
         new Hello(

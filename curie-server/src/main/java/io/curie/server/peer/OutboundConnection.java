@@ -33,9 +33,14 @@ final class OutboundConnection extends PeerConnection {
   @Override
   void receiveHandshakeFrame(byte[] challenge) throws Handshake.RefusedException {
     Handshake.Answer answer;
- try { answer = transport.getHandshake().answerChallenge(hello, challenge); } catch (Handshake.RefusedException e) {
-  if (e.isVersionMismatch()) { transport.getNetwork(route.local().shard()).recordVersionMismatch(route.remote().site()); }
-  throw e; }
+    try {
+      answer = transport.getHandshake().answerChallenge(hello, challenge);
+    } catch (Handshake.RefusedException e) {
+      if (e.isVersionMismatch()) {
+        transport.getNetwork(route.local().shard()).recordVersionMismatch(route.remote().site());
+      }
+      throw e;
+    }
     sendFrame(answer.proof());
     finishHandshake(
         new Handshake.Hello(

@@ -1,6 +1,5 @@
 package io.curie.server.peer;
 
-import java.util.TreeMap;
 import io.curie.protocol.MalformedDataException;
 import io.curie.runtime.Address;
 import io.curie.runtime.Message;
@@ -13,6 +12,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -23,7 +23,7 @@ import java.util.function.Consumer;
  */
 public final class ShardNetwork implements Network {
   private static final Duration TICK = Duration.ofMillis(250);
- private static final Duration VERSION_MISMATCH_LIFETIME = Duration.ofSeconds(5);
+  private static final Duration VERSION_MISMATCH_LIFETIME = Duration.ofSeconds(5);
 
   /** Each acknowledgment wakes its receiver, which is a large part of an idle node's work. */
   private static final Duration ACKNOWLEDGMENT_PERIOD = Duration.ofMillis(500);
@@ -36,7 +36,7 @@ public final class ShardNetwork implements Network {
   private final MemoryLimit siblingOutputLimit;
   private final AtomicLong siblingOutputBytes = new AtomicLong();
   private final Map<Integer, Long> versionMismatchNanosBySite = new TreeMap<>();
-private final Map<Address, Link> liveLinks = new HashMap<>();
+  private final Map<Address, Link> liveLinks = new HashMap<>();
   private final Map<Address, Link> bulkLinks = new HashMap<>();
   private final Map<Integer, SiblingLink> siblingLinks = new HashMap<>();
   private BiConsumer<Address, Message> receiver = (source, message) -> {};
@@ -52,7 +52,9 @@ private final Map<Address, Link> liveLinks = new HashMap<>();
     siblingOutputLimit = memory.getSiblingOutputLimit();
   }
 
-  void recordVersionMismatch(int site) { versionMismatchNanosBySite.put(site, loop.getMonotonicNanos()); }
+  void recordVersionMismatch(int site) {
+    versionMismatchNanosBySite.put(site, loop.getMonotonicNanos());
+  }
 
   /** Returns the sites in which a node has recently refused this one's wire version. */
   public List<Integer> listIncompatibleSites() {

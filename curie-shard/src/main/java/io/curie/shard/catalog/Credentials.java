@@ -200,16 +200,17 @@ public final class Credentials {
   }
 
   /**
-   * Returns the earliest time at which a name loses its last valid token, or {@link Long#MAX_VALUE}.
-   * So the end of a rotation's grace period does not count.
+   * Returns the earliest time at which a name loses its last valid token, or {@link
+   * Long#MAX_VALUE}. So the end of a rotation's grace period does not count.
    */
   public long getNextExpiryMillis(SiteLayout layout, long nowMillis) {
     Map<String, Long> expiryMillisByName = new HashMap<>();
-    credentialsByHash.forEach((hash, credential) -> {
-      if (findValid(hash, layout, nowMillis) != null) {
-        expiryMillisByName.merge(credential.name(), getExpiryMillis(hash), Math::max);
-      }
-    });
+    credentialsByHash.forEach(
+        (hash, credential) -> {
+          if (findValid(hash, layout, nowMillis) != null) {
+            expiryMillisByName.merge(credential.name(), getExpiryMillis(hash), Math::max);
+          }
+        });
     return expiryMillisByName.values().stream().reduce(Long.MAX_VALUE, Math::min);
   }
 

@@ -23,7 +23,8 @@ public final class LeaderWrite {
   public record CheckedWrite(EncodedWrite encoded, long catalogEpoch, Runnable onOutdated) {}
 
   /** No replica was asked, so this is no evidence of an outage, which would move clients away. */
-  private static final Failure QUEUE_TIMEOUT = new Failure(ErrorCode.OVERLOADED, "the write waited too long to be encoded");
+  private static final Failure QUEUE_TIMEOUT =
+      new Failure(ErrorCode.OVERLOADED, "the write waited too long to be encoded");
 
   private final SiteClient siteClient;
   private final int partition;
@@ -54,7 +55,8 @@ public final class LeaderWrite {
 
   /** Sends {@code command}. Its deadlines count from the creation of this object. */
   public void startAttempt(CheckedWrite command) {
-    if (siteClient.hasPassed(callDeadlineNanos)) { fail(attemptCount == 0 ? QUEUE_TIMEOUT : deadline.createFailure(partition));
+    if (siteClient.hasPassed(callDeadlineNanos)) {
+      fail(attemptCount == 0 ? QUEUE_TIMEOUT : deadline.createFailure(partition));
       return;
     }
     attemptCount++;

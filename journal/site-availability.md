@@ -1,0 +1,61 @@
+# Announcing a site's availability
+
+## Problem
+
+An independent fault test of 0.2.0 killed two of a site's seven nodes. No answer was wrong, but nobody reacted: each refusal took 4.1 s, so 16 synchronous
+clients fell from 340 successes a second to 3. The Java client never failed over, because any success reset its timer. Other sites showed `healthy`.
+A site that returned from 240 s was `healthy` with a tenth of its records. The common cause is that only the coordinator knew the site's state.
+
+## Design
+
+The coordinator computes one `SiteHealth`, and sends it in its announcements and peer updates. Refusals, `/sitez`, the `Topology`, the status and the alerts all read it.
+It only steers: a refusal precedes the forwarding, so a wrong verdict costs availability and never a write.
+
+| Question | Chosen | Rejected, without being built |
+| --- | --- | --- |
+| Who detects a lost majority? | The coordinator, after 1.5 s of silence. Without announcements for 1.25 s, each shard probes the nodes three times. | Each gateway's own call timeouts. An idle gateway would learn only from its first request, and a suspicion from long ago would refuse a good one. |
+| How is silence timed? | In ticks | By the clock: a paused coordinator would declare every partition lost. |
+| When is a site `catching_up`? | After a gap of 10 s in its own epochs, as a flag in the layout | Whenever it lags. After a split every site lags, and a load balancer would have none left. |
+| When does a client believe `no_coordinator`? | When every node that it reaches says so | From one node, which may be starting or cut off |
+| How does a client avoid the 3 s wait for its versions? | It sends `After(versions, GetTopology)` to the other sites from the first sign of trouble, and gives up after 500 ms. | A server that refuses at once for a silent origin. That changes `Curie-After` for everyone, and a third site may still relay. |
+| When does it return? | After 10 s in which the same probe succeeded | On `ready` alone. A site that is cut off is ready, and the client would lose its own writes by choice. |
+| Where is the dead-node timer kept? | In the announcements | In the control group's log. After a restart of the whole site, a new 5 minutes is the safer result anyway. |
+
+## Results
+
+One run each, with the setup of [the manual](../docs/outages.md#measurements). The old figures had five cores and a third site.
+
+| | 0.2.0 | Now |
+| --- | --- | --- |
+| A refusal | 4.1 s | 3 to 5 ms, at most 10 |
+| Successes a second of 16 HTTP clients, before and during | 340, 3 | 452, 342 |
+| Java client served, two nodes down | Not in 40 s | 2.1 s |
+| Java client served, site killed or suspended | 8.3 s | 2.2 s, 2.1 s |
+
+Of the 6.1 s gained in the last row, 3 s are the shorter default delay, and 3 s the probe of versions.
+
+## What fast refusals broke
+
+- **The catalog's waiters relied on the slow refusal.** With partition 0 down, the read of the system table took 4 s to fail, and the control members supplied a copy meanwhile. They now have their own deadline.
+- **A node was ready while it still refused.** After a heal, a read of the epoch register preceded the first announcement. `PurgeScenarioTest` found it.
+- **The check of a version's tip** needs no majority, so it is exempt.
+- **An optional last byte in `Topology`** would let a new client read an old server. Two tests require that every truncated message is refused, so the byte is mandatory, and servers are upgraded first.
+
+## Leads of the fault test
+
+All were only read, not reproduced.
+
+| Lead | Finding |
+| --- | --- |
+| `LeaderWrite` reports `no_quorum` after 6 s in the worker's queue | True, and it could now start a failover. It reports `overloaded`. |
+| `StallDetector` closes client connections for 4,098 iterations | True, for about 5 s after a pause of over 60 s. It keeps a write in the listener's backlog from outliving its idempotency key, and clients use other nodes. Kept. |
+| Small requests wait behind a large one on a connection | True. It keeps their order. Comparing partitions would need the large one decoded first. Kept. |
+| A false `already runs at` | A node that restarts within 2 s, while its old connection's close is delayed by a cut, is refused until those 2 s end. Kept. |
+| `TermHistory` omits a delete and recreation | Not examined |
+
+## What remains
+
+- A site without a control majority sends nothing, so other sites cannot name its nodes to start. Its surviving shards could send their probes' results.
+- `catching_up` reports the progress of the current round of a catch-up, so its percentage can fall.
+- A client's write with its own idempotency key fails while its first site is stopped. Replicating idempotency records would end that.
+- The playbooks have run only with local connections and a mock of `systemctl`.
