@@ -29,7 +29,7 @@ the leaders offer nothing, and name a source for a catch-up. No message or log e
 ## Measurements
 
 `RecoveryBenchmark`, seed 1, in simulated time. One site creates records, and the other counts them ten times a second. No request failed, and no run needed a catch-up.
-All rows but that of 8 s ran with the earlier threshold, which they did not reach.
+All rows but that of 8 s ran with the earlier threshold, which they did not reach. All ran before the paced part of an admission was rounded up to whole epochs.
 
 | Partitions, writes/s | Fault | Mean and largest lag before, s | Now | Slowest query before, ms | Now |
 | --- | --- | --- | --- | --- | --- |
@@ -43,6 +43,12 @@ All rows but that of 8 s ran with the earlier threshold, which they did not reac
 | 48, 3,000 | Three cuts of 3.5 s, 1.5 s apart | 2.00, 4.36 | 1.99, 4.46 | 501 | 299 |
 | 12, 5,000 for 10 s | The receiver has half the speed | 0.65, 1.37 | 0.59, 1.05 | 522 | 268 |
 | 12, 5,000 for 10 s | It has a quarter | 7.63, 13.73 | 6.07, 11.84 | 3,182 | 192 |
+
+On real nodes that shared four cores, a stalled epoch of 300,133 writes was visible 30 s after the nodes' restart. None of 87 queries failed, against 10 of 46 and 47 of 122, and the slowest took 0.6 s.
+One of 260,000 keys of 1,000 bytes reached nodes with 256 MiB of heap in 76 s, against 55 s from the disk. All are single runs.
+
+The memory bound was first a multiple of the backlog's. With the small backlog of `HealLatencyBenchmark`, live epochs then became gaps, and the p99 rose from 4.1 to 37.6 ms:
+each pin of a short catch-up writes the unindexed backlog to the change index in one step. The bound now follows the chunk size.
 
 ## Limits
 

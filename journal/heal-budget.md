@@ -49,14 +49,48 @@ Further rounds, and rounds of one chunk, still take a row per key, which bounds 
 `HealLatencyBenchmark 1 12 20000 100`, with one index, counted 8.7 store writes per row and replica before these changes and 6.8 after them, both without the log of former terms.
 By the code, a row that becomes a conflict now takes about 6.3: the record, its staging row, three for the conflict list and 0.3 for the postings. A profile of 32b119a3 counted 13.5.
 
+## The admission's spike
+
+**In the simulator** it was the change index. An admission indexed the unacknowledged backlog of every actor in one step, although only those of the catch-up get a hole.
+Indexing only those lowered the p99 of the admission's 250 ms from 14.4 to 4.9 ms, against a normal 2.7, in `HealLatencyBenchmark 1 12 20000 14000`.
+
+**On real nodes** most of the rest occurs only in a JVM's first heal. Each of three new clusters as above, without TLS, ran this twice:
+`--workload heal --records 60000 --changed-keys 45000 --rate 20000 --duration 5 --split 2`. The new build also has [bounded admissions](bounded-admissions.md) and unrelated changes. No run lost a leadership.
+
+| | 32b119a3, first heal | Second | New, first heal | Second |
+| --- | --- | --- | --- | --- |
+| Converged, s | 9.1, 14.7, 13.6 | 13.1, 12.5, 14.1 | 10.0, 11.4, 11.6 | 7.4, 6.7, 7.3 |
+| First round, s | 7.1, 10.8, 9.8 | 9.7, 9.3, 10.5 | 6.7, 7.8, 7.2 | 4.5, 4.7, 4.6 |
+| Write p99 before the split, ms | 21, 20, 11 | 22, 10, 10 | 21, 9, 12 | 100, 14, 13 |
+| Over the heal | 3,240, 67, 25 | 22, 23, 25 | 27, 32, 87 | 130, 16, 18 |
+| In the worst second around the admission | 3,281, 133, 74 | 52, 32, 97 | 55, 50, 140 | 26, 27, 34 |
+| Slowest query, ms | 3,453, 403, 97 | 160, 70, 130 | 146, 119, 196 | 255, 58, 63 |
+
+The delays of seconds in one run of 32b119a3, and the p99 of 100 ms before one split, were not traced; the host had other tenants.
+A node used about 0.7 cores more in its first heal. We infer that the JIT compiler discards the request paths when they first take a branch for hidden or published versions.
+It took 66 of 219 µs per row in a profile of a first heal of 100,000 rows. In production, nearly every heal is a first one.
+
+At the second heal's 205 µs per row and shard, the 560,000 rows of a production shard would take 115 s for the first round alone (an extrapolation).
+
 ## What remains
 
-1. **Trace the admission's spike** on dedicated cores. Candidates are the queries that resolve tags in every leaf until the sweep has passed, the first access to each cached record, and the last rounds,
-   whose hot keys outdate their plans and are joined in the foreground.
-2. **Write a conflict's entry once.** Store its generation as the entry's value. A listing must then skip hidden entries within a budget.
-3. **Delete the staging rows.** With item 2, and with cache marks that name their generation, the write-back needs only the rows that must be rewritten. The feed's log of staged keys can serve an abort.
-4. **Keep tagged postings out of the leaves until the round ends.** Readers skip them anyway. Append them to a log per partition, sort that on a reader thread, and hand each `LeafMerge` its range.
-   That removes about 2 µs of shard time per posting. A round may be reported only after its merge, and snapshots, aborts and the term directory must cover the log.
-5. **Delete the replay of backlogs.** A lag of over 3 s, or an epoch beyond the admission's memory bound, becomes a gap that a catch-up closes. That removes `ReplayCredit`, `UnloadedDeltas` and most of
-   `AdmissionWindow`, and fixes `StalledEpochTest`. A small catch-up no longer flushes all indexes, but it still takes 1.4 to 2 s to start, and its write-back blocks the next one.
-   Rounds that stop shrinking must be admitted and followed by a new catch-up, so that a bulk load stays visible.
+In that profile, on four shared cores, the shard's thread took 76 µs per row and replica:
+
+| Part | µs |
+| --- | --- |
+| Tagged postings | 11.7 |
+| The rest of a join: cache, plan, append, history | 7.8 |
+| Its conflict entry and staging row | 2.0 |
+| Applying the chunk's entry | 1.7 |
+| Write-back, after the convergence: listing the staging rows twice; moving conflict entries; the rest | 3.3; 1.7; 1.3 |
+| Network, Raft, epochs and the benchmark's polling | About 46 |
+
+None of the following is built.
+
+1. **Keep tagged postings out of the leaves until the round ends.** Append them to a log per index, sort it on a reader thread, and hand each `LeafMerge` its range. A round may be reported only after its merge, and aborts and the term directory must cover the log.
+   A production shard's run has about 70 MB per index (estimate), so it needs an external sort: in batches of a few MB it would rewrite each leaf more often than today.
+2. **Write a conflict's entry once, and delete the staging rows.** That saves at most 8 µs of the shard, of which 2 precede the convergence. Store the generation in the entry and in the cache's mark, and make the write-back local, like the sweep.
+   Logged steps count staging rows, and the scrub needs equal row counts on all replicas, so both need new rules first.
+3. **Write the backlog's keys to the change index in blocks.** During a split and a heal, each write costs a second store write. A pin writes all unindexed keys in one step.
+4. **Join small leaves on a reader thread.** After a sweep has emptied a leaf, the shard reads its neighbor and rewrites both, outside the background share.
+5. **Keep the request paths compiled,** for example by a small catch-up in memory at the node's start.

@@ -27,9 +27,6 @@ final class ShareController {
 
   private static final double TOLERATED_DELAY_FACTOR = 1.3;
 
-  /** If every request of an interval waits this long, the gateways will soon refuse some. */
-  private static final long STANDING_QUEUE_NANOS = Duration.ofMillis(20).toNanos();
-
   private final NormalDelay normalDelay = new NormalDelay();
   private double share = 1;
 
@@ -42,8 +39,6 @@ final class ShareController {
   private int requestCount;
   private int sampleCount;
   private int lateCount;
-  private long leastDelayNanos = Long.MAX_VALUE;
-  private boolean hasStandingQueue;
 
   /** Returns the share, between {@link #MIN_SHARE} and 1. */
   double getShare(long nowNanos) {
@@ -51,15 +46,9 @@ final class ShareController {
     return isProbing ? MIN_SHARE : share;
   }
 
-  /** Returns whether the last interval had more requests than the shard could serve. */
-  boolean hasStandingQueue() {
-    return hasStandingQueue;
-  }
-
   void recordRequest(long nowNanos, long delayNanos) {
     finishInterval(nowNanos);
     requestCount++;
-    leastDelayNanos = Math.min(leastDelayNanos, delayNanos);
     long startNanos = nowNanos - delayNanos;
     if (Math.abs(startNanos - lastSampleStartNanos) >= SAMPLE_SPACING_NANOS) {
       lastSampleStartNanos = startNanos;
@@ -94,9 +83,6 @@ final class ShareController {
     if (!isProbing) {
       share = Math.clamp(computeNextShare(usedShare), MIN_SHARE, 1);
     }
-    hasStandingQueue =
-        sampleCount >= MIN_PROBE_SAMPLE_COUNT && leastDelayNanos > STANDING_QUEUE_NANOS;
-    leastDelayNanos = Long.MAX_VALUE;
     intervalStartNanos = nowNanos;
     workNanos = 0;
     requestCount = 0;

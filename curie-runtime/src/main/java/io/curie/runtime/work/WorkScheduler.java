@@ -31,9 +31,6 @@ public final class WorkScheduler {
   /** Unused time counts up to this much, which makes up for slices that start late. */
   private static final long MAX_BURST_NANOS = Duration.ofMillis(2).toNanos();
 
-  /** Beside a standing queue of requests, a catch-up gets this fraction of the share. */
-  private static final int OVERLOAD_SHARE_DIVISOR = 5;
-
   private static final int MAX_SLICE_STEP_COUNT = 32;
   private static final int READER_THREAD_COUNT = 4;
   private static final long POLL_NANOS = Duration.ofMillis(1).toNanos();
@@ -264,10 +261,6 @@ public final class WorkScheduler {
     queue.totalNanos += durationNanos;
     long pauseNanos = getPauseNanos(startNanos, durationNanos, 1);
     controller.recordWork(durationNanos);
-    if (queue.workClass == WorkClass.CATCH_UP_RECEIVE && controller.hasStandingQueue()) {
-      queue.resumeNanos =
-          Math.max(queue.resumeNanos, startNanos + OVERLOAD_SHARE_DIVISOR * pauseNanos);
-    }
     queue.virtualNanos =
         Math.max(queue.virtualNanos, virtualNanos) + 1 + durationNanos / queue.workClass.weight;
     resumeNanos = Math.max(resumeNanos, startNanos - MAX_BURST_NANOS) + durationNanos + pauseNanos;
