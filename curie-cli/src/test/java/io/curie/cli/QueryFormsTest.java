@@ -75,6 +75,7 @@ final class QueryFormsTest {
       by_name -w born=1980-02-29 -w family.$fold1:={"similar":"MULELR"}               | a
       by_name -w born=1980-02-29 -w family.$fold1:={"similar":"Mulelr","max_edits":2} | ab
       by_name --filter family.$fold1:={"prefix":"MU"}                                 | a
+      by_name -w born:={"prefix":""}                                                  | abc
       by_sound -w family.$phonetic1=Mueller                                           | ab
       by_onset -w status=open -w onset:={"exists":false}                              | d
       by_onset -w status=open -w onset:={"exists":true} --filter age:={"ne":4}        | ac
@@ -190,5 +191,15 @@ final class QueryFormsTest {
       client.getTable("labs").setFieldTypes(Map.of());
     }
     execute("import labs " + file).assertSuccess();
+  }
+
+  @Test
+  void refusesASumWithTooManyDigits() {
+    execute("table create doses").assertSuccess();
+    execute("index create doses by_dose dose").assertSuccess();
+    execute("update doses a --set dose:=1e9999").assertSuccess();
+    execute("update doses b --set dose:=1e-9999").assertSuccess();
+
+    execute("count doses by_dose --aggregate dose").assertFailure(2, "more than 1000 digits");
   }
 }

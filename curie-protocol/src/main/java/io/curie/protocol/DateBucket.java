@@ -81,7 +81,13 @@ public enum DateBucket {
             case MONTH -> LocalDate.parse(label + "-01");
             case WEEK, MMWR_WEEK -> parseWeek(label);
           };
-      return day != null && formatLabel(day).equals(label) ? day : null;
+      // Only dates with four digits in their year have a label.
+      return day != null
+              && day.getYear() <= 9999
+              && getLastDay(day).getYear() >= 0
+              && formatLabel(day).equals(label)
+          ? day
+          : null;
     } catch (DateTimeException e) {
       return null;
     }

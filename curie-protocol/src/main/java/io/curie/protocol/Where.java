@@ -110,8 +110,9 @@ public record Where(
         throw CurieException.invalidRequest(
             "exists: false cannot test the first field of an index, which omits the records without it");
       }
-      if (condition instanceof Condition.In in) {
-        combinationCount *= in.values().size();
+      if (condition.isEnumerable() && !(condition instanceof Condition.Equal)) {
+        // exists: false has two values, absent and null.
+        combinationCount *= condition instanceof Condition.In in ? in.values().size() : 2;
         Limits.checkItemCount("product of the value counts of in", combinationCount);
       }
       resolved.add(condition);

@@ -60,7 +60,9 @@ final class DateBucketTest {
                 LocalDate firstDay = bucket.findFirstDay(bucket.findLabel(day.toString()));
                 assertThat(day).isBetween(firstDay, bucket.getLastDay(firstDay));
               });
-      assertThat(bucket.findFirstDay("2027-W53")).isNull();
+      assertThat(List.of("2027-W53", "-0005-W10", "-0001-01-01", "+999999999-12"))
+          .map(bucket::findFirstDay)
+          .containsOnlyNulls();
     }
   }
 }
