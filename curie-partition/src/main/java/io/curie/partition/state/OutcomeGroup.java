@@ -78,7 +78,7 @@ final class OutcomeGroup {
           writer.writeNullable(outcome.getError(), CurieException::encode);
           writer.writeVarInt(slots.cardinality());
           int previousSlot = 0;
-          for (int slot : slots.stream().toArray()) {
+          for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
             writer.writeVarInt(slot - previousSlot);
             previousSlot = slot;
           }

@@ -1,5 +1,8 @@
 package io.curie.storage.wal;
 
+import java.util.concurrent.LinkedTransferQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ThreadPoolExecutor;
 import io.curie.storage.FileSync;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -224,8 +227,9 @@ public final class FileDisk implements Disk, AutoCloseable {
     return new UncheckedIOException("write-ahead log I/O failed in directory=" + directory, cause);
   }
 
+  /** Its queue has no lock, for which the shard would wait if the other thread were preempted. */
   private static ExecutorService createExecutor(String threadName) {
-    return Executors.newSingleThreadExecutor(
+    return new ThreadPoolExecutor(1, 1, 0, TimeUnit.SECONDS, new LinkedTransferQueue<>(),
         Thread.ofPlatform().name(threadName).daemon().factory());
   }
 }
