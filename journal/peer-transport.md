@@ -77,6 +77,22 @@ With 8 shards a node, 2 x 3 nodes on one machine passed a heal under load, and `
 
 `LargeMessageLimit` stays outside the memory budget. It bounds the heap of another site's node, and needs acknowledgments and a timeout, which no account of the budget has.
 
+## Sockets per shard index
+
+With a connection for each pair of shards, a node of 8 shards had 2,496 sockets inside a site of 40. A shard now connects only to the shards of its own index, which makes that 312.
+Each message names its destination shard, and the receiver passes it on through the bounded queue between siblings. This is the third row of the table above, which had the same CPU time
+and 8% fewer packets with 2 shards. It was not measured again, nor with more shards.
+
+The receiver forwards, not the sender, so that a query for all shards of a node is one frame, and so that each shard keeps its own bound on unsent bytes. Raft's messages are never forwarded.
+A forwarded message waits for one more shard, and is dropped if that shard's queue is full.
+
+## A late frame selected a cut connection
+
+`replacesATwoWayConnectionThatLostBytes` once timed out on a saturated machine. The higher node sends wherever the lower one last did. If a frame on the old connection arrived after the replacement's handshake,
+it returned to the old one, whose other direction was cut. It then dialed, in vain if that direction stayed cut, although the replacement was open. Any further message of the lower node
+would have corrected that, so servers, which send heartbeats, were hardly exposed. A link whose connection is silent now first moves to a newer open one.
+`returnsToTheReplacementAfterALateFrameOnTheCutConnection` delays such a frame. The original run left no trace, so this cause is inferred.
+
 ## A malformed endpoint could stop a site
 
 `setEndpoint` threw on a malformed `host:port`. Endpoints come from an operator through the control group's log, and an exception in

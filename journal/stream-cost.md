@@ -84,6 +84,4 @@ Grants now end at 250 ms, and staging starts in their middle. **Processes were n
   Staging only with the `Advance` would need one append, and add a whole epoch to the visibility.
 - Sites share a compressed batch only while one shard of each leads the same partitions. With other node counts or a node down, the affected batches are compressed per site.
 - Longer epochs make larger admissions, which is probably why pages have a higher p99 with 256 partitions.
-- **Spread a checkpoint's saves.** Once one is due, `GroupHost.flush` can save one replica per iteration. The final pass then writes only what changed since.
-- **Sync the end mark with the next frame.** One sync covers one file, so the mark must move into alternating blocks of the segment.
-- **Reuse the buffers of `PackedEntries` and log entries,** and give the young generation an absolute size.
+- Spread checkpoints, a pipelined end mark and a smaller young generation [gained nothing](fixed-costs-and-tail.md).

@@ -1,8 +1,5 @@
 package io.curie.storage.wal;
 
-import java.util.concurrent.LinkedTransferQueue;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ThreadPoolExecutor;
 import io.curie.storage.FileSync;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -13,7 +10,9 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedTransferQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -229,7 +228,12 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   /** Its queue has no lock, for which the shard would wait if the other thread were preempted. */
   private static ExecutorService createExecutor(String threadName) {
-    return new ThreadPoolExecutor(1, 1, 0, TimeUnit.SECONDS, new LinkedTransferQueue<>(),
+    return new ThreadPoolExecutor(
+        1,
+        1,
+        0,
+        TimeUnit.SECONDS,
+        new LinkedTransferQueue<>(),
         Thread.ofPlatform().name(threadName).daemon().factory());
   }
 }
