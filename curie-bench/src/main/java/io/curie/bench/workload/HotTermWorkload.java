@@ -51,6 +51,8 @@ public final class HotTermWorkload implements Workload {
         run, "cold-writes", coldWrites, options.getPacing(), options.durationSeconds);
     Steps.runTimedPhase(run, "hot-writes", hotWrites, options.getPacing(), options.durationSeconds);
     if (options.splitSeconds > 0 && Steps.canSplit(run)) {
+      // These are the nodes' first queries, whose delay must not count as that of the heal.
+      measureReads(run, "reads-before-split");
       run.cutLinks(Steps.listSplitLinks(run));
       run.beginPhase("split", true);
       Steps.applyLoad(run, moves, options.getPacing(), options.splitSeconds);
