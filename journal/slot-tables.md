@@ -69,7 +69,7 @@ against a fifth with five sites.
 | Terms | 5 | Half is the search for fields and parsing the new version, which cells remove |
 | Write buffer and cache update | 5 | The cells below |
 
-The prototype's design, one off-heap store of cells as cache and write buffer, **is not built**. It would be:
+The prototype's design, one off-heap store of cells as cache and write buffer, **is not built**; a [later profile](cold-apply-path.md#why-no-cells) says why. It would be:
 
 - A cell has the key, the flags, the frontier, sorted 16-bit field ids, a 16-byte slot per entry, and a heap of values. Cells come from size classes
   with a clock for eviction. The dictionary of field names is local to a shard and bounded; a record with a name beyond it stays encoded.

@@ -76,7 +76,6 @@ public final class IndexStore {
   private final Map<Integer, TermHistory> histories = new HashMap<>();
   private SortedRunCache sortedRuns = new SortedRunCache(DEFAULT_SORTED_RUN_BYTES);
   private int nextIndexId = FIRST_INDEX_ID;
-  private boolean isInBatch;
 
   IndexStore(Store store, BlockCache blockCache, long bufferBytes, TagStates tagStates) {
     this.tagStates = tagStates;
@@ -340,35 +339,13 @@ public final class IndexStore {
     for (IndexWriter writer : writers) {
       int index = change.layouts().indexOf(writer.getLayout());
       if (index >= 0) {
-        writer.addChanges(change.postings().get(index));
+        writer.applyChanges(change.postings().get(index));
       }
-    }
-    if (!isInBatch) {
-      flushChanges();
-    }
-  }
-
-  /** Runs {@code changes}, which must read no index, and updates the postings in batches. */
-  public <T> T runBatch(Supplier<T> changes) {
-    boolean wasInBatch = isInBatch;
-    isInBatch = true;
-    try {
-      return changes.get();
-    } finally {
-      isInBatch = wasInBatch;
-      flushChanges();
-    }
-  }
-
-  private void flushChanges() {
-    for (int index = 0; index < writers.size(); index++) {
-      writers.get(index).flushChanges();
     }
   }
 
   /** Calls {@link PostingTree#resolveTags} until an index has tags left. */
   boolean resolveTags(int partition, int maxLeafCount) {
-    flushChanges();
     return writers.stream()
         .allMatch(writer -> writer.getTree().resolveTags(partition, maxLeafCount));
   }

@@ -16,9 +16,6 @@ import org.jspecify.annotations.Nullable;
  * records' store keys; changes below it are indexed at once, and the others when it passes them.
  */
 final class IndexWriter {
-  private static final int BATCH_CHANGE_COUNT = 32;
-
-  private final List<Posting> pendingChanges = new ArrayList<>();
   private final IndexLayout layout;
   private final Store store;
   private final int buildBatchBytes;
@@ -73,25 +70,14 @@ final class IndexWriter {
     return isCovered;
   }
 
-  /** The tree may lack the last changes until {@link #flushChanges}. */
-  void addChanges(PostingChanges changes) {
+  void applyChanges(PostingChanges changes) {
     for (Posting change : changes.changes()) {
-      pendingChanges.add(change);
-      if (pendingChanges.size() == BATCH_CHANGE_COUNT) {
-        flushChanges();
-      }
+      tree.applyChange(change);
       if ((change.flags() & Posting.REMOVAL) == 0) {
         for (IndexPrefix prefix : loggedPrefixes) {
           termLog.append(prefix.createEntry(change));
         }
       }
-    }
-  }
-
-  void flushChanges() {
-    if (!pendingChanges.isEmpty()) {
-      tree.applyChanges(pendingChanges);
-      pendingChanges.clear();
     }
   }
 

@@ -217,12 +217,6 @@ final class Leaf {
     return unsortedBytes;
   }
 
-  /** Loads what {@link #addChange} will write, and returns an arbitrary number. */
-  int touchArrays() {
-    return counts.length
-        + (unsortedBytes < unsortedChanges.length ? unsortedChanges[unsortedBytes] : 0);
-  }
-
   int getSortedBytes() {
     return sortedBytes;
   }

@@ -21,13 +21,6 @@ final class LeafList {
   /** The bound of leaf i occupies {@link #bounds} from {@code offsets[i]} to the next offset. */
   private int[] offsets;
 
-  /** Counts the changes of the bounds. */
-  private int version;
-
-  /** Keeps the compiler from dropping the loads that only fill the processor's cache. */
-  @SuppressWarnings("UnusedVariable")
-  private int prefetchSink;
-
   LeafList() {
     this(new ArrayList<>(), new BitSet(), new byte[0], new int[1]);
   }
@@ -52,11 +45,6 @@ final class LeafList {
 
   int size() {
     return leaves.size();
-  }
-
-  /** Returns a number that changes whenever a result of {@link #find} may. */
-  int getVersion() {
-    return version;
   }
 
   Leaf get(int index) {
@@ -85,32 +73,6 @@ final class LeafList {
       }
     }
     return low;
-  }
-
-  /**
-   * Like {@link #find} for each of {@code keys}, and moves their leaves into the processor's cache.
-   * The searches advance together, and some loops only load, so the cache misses overlap.
-   */
-  int[] findAll(byte[][] keys) {
-    int[] indexes = new int[keys.length];
-    int sum = 0;
-    for (int count = size(); count > 1; count -= count / 2) {
-      for (int index : indexes) {
-        sum += bounds[offsets[index + count / 2]];
-      }
-      for (int keyIndex = 0; keyIndex < keys.length; keyIndex++) {
-        indexes[keyIndex] +=
-            compareBound(indexes[keyIndex] + count / 2, keys[keyIndex]) <= 0 ? count / 2 : 0;
-      }
-    }
-    for (int index : indexes) {
-      sum += leaves.get(index).getUnsortedBytes();
-    }
-    for (int index : indexes) {
-      sum += leaves.get(index).touchArrays();
-    }
-    prefetchSink = sum;
-    return indexes;
   }
 
   /** Returns true only if every posting is in one of {@code selected}. */
@@ -161,7 +123,6 @@ final class LeafList {
   }
 
   private void shiftOffsets(int firstIndex, int distance) {
-    version++;
     for (int index = firstIndex; index <= leaves.size(); index++) {
       offsets[index] += distance;
     }

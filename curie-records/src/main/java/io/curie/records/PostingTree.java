@@ -138,25 +138,7 @@ final class PostingTree {
 
   /** Adds a posting that is absent, or applies the removal of one that is present. */
   void applyChange(Posting change) {
-    applyChange(leaves.find(change.key()), change);
-  }
-
-  /** Like {@link #applyChange(Posting)} for each of a few {@code changes}, but faster. */
-  void applyChanges(List<Posting> changes) {
-    byte[][] keys = new byte[changes.size()][];
-    for (int index = 0; index < keys.length; index++) {
-      keys[index] = changes.get(index).key();
-    }
-    int version = leaves.getVersion();
-    int[] leafIndexes = leaves.findAll(keys);
-    for (int index = 0; index < keys.length; index++) {
-      applyChange(
-          leaves.getVersion() == version ? leafIndexes[index] : leaves.find(keys[index]),
-          changes.get(index));
-    }
-  }
-
-  private void applyChange(int leafIndex, Posting change) {
+    int leafIndex = leaves.find(change.key());
     Leaf leaf = addToLeaf(leafIndex, change, log.getEndPosition());
     log.append(lastEntry);
     LeafMerge merge = leaf.getMerge();

@@ -1,6 +1,5 @@
 package io.curie.records;
 
-import com.google.common.collect.Lists;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Delta;
 import io.curie.crdt.RecordBuffer;
@@ -165,11 +164,6 @@ public final class RecordStore {
   public CrdtRecord borrowForRead(int partition, RecordKey key) {
     CrdtRecord record = hasOneVersion(partition) ? cache.get(key, readBuffer) : null;
     return record == null ? get(partition, key) : record;
-  }
-
-  /** Moves the cached records of a few {@code keys} into the processor's cache, all at once. */
-  public void prefetchCached(List<RecordKey> keys) {
-    values.prefetch(Lists.transform(keys, RecordKey::toBytes));
   }
 
   /** Like {@link #get}, for a record that the caller is about to change. */

@@ -17,11 +17,6 @@ import org.jspecify.annotations.Nullable;
 public final class ValueCache {
   private static final int SET_SIZE = 8;
   private static final int MIN_SLAB_COUNT = 8;
-  private static final int PREFETCHED_BYTES = 2 << 10;
-
-  /** Processors load cache lines in pairs. */
-  private static final int PREFETCH_STRIDE_BYTES = 128;
-
   private static final int CHECK_BITS = 16;
   private static final long CHECK_MASK = (1 << CHECK_BITS) - 1;
 
@@ -117,22 +112,6 @@ public final class ValueCache {
       missing |= findCandidate(hashes[index], getSetStart(hashes[index])) < 0 ? 1L << index : 0;
     }
     return missing;
-  }
-
-  /** Touches the first bytes of the entries of {@code keys}, so that their cache misses overlap. */
-  public void prefetch(List<byte[]> keys) {
-    long sum = 0;
-    for (long hash : prefetchSets(keys)) {
-      int index = findCandidate(hash, getSetStart(hash));
-      if (index >= 0) {
-        ByteBuffer slab = getSlab(slots[index]);
-        int end = Math.min(slabBytes, getOffset(slots[index]) + PREFETCHED_BYTES);
-        for (int offset = getOffset(slots[index]); offset < end; offset += PREFETCH_STRIDE_BYTES) {
-          sum += slab.get(offset);
-        }
-      }
-    }
-    prefetchSink += sum;
   }
 
   /** Returns the hashes of {@code keys}. */

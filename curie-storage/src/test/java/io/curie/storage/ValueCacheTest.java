@@ -52,8 +52,6 @@ final class ValueCacheTest {
     BitSet.valueOf(new long[] {cachedKeys}).stream()
         .forEach(index -> cache.put(keys.get(index), new byte[700]));
 
-    cache.prefetch(keys);
-
     assertThat(cache.findMissing(keys)).isEqualTo(~cachedKeys);
   }
 

@@ -1,6 +1,5 @@
 package io.curie.bench.workload;
 
-import com.google.common.collect.Iterables;
 import com.sun.management.OperatingSystemMXBean;
 import com.sun.management.ThreadMXBean;
 import io.curie.crdt.CrdtRecord;
@@ -197,7 +196,7 @@ final class ReplicaBenchmark {
         () -> {
           Map<RecordKey, List<Delta>> deltasByKey = new LinkedHashMap<>();
           batch.forEach(operation -> runOperation(operation, deltasByKey));
-          records.getIndexes().runBatch(() -> mergeAdmission(deltasByKey));
+          deltasByKey.forEach(this::applyDeltas);
         });
   }
 
@@ -213,15 +212,6 @@ final class ReplicaBenchmark {
   private void applyDeltas(RecordKey key, List<Delta> deltas) {
     int partition = getPartition(key);
     records.merge(partition, key, records.borrowForUpdate(partition, key), deltas, null);
-  }
-
-  /** Merges as a partition does, and returns the number of keys. */
-  private int mergeAdmission(Map<RecordKey, List<Delta>> deltasByKey) {
-    for (List<RecordKey> keys : Iterables.partition(deltasByKey.keySet(), 8)) {
-      records.prefetchCached(keys);
-      keys.forEach(key -> applyDeltas(key, deltasByKey.get(key)));
-    }
-    return deltasByKey.size();
   }
 
   private void runOperation(Operation operation, Map<RecordKey, List<Delta>> deltasByKey) {

@@ -1,6 +1,5 @@
 package io.curie.partition.state;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.curie.crdt.Delta;
 import io.curie.crdt.RecordKey;
@@ -9,7 +8,6 @@ import io.curie.partition.migration.Version3Admission;
 import io.curie.partition.stream.DeltaLog;
 import io.curie.partition.stream.StreamEntry.Header;
 import io.curie.protocol.Encoded;
-import io.curie.records.RecordStore;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -26,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  * The leaders offer only admissions that fit in memory.
  */
 final class AdmittedDeltas {
-  private static final int PREFETCHED_KEY_COUNT = 8;
 
   interface Listener {
     /** Reports each admitted delta, in the same order on all replicas. */
@@ -43,11 +40,9 @@ final class AdmittedDeltas {
 
   private final SequencedMap<RecordKey, List<Delta>> deltasByKey = new LinkedHashMap<>();
   private final DeltaLog log;
-  private final RecordStore records;
   private final Listener listener;
 
-  AdmittedDeltas(DeltaLog log, RecordStore records, Listener listener) {
-    this.records = records;
+  AdmittedDeltas(DeltaLog log, Listener listener) {
     this.log = log;
     this.listener = listener;
   }
@@ -118,17 +113,8 @@ final class AdmittedDeltas {
 
   /** Like {@link #merge(BooleanSupplier)}, but stops before deltas that fail {@code isReady}. */
   int merge(BooleanSupplier hasTime, BiPredicate<RecordKey, List<Delta>> isReady) {
-    return records.getIndexes().runBatch(() -> mergeNextKeys(hasTime, isReady));
-  }
-
-  private int mergeNextKeys(BooleanSupplier hasTime, BiPredicate<RecordKey, List<Delta>> isReady) {
     int deltaCount = 0;
-    for (int keyCount = 0; !isEmpty() && (deltaCount == 0 || hasTime.getAsBoolean()); keyCount++) {
-      // A slice that ends after one key would waste the prefetch.
-      if (keyCount % PREFETCHED_KEY_COUNT == 1) {
-        records.prefetchCached(
-            Lists.newArrayList(Iterables.limit(deltasByKey.keySet(), PREFETCHED_KEY_COUNT)));
-      }
+    while (!isEmpty() && (deltaCount == 0 || hasTime.getAsBoolean())) {
       Map.Entry<RecordKey, List<Delta>> next = deltasByKey.firstEntry();
       if (!isReady.test(next.getKey(), next.getValue())) {
         break;

@@ -108,7 +108,7 @@ public final class PartitionState implements PartitionView {
     store = records.getStore();
     SavedParts parts = SavedParts.read(store, partition);
     deltas = new DeltaLog(store, partition, tuning.chunkBytes(), parts.find(SavedParts.DELTAS));
-    admittedDeltas = new AdmittedDeltas(deltas, records, new AdmissionEffects());
+    admittedDeltas = new AdmittedDeltas(deltas, new AdmissionEffects());
     long maxDeferredBytes =
         Math.min(
             tuning.getMemory().getAdmittedDeltaBytes() / partitionCount,
