@@ -38,6 +38,7 @@ Of the 6.1 s gained in the last row, 3 s are the shorter default delay, and 3 s 
 
 - **The catalog's waiters relied on the slow refusal.** With partition 0 down, the read of the system table took 4 s to fail, and the control members supplied a copy meanwhile. They now have their own deadline.
 - **A node was ready while it still refused.** After a heal, a read of the epoch register preceded the first announcement. `PurgeScenarioTest` found it.
+- **A recovering replica counted as lost after 1.5 s.** `DiskReserveTest` then got `no_quorum` for a scan whose 4 s of retries had spanned the end of a snapshot. Such a partition now has 10 s.
 - **The check of a version's tip** needs no majority, so it is exempt.
 - **An optional last byte in `Topology`** would let a new client read an old server. Two tests require that every truncated message is refused, so the byte is mandatory, and servers are upgraded first.
 
@@ -55,6 +56,9 @@ All were only read, not reproduced.
 
 ## What remains
 
+- **Other partitions' p99 in a failover or refill** was neither changed nor measured again; [failover.md](failover.md#waiting-for-the-election) has the last figures. Half a second of queries runs at once after the election.
+  An untried idea is to let a replica answer for its readable partitions at once, so that only the elected ones are read then.
+- The outage of 200 s after a restart on saturated cores was not traced. It did not recur in the restarts above.
 - A site without a control majority sends nothing, so other sites cannot name its nodes to start. Its surviving shards could send their probes' results.
 - `catching_up` reports the progress of the current round of a catch-up, so its percentage can fall.
 - A client's write with its own idempotency key fails while its first site is stopped. Replicating idempotency records would end that.

@@ -72,6 +72,7 @@ function createSummary({ nodes, peers, partitions, scrub }) {
     "Replicas moving": partitions.moving_count,
     "Links up": `${peers.filter((peer) => peer.link === "up").length} of ${peers.length}`,
     "Backlog for other sites": formatBytes(partitions.backlog_bytes),
+    Release: [...new Set(nodes.flatMap((node) => node.release ?? []))].join(", ") || UNKNOWN,
     "Scrub mismatches": scrub ? scrub.replica_mismatch_count + scrub.index_mismatch_count : UNKNOWN,
   };
   const entries = Object.entries(figures).map(([name, value]) =>
@@ -147,7 +148,7 @@ function describeCatchUp({ site, catch_up: catchUp, sending_catch_up: isSending 
 /** @param {Status} status */
 function createNodeTable({ nodes, coordinator }) {
   return createTable(
-    ["Node", "State", "Address", "Zone", "Replicas", "Leaders", "Release"],
+    ["Node", "State", "Address", "Zone", "Replicas", "Leaders"],
     nodes.map((node) => [
       `${node.id}${node.id === coordinator ? ", coordinator" : ""}${node.drained ? ", drained" : ""}`,
       createBadge(getNodeState(node)),
@@ -155,7 +156,6 @@ function createNodeTable({ nodes, coordinator }) {
       node.zone,
       `${node.replica_count}`,
       `${node.leader_count ?? UNKNOWN}`,
-      node.release ?? UNKNOWN,
     ]),
   );
 }

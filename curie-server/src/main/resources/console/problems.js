@@ -1,4 +1,4 @@
-/** Turns a status into sentences that say where each problem is, the most severe first. */
+/** Turns a status into sentences that say where each problem is. */
 
 import { createCard, createElement } from "./dom.js";
 import { createBadge } from "./format.js";

@@ -7,6 +7,7 @@ import io.curie.protocol.SiteAvailability;
 import io.curie.runtime.Address;
 import io.curie.runtime.Environment;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -25,9 +26,12 @@ final class OutageDetector {
   /** A shard answers a new coordinator at once, and the election has taken this long already. */
   private static final int INITIAL_SILENT_TICK_COUNT = 10;
 
+  /** A recovery often ends by itself, so requests keep waiting for it during the first 10 s. */
+  private static final int RECOVERY_TICK_COUNT = 200;
+
   private static final class ShardState {
     int silentTickCount = INITIAL_SILENT_TICK_COUNT;
-    int recoveringTickCount;
+
     boolean isRecovering;
     boolean isDiskFull;
 
@@ -36,7 +40,7 @@ final class OutageDetector {
     }
 
     boolean mayLackVote() {
-      return isSilent() || recoveringTickCount >= OUTAGE_TICK_COUNT;
+      return isSilent() || isRecovering;
     }
   }
 
@@ -45,10 +49,16 @@ final class OutageDetector {
   private final ProgressTable progress;
   private final Map<Address, ShardState> shards = new HashMap<>();
 
+  /** Per partition, the last tick at which it had a leader or enough intact replicas. */
+  private final long[] lastViableTicks;
+
+  private long tickCount;
+
   OutageDetector(Environment environment, NodeTracker nodes, ProgressTable progress) {
     this.environment = environment;
     this.nodes = nodes;
     this.progress = progress;
+    lastViableTicks = new long[environment.cluster().partitionCount()];
   }
 
   /** Records {@code report}; returns whether {@code source} was silent before it. */
@@ -62,11 +72,10 @@ final class OutageDetector {
   }
 
   void tick(SiteLayout layout) {
+    tickCount++;
     for (Address address : nodes.listShards(layout)) {
       ShardState shard = getShard(address);
       shard.silentTickCount = Math.min(shard.silentTickCount + 1, OUTAGE_TICK_COUNT);
-      shard.recoveringTickCount =
-          shard.isRecovering ? Math.min(shard.recoveringTickCount + 1, OUTAGE_TICK_COUNT) : 0;
     }
   }
 
@@ -74,6 +83,7 @@ final class OutageDetector {
     if (nodes.listShards(layout).stream()
         .map(this::getShard)
         .noneMatch(shard -> shard.mayLackVote() || shard.isDiskFull)) {
+      Arrays.fill(lastViableTicks, tickCount);
       return SiteHealth.of(getAvailability(layout));
     }
     var ledPartitions = new BitSet();
@@ -96,8 +106,11 @@ final class OutageDetector {
       }
       int majoritySize = layout.getMajoritySize(partition);
       // A shard does not say which of its replicas recover, so a leader disproves that outage.
+      if (nonVoterCount < majoritySize || ledPartitions.get(partition)) {
+        lastViableTicks[partition] = tickCount;
+      }
       if (holders.size() - silentNodeIds.size() < majoritySize
-          || (nonVoterCount >= majoritySize && !ledPartitions.get(partition))) {
+          || tickCount - lastViableTicks[partition] >= RECOVERY_TICK_COUNT) {
         unavailablePartitions.add(partition);
         nodeIdsToStart.addAll(silentNodeIds);
       }
