@@ -1,5 +1,11 @@
 package io.curie.cli;
 
+import picocli.CommandLine;
+import io.curie.cli.bench.Testbeds;
+import io.curie.cli.bench.FaultOptions;
+import io.curie.cli.bench.CostOptions;
+import io.curie.bench.run.FaultInjector;
+import io.curie.bench.BenchOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -137,6 +143,32 @@ final class BenchCommandTest extends TlsClusterFixture {
     // About 100 cases of the even sample, and 100 busy ones.
     assertThat(phases.getFirst().path("operation_count").asLong()).isBetween(150L, 210L);
     execute("bench " + options).assertFailure(2, "table sampled has already had a heal");
+  }
+
+  @Test
+  void externalFaultsReturnOnceTheSitesReportThem() throws IOException {
+    FaultInjector injector =
+        Testbeds.open(
+                directory,
+                new BenchOptions(),
+                new CostOptions(),
+                CommandLine.populateCommand(new FaultOptions(), "--external-faults"),
+                line -> {
+                  if (line.startsWith("operator:")) {
+                    execute(line.contains("cut") ? "dev cut 0 1" : "dev heal").assertSuccess();
+                  }
+                })
+            .faultInjector();
+
+    injector.cutLinks(FaultInjector.Link.listBetween(List.of(List.of(0), List.of(1))));
+    assertThat(List.of(readLinkState(0), readLinkState(1))).containsOnly("down");
+
+    injector.healLinks();
+    assertThat(List.of(readLinkState(0), readLinkState(1))).containsAnyOf("up", "one_way");
+  }
+
+  private static String readLinkState(int site) {
+    return execute("status --json --site " + site).parseJson().at("/peers/0/link").asText();
   }
 
   @Test
