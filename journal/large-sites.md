@@ -163,3 +163,30 @@ machines' slow first touch of memory remains the likely cause.
 
 The timeouts that were logged all named the leader of the hottest key. The Java client sent up to 1,024 calls per iteration but read only 64 KiB of each socket, which by arithmetic is less than
 that node's responses. It now reads up to 2 MiB. That change was not measured by itself.
+
+## Cost by site size
+
+`RegistryMixBenchmark NODES RATE` simulates the registry mix on a site with one shard and 13 leaderships per node, as 80 shards have with 1,024 partitions.
+Each row is one window of 2 s. Figures are per request, and messages are counted before the transport batches them.
+
+| Nodes | Requests/s per node | Messages | Of these, Raft, barriers and streams | Calls for pages | Allocated KB | CPU, µs | Busiest receiver over the mean |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 3 | 1,875 | 3.4 | 3.4 | 0 | 63 | 260 | 1.00 |
+| 9 | 1,875 | 4.3 | 3.5 | 0.18 | 73 | 282 | 1.03 |
+| 40 | 1,875 | 8.1 | 6.2 | 0.68 | 80 | 528 | 1.18 |
+| 9 | 500 | 5.5 | 4.5 | 0.20 | 102 | 359 | 1.05 |
+| 40 | 500 | 11.2 | 8.6 | 0.76 | 104 | 555 | 1.18 |
+| 100 | 500 | 18.6 | 13.9 | 1.70 | 131 | 700 | 1.26 |
+
+100 nodes need a heap of 6.5 GB, and at 1,875 requests/s gave no result in 15 minutes. The CPU time includes the second site and the simulator, and all nodes share one core's caches,
+so it overstates the growth. Allocation understates it, since it omits the sockets. **These runs do not show that throughput per core stays within 20%.**
+
+The coordinator's reports stay at 0.01 per request, because [epochs](../docs/epochs.md#length) now get longer with the shard count. What grows are the calls of pages for small postcodes, and the four barrier messages that each causes.
+That was not removed:
+
+| Option | Verdict |
+| --- | --- |
+| Cache a term's page at one shard, and validate it in shared rounds | Not built. At the target load, the postcode of rank 10,000 gets an estimated 0.2 pages and 0.7 changes a second in a site, so few pages would hit. |
+| One barrier round in flight per peer | Not built. With a round trip of 2 ms it would save most barrier messages, but there the flush pacer already merges their packets. |
+| Skip the barrier of a shard without hits | Not built. At 30 million records, most shards have a hit. |
+| Postings by term | [Built earlier, and rejected](page-fan-out.md) for its effect on outages. |

@@ -1,15 +1,14 @@
 package io.curie.cli;
 
-import picocli.CommandLine;
-import io.curie.cli.bench.Testbeds;
-import io.curie.cli.bench.FaultOptions;
-import io.curie.cli.bench.CostOptions;
-import io.curie.bench.run.FaultInjector;
-import io.curie.bench.BenchOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.curie.bench.BenchOptions;
+import io.curie.bench.run.FaultInjector;
 import io.curie.cli.api.Json;
+import io.curie.cli.bench.CostOptions;
+import io.curie.cli.bench.FaultOptions;
+import io.curie.cli.bench.Testbeds;
 import io.curie.support.Parallel;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
 
 /** Runs small benchmarks against two sites of three processes that use TLS. */
 @Timeout(300)
