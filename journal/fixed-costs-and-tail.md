@@ -32,7 +32,8 @@ These costs expand into idle time and shrink under load, so **a core that is bus
 
 ## What was changed
 
-No reference run separates these changes. The figures below are from a shared machine or from the simulator.
+With the first three of these changes, and others to the store and the streams, three shortened reference runs had a p99 of 10.2 to 11.6 ms at 9,000/s and of 29 to 31 ms at 45,000/s.
+**The target is missed**, and what makes that remaining p99 has not been traced on an idle machine. No reference run separates the changes. The figures below are from a shared machine or from the simulator.
 
 ### Compilers yield once their backlog has ended
 
