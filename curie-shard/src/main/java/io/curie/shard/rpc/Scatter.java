@@ -248,7 +248,8 @@ public final class Scatter<R extends ReplicaReply> {
 
   private void reassign(Assignment assignment, BitSet refused) {
     excluded.computeIfAbsent(assignment.shard(), _ -> new BitSet()).or(refused);
-    if (deadline.hasPassed()) {
+    // One slow call can outlast the deadline, so each replica is asked once in any case.
+    if (deadline.hasPassed() && retryCount > 0) {
       fail(isBuilding(refused) ? INDEX_BUILDING : deadline.createFailure(refused.nextSetBit(0)));
     } else {
       dispatch(assignment.partitions());
