@@ -45,7 +45,8 @@ Each shard purges by itself, for all erasures since its last purge at once. Pend
 
 It then pauses for four times the duration of step 5, so frequent erasures keep one compaction thread per shard busy a fifth of the
 time at most. That did not bound a small table's purges, each of which prewrites new log segments: one erasure a second wrote 10 MiB/s.
-So after a burst of about four, purges start 15 s apart. Waiting for a quiet period instead would not bound erasures that arrive just outside it. A node that gives up a replica purges it too, since it would miss later erasures. That purge waits until no replica has moved
+So after a burst of about four, purges start 15 s apart. That alone still wrote 138 MiB for 30 erasures, so within those 15 s a purge also waits until no erasure has come for 1.5 s.
+The quiet period alone would not bound erasures that arrive just outside it. A node that gives up a replica purges it too, since it would miss later erasures. That purge waits until no replica has moved
 for 5 s, or for 10 minutes.
 
 With 100,000 records of 2 KB on `curie dev up --sites 2` (32 cores, oversubscribed), one `erase --wait` took 4.8 s, of which step 5 took

@@ -37,9 +37,7 @@ import io.curie.runtime.Address;
 import io.curie.runtime.Environment;
 import io.curie.runtime.PartitionMessage;
 import io.curie.runtime.work.WorkClass;
-import io.curie.storage.StoreKeys;
 import io.curie.storage.StoreReader;
-import io.curie.storage.StoreTable;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -374,11 +372,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
 
   @Override
   public void reclaimSpace(Runnable onDone) {
-    byte[] prefix = StoreKeys.getPartitionPrefix(partition);
-    services
-        .records()
-        .getStore()
-        .compactRange(StoreTable.RECORDS, prefix, StoreKeys.getPrefixEnd(prefix), onDone);
+    services.records().getStore().reclaimRecordSpace(partition, onDone);
   }
 
   @Override

@@ -360,6 +360,13 @@ public final class Store implements StoreReader, AutoCloseable {
     engine.rewriteMetadata(onPurged);
   }
 
+  /** Frees the disk space of a partition's records, once their deletion is checkpointed. */
+  public void reclaimRecordSpace(int partition, Runnable onReclaimed) {
+    engine.purgeValues(List.of(partition));
+    byte[] prefix = StoreKeys.getPartitionPrefix(partition);
+    compactRange(StoreTable.RECORDS, prefix, StoreKeys.getPrefixEnd(prefix), onReclaimed);
+  }
+
   /** Discards the buffered writes and invalidates all cursors and snapshots. */
   @Override
   public void close() {

@@ -34,6 +34,7 @@ public final class PurgeQueue {
   private final Store store;
   private final Map<Integer, Scope> waitingPartitions = new TreeMap<>();
   private final Map<Integer, Scope> purgingPartitions = new TreeMap<>();
+  private long requestCount;
 
   public PurgeQueue(Store store) {
     this.store = store;
@@ -60,7 +61,12 @@ public final class PurgeQueue {
     }
   }
 
+  long getRequestCount() {
+    return requestCount;
+  }
+
   private Scope openScope(int partition) {
+    requestCount++;
     if (!waitingPartitions.containsKey(partition)) {
       store.put(StoreTable.METADATA, getRowKey(partition), new byte[0]);
     }

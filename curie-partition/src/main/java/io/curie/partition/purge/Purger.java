@@ -49,6 +49,9 @@ public final class Purger {
   /** A purge has a fixed cost, so erasures that keep arriving share one per interval. */
   private static final long SUSTAINED_INTERVAL_NANOS = Duration.ofSeconds(15).toNanos();
 
+  /** Erasures count as still arriving until none has come for this long. */
+  private static final long QUIET_NANOS = Duration.ofMillis(1500).toNanos();
+
   /** The purges that may run ahead of {@link #SUSTAINED_INTERVAL_NANOS} after an idle time. */
   private static final int MAX_BURST_COUNT = 3;
 
@@ -76,6 +79,9 @@ public final class Purger {
   private long lastMoveNanos;
   private long lastSettledNanos;
   private long nextStartNanos = Long.MIN_VALUE;
+  private long batchDeadlineNanos = Long.MIN_VALUE;
+  private long lastRequestCount;
+  private long lastRequestNanos;
 
   public Purger(
       Environment environment,
@@ -104,7 +110,7 @@ public final class Purger {
   private void startPurge() {
     boolean isSettled = pollMoveQuiescence();
     List<Integer> partitions =
-        getNowNanos() < nextStartNanos
+        !pollIsPurgeDue()
             ? List.of()
             : queue.startBatch(partition -> isReady(partition, isSettled));
     if (partitions.isEmpty()) {
@@ -114,6 +120,7 @@ public final class Purger {
     nextStartNanos =
         Math.max(nextStartNanos, getNowNanos() - MAX_BURST_COUNT * SUSTAINED_INTERVAL_NANOS)
             + SUSTAINED_INTERVAL_NANOS;
+    batchDeadlineNanos = getNowNanos() + SUSTAINED_INTERVAL_NANOS;
     List<Target> targets = new ArrayList<>();
     for (int partition : partitions) {
       PartitionView state = replicas.findState(partition);
@@ -134,6 +141,16 @@ public final class Purger {
           return targets.isEmpty();
         },
         () -> dropTerms(partitions));
+  }
+
+  private boolean pollIsPurgeDue() {
+    long nowNanos = getNowNanos();
+    if (queue.getRequestCount() != lastRequestCount) {
+      lastRequestCount = queue.getRequestCount();
+      lastRequestNanos = nowNanos;
+    }
+    return nowNanos >= nextStartNanos
+        && (nowNanos >= batchDeadlineNanos || nowNanos - lastRequestNanos >= QUIET_NANOS);
   }
 
   private void dropTerms(List<Integer> partitions) {
