@@ -59,6 +59,8 @@ All were only read, not reproduced.
 - **Other partitions' p99 in a failover or refill** was neither changed nor measured again; [failover.md](failover.md#waiting-for-the-election) has the last figures. Half a second of queries runs at once after the election.
   An untried idea is to let a replica answer for its readable partitions at once, so that only the elected ones are read then.
 - The outage of 200 s after a restart on saturated cores was not traced. It did not recur in the restarts above.
+- **With two of three nodes killed, the Java client was served after 3.5 and 3.6 s**, against a target of 3 s. This was not traced. Probably a surviving coordinator announces for another second,
+  which delays the probes, and the client's one held write counts for only half of its delay. A coordinator that steps down could start the probes at once. `OutageScenarioTest` lacks that case.
 - A site without a control majority sends nothing, so other sites cannot name its nodes to start. Its surviving shards could send their probes' results.
 - `catching_up` reports the progress of the current round of a catch-up, so its percentage can fall.
 - A client's write with its own idempotency key fails while its first site is stopped. Replicating idempotency records would end that.
