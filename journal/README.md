@@ -20,6 +20,7 @@ Each `bug-*.md` file records a bug: who found it, how it showed, its cause, the 
 | | [write-forwarding](write-forwarding.md) | When a forwarded write may be reported as not applied |
 | | [idempotency-records](idempotency-records.md) | Generated idempotency keys are numbers that share a row |
 | | [failover](failover.md) | Serving again within a second of a kill or a pause |
+| | [site-availability](site-availability.md) | One announced verdict drives fast refusals, the site probe and clients' failover |
 | | [damaged-replicas](damaged-replicas.md) | Detecting and refilling replicas that lost data |
 | | [damaged-files](damaged-files.md) | When a node gives up its files |
 | | [limits-of-the-fault-model](limits-of-the-fault-model.md) | What the surviving nodes cannot decide, and a check of each argument |
@@ -34,6 +35,7 @@ Each `bug-*.md` file records a bug: who found it, how it showed, its cause, the 
 | | [load-balance](load-balance.md) | Moving load away from slow and cold nodes |
 | | [node-changes](node-changes.md) | Restarting, adding and draining nodes under load |
 | | [tail-latency](tail-latency.md) | Thread priorities, pinning, the collector and pacing, against a p99 of 10 ms |
+| | [fixed-costs-and-tail](fixed-costs-and-tail.md) | The reference run's stage table, thread priorities and merge slices |
 | | [idle-cpu](idle-cpu.md) | Fewer wake-ups on an idle node |
 | | [scrub](scrub.md) | Comparing replicas while they change |
 | | [one-pass-verify](one-pass-verify.md) | Verifying in one scan, with progress and cancellation |
@@ -45,6 +47,7 @@ Each `bug-*.md` file records a bug: who found it, how it showed, its cause, the 
 | | [heal-throughput](heal-throughput.md) | Joining a catch-up's rows once per site, on other threads |
 | | [deferred-joins](deferred-joins.md) | Staging and writing back outside the log's order; the cache at an admission; late credit |
 | | [leaf-merges](leaf-merges.md) | Rewriting posting blocks on reader threads |
+| | [bounded-admissions](bounded-admissions.md) | An oversized epoch or a long lag is a gap that a catch-up closes |
 | | [heal-budget](heal-budget.md) | What a heal costs now, and the remaining steps |
 | | [heal-flow-control](heal-flow-control.md) | Sharing the link and the CPU between a heal and live traffic |
 | | [work-scheduler](work-scheduler.md) | One scheduler for a shard's work, with credit from followers |
@@ -65,6 +68,8 @@ Each `bug-*.md` file records a bug: who found it, how it showed, its cause, the 
 | | [caches-and-followers](caches-and-followers.md) | Records in native memory, one index update per admission, G1's marking, and followers that take the leader's result |
 | | [slot-tables](slot-tables.md) | Applying deltas through slot tables, and the unbuilt design of off-heap cells |
 | | [key-filter](key-filter.md) | A filter of all record keys, so that a create reads nothing |
+| | [cold-apply-path](cold-apply-path.md) | Why off-heap cells were not built, and what trimming each stage gained |
+| | [value-layout](value-layout.md) | Large records in append-only value files |
 | | [memory-bounds](memory-bounds.md) | Bounding the memory of a shard, and the size of an update |
 | | [admission-memory](admission-memory.md) | A large admission indexes its keys in the store, so the write buffer bounds its memory |
 | | [products-of-sizes](products-of-sizes.md) | Small requests that expanded, one memory budget, and overload |
@@ -75,6 +80,8 @@ Each `bug-*.md` file records a bug: who found it, how it showed, its cause, the 
 | | [posting-tree](posting-tree.md) | Blocks of postings behind a change buffer |
 | | [dashboard-queries](dashboard-queries.md) | Lists, filters, date buckets, arrays of objects and conflicting values |
 | | [index-term-overflow](index-term-overflow.md) | An overflow list for records with too many terms |
+| | [index-builds](index-builds.md) | Building and replacing indexes |
+| | [name-search](name-search.md) | Functions in indexes, and why a phonetic code alone misses typos |
 | | [page-fan-out](page-fan-out.md) | Pages in one round, and why postings are not partitioned by term |
 | | [query-cost](query-cost.md) | The tail of queries at saturation, and cheaper counts |
 | | [term-routing](term-routing.md) | Directories for selective lookups, and shared counts |
@@ -85,10 +92,14 @@ Each `bug-*.md` file records a bug: who found it, how it showed, its cause, the 
 | | [term-history-log](term-history-log.md) | Former index terms are an append-only log, which only old cursors sort |
 | | [bulk-paths](bulk-paths.md) | Concurrent scans, and the cost of ordered pages, counts and loads |
 | Interfaces | [client-io](client-io.md) | The Java client's I/O and retries |
+| | [python-client](python-client.md) | A client in the standard library, without a permanent thread |
+| | [parallel-feed](parallel-feed.md) | Segments, retention, shared waits, and cursors that move between sites |
 | | [http-cost](http-cost.md) | The cost of HTTP against the binary protocol |
 | | [generated-codecs](generated-codecs.md) | A record's declaration generates its codec |
 | | [tool-clients](tool-clients.md) | One HTTP client, typed administrative operations, and the server's class path |
 | | [tls-and-audit](tls-and-audit.md) | The TLS provider and the audit log's format |
+| | [access-by-record](access-by-record.md) | Where restrictions are enforced, their side channels, and single sign-on |
+| | [source-feeds](source-feeds.md) | Event times and field types |
 | | [read-costs](read-costs.md) | Reads may omit their context; what contexts and audit records cost |
 | | [idempotent-import](idempotent-import.md) | Imports that keep types and conflicts, and resume without counting twice |
 | | [reimporting-exports](reimporting-exports.md) | An export carries its read's context, and the partition merges the row |

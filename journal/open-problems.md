@@ -33,19 +33,20 @@ None of these has been reproduced with a control, and none has a test.
 - A start replaces up to 8 unreadable blocks of one log file by zeros after 10 s, without asking its peers. That was not tried with blocks of segments on two nodes at once.
 - A pin right after a stalled epoch writes one partition's unpruned keys to the change index in one step (`ChangeIndex.indexWholeBacklog`).
 - `DetachedWrites` counts one dot for each lost log entry, but an imported row with conflicts takes several. That can affect only the listed estimates after a log gap.
-- A logged write of format version 2 or 3 still bounds its expansion by the record's encoded size, which [can now differ](slot-tables.md) between replicas. Replicas could replay it differently if it adds over 4 MiB, and that amount lies between their sizes.
+- A logged write of format version 2 or 3 still bounds its expansion by the record's encoded size, which [can now differ](slot-tables.md) between replicas. By the code, only a restore that expands to over 16 MiB, or a write of mostly first assignments of existing counters, could replay differently.
+- A JWT that a brand-new key has signed may get 401 for up to a second.
 
 ## Unexplained failures
 
 Each counts as a bug until its cause is known.
 
-- `PeerTransportTest.replacesATwoWayConnectionThatLostBytes` timed out once on a saturated machine: after the acceptor had dialed a replacement, the dialer's request was not delivered.
+- `LargeRequestsTest` twice got 503 instead of 429 on a saturated machine. Pauses of the node reproduced that in one of four runs, and in none of six after [a fix](bug-slow-read-gets-no-quorum.md). The original failures may have had another cause.
+- One failover took 6.7 s on cold, overloaded cores.
 - On saturated cores, once each: two sites served almost nothing for 200 s after one's restart, `curie check` reported 4 violations of availability, and a diverged node gave no status for 60 s.
 - On saturated cores, 700 writers of 40 KB [still get](bug-write-burst-is-shed.md) 74 to 1,264 `outcome_unknown` in 40 s, and up to 101 `no_quorum`. Nodes pause for full collections and lose leaderships meanwhile.
 - A load of 5 x 3 nodes on 6 cores had 60 `outcome_unknown` writes, a site of 40 nodes had 2,919 client timeouts, and one scheduler trial stalled for 5 s.
 - Epochs of 133,000 and 40,000 changes once took 69 s and 34 s to be admitted. [One cause](bug-large-epoch-waits-for-credit.md) is fixed, but those times were not reproduced.
 - Two loads of 5 x 7 nodes with 1,024 partitions on 9 cores each had 4 bulks end with `outcome_unknown`.
-- In one simulator run with other timing, a removed node whose `node remove` reply was lost kept asking a former coordinator.
 - 13 of 663 copies of a counter's own number changed the record's ETag, with no wrong value.
 - Once, a node reported a second process that did not exist.
 - An independent history check of 8ef57f02 on a busy machine had 6 failed requests without a local fault. The four that were examined were queries that timed out. [Slow pages of old cursors](bug-old-cursor-times-out.md) are a likely cause.
@@ -65,8 +66,8 @@ Each counts as a bug until its cause is known.
 
 ## Cost of a healed row
 
-- A row [costs](heal-budget.md) each replica 45 µs of shard time with the network, and 121 µs of CPU. The targets are 10 µs without the network, and 80 µs.
-- A loaded heal's write p99 is 2.3x to 2.6x normal, and up to 3.3x around the admission. One of three runs lost 4 leaderships. Neither is [traced](heal-budget.md#what-remains).
+- A healed row and the p99 of a loaded heal still [miss their targets](heal-budget.md#what-remains).
+- A JVM's first heal takes 1.5 times as long as its second, with larger spikes. Deoptimization is suspected.
 - A purge waits until its partition's catch-up is written back.
 
 ## Costs of fixes
@@ -80,6 +81,15 @@ Each counts as a bug until its cause is known.
 ## Dashboard queries
 
 - Two conditions cannot be tied to one object of an array, and date buckets take no time zone.
+- A sum examines each distinct value, and a page with a filter on indexed fields each index entry. A node's first weekly count of 500,000 timestamps takes about a second.
+- A restricted count whose `where` does not fix the token's field reads each matching record. Such a token's feed delivers one deletion for each change of any other record.
+- OpenID Connect was tested only against a mock provider. No test backs up restrictions, event times or field types.
+
+## Outages
+
+- If a site loses its control majority, other sites show only a link that is down, and cannot name the nodes to start.
+- The Ansible playbooks have run only with local connections and a mock of `systemctl`.
+- In an upgrade that changes the wire version, the last site needs `site drain --force`, and its clients get `CHANGES_MISSING`.
 
 ## Speed
 
@@ -100,8 +110,6 @@ The [measurements](background-disturbances.md#real-processes) miss these targets
 - On nodes of one core at 60% of the capacity, a heal of half the keys failed no request on one machine, and 0.7% on a slower one. Its p99 is about 3x normal during the
   transfer and up to 1.4 s around the admission, against 1.5x. Applying writes takes twice as long by the end of the transfer.
 - A refill or a node addition raises the p99 6x to 8x, against 2x. A backup and an index build are near that limit.
-- [Replaying a backlog](background-disturbances.md#replaying-a-backlog) near saturation delays queries by 0.6 s or more in the simulator, and can fail requests. With records on disk,
-  a short cut's replay delays requests by up to 0.27 s, against 0.25 s.
 - An idle node takes 3.4% to 3.9% of a core, against 2%.
 
 ## Healing
@@ -126,10 +134,11 @@ The [measurements](background-disturbances.md#real-processes) miss these targets
 
 ## Cost of applying
 
-- A write costs each replica about 15 µs on the shard's thread, against a target of 6.
-  One structure as cache and write buffer, a field dictionary, and reads without a copy are [designed but not built](slot-tables.md#what-remains).
+- Applying, reads and queries take 81 µs per operation, and an operation allocates 42 KB, against targets of 100 µs and 15 KB for the whole server. [The remaining steps](cold-apply-path.md#what-remains) add up to at most 26 µs.
+- In one short run, hot records and large sets cost about as much as in 0.2.0, scans 1.4x, spread edits 1.2x, and multi-gets and grouped counts 1.1x. These are not traced.
+- A peer frame costs about 50 µs and a log commit 200 µs, whatever their size. The [remaining p99](fixed-costs-and-tail.md#what-remains) is not traced.
 - [Loading every miss](reads-from-disk.md) on other threads frees the shards, but takes about 15% more CPU. It has single runs at 5 million records; it and the [key filter](key-filter.md) have none at a node's full size.
-- [Read rounds per peer shard](read-barriers.md) removed most messages, but no gain in CPU is established. A query still polls each partition, and each group sends its own heartbeats.
+- [Read rounds per peer shard](read-barriers.md) removed most messages, but no gain in CPU is established. Each group still sends its own heartbeats.
 - Contexts and audit records [miss their CPU targets](read-costs.md#what-remains).
 - [Bulk load](caches-and-followers.md#bulk-load) reaches 22,000/s against 65,000, with half of the cores idle. It is [no faster than in 0.1.0](speed-against-0.1.0.md#bulk-load), and its limit is unknown.
 - The high p99 after a load into [warm nodes](heap-and-collector.md#after-a-bulk-load), and one collapse of 4f79e36 to 12,000 operations/s,
@@ -143,7 +152,9 @@ The [measurements](background-disturbances.md#real-processes) miss these targets
 - 5 x 9 nodes miss the p99 target, at 8 to 12 times the echo's. Their heal lost 386 leaderships, and its final comparison was not finished.
 - The lag of 31 s from nodes that were short of CPU has not been measured again with [weights](load-balance.md), except in the simulator.
 - Nothing separates two busy partitions of one leader unless its shard is [slow](load-balance.md).
-- A page of a rare term still [asks a third of the site](page-fan-out.md), so messages per request grow 1.6x from 40 to 100 nodes.
+- A page of a rare term still [asks a third of the site](page-fan-out.md), so messages per request [double from 9 to 40 nodes](large-sites.md#cost-by-site-size), and grow another 1.7x to 100.
+- With 256 partitions at saturation, remote visibility had a [p99 of up to 1.0 s](stream-cost.md#results). Epochs were shortened afterward, but not measured again on processes.
+- `bin/bench-cluster` has run only on one machine, with 20,000 records.
 - Shared counts and directory polls still wait for the running admission. Counts had the worst p99 on 2 x 7 saturated nodes: 206 ms, against 160 for pages.
 - The fix for [scrapes that deposed coordinators](large-sites.md#scrapes-deposed-the-coordinators) was tried on one machine only. 5 of the 62 changes at 5 x 40 had another cause.
 - With several processes, `curie bench` checks the 256 hottest cases only weakly.
