@@ -128,7 +128,7 @@ Lost writes outside the sample show only if replicas or sites differ.
 On separate machines, links are cut by whoever controls the network. `--external-faults` therefore only observes the sites' statuses. A cut counts once all its links are `down`, and the oracle
 drops it before it asks for the heal, so the checks stay sound.
 
-`bin/bench-cluster` was rehearsed on four cores: the load, the peak with killed nodes, a refill, `verify` and `check` on 2 x 4 nodes with 20,000 records, and the heal on 3 x 3 with 6,000. Nothing larger has run.
+`bin/bench-cluster` was rehearsed on four cores: the load, the peak with killed nodes, a refill, `verify` and `check` on 2 x 4 nodes with 20,000 records, and the heal on 3 x 3 with 6,000. Two clients with heaps of 192 MiB also loaded 250,000 records into one site, whose comparison took 2.4 s. Nothing larger has run.
 Killing the coordinator beside a node that was down took a majority from partitions of that small site, hence the rule in the manual. With a node down, defining the indexes took 20 s, so all sites now do that at once.
 
 ## Comparing sites
