@@ -63,9 +63,10 @@ final class DiskReserveTest {
     verifyReadsAndRecovery();
   }
 
-  @Test
-  void readsContinueAfterOneOfTwoNodesReturnsToACompactedLog() {
-    fillFirstDisk(ScriptedCluster.SMALL_BOUNDS);
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(ints = {1, 4, 8})
+  void readsContinueAfterOneOfTwoNodesReturnsToACompactedLog(int seed) {
+    fillFirstDisk(seed, ScriptedCluster.SMALL_BOUNDS);
     restartOneOfTwoNodes();
     verifyReadsAndRecovery();
   }
@@ -95,7 +96,11 @@ final class DiskReserveTest {
   }
 
   private void fillFirstDisk(Tuning tuning) {
-    sites = new ScriptedCluster(1, 2, tuning);
+    fillFirstDisk(1, tuning);
+  }
+
+  private void fillFirstDisk(int seed, Tuning tuning) {
+    sites = new ScriptedCluster(seed, 2, tuning);
     nodes = sites.cluster.getNodes(0);
     clients = new ConcurrentClients(sites.cluster, 1, KEY_COUNT, DiskReserveTest::createUpdate);
     nodes.get(0).setDiskNearlyFull(true);
