@@ -39,7 +39,7 @@ so it includes the network, Raft and the benchmark's polling, which took 18 to 2
 | Lost leaderships | 13, 0, 1 | 0, 0, 0 |
 | Bytes on the wire, against the compressed changes | 1.15x | 1.15x |
 
-A production-sized heal, a sparse one with uncached records, a term of 5 million entries and a mass delete were not measured.
+A production-sized heal, a sparse one with uncached records, a term of 5 million entries and a mass delete were not measured with that build.
 
 ## One block per chunk in the change index
 
@@ -71,6 +71,24 @@ A node used about 0.7 cores more in its first heal. We infer that the JIT compil
 It took 66 of 219 µs per row in a profile of a first heal of 100,000 rows. In production, nearly every heal is a first one.
 
 At the second heal's 205 µs per row and shard, the 560,000 rows of a production shard would take 115 s for the first round alone (an extrapolation).
+
+## Writes stopped, at commit ca09944a
+
+The second command above, alternating, with no failed request or wrong answer. Our timeout ended the final comparison of each run of 32b119a3.
+
+| | 32b119a3 | ca09944a |
+| --- | --- | --- |
+| Converged, s | 10.5, 9.8, 10.0 | 8.1, 7.8, 7.5 |
+| All CPU per row and replica, µs | 145, 138, 156 | 123, 131, 126 |
+| Slowest query, ms | 175, 172, 365 | 37, 56, 70 |
+| Lost leaderships | 0, 0, 0 | 2 (not traced), 0, 0 |
+| Bytes on the wire | 1.15x | 1.15x |
+
+Single runs of ca09944a, without TLS:
+
+- A sparse heal of 45,000 of 600,000 records, with `--cache-mib 32 --evict-page-cache`, converged in 3.6 s, at 207 µs per row. The timeout ended its final comparison.
+- Deleting 450,000 of 500,000 records took 8.3 s, with no failure and no catch-up. The disk fell from 9.4 to 4.9 GB in 21 s, and no tombstone remained.
+- The term of 5 million entries, and a loaded heal with `-XX:PerMethodTrapLimit=0`, exceeded the run's time limit and left no result.
 
 ## What remains
 
