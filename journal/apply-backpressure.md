@@ -41,3 +41,8 @@ That change moved the run of `longerWriteBacklogFailsNoRequest`, which then fail
 - A leader that hands over still completes about 100 writes, and reported them as outside a burst. Gateways took their latency for a standing queue, and shed writes although none had expired. They now count as part of a burst.
 
 Four of the 100 seeds still refuse writes, which have waited for the whole 4 s behind the shrunken buffer. In three others the backlog ends before the test expects it to.
+
+## The reserve follows the buffer's size
+
+The reserve was 1 MiB whatever the write buffer. In `WriteAmplificationTest`, a restarted replica's checkpoint thus grew to 11 times its target.
+We first blamed the merge slices, but a bound on their writes changed nothing. The reserve is now at most one write buffer, which leaves buffers of 1 MiB or more as they were.

@@ -17,6 +17,7 @@ the fixes of 0.2.0 were smaller, and the mutations were not all run again.
 - No fixture of an earlier release holds a restore or a rejoin in progress, or a heal of more than two sites.
 - `SlowStoreTest.longerWriteBacklogFailsNoRequest` [fails](apply-backpressure.md) for 4 of 100 seeds, because a snapshot's retained buffers shrink the sender's write buffer.
 - `curie check` cannot detect a needless `cursor_expired`, and neither it nor the simulator sends `omit_context`.
+- Bulk erasure has only a test of its validation, and `backup assist` none. The simulator has no value files. No test runs the faults `site_failover` and `site_drain` of `curie check`.
 - `ScrubDuringHealTest` also passes without the drain of [deferred joins](deferred-joins.md) before a scrub step.
 
 ## Suspected from the code
@@ -41,6 +42,8 @@ None of these has been reproduced with a control, and none has a test.
 Each counts as a bug until its cause is known.
 
 - `LargeRequestsTest` twice got 503 instead of 429 on a saturated machine. Pauses of the node reproduced that in one of four runs, and in none of six after [a fix](bug-slow-read-gets-no-quorum.md). The original failures may have had another cause.
+- After a restore of 3 million records into a site of one node and a restart, `curie verify` failed once: the indexes were still building, and 26 of 39 partitions counted as down or behind. `bin/bench-size DIR 3000000 load backup restore verify` was the run.
+- One heal without load lost two leaderships.
 - One failover took 6.7 s on cold, overloaded cores.
 - On saturated cores, once each: two sites served almost nothing for 200 s after one's restart, `curie check` reported 4 violations of availability, and a diverged node gave no status for 60 s.
 - On saturated cores, 700 writers of 40 KB [still get](bug-write-burst-is-shed.md) 74 to 1,264 `outcome_unknown` in 40 s, and up to 101 `no_quorum`. Nodes pause for full collections and lose leaderships meanwhile.
@@ -88,6 +91,7 @@ Each counts as a bug until its cause is known.
 ## Outages
 
 - If a site loses its control majority, other sites show only a link that is down, and cannot name the nodes to start.
+- With two of a site's three nodes killed, the Java client failed over after 3.5 s, against 3 s.
 - The Ansible playbooks have run only with local connections and a mock of `systemctl`.
 - In an upgrade that changes the wire version, the last site needs `site drain --force`, and its clients get `CHANGES_MISSING`.
 
@@ -136,6 +140,7 @@ The [measurements](background-disturbances.md#real-processes) miss these targets
 
 - Applying, reads and queries take 81 µs per operation, and an operation allocates 42 KB, against targets of 100 µs and 15 KB for the whole server. [The remaining steps](cold-apply-path.md#what-remains) add up to at most 26 µs.
 - In one short run, hot records and large sets cost about as much as in 0.2.0, scans 1.4x, spread edits 1.2x, and multi-gets and grouped counts 1.1x. These are not traced.
+- No node has been [measured](../docs/sizing.md) with over 3 million records since the value files, and no refill at all.
 - A peer frame costs about 50 µs and a log commit 200 µs, whatever their size. The [remaining p99](fixed-costs-and-tail.md#what-remains) is not traced.
 - [Loading every miss](reads-from-disk.md) on other threads frees the shards, but takes about 15% more CPU. It has single runs at 5 million records; it and the [key filter](key-filter.md) have none at a node's full size.
 - [Read rounds per peer shard](read-barriers.md) removed most messages, but no gain in CPU is established. Each group still sends its own heartbeats.

@@ -29,8 +29,9 @@ final class HistoryCheckTest {
       assertThat(result.exitCode()).as("%s%s", result.errors(), result.output()).isZero();
     }
     assertThat(Json.parse(Files.readString(directory.resolve("report.json"))).path("verdicts"))
-        // Only site_rebuild, which is not a default fault, tests FIRST_SYNC.
-        .filteredOn(verdict -> !verdict.path("promise").asText().equals("FIRST_SYNC"))
+        // Only the faults of --membership test these two.
+        .filteredOn(
+            verdict -> !verdict.path("promise").asText().matches("FIRST_SYNC|SITE_FAILOVER"))
         .isNotEmpty()
         .allSatisfy(
             verdict ->

@@ -30,7 +30,7 @@ final class ShardLog {
   /** The heap for write buffers, as a multiple of the size that starts a checkpoint. */
   private static final int BUFFER_BUDGET_FACTOR = 3;
 
-  private static final int URGENT_RESERVE_BYTES = 1 << 20;
+  private static final int MAX_URGENT_RESERVE_BYTES = 1 << 20;
   private static final int MIN_BUFFER_DIVISOR = 8;
   private static final int RESERVE_BUFFER_DIVISOR = 16;
 
@@ -253,8 +253,8 @@ final class ShardLog {
    * Returns whether a congested store still takes entries; see {@link GroupReplica#isApplyUrgent}.
    */
   boolean hasUrgentReserve() {
-    return store.getBufferedBytes()
-        <= BUFFER_BUDGET_FACTOR * getTargetBufferBytes() + URGENT_RESERVE_BYTES;
+    long reserveBytes = Math.min(MAX_URGENT_RESERVE_BYTES, getTargetBufferBytes());
+    return store.getBufferedBytes() <= BUFFER_BUDGET_FACTOR * getTargetBufferBytes() + reserveBytes;
   }
 
   /** Notes that committed entries wait because the store {@link #isStoreCongested}. */

@@ -2,7 +2,6 @@ package io.curie.server;
 
 import static io.curie.server.ShardOpenerTest.listFiles;
 import static io.curie.server.TestSupport.waitUntil;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -122,9 +121,7 @@ final class DamagedSiteTest {
     assertThat(sources).map(JsonNode::asInt).containsExactly(0, 0, 0, 0);
     List<String> pages = new ArrayList<>();
     for (int partition = 0; partition < sources.size(); partition++) {
-      String page =
-          new ObjectMapper().readTree(readSalvagePage(partition).body()).get("page").asText();
-      pages.add(new String(Base64.getDecoder().decode(page), ISO_8859_1));
+      pages.add(readSalvagePage(partition).body());
     }
     assertThat(pages).anyMatch(page -> page.contains("confirmed"));
   }
