@@ -45,4 +45,4 @@ Four of the 100 seeds still refuse writes, which have waited for the whole 4 s b
 ## The reserve follows the buffer's size
 
 The reserve was 1 MiB whatever the write buffer. In `WriteAmplificationTest`, a restarted replica's checkpoint thus grew to 11 times its target.
-We first blamed the merge slices, but a bound on their writes changed nothing. The reserve is now at most one write buffer, which leaves buffers of 1 MiB or more as they were.
+We first blamed the merge slices, but a bound on their writes changed nothing. The reserve is now at most one write buffer, which leaves buffers of 1 MiB or more as they were, unless a snapshot has shrunk them.

@@ -121,7 +121,9 @@ final class DamagedSiteTest {
     assertThat(sources).map(JsonNode::asInt).containsExactly(0, 0, 0, 0);
     List<String> pages = new ArrayList<>();
     for (int partition = 0; partition < sources.size(); partition++) {
-      pages.add(readSalvagePage(partition).body());
+      HttpResponse<String> response = readSalvagePage(partition);
+      assertThat(response.statusCode()).isEqualTo(200);
+      pages.add(response.body());
     }
     assertThat(pages).anyMatch(page -> page.contains("confirmed"));
   }
