@@ -41,3 +41,20 @@ at 36,000 operations/s, and converged in 22.6 s with a p99 of 724 ms.
 
 The CPU at saturation fell to 0.74x, but at 45,000/s it hardly moved: the servers still keep 13.6 of their 15 cores busy at two thirds of their
 capacity. Smaller batches probably absorb the gain, so the next profile should be taken at that rate, and look for the cost of each iteration, message and sync.
+
+## Streams per pair of shards, value files and the tail
+
+| | 32b119a3 | f551215d |
+| --- | --- | --- |
+| Operations/s at saturation | 51,315; 52,916; 58,122 | 70,829; 66,802; 68,644 |
+| Server CPU µs per operation | 280; 268; 243 | 211; 223; 217 |
+| The same at 9,000/s | 880; 931; 797 | 1,059; 1,089; 1,087 |
+| The same at 45,000/s | 294; 312; 312 | 301; 300; 302 |
+| p99 at 9,000/s, ms | 14; 14; 10 | 9.1; 9.9; 10.7 |
+| At 25,000/s | 40; 34; 35 | 16; 15; 16 |
+| At 45,000/s | 848; 104; 88 | 22; 21; 23 |
+
+No request failed and no answer was wrong. The first run of f551215d also had a split of 10 s at 35,000 operations/s, and converged in 12.6 s with a p99 of 164 ms.
+
+The p99 at 45,000/s is half that of fa9fb8b8. But the CPU at saturation is 0.81x that of 0.2.0, where fa9fb8b8 had 0.74x, and at 9,000/s it is higher than in 0.2.0.
+The cause is not traced. Shorter merge slices, the row loader and the key filter are candidates.
