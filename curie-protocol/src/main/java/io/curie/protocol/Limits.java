@@ -146,4 +146,20 @@ public final class Limits {
   static void checkProjection(@Nullable List<FieldPath> fields) {
     checkItemCount("field count", fields == null ? 0 : fields.size());
   }
+
+  static void checkCount(
+      List<Grouping> groupings, @Nullable FieldPath aggregatedField, int topCount) {
+    if (topCount < 0 || topCount > MAX_GROUP_COUNT || (topCount > 0 && groupings.isEmpty())) {
+      throw CurieException.invalidRequest(
+          "top must be from 1 to " + MAX_GROUP_COUNT + ", and needs group_by");
+    }
+    if (aggregatedField != null && TextFunction.find(aggregatedField) != null) {
+      throw CurieException.invalidRequest("aggregate cannot name a function");
+    }
+    if (groupings.size() > MAX_GROUPING_COUNT
+        || (groupings.size() > 1 && groupings.get(0).field().equals(groupings.get(1).field()))) {
+      throw CurieException.invalidRequest(
+          "group_by must name at most " + MAX_GROUPING_COUNT + " fields, each once");
+    }
+  }
 }

@@ -16,7 +16,13 @@ import org.jspecify.annotations.Nullable;
  * read is cheaper, and its records have an empty context, which every write refuses.
  */
 @Encoded
-public sealed interface Request {
+public sealed interface Request
+    permits Request.TableRequest,
+        Request.After,
+        Request.Keyed,
+        Request.ListTables,
+        Request.GetTopology,
+        Request.Admin {
   default void encode(ByteWriter writer) {
     RequestCodec.encode(this, writer);
   }
@@ -37,7 +43,22 @@ public sealed interface Request {
   }
 
   /** A request about one table. */
-  sealed interface TableRequest extends Request {
+  sealed interface TableRequest extends Request
+      permits RecordRequest,
+          Write,
+          PreviewImports,
+          MultiGet,
+          Scan,
+          ListConflicts,
+          ReadChanges,
+          Query,
+          Count,
+          PutTable,
+          GetTable,
+          PutIndex,
+          GetIndex,
+          DropIndex,
+          ListIndexes {
     String table();
   }
 
@@ -75,12 +96,7 @@ public sealed interface Request {
     }
 
     static After decodeFields(ByteReader reader) {
-      List<byte[]> versions = reader.readList(ByteReader::readBytes);
-      // The nested tag is checked before decoding, which bounds the recursion.
-      if (reader.hasRemaining() && reader.array()[reader.position()] == RequestCodec.AFTER_TAG) {
-        throw new MalformedDataException("after is nested");
-      }
-      return new After(versions, RequestCodec.decode(reader));
+      return RequestLayouts.decodeAfter(reader);
     }
   }
 
@@ -111,13 +127,7 @@ public sealed interface Request {
     }
 
     static Keyed decodeFields(ByteReader reader) {
-      String idempotencyKey = reader.readString();
-      // The nested tag is checked before decoding, which bounds the recursion.
-      int tag = reader.hasRemaining() ? reader.array()[reader.position()] : 0;
-      if (tag == RequestCodec.AFTER_TAG || tag == RequestCodec.KEYED_TAG) {
-        throw new MalformedDataException("keyed holds another wrapper");
-      }
-      return new Keyed(idempotencyKey, RequestCodec.decode(reader));
+      return RequestLayouts.decodeKeyed(reader);
     }
   }
 
@@ -426,22 +436,11 @@ public sealed interface Request {
     }
 
     void encodeFields(ByteWriter writer) {
-      writer.writeString(table).writeVarInt(limit);
-      writer
-          .writeNullable(cursor, (bytes, output) -> output.writeBytes(bytes))
-          .writeVarLong(waitMillis);
-      if (getTag() == OPTIONS_TAG) {
-        FeedOptionsCodec.encode(options, writer);
-      }
+      RequestLayouts.encodeReadChanges(this, writer);
     }
 
     static ReadChanges decodeFields(ByteReader reader, int tag) {
-      return new ReadChanges(
-          reader.readString(),
-          reader.readVarInt(),
-          reader.readNullable(ByteReader::readBytes),
-          reader.readVarLong(),
-          tag == OPTIONS_TAG ? FeedOptionsCodec.decode(reader) : FeedOptions.DEFAULT);
+      return RequestLayouts.decodeReadChanges(reader, /* hasOptions= */ tag == OPTIONS_TAG);
     }
 
     public boolean isFromCurrentPosition() {
@@ -513,20 +512,7 @@ public sealed interface Request {
     public Count {
       Limits.checkIndex(table, index);
       groupings = List.copyOf(groupings);
-      if (topCount < 0
-          || topCount > Limits.MAX_GROUP_COUNT
-          || (topCount > 0 && groupings.isEmpty())) {
-        throw CurieException.invalidRequest(
-            "top must be from 1 to " + Limits.MAX_GROUP_COUNT + ", and needs group_by");
-      }
-      if (aggregatedField != null && TextFunction.find(aggregatedField) != null) {
-        throw CurieException.invalidRequest("aggregate cannot name a function");
-      }
-      if (groupings.size() > Limits.MAX_GROUPING_COUNT
-          || (groupings.size() > 1 && groupings.get(0).field().equals(groupings.get(1).field()))) {
-        throw CurieException.invalidRequest(
-            "group_by must name at most " + Limits.MAX_GROUPING_COUNT + " fields, each once");
-      }
+      Limits.checkCount(groupings, aggregatedField, topCount);
     }
 
     public Count(String table, String index, List<Grouping> groupings, Where where) {

@@ -125,4 +125,41 @@ final class RequestLayouts {
         reader.readNullable(ByteReader::readBoolean),
         hasTypes ? FieldType.decodeTypes(reader) : null);
   }
+
+  static Request.After decodeAfter(ByteReader reader) {
+    List<byte[]> versions = reader.readList(ByteReader::readBytes);
+    // The nested tag is checked before decoding, which bounds the recursion.
+    if (reader.hasRemaining() && reader.array()[reader.position()] == RequestCodec.AFTER_TAG) {
+      throw new MalformedDataException("after is nested");
+    }
+    return new Request.After(versions, RequestCodec.decode(reader));
+  }
+
+  static Request.Keyed decodeKeyed(ByteReader reader) {
+    String idempotencyKey = reader.readString();
+    // The nested tag is checked before decoding, which bounds the recursion.
+    int tag = reader.hasRemaining() ? reader.array()[reader.position()] : 0;
+    if (tag == RequestCodec.AFTER_TAG || tag == RequestCodec.KEYED_TAG) {
+      throw new MalformedDataException("keyed holds another wrapper");
+    }
+    return new Request.Keyed(idempotencyKey, RequestCodec.decode(reader));
+  }
+
+  static Request.ReadChanges decodeReadChanges(ByteReader reader, boolean hasOptions) {
+    return new Request.ReadChanges(
+        reader.readString(),
+        reader.readVarInt(),
+        reader.readNullable(ByteReader::readBytes),
+        reader.readVarLong(),
+        hasOptions ? FeedOptionsCodec.decode(reader) : FeedOptions.DEFAULT);
+  }
+
+  static void encodeReadChanges(Request.ReadChanges request, ByteWriter writer) {
+    writer.writeString(request.table()).writeVarInt(request.limit());
+    writer.writeNullable(request.cursor(), (bytes, output) -> output.writeBytes(bytes));
+    writer.writeVarLong(request.waitMillis());
+    if (!request.options().equals(FeedOptions.DEFAULT)) {
+      FeedOptionsCodec.encode(request.options(), writer);
+    }
+  }
 }
