@@ -190,3 +190,12 @@ That was not removed:
 | One barrier round in flight per peer | Not built. With a round trip of 2 ms it would save most barrier messages, but there the flush pacer already merges their packets. |
 | Skip the barrier of a shard without hits | Not built. At 30 million records, most shards have a hit. |
 | Postings by term | [Built earlier, and rejected](page-fan-out.md) for its effect on outages. |
+
+## Runs of 0.3.0
+
+All machines are virtual. Their traffic passes through tunnels that use their own cores, and their processors differ by up to a factor of 2.
+
+### Power losses on 5 x 3
+
+Question: does every promise hold when machines lose their unsynced writes, with the shared log and the value files? The same machines
+show how much disk a node can use, and how fast a core loads records, which together size the run with 400 million records.
