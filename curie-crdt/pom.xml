@@ -22,7 +22,6 @@
     <dependency>
       <groupId>commons-codec</groupId>
       <artifactId>commons-codec</artifactId>
-      <version>1.23.0</version>
     </dependency>
   </dependencies>
 </project>

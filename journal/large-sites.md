@@ -199,3 +199,8 @@ All machines are virtual. Their traffic passes through tunnels that use their ow
 
 Question: does every promise hold when machines lose their unsynced writes, with the shared log and the value files? The same machines
 show how much disk a node can use, and how fast a core loads records, which together size the run with 400 million records.
+
+**The first attempt failed, and found a bug in the installed program.** Every node halted with `NoClassDefFoundError` at the first write to a
+name index. The server's manifest named commons-codec 1.23.0, while the command line's build, which fills `lib/`, had resolved 1.19.0 through
+commons-csv. `curie dev up` and all tests pass their own class path, so only `curie server` was affected. The version is now managed, and
+`ServerClassPathTest` compares the two lists. The attempt cost 3.5 core-hours. Its rehearsal had been skipped, and would have shown the bug.
