@@ -1,22 +1,17 @@
 package io.curie.partition.migration;
 
-import io.curie.crdt.Dot;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
-import io.curie.partition.stream.DeltaLog;
-import io.curie.partition.stream.StreamEntry.Header;
 import io.curie.protocol.Encoded;
 import io.curie.protocol.Encoded.Fixed;
 import io.curie.storage.StoredFormat;
 import java.util.BitSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An unfinished admission of format version 3, which left the deltas of a large one in the {@link
- * DeltaLog}.
+ * An unfinished admission of format version 3, which left the deltas of a large one in the stream's log.
  *
  * @param deltasByKey they precede the {@code unloaded} deltas of the same keys
  */
@@ -29,20 +24,9 @@ public record Version3Admission(
 
   /** One actor's unmerged deltas, as offsets from {@code firstSequence}. */
   @Encoded
-  public record Unloaded(@Fixed int actor, long firstSequence, BitSet remaining) {
-    private Iterator<Header> readHeaders(DeltaLog log) {
-      return remaining.stream()
-          .mapToObj(offset -> log.readHeader(new Dot(actor, firstSequence + offset)))
-          .iterator();
-    }
-  }
+  public record Unloaded(@Fixed int actor, long firstSequence, BitSet remaining) {}
 
   /** No delta is merged yet, and only the first {@code reportedCount} are in the change feed. */
   @Encoded
   public record Listing(VersionVector after, VersionVector through, long reportedCount) {}
-
-  /** Returns them in causal order. */
-  public Iterator<Header> readUnloadedHeaders(DeltaLog log) {
-    return DeltaLog.mergeHeaders(unloaded.stream().map(each -> each.readHeaders(log)).toList());
-  }
 }

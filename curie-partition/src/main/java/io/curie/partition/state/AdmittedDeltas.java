@@ -1,5 +1,6 @@
 package io.curie.partition.state;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import io.curie.crdt.Delta;
 import io.curie.crdt.RecordKey;
@@ -9,6 +10,7 @@ import io.curie.partition.stream.DeltaLog;
 import io.curie.partition.stream.StreamEntry.Header;
 import io.curie.protocol.Encoded;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,12 +18,13 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The deltas of the admission in progress that are not merged yet. All deltas of one key are merged
  * together, so that between two slices its postings are those from before or after the admission.
- * The leaders offer only admissions that fit in memory.
+ * Those beyond the partition's share of the memory are {@link UnloadedDeltas}, which follow the loaded ones of the same key.
  */
 final class AdmittedDeltas {
 
@@ -36,13 +39,22 @@ final class AdmittedDeltas {
   }
 
   @Encoded
-  record Saved(Map<RecordKey, List<byte[]>> deltasByKey) {}
+  record Saved(Map<RecordKey, List<byte[]>> deltasByKey, List<UnloadedDeltas.Saved> unloaded) {}
 
   private final SequencedMap<RecordKey, List<Delta>> deltasByKey = new LinkedHashMap<>();
   private final DeltaLog log;
   private final Listener listener;
 
-  AdmittedDeltas(DeltaLog log, Listener listener) {
+  private final UnloadedDeltas unloaded;
+  private final long maxLoadedBytes;
+  private final long maxKeyBytes;
+
+  /** {@code maxShardBytes} bounds the loaded deltas of all partitions, and those of one key. */
+  AdmittedDeltas(DeltaLog log, long maxShardBytes, int partitionCount, Listener listener) {
+    unloaded = new UnloadedDeltas(log);
+    maxLoadedBytes = maxShardBytes / partitionCount;
+    maxKeyBytes = maxShardBytes;
+    log.setTruncationLimit(unloaded::limitTruncation);
     this.log = log;
     this.listener = listener;
   }
@@ -52,15 +64,26 @@ final class AdmittedDeltas {
     VersionVector after = log.getAppliedSequences();
     log.admit(epochs);
     if (!after.covers(log.getAppliedSequences())) {
+      if (!unloaded.isEmpty()) {
+        mergeAll();
+      }
       loadDeltas(after, log.getAppliedSequences(), 0);
     }
   }
 
   private void loadDeltas(VersionVector after, VersionVector through, long reportedCount) {
     Iterator<Header> headers = log.readHeaders(after, through);
+    long byteCount = 0;
     for (long index = 0; headers.hasNext(); index++) {
       Header header = headers.next();
-      boolean isFirstOfKey = addDelta(header);
+      byteCount += header.sizeBytes();
+      boolean isFirstOfKey;
+      if (byteCount <= maxLoadedBytes) {
+        isFirstOfKey = loadDelta(header).size() == 1;
+      } else {
+        isFirstOfKey = !contains(header.key());
+        unloaded.addDelta(header, through);
+      }
       if (index >= reportedCount) {
         listener.onAdmitted(header, isFirstOfKey);
       }
@@ -68,17 +91,44 @@ final class AdmittedDeltas {
     listener.onLoaded();
   }
 
-  /** Returns whether it is the first delta of its key. */
-  private boolean addDelta(Header header) {
+  /** Returns the loaded deltas of its key. */
+  private List<Delta> loadDelta(Header header) {
     List<Delta> deltas = deltasByKey.computeIfAbsent(header.key(), _ -> new ArrayList<>(1));
     deltas.add(log.readDelta(header.dot()));
-    return deltas.size() == 1;
+    return deltas;
+  }
+
+  /** Loads the rest of {@code key}. If that exceeds the memory, merges it and returns its count. */
+  private int loadKey(RecordKey key) {
+    if (unloaded.isEmpty()) {
+      return 0;
+    }
+    int mergedCount = 0;
+    long byteCount = 0;
+    for (Iterator<Header> headers = unloaded.removeKey(key); headers.hasNext(); ) {
+      Header header = headers.next();
+      loadDelta(header);
+      byteCount += header.sizeBytes();
+      if (byteCount > maxKeyBytes || (mergedCount > 0 && !headers.hasNext())) {
+        mergedCount += mergeLoaded(key);
+        byteCount = 0;
+      }
+    }
+    return mergedCount;
+  }
+
+  private int mergeLoaded(RecordKey key) {
+    List<Delta> deltas = deltasByKey.remove(key);
+    if (deltas != null) {
+      listener.mergeDeltas(key, deltas);
+    }
+    return deltas == null ? 0 : deltas.size();
   }
 
   Saved save() {
     Map<RecordKey, List<byte[]>> encoded = new LinkedHashMap<>();
     deltasByKey.forEach((key, deltas) -> encoded.put(key, Lists.transform(deltas, Delta::toBytes)));
-    return new Saved(encoded);
+    return new Saved(encoded, unloaded.save());
   }
 
   void load(SavedParts parts) {
@@ -86,11 +136,14 @@ final class AdmittedDeltas {
     Version3Admission old = parts.find(Version3Admission.FORMAT);
     if (saved != null) {
       saved.deltasByKey().forEach(this::putEncoded);
+      saved.unloaded().forEach(unloaded::load);
     } else if (old != null && old.listing() != null) {
       loadDeltas(old.listing().after(), old.listing().through(), old.listing().reportedCount());
     } else if (old != null) {
       old.deltasByKey().forEach(this::putEncoded);
-      old.readUnloadedHeaders(log).forEachRemaining(this::addDelta);
+      for (Version3Admission.Unloaded each : old.unloaded()) {
+        unloaded.load(new UnloadedDeltas.Saved(each.actor(), each.firstSequence(), each.remaining()));
+      }
     }
   }
 
@@ -99,11 +152,11 @@ final class AdmittedDeltas {
   }
 
   boolean isEmpty() {
-    return deltasByKey.isEmpty();
+    return deltasByKey.isEmpty() && unloaded.isEmpty();
   }
 
   boolean contains(RecordKey key) {
-    return !isEmpty() && deltasByKey.containsKey(key);
+    return !isEmpty() && (deltasByKey.containsKey(key) || unloaded.containsKey(key));
   }
 
   /** Merges one key, and further ones while {@code hasTime}; returns the number of deltas. */
@@ -115,20 +168,22 @@ final class AdmittedDeltas {
   int merge(BooleanSupplier hasTime, BiPredicate<RecordKey, List<Delta>> isReady) {
     int deltaCount = 0;
     while (!isEmpty() && (deltaCount == 0 || hasTime.getAsBoolean())) {
-      Map.Entry<RecordKey, List<Delta>> next = deltasByKey.firstEntry();
-      if (!isReady.test(next.getKey(), next.getValue())) {
+      RecordKey key =
+          deltasByKey.isEmpty() ? unloaded.readFirstKey() : deltasByKey.firstEntry().getKey();
+      deltaCount += loadKey(key);
+      List<Delta> deltas = deltasByKey.get(key);
+      if (deltas != null && !isReady.test(key, deltas)) {
         break;
       }
-      mergeKey(next.getKey());
-      deltaCount += next.getValue().size();
+      deltaCount += mergeLoaded(key);
     }
     return deltaCount;
   }
 
   void mergeKey(RecordKey key) {
-    List<Delta> deltas = isEmpty() ? null : deltasByKey.remove(key);
-    if (deltas != null) {
-      listener.mergeDeltas(key, deltas);
+    if (!isEmpty()) {
+      loadKey(key);
+      mergeLoaded(key);
     }
   }
 
@@ -139,12 +194,10 @@ final class AdmittedDeltas {
   boolean mergeKeys(RecordKey after, @Nullable RecordKey last, int limit) {
     String table = after.getTable();
     List<RecordKey> keys =
-        deltasByKey.keySet().stream()
+        Stream.concat(deltasByKey.keySet().stream(), unloaded.readKeys(table))
             .filter(key -> key.getTable().equals(table))
             .filter(key -> key.compareTo(after) > 0 && (last == null || key.compareTo(last) <= 0))
-            .sorted()
-            .limit(limit)
-            .toList();
+            .collect(Comparators.least(limit, Comparator.<RecordKey>naturalOrder()));
     keys.forEach(this::mergeKey);
     return !keys.isEmpty();
   }

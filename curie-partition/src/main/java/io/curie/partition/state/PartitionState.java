@@ -108,10 +108,11 @@ public final class PartitionState implements PartitionView {
     store = records.getStore();
     SavedParts parts = SavedParts.read(store, partition);
     deltas = new DeltaLog(store, partition, tuning.chunkBytes(), parts.find(SavedParts.DELTAS));
-    admittedDeltas = new AdmittedDeltas(deltas, new AdmissionEffects());
+    long maxAdmittedBytes = tuning.getMemory().getAdmittedDeltaBytes();
+    admittedDeltas = new AdmittedDeltas(deltas, maxAdmittedBytes, partitionCount, new AdmissionEffects());
     long maxDeferredBytes =
         Math.min(
-            tuning.getMemory().getAdmittedDeltaBytes() / partitionCount,
+            maxAdmittedBytes / partitionCount,
             (long) MAX_DEFERRED_CHUNK_COUNT * tuning.chunkBytes());
     changes = new ChangeIndex(store, partition, tuning, deltas, parts.find(SavedParts.CHANGES));
     var feedMarks = new FeedMarks(store, partition, parts.find(SavedParts.FEED_MARKS));

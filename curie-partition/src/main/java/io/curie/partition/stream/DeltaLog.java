@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +58,7 @@ public final class DeltaLog implements DeltaLogView {
   /** A sample of the entries that follow {@link #gapEnd}. It is not saved. */
   private KeySketch keysBeyondGap = new KeySketch();
 
+  private UnaryOperator<VersionVector> truncationLimit = UnaryOperator.identity();
   private long entryCountBeyondGap;
   private long unappliedCount;
   private long truncationCount;
@@ -378,9 +380,14 @@ public final class DeltaLog implements DeltaLogView {
         });
   }
 
+  /** Sets the function that reduces each {@link #truncate} to the entries that no merge needs. */
+  public void setTruncationLimit(UnaryOperator<VersionVector> limit) {
+    truncationLimit = limit;
+  }
+
   /** Removes the backlog that {@code sequences} covers. */
   public void truncate(VersionVector sequences) {
-    VersionVector limit = sequences.min(appliedSequences);
+    VersionVector limit = truncationLimit.apply(sequences.min(appliedSequences));
     logs.forEach((actor, log) -> log.truncatePrefix(limit.get(actor)));
   }
 
