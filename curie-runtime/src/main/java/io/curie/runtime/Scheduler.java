@@ -26,9 +26,20 @@ public final class Scheduler {
   private final Queue<Timer> afterOutputTimers = new PriorityQueue<>();
   private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
   private long timerCount;
+  private long idleNanos;
 
   public Scheduler(Clock clock) {
     this.clock = clock;
+  }
+
+  /** Records that the host has waited for events for {@code durationNanos}. */
+  public void recordIdleTime(long durationNanos) {
+    idleNanos += durationNanos;
+  }
+
+  /** Returns the sum of all {@link #recordIdleTime} calls. */
+  public long getIdleNanos() {
+    return idleNanos;
   }
 
   /** Runs {@code task} at the end of the current batch of events. */

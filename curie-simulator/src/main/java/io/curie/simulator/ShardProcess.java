@@ -49,6 +49,7 @@ final class ShardProcess implements Clock, Network {
    */
   private long busyUntilNanos;
 
+  private long batchEndNanos;
   private long chargedStoreNanos;
   private long wakeUpNanos = Long.MAX_VALUE;
   private long timerNanos = Long.MAX_VALUE;
@@ -253,6 +254,7 @@ final class ShardProcess implements Clock, Network {
       resume();
       return;
     }
+    scheduler.recordIdleTime(events.getNowNanos() - Math.max(startNanos, batchEndNanos));
     // Checkers read the store between batches, at no cost.
     chargedStoreNanos = getStoreNanos();
     long deadlineNanos;
@@ -261,7 +263,8 @@ final class ShardProcess implements Clock, Network {
         inbox.remove().run();
       }
       deadlineNanos = startNanos + scheduler.runTasks(this::flushOutput);
-      deadlineNanos = Math.max(deadlineNanos, events.getNowNanos() + getBusyNanos());
+      batchEndNanos = events.getNowNanos() + getBusyNanos();
+      deadlineNanos = Math.max(deadlineNanos, batchEndNanos);
     } catch (RuntimeException e) {
       throw new Violation("exception", address + " stopped with " + e, e);
     }

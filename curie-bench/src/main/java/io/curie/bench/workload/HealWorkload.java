@@ -169,6 +169,7 @@ public final class HealWorkload implements Workload {
     ProcessSlot process = run.getProcess();
     int ownedCount = process.countOwnedNumbers(getChangedKeyCount());
     int keyCount = Math.ceilDiv(ownedCount - sites.indexOf(site), sites.size());
+    int stride = Math.max(1, options.recordCount / getChangedKeyCount());
     long writeCount = (long) keyCount * options.writesPerKey;
     return Steps.createBulkSource(
         run,
@@ -176,7 +177,7 @@ public final class HealWorkload implements Workload {
         TEXT_LENGTH,
         (number, random) -> {
           int position = (int) (number % keyCount) * sites.size() + sites.indexOf(site);
-          int id = process.getOwnedNumber(position);
+          int id = process.getOwnedNumber(position * stride);
           FieldEdit.SetValue status = registry.editStatus(id, random);
           String text = Text.generate(TEXT_LENGTH, random);
           if (number >= writeCount - keyCount) {

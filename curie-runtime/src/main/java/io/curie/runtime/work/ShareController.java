@@ -1,6 +1,7 @@
 package io.curie.runtime.work;
 
 import java.time.Duration;
+import java.util.function.LongSupplier;
 
 /**
  * Chooses the fraction of a shard's time that background work may take, by additive increase and
@@ -27,6 +28,13 @@ final class ShareController {
 
   private static final double TOLERATED_DELAY_FACTOR = 1.3;
 
+  /** The part of the time that requests leave, which a catch-up gets however late they are. */
+  private static final double CATCH_UP_SPARE_FRACTION = 0.5;
+
+  /** The weight of the last interval in {@link #spareShare}. */
+  private static final double SPARE_SMOOTHING_FACTOR = 0.25;
+
+  private final LongSupplier idleClock;
   private final NormalDelay normalDelay = new NormalDelay();
   private double share = 1;
 
@@ -39,6 +47,16 @@ final class ShareController {
   private int requestCount;
   private int sampleCount;
   private int lateCount;
+  private long intervalStartIdleNanos;
+  private long catchUpEndNanos;
+
+  /** The fraction of the time in which the shard was idle, or ran background work. */
+  private double spareShare;
+
+  /** {@code idleClock} returns the shard's total idle time. */
+  ShareController(LongSupplier idleClock) {
+    this.idleClock = idleClock;
+  }
 
   /** Returns the share, between {@link #MIN_SHARE} and 1. */
   double getShare(long nowNanos) {
@@ -58,7 +76,10 @@ final class ShareController {
     }
   }
 
-  void recordWork(long durationNanos) {
+  void recordWork(WorkClass workClass, long nowNanos, long durationNanos) {
+    if (workClass == WorkClass.CATCH_UP_RECEIVE || workClass == WorkClass.CATCH_UP_SEND) {
+      catchUpEndNanos = nowNanos + 2 * INTERVAL_NANOS;
+    }
     workNanos += durationNanos;
   }
 
@@ -80,8 +101,14 @@ final class ShareController {
       share = hasLoadRisen ? MIN_SHARE : share;
       isProbing |= hasLoadRisen || normalDelay.isExpired(nowNanos);
     }
+    long idleNanos = idleClock.getAsLong() - intervalStartIdleNanos;
+    intervalStartIdleNanos += idleNanos;
+    double intervalSpareShare = Math.min(1, (double) (idleNanos + workNanos) / elapsedNanos);
+    spareShare += SPARE_SMOOTHING_FACTOR * (intervalSpareShare - spareShare);
     if (!isProbing) {
-      share = Math.clamp(computeNextShare(usedShare), MIN_SHARE, 1);
+      double guaranteedShare =
+          nowNanos < catchUpEndNanos ? CATCH_UP_SPARE_FRACTION * spareShare : 0;
+      share = Math.clamp(computeNextShare(usedShare), Math.max(MIN_SHARE, guaranteedShare), 1);
     }
     intervalStartNanos = nowNanos;
     workNanos = 0;

@@ -58,7 +58,7 @@ public final class WorkScheduler {
   private final Clock clock;
   private final Scheduler scheduler;
   private final BooleanSupplier isStoreBehind;
-  private final ShareController controller = new ShareController();
+  private final ShareController controller;
   private final List<ClassQueue> queues =
       Arrays.stream(WorkClass.values()).map(ClassQueue::new).toList();
   private long virtualNanos;
@@ -78,6 +78,7 @@ public final class WorkScheduler {
     this.clock = clock;
     this.scheduler = scheduler;
     this.isStoreBehind = isStoreBehind;
+    controller = new ShareController(scheduler::getIdleNanos);
   }
 
   /**
@@ -260,7 +261,7 @@ public final class WorkScheduler {
   private void chargeQueue(ClassQueue queue, long startNanos, long durationNanos) {
     queue.totalNanos += durationNanos;
     long pauseNanos = getPauseNanos(startNanos, durationNanos, 1);
-    controller.recordWork(durationNanos);
+    controller.recordWork(queue.workClass, startNanos, durationNanos);
     queue.virtualNanos =
         Math.max(queue.virtualNanos, virtualNanos) + 1 + durationNanos / queue.workClass.weight;
     resumeNanos = Math.max(resumeNanos, startNanos - MAX_BURST_NANOS) + durationNanos + pauseNanos;

@@ -45,6 +45,8 @@ public final class ShardLoop extends SingleThreadIoEventLoop implements Clock {
   /** The start of this iteration's first guarded task, or -1 before it. */
   private long iterationStartNanos = -1;
 
+  private long iterationEndNanos = getMonotonicNanos();
+
   /** {@code fatalErrorHandler} receives exceptions that leave the shard in an unknown state. */
   public ShardLoop(int shardIndex, Consumer<Throwable> fatalErrorHandler) {
 
@@ -86,6 +88,7 @@ public final class ShardLoop extends SingleThreadIoEventLoop implements Clock {
   public void runGuarded(Runnable task) {
     if (iterationStartNanos < 0) {
       iterationStartNanos = getMonotonicNanos();
+      scheduler.recordIdleTime(iterationStartNanos - iterationEndNanos);
     }
     try {
       task.run();
@@ -151,7 +154,8 @@ public final class ShardLoop extends SingleThreadIoEventLoop implements Clock {
     } else {
       runGuarded(this::runFlushes);
     }
-    iterationObserver.accept(getMonotonicNanos() - iterationStartNanos);
+    iterationEndNanos = getMonotonicNanos();
+    iterationObserver.accept(iterationEndNanos - iterationStartNanos);
     iterationStartNanos = -1;
     return super.runIo();
   }
