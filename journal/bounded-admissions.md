@@ -53,4 +53,17 @@ each pin of a short catch-up writes the unindexed backlog to the change index in
 ## Limits
 
 - An epoch beyond the memory waits for any running catch-up, and is lost if its origin is destroyed before another site has it.
-- An admission that release 0.2.0 has logged or started is loaded whole, whatever its size.
+
+## Admissions of release 0.2.0
+
+That release logged admissions of any size. The first version of this design loaded them whole, so a node that 0.2.0 could serve might not start after the upgrade.
+A partition now loads deltas up to its share of the memory. The rest stay in the log, behind a hash table of 12 bytes per delta (`UnloadedDeltas`), and each key is loaded just before its merge.
+The rule needs no version: a live admission that is concentrated in one partition takes the same path, so the simulator covers it.
+
+| Option | Verdict |
+| --- | --- |
+| Merge it all at the start | Rejected. No checkpoint can run meanwhile, so the write buffer would hold every record. |
+| Merge it in causal order, part by part | Rejected. A leader's own reads need single keys, and the change feed needs each key once. |
+| The index in the store, as in commit 1e43fcac | Rejected. It took six classes, and 0.2.0 needed more than the hash table for the same admission. |
+
+The keys are listed in one step, and the feed's copy of them waits in the write buffer for the next checkpoint. Release 0.2.0 held them on the heap too. `AdmissionMemoryTest` walks the objects that a partition retains.
