@@ -11,7 +11,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An unfinished admission of format version 3, which left the deltas of a large one in the stream's log.
+ * An unfinished admission of format version 3, which left the deltas of a large one in the stream's
+ * log.
  *
  * @param deltasByKey they precede the {@code unloaded} deltas of the same keys
  */

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The deltas of the admission in progress that are not merged yet. All deltas of one key are merged
  * together, so that between two slices its postings are those from before or after the admission.
- * Those beyond the partition's share of the memory are {@link UnloadedDeltas}, which follow the loaded ones of the same key.
+ * Those beyond the partition's share of the memory are {@link UnloadedDeltas}, which follow the
+ * loaded ones of the same key.
  */
 final class AdmittedDeltas {
 
@@ -142,7 +143,8 @@ final class AdmittedDeltas {
     } else if (old != null) {
       old.deltasByKey().forEach(this::putEncoded);
       for (Version3Admission.Unloaded each : old.unloaded()) {
-        unloaded.load(new UnloadedDeltas.Saved(each.actor(), each.firstSequence(), each.remaining()));
+        unloaded.load(
+            new UnloadedDeltas.Saved(each.actor(), each.firstSequence(), each.remaining()));
       }
     }
   }

@@ -109,7 +109,8 @@ public final class PartitionState implements PartitionView {
     SavedParts parts = SavedParts.read(store, partition);
     deltas = new DeltaLog(store, partition, tuning.chunkBytes(), parts.find(SavedParts.DELTAS));
     long maxAdmittedBytes = tuning.getMemory().getAdmittedDeltaBytes();
-    admittedDeltas = new AdmittedDeltas(deltas, maxAdmittedBytes, partitionCount, new AdmissionEffects());
+    admittedDeltas =
+        new AdmittedDeltas(deltas, maxAdmittedBytes, partitionCount, new AdmissionEffects());
     long maxDeferredBytes =
         Math.min(
             maxAdmittedBytes / partitionCount,

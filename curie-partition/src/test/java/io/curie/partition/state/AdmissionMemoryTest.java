@@ -107,7 +107,8 @@ final class AdmissionMemoryTest implements PartitionState.Listener {
       var dot = new Dot(actor, state.getDeltas().getStagedSequence(actor) + 1);
       var key = RecordKey.of("cases", "k" + index % keyCount);
       CrdtRecord record = expectedRecords.getOrDefault(key, CrdtRecord.EMPTY);
-      Mutation mutation = Mutation.of(Update.builder().set("visit", index + "x".repeat(1000)).build());
+      Mutation mutation =
+          Mutation.of(Update.builder().set("visit", index + "x".repeat(1000)).build());
       Delta delta = record.evaluate(mutation, null, dot, 0);
       expectedRecords.put(key, record.apply(delta));
       var entry = new ByteWriter().writeVarLong(1).writeVarLong(index);

@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.DoubleSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A shard on a virtual clock, whose loop alternates between requests and its tasks. */
 final class WorkSchedulerTest implements Clock {
@@ -143,6 +145,27 @@ final class WorkSchedulerTest implements Clock {
           }
         };
     assertThat(runLoop(10, longIteration)).isBetween(0.07, 0.11);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"CATCH_UP_RECEIVE, 0.25, 0.35", "BACKUP, 0.07, 0.11"})
+  void onlyACatchUpKeepsHalfOfTheSpareTimeWhileRequestsAreLate(
+      WorkClass workClass, double minShare, double maxShare) {
+    submitEndlessWork(workClass);
+    long[] foregroundNanos = {0};
+    Runnable handleInput =
+        () -> {
+          nowNanos += ROW_NANOS;
+          if (foregroundNanos[0] < 0.4 * nowNanos) {
+            foregroundNanos[0] += ROW_NANOS;
+            work.recordRequestDelay(nowNanos - 50 * MILLISECOND_NANOS);
+          } else {
+            scheduler.recordIdleTime(ROW_NANOS);
+          }
+        };
+    runLoop(5, handleInput);
+
+    assertThat(runLoop(20, handleInput)).isBetween(minShare, maxShare);
   }
 
   @Test
