@@ -138,7 +138,7 @@ public final class RequestRouter {
             new TermExecutor(environment, epochs, readBatcher, records.getIndexes()),
             new ChangeExecutor(readBatcher, records, renderer, limits, environment),
             new CatalogExecutor(readBatcher, store, siteNames, catalogs, indexBuilder),
-            new ShardVerifier(work, readBatcher, store, records.getIndexes(), catalogs),
+            new ShardVerifier(environment, work, readBatcher, records.getIndexes(), catalogs),
             new MaintenanceExecutor(
                 maintenance, readBatcher, new ChunkUploads(environment, partitions, maintenance)),
             new RefusalClassifier(environment, partitions, epochs));

@@ -67,6 +67,23 @@ final class VerificationTest {
     assertThat(administer(VERIFY)).containsEntry("consistent", Value.from(true));
   }
 
+  @Test
+  void waitsForAReplicaThatIsUnreadableAtFirst() {
+    site.damagedReplicas.add(List.of(1, 4));
+    site.scheduler.schedule(Duration.ofSeconds(10), site.damagedReplicas::clear);
+
+    assertThat(administer(VERIFY)).containsEntry("unverified_partitions", Value.from(List.of()));
+  }
+
+  @Test
+  void checksTheOtherReplicasOfAShardWithAnUnreadableOne() {
+    site.damagedReplicas.add(List.of(1, 4));
+
+    assertThat(administer(VERIFY))
+        .containsEntry("consistent", Value.from(true))
+        .containsEntry("unverified_partitions", Value.from(List.of(4)));
+  }
+
   private void assertRemaining(int replicaCount, int indexCount) {
     assertThat(administer(READ_PROGRESS))
         .containsEntry("remaining_replica_count", Value.of(replicaCount))

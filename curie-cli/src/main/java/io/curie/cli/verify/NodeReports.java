@@ -139,6 +139,23 @@ record NodeReports(Map<Site, JsonNode> resultsBySite) {
     }
   }
 
+  /** Adds a fault if {@code site} has compared the indexes of some partitions with no replica. */
+  void addUncheckedIndexes(Site site, Collection<Difference> differences) {
+    JsonNode result = getResult(site);
+    long partitionCount =
+        result
+            .path("unverified_partitions")
+            .valueStream()
+            .filter(partition -> result.path("partition_digests").path(partition.asInt()).isNull())
+            .count();
+    if (partitionCount > 0) {
+      String description =
+          "no replica of %d partitions of %s was readable, so their indexes were not checked"
+              .formatted(partitionCount, site.name());
+      differences.add(new Difference(null, null, description));
+    }
+  }
+
   private JsonNode getResult(Site site) {
     return Objects.requireNonNull(resultsBySite.get(site));
   }

@@ -102,6 +102,9 @@ public final class Verifier {
     List<String> warnings = new ArrayList<>();
     if (nodeReports != null) {
       sites.forEach(site -> nodeReports.addFindings(site, differences, warnings));
+      if (method == Method.NODE_DIGESTS) {
+        sites.forEach(site -> nodeReports.addUncheckedIndexes(site, differences));
+      }
       differences.removeIf(found -> found.table() != null && !tables.contains(found.table()));
       if (selectedTables.isEmpty()) {
         compareTokens(differences);

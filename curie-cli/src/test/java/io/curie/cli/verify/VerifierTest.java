@@ -78,6 +78,20 @@ final class VerifierTest {
     assertThat(report.warnings()).singleElement().asString().startsWith("2 partitions of site1");
   }
 
+  @Test
+  void failsIfNoReplicaOfAPartitionWasChecked() throws IOException {
+    replicaReport = "{\"partition_digests\": [null, {}], \"unverified_partitions\": [0, 1]}";
+
+    Report report =
+        new Verifier(List.of(startSite("a=x", "a=x", 0)), List.of(), Verifier.Method.NODE_DIGESTS)
+            .verifyOnce();
+
+    assertThat(report.differences())
+        .map(Difference::toString)
+        .containsExactly(
+            "no replica of 1 partitions of site1 was readable, so their indexes were not checked");
+  }
+
   /** Both sites send {@code digests}, and the records of partition 0 differ. */
   @ParameterizedTest
   @CsvSource(

@@ -8,6 +8,7 @@ import io.curie.protocol.ErrorCode;
 import io.curie.records.IndexCheck;
 import io.curie.records.IndexDefinition;
 import io.curie.records.IndexStore;
+import io.curie.runtime.Environment;
 import io.curie.runtime.work.WorkClass;
 import io.curie.runtime.work.WorkScheduler;
 import io.curie.shard.catalog.cache.CatalogCache;
@@ -19,7 +20,9 @@ import io.curie.shard.rpc.VerificationReport;
 import io.curie.shard.rpc.VerificationReport.IndexMismatch;
 import io.curie.storage.Store;
 import io.curie.storage.StoreSnapshot;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -30,6 +33,12 @@ import org.jspecify.annotations.Nullable;
  * thread. One scan of the records serves the hashes and all indexes.
  */
 public final class ShardVerifier {
+  /** Covers an election, and the replay of the log after a start. */
+  private static final Duration READABLE_TIMEOUT = Duration.ofSeconds(20);
+
+  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+
+  private final Environment environment;
   private final WorkScheduler work;
   private final ReadBatcher readBatcher;
   private final Store store;
@@ -38,25 +47,50 @@ public final class ShardVerifier {
   private @Nullable Verification running;
 
   public ShardVerifier(
+      Environment environment,
       WorkScheduler work,
       ReadBatcher readBatcher,
-      Store store,
       IndexStore indexes,
       CatalogCache catalogs) {
+    this.environment = environment;
     this.catalogs = catalogs;
     this.work = work;
     this.readBatcher = readBatcher;
-    this.store = store;
     this.indexes = indexes;
+    store = indexes.getStore();
   }
 
+  /** The report omits the replicas that stay unreadable for {@link #READABLE_TIMEOUT}. */
   public void verifyShard(
       ReplicaRequest.VerifyShard request,
       BooleanSupplier isCancelled,
       Consumer<ReplicaReply> callback) {
+    long deadlineNanos = environment.clock().getMonotonicNanos() + READABLE_TIMEOUT.toNanos();
+    startAttempt(request, deadlineNanos, isCancelled, callback);
+  }
+
+  private void startAttempt(
+      ReplicaRequest.VerifyShard request,
+      long deadlineNanos,
+      BooleanSupplier isCancelled,
+      Consumer<ReplicaReply> callback) {
     readBatcher.await(
         request.partitions(),
-        callback,
+        refusal -> {
+          if (isCancelled.getAsBoolean()) {
+            callback.accept(new ReplicaReply.Failed(CallClient.CANCELLED));
+            return;
+          }
+          var partitions = (BitSet) request.partitions().clone();
+          if (environment.clock().getMonotonicNanos() >= deadlineNanos) {
+            partitions.andNot(((ReplicaReply.Unreadable) refusal).partitions());
+          }
+          var next = new ReplicaRequest.VerifyShard(partitions, request.tables());
+          environment
+              .scheduler()
+              .schedule(
+                  RETRY_DELAY, () -> startAttempt(next, deadlineNanos, isCancelled, callback));
+        },
         replicas -> {
           if (running == null) {
             running = new Verification(request, replicas);
