@@ -1,5 +1,6 @@
 package io.curie.records;
 
+import com.google.common.collect.Iterables;
 import io.curie.storage.Store;
 import io.curie.storage.StoreCursor;
 import io.curie.storage.StoreKeys;
@@ -7,6 +8,7 @@ import io.curie.storage.StoreReader;
 import io.curie.storage.StoreSnapshot;
 import io.curie.storage.StoreTable;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -14,11 +16,10 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Queue;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The records that one index has yet to cover. Any thread computes their postings from a snapshot,
+ * The records that some indexes of one table have yet to cover, from a common build position. Any thread computes their postings from a snapshot,
  * in batches. The store's thread only reads the records that have changed since that snapshot.
  */
 final class IndexScan implements AutoCloseable {
@@ -30,8 +31,8 @@ final class IndexScan implements AutoCloseable {
   /** A snapshot retains write buffers and old files, and delays purges. */
   private static final int MAX_BATCH_COUNT = 128;
 
-  /** The postings of the record with {@code storeKey}. */
-  record Row(byte[] storeKey, List<Posting> postings) {}
+  /** The postings of the record with {@code storeKey}, for each index. */
+  record Row(byte[] storeKey, List<List<Posting>> postings) {}
 
   /**
    * The rows below {@code end}, which is null after the last one.
@@ -40,7 +41,11 @@ final class IndexScan implements AutoCloseable {
    */
   record Batch(Queue<Row> rows, Map<Integer, Generation> generations, byte @Nullable [] end) {}
 
+  private final List<IndexWriter> writers;
+
+  /** It stands for the table of all {@link #writers}. */
   private final IndexLayout layout;
+
   private final Store store;
   private final int batchBytes;
   private final StoreSnapshot snapshot;
@@ -52,11 +57,16 @@ final class IndexScan implements AutoCloseable {
   /** One until {@link #close}, and one for a running read. */
   private int referenceCount = 1;
 
-  IndexScan(IndexLayout layout, Store store, int batchBytes) {
+  IndexScan(List<IndexWriter> writers, Store store, int batchBytes) {
     this.batchBytes = batchBytes;
-    this.layout = layout;
+    this.writers = writers;
+    layout = writers.getFirst().getLayout();
     this.store = store;
     snapshot = store.openSnapshot();
+  }
+
+  List<IndexWriter> getWriters() {
+    return writers;
   }
 
   void markChanged(byte[] storeKey) {
@@ -106,10 +116,10 @@ final class IndexScan implements AutoCloseable {
   }
 
   /**
-   * Passes on the current postings of the next records from {@code position}, and returns the new
+   * Adds the current postings of the next records from {@code position}, and returns the new
    * position, or null after the last record.
    */
-  byte @Nullable [] advance(byte[] position, StepBudget budget, Consumer<Posting> consumer) {
+  byte @Nullable [] advance(byte[] position, StepBudget budget) {
     Batch current = batch == null ? readBatch(position) : batch;
     batch = current;
     while (true) {
@@ -119,11 +129,13 @@ final class IndexScan implements AutoCloseable {
         batchCount++;
         return current.end();
       }
-      for (Posting posting : row.postings()) {
-        consumer.accept(posting);
-        budget.chargeSeek(posting.key().length);
+      for (int index = 0; index < row.postings().size(); index++) {
+        for (Posting posting : row.postings().get(index)) {
+          writers.get(index).getTree().applyChange(posting);
+          budget.chargeSeek(posting.key().length);
+        }
       }
-      budget.chargeSeek(2 * ROW_COST_BYTES);
+      budget.chargeSeek(2 * ROW_COST_BYTES * writers.size());
       if (budget.isExhausted()) {
         return StoreKeys.getSuccessor(row.storeKey());
       }
@@ -180,7 +192,7 @@ final class IndexScan implements AutoCloseable {
           rows.add(row);
           position = StoreKeys.getSuccessor(storeKey);
           byteCount += ROW_COST_BYTES + value.length;
-          for (Posting posting : row.postings()) {
+          for (Posting posting : Iterables.concat(row.postings())) {
             byteCount += posting.key().length + OBJECT_BYTES;
           }
         }
@@ -191,7 +203,11 @@ final class IndexScan implements AutoCloseable {
 
   private Row decodeRow(StoreReader reader, byte[] storeKey, byte[] value) {
     RecordVersions versions = DeltaChain.decodeVersions(reader, storeKey, value);
-    return new Row(storeKey, IndexWriter.listPostings(layout, storeKey, versions));
+    List<List<Posting>> postings = new ArrayList<>(writers.size());
+    for (IndexWriter writer : writers) {
+      postings.add(IndexWriter.listPostings(writer.getLayout(), storeKey, versions));
+    }
+    return new Row(storeKey, postings);
   }
 
   private byte[] getNextTableStart(byte[] storeKey) {

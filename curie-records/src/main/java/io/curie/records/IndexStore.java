@@ -73,6 +73,7 @@ public final class IndexStore {
   private final BlockCache blockCache;
   private final TermLog termLog;
   private final List<IndexWriter> writers = new ArrayList<>();
+  private final IndexBuild build;
   private final Map<Integer, TermHistory> histories = new HashMap<>();
   private SortedRunCache sortedRuns = new SortedRunCache(DEFAULT_SORTED_RUN_BYTES);
   private int nextIndexId = FIRST_INDEX_ID;
@@ -83,6 +84,7 @@ public final class IndexStore {
     this.bufferBytes = bufferBytes;
     this.blockCache = blockCache;
     termLog = new TermLog((int) Math.max(1, bufferBytes / BUFFER_BYTES_PER_TERM_LOG_ENTRY));
+    build = new IndexBuild(store, writers, BLOCKS_PER_BUILD_BATCH * getBlockBytes());
     byte[] state = store.get(StoreTable.METADATA, STATE_KEY);
     if (state != null) {
       Saved saved = FORMAT.fromBytes(state);
@@ -117,6 +119,7 @@ public final class IndexStore {
         writers.add(openWriter(layout, new byte[0]));
       }
     }
+    build.closeOutdatedScan();
     divideBuffer();
     saveState();
     trackReadyIndexes(histories);
@@ -174,11 +177,10 @@ public final class IndexStore {
    * may run before {@code onLoaded}. A step that was not prepared reads its records itself.
    */
   public void loadBuildStep(BuildExecutor executor, Runnable onLoaded) {
-    IndexWriter writer = findBuildingWriter();
-    if (writer == null) {
+    if (build.isComplete()) {
       onLoaded.run();
     } else {
-      writer.loadBuildStep(executor, onLoaded);
+      build.loadStep(executor, onLoaded);
     }
   }
 
@@ -188,15 +190,13 @@ public final class IndexStore {
    * @return true if all indexes are ready
    */
   public boolean buildStep() {
-    IndexWriter writer = findBuildingWriter();
-    if (writer != null) {
-      writer.buildStep();
-      saveState();
-      if (writer.getBuildPosition() == null) {
+    if (!build.isComplete()) {
+      if (build.runStep()) {
         trackReadyIndexes(histories);
       }
+      saveState();
     }
-    return findBuildingWriter() == null;
+    return build.isComplete();
   }
 
   /**
@@ -402,13 +402,8 @@ public final class IndexStore {
     return null;
   }
 
-  private @Nullable IndexWriter findBuildingWriter() {
-    for (IndexWriter writer : writers) {
-      if (writer.getBuildPosition() != null) {
-        return writer;
-      }
-    }
-    return null;
+  private int getBlockBytes() {
+    return Math.clamp(bufferBytes / MIN_BLOCKS_PER_BUFFER, 64, MAX_BLOCK_BYTES);
   }
 
   private void saveState() {
@@ -423,10 +418,8 @@ public final class IndexStore {
 
   private IndexWriter openWriter(IndexLayout layout, byte @Nullable [] buildPosition) {
     byte[] idPrefix = new ByteWriter().writeVarInt(layout.getId()).toByteArray();
-    int blockBytes = Math.clamp(bufferBytes / MIN_BLOCKS_PER_BUFFER, 64, MAX_BLOCK_BYTES);
-    var tree = new PostingTree(store, blockCache, idPrefix, blockBytes, tagStates);
-    return new IndexWriter(
-        layout, store, tree, termLog, BLOCKS_PER_BUILD_BATCH * blockBytes, buildPosition);
+    var tree = new PostingTree(store, blockCache, idPrefix, getBlockBytes(), tagStates);
+    return new IndexWriter(layout, tree, termLog, buildPosition);
   }
 
   private void divideBuffer() {

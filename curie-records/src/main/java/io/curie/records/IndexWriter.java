@@ -3,11 +3,9 @@ package io.curie.records;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.IndexTerms;
 import io.curie.crdt.TermRange;
-import io.curie.storage.Store;
 import io.curie.storage.StoreKeys;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,8 +15,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class IndexWriter {
   private final IndexLayout layout;
-  private final Store store;
-  private final int buildBatchBytes;
   private final PostingTree tree;
   private final TermLog termLog;
   private final List<IndexPrefix> loggedPrefixes = new ArrayList<>();
@@ -30,15 +26,11 @@ final class IndexWriter {
 
   IndexWriter(
       IndexLayout layout,
-      Store store,
       PostingTree tree,
       TermLog termLog,
-      int buildBatchBytes,
       byte @Nullable [] buildPosition) {
-    this.buildBatchBytes = buildBatchBytes;
     this.termLog = termLog;
     this.layout = layout;
-    this.store = store;
     this.tree = tree;
     this.buildPosition = buildPosition;
   }
@@ -81,36 +73,13 @@ final class IndexWriter {
     }
   }
 
-  /** See {@link IndexStore#loadBuildStep}. */
-  void loadBuildStep(IndexStore.BuildExecutor executor, Runnable onLoaded) {
-    openScan().loadBatch(Objects.requireNonNull(buildPosition), executor, onLoaded);
+  void setBuildPosition(byte @Nullable [] position) {
+    buildPosition = position;
   }
 
-  /** Advances the unfinished build over a bounded number of records. */
-  void buildStep() {
-    StepBudget budget = StepBudget.createForWrites(store);
-    buildPosition =
-        openScan().advance(Objects.requireNonNull(buildPosition), budget, tree::applyChange);
-    if (buildPosition == null) {
-      closeScan();
-    }
-  }
-
-  private IndexScan openScan() {
-    if (scan != null && scan.isExpired()) {
-      closeScan();
-    }
-    if (scan == null) {
-      scan = new IndexScan(layout, store, buildBatchBytes);
-    }
-    return scan;
-  }
-
-  private void closeScan() {
-    if (scan != null) {
-      scan.close();
-      scan = null;
-    }
+  /** Sets the scan that must learn of the changes from the build position on. */
+  void setScan(@Nullable IndexScan scan) {
+    this.scan = scan;
   }
 
   /** See {@link IndexStore#scanTerms}. */
@@ -133,7 +102,6 @@ final class IndexWriter {
   }
 
   void drop() {
-    closeScan();
     tree.drop();
     if (!loggedPrefixes.isEmpty()) {
       termLog.clear(); // Its readers would not notice that these prefixes are no longer logged.
