@@ -24,10 +24,12 @@ final class Formats {
   }
 
   static void checkSorted(String formatName, List<Entry> entries) {
-    for (int index = 1; index < entries.size(); index++) {
-      if (entries.get(index - 1).compareTo(entries.get(index)) >= 0) {
+    Entry previous = null;
+    for (Entry entry : entries) {
+      if (previous != null && previous.compareTo(entry) >= 0) {
         throw new MalformedDataException("entries of a " + formatName + " are not sorted");
       }
+      previous = entry;
     }
   }
 

@@ -43,13 +43,16 @@ public final class RecordDiff {
   }
 
   static RecordDiff create(List<Entry> entries, VersionVector frontier, VersionVector seen) {
-    List<Entry> newEntries = new ArrayList<>();
+    List<Entry> newEntries = entries;
     SortedMap<Dot, BitSet> oldOrdinals = new TreeMap<>();
-    for (Entry entry : entries) {
-      if (entry.getDot().isCoveredBy(seen)) {
-        addId(oldOrdinals, entry);
-      } else {
-        newEntries.add(entry);
+    if (!isUnseenSegment(entries, seen)) {
+      newEntries = new ArrayList<>();
+      for (Entry entry : entries) {
+        if (entry.getDot().isCoveredBy(seen)) {
+          addId(oldOrdinals, entry);
+        } else {
+          newEntries.add(entry);
+        }
       }
     }
     VersionVector unseenFrontier = frontier;
@@ -59,6 +62,11 @@ public final class RecordDiff {
       }
     }
     return new RecordDiff(unseenFrontier, newEntries, oldOrdinals);
+  }
+
+  /** Such entries, as in a full backup, pass from record to record without being decoded. */
+  private static boolean isUnseenSegment(List<Entry> entries, VersionVector seen) {
+    return entries instanceof Segment segment && !segment.hasDotIn(seen);
   }
 
   List<Entry> getNewEntries() {
@@ -74,6 +82,9 @@ public final class RecordDiff {
    * seen its dot. An erasure always stays.
    */
   List<Entry> join(List<Entry> local, VersionVector localSequences, VersionVector remoteSequences) {
+    if (local.isEmpty() && isUnseenSegment(newEntries, localSequences)) {
+      return newEntries;
+    }
     Map<Dot, BitSet> newOrdinals = new HashMap<>();
     List<Entry> added = new ArrayList<>(newEntries.size());
     for (Entry entry : newEntries) {
@@ -124,7 +135,11 @@ public final class RecordDiff {
     var reader = new ByteReader(bytes);
     Formats.checkVersion("diff", reader);
     VersionVector frontier = VersionVector.decode(reader);
-    List<Entry> newEntries = Segments.decodeList(reader, frontier);
+    List<byte[]> segments = reader.readList(ByteReader::readBytes);
+    List<Entry> newEntries =
+        segments.size() == 1
+            ? new Segment(segments.getFirst(), 0, frontier)
+            : Segments.decodeSegments(segments, frontier);
     Formats.checkSorted("diff", newEntries);
     SortedMap<Dot, BitSet> oldOrdinals = new TreeMap<>();
     for (int actorCount = reader.readCount(); actorCount > 0; actorCount--) {

@@ -7,6 +7,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.AbstractList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.RandomAccess;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +64,7 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
   private final VersionVector actors;
   private final int actorBits;
   private final int dotWidth;
+  private final int startOffset;
   private final int stampsOffset;
   private final int stampCount;
   private final int entryCount;
@@ -84,6 +86,7 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
 
   /** Opens the rest of {@code header}. It borrows {@code buffer} unless that is null. */
   Segment(ByteReader header, VersionVector actors, @Nullable RecordBuffer buffer) {
+    startOffset = header.position();
     int endOffset = header.position() + header.remaining();
     entryCount = header.readByte();
     stampCount = header.readByte();
@@ -108,6 +111,7 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
     layout = allocateLayout(0);
     actorBits = 0;
     dotWidth = 0;
+    startOffset = 0;
     stampsOffset = 0;
     stampCount = 0;
     entryCount = 0;
@@ -341,6 +345,30 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
 
   byte[] getBytes() {
     return bytes;
+  }
+
+  /** Returns a copy of the encoding, which is valid with {@link #getActors}. */
+  byte[] toBytes() {
+    return Arrays.copyOfRange(bytes, startOffset, getStampEnd(stampCount - 1));
+  }
+
+  /** Returns whether {@code sequences} covers the dot of any entry. */
+  boolean hasDotIn(VersionVector sequences) {
+    for (int stamp = 0; stamp < stampCount; stamp++) {
+      if (getSequence(stamp) <= sequences.get(getActor(stamp))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the length of all keys and values. */
+  int sumLengths() {
+    int length = 0;
+    for (int index = 0; index < entryCount; index++) {
+      length += getEndOffset(index) - getKeyOffset(index);
+    }
+    return length;
   }
 
   int getEndOffset(int index) {

@@ -13,6 +13,9 @@ final class Segments {
   private Segments() {}
 
   static int getLength(List<Entry> entries) {
+    if (entries instanceof Segment segment) {
+      return segment.sumLengths();
+    }
     int length = 0;
     for (Entry entry : entries) {
       length += entry.getLength();
@@ -41,7 +44,10 @@ final class Segments {
 
   /** Writes any number of entries as a list of segments. */
   static void encodeList(List<Entry> entries, VersionVector actors, ByteWriter writer) {
-    List<byte[]> segments = encodeSegments(entries, actors);
+    List<byte[]> segments =
+        entries instanceof Segment whole && !whole.isEmpty() && whole.getActors().equals(actors)
+            ? List.of(whole.toBytes())
+            : encodeSegments(entries, actors);
     writer.writeVarInt(segments.size());
     for (byte[] segment : segments) {
       writer.writeBytes(segment);

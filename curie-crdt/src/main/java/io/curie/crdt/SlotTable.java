@@ -43,6 +43,10 @@ final class SlotTable extends EntryEditor {
   /** Creates a table of the sorted {@code entries}, which must fit in a segment. */
   static SlotTable of(List<Entry> entries) {
     var table = new SlotTable();
+    if (entries instanceof Segment segment) {
+      table.loadSegment(segment, /* tracksFlags= */ false);
+      return table;
+    }
     table.reserveSlots(entries.size());
     table.heap = new ByteWriter(Segments.getLength(entries));
     table.mayChangeFlags = true;

@@ -19,8 +19,9 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The records that some indexes of one table have yet to cover, from a common build position. Any thread computes their postings from a snapshot,
- * in batches. The store's thread only reads the records that have changed since that snapshot.
+ * The records that some indexes of one table have yet to cover, from a common build position. Any
+ * thread computes their postings from a snapshot, in batches. The store's thread only reads the
+ * records that have changed since that snapshot.
  */
 final class IndexScan implements AutoCloseable {
 

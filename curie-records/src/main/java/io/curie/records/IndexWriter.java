@@ -25,10 +25,7 @@ final class IndexWriter {
   private @Nullable IndexScan scan;
 
   IndexWriter(
-      IndexLayout layout,
-      PostingTree tree,
-      TermLog termLog,
-      byte @Nullable [] buildPosition) {
+      IndexLayout layout, PostingTree tree, TermLog termLog, byte @Nullable [] buildPosition) {
     this.termLog = termLog;
     this.layout = layout;
     this.tree = tree;

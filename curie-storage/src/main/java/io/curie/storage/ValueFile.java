@@ -39,7 +39,7 @@ record ValueFile(long number, Path path, FileChannel channel, long sizeBytes) {
   /**
    * A negative level omits the entropy coding of literals, whose tables cost too much per value.
    */
-  private static final int COMPRESSION_LEVEL = -1;
+  private static final int COMPRESSION_LEVEL = -3;
 
   // The idle contexts. There are at most as many as threads that have used one at the same time.
   private static final Deque<ZstdCompressCtx> COMPRESSORS = new ConcurrentLinkedDeque<>();

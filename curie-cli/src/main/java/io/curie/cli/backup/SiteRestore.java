@@ -21,7 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -89,16 +89,12 @@ public record SiteRestore(
                   manifest.files().stream()
                       .filter(file -> part.containsPartition(file.partition()))
                       .toList();
-              var sentCount = new AtomicInteger();
-              Runnable rowCounter =
-                  () -> progress.addRows(1, (double) sentCount.get() / files.size());
+              Runnable rowCounter = createRowCounter(manifest, files);
               directory.forEachPartition(
                   manifest,
                   files,
-                  reader -> {
-                    sendChunk(lastChunk.getAndSet(pushPartition(restoreId, reader, rowCounter)));
-                    sentCount.incrementAndGet();
-                  });
+                  reader ->
+                      sendChunk(lastChunk.getAndSet(pushPartition(restoreId, reader, rowCounter))));
               // Another site may have brought another branch before the restore was listed.
               comparison.checkMergeable();
               // A site that the backup has retired may have returned.
@@ -107,6 +103,23 @@ public record SiteRestore(
             });
     comparison.checkContained();
     return hasChanged;
+  }
+
+  /** A sparse file lists only changed keys, so the chain's largest count is the best estimate. */
+  private Runnable createRowCounter(Manifest manifest, List<Manifest.PartitionFile> files)
+      throws IOException {
+    long expectedCount =
+        directory.readChain(manifest).stream()
+            .mapToLong(
+                backup ->
+                    files.stream()
+                        .mapToLong(file -> backup.getFile(file.partition()).rowCount())
+                        .sum())
+            .max()
+            .orElseThrow();
+    var sentCount = new AtomicLong();
+    return () ->
+        progress.addRows(1, Math.min(1, (double) sentCount.incrementAndGet() / expectedCount));
   }
 
   /** A token in the backup may have been revoked since, so it must not be valid on admission. */

@@ -13,7 +13,7 @@ public final class RestoreChunks {
 
   // These bound the time for which a chunk blocks a shard.
   private static final int MAX_ROW_COUNT = 128;
-  private static final int TARGET_BYTES = 64 << 10;
+  private static final int TARGET_BYTES = 256 << 10;
 
   private final int partition;
   private final long restoreId;
