@@ -206,6 +206,7 @@ final class History {
       RecordBody body = record == null ? null : record.decodeBody();
       if (body != null) {
         checkBody(getKey(key), trace, body);
+        checkDeletionMark(getKey(key), trace, body);
       }
       recordSettledRead(read, getKey(key), body);
     }
@@ -307,6 +308,20 @@ final class History {
     } else if (!first.fields().equals(body.fields())
         || !first.conflicts().equals(body.conflicts())) {
       throw new Violation("divergence", "trace=" + trace + " gave " + first + " and " + body);
+    }
+  }
+
+  /** A record is {@code deleted_concurrently} only for a delete that no keep has observed. */
+  private static void checkDeletionMark(KeyHistory key, Set<Write> trace, RecordBody body) {
+    if (!body.deletedConcurrently()) {
+      return;
+    }
+    List<Write> deletes = key.deletes.stream().filter(delete -> !delete.isRejected).toList();
+    if (deletes.isEmpty()
+        || trace.stream()
+            .filter(write -> write.keepsRecord && !write.mayBeLost)
+            .anyMatch(keep -> deletes.stream().allMatch(keep.causes::isDurable))) {
+      throw new Violation("keep", "no delete explains the mark of trace=" + trace + " record=" + body);
     }
   }
 

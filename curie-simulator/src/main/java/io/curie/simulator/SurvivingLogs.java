@@ -114,8 +114,10 @@ final class SurvivingLogs implements SimulatedNetwork.Observer {
 
   private static boolean mayBeAttempt(WriteCommand command, Write write) {
     return command.key().getKey().equals(write.key)
-        && (Mutation.unwrap(command.mutation()) instanceof Mutation.Edit edit
-            ? edit.edits().contains(write.createTraceEdit())
-            : write.kind != Write.Kind.UPDATE);
+        && switch (Mutation.unwrap(command.mutation())) {
+          case Mutation.Edit edit -> edit.edits().contains(write.createTraceEdit());
+          case Mutation.Import imported -> write.isImport && imported.row().equals(write.createRow());
+          default -> write.kind != Write.Kind.UPDATE;
+        };
   }
 }

@@ -136,13 +136,16 @@ final class Workload {
   private void startGet(SiteClient client, String key) {
     Acknowledgment after = drawAcknowledgment();
     History.Read read = history.startRead(client.getSite(), after == null ? null : after.write());
+    boolean omitsContext = random.nextBoolean(0.1);
     client.submit(
-        addVersion(new Request.Get(Schema.TABLE, key, null), after),
+        addVersion(new Request.Get(Schema.TABLE, key, null, omitsContext), after),
         response -> {
           if (response instanceof Response.Found(RecordData record)) {
             history.checkRecord(read, key, record);
-            Write.Context context = history.createContext(record);
-            addRecent(contexts.computeIfAbsent(key, _ -> new ArrayList<>()), context);
+            if (!omitsContext) {
+              Write.Context context = history.createContext(record);
+              addRecent(contexts.computeIfAbsent(key, _ -> new ArrayList<>()), context);
+            }
           } else if (response instanceof Response.Failure failure
               && (failure.code() == ErrorCode.NOT_FOUND || failure.code() == ErrorCode.ERASED)) {
             history.checkRecord(read, key, null);
@@ -158,7 +161,7 @@ final class Workload {
             .toList();
     History.Read read = history.startRead(client.getSite(), null);
     client.submit(
-        new Request.MultiGet(Schema.TABLE, requested, null),
+        new Request.MultiGet(Schema.TABLE, requested, null, /* omitsContext= */ random.nextBoolean()),
         response -> {
           if (response instanceof Response.Records result) {
             history.checkRecords(read, requested, result.records());
@@ -190,7 +193,7 @@ final class Workload {
     client.submit(
         request,
         AccessChecker.restrictCallback(
-            write.kind == Write.Kind.UPDATE && write.id % 5 == 0
+            write.kind == Write.Kind.UPDATE && !write.isImport && write.id % 5 == 0
                 ? AccessChecker.WRITER
                 : Restriction.NONE,
             response -> {
@@ -204,9 +207,7 @@ final class Workload {
               if (isLost
                   || (code != null
                       && (code.isOutcomeUnknown() || (mayBeApplied && !isPermanent)))) {
-
                 if (retryCount > 0 && cluster.getEvents().getNowNanos() < endNanos) {
-
                   startAttempt(client, write, request, retryCount - 1, true);
                 }
                 return;

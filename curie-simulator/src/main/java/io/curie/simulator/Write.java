@@ -1,5 +1,13 @@
 package io.curie.simulator;
 
+import static java.util.Objects.requireNonNull;
+import com.google.common.collect.Iterables;
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.RecordContent;
+import io.curie.protocol.RecordImport;
+import io.curie.protocol.TypedValue;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import io.curie.protocol.FieldEdit;
 import io.curie.protocol.IdempotencyKey;
 import io.curie.protocol.RecordBody;
@@ -47,6 +55,12 @@ final class Write {
   /** The value of {@link Schema#NOTE} that this write keeps by discarding the others. */
   final @Nullable Value keptNote;
 
+  /** Whether this update is sent as an imported row that creates its record. */
+  final boolean isImport;
+
+  /** Whether this update has {@code keep}. */
+  final boolean keepsRecord;
+
   final Requirement requirement;
   final @Nullable Context context;
   private final Safety safety;
@@ -87,7 +101,13 @@ final class Write {
         context != null && kind == Kind.UPDATE && id % 3 == 0
             ? new Form(id, context.body(), content.edits())
             : null;
-    edits = form == null ? content.edits() : form.expectedEdits;
+    isImport = requirement == Requirement.ABSENT && id % 2 == 1;
+    keepsRecord = kind == Kind.UPDATE && !isImport && id % 7 == 0;
+    if (isImport) {
+      edits = content.edits().stream().filter(edit -> findImportedValue(edit) != null).toList();
+    } else {
+      edits = form == null ? content.edits() : form.expectedEdits;
+    }
     keptNote = form == null ? null : form.keptNote;
     requestEdits = form == null ? content.edits() : form.inputs;
     wipeCount = cluster.getWipeCount(site);
@@ -108,11 +128,34 @@ final class Write {
               Schema.TABLE, key, token, requirement, overwrite, idempotencyKey);
       case ERASE -> new Request.EraseRecord(Schema.TABLE, key, idempotencyKey);
       case UPDATE -> {
+        if (isImport) {
+          yield new Request.ImportRecord(Schema.TABLE, key, createRow(), null, idempotencyKey);
+        }
         List<FieldEdit> allEdits = new ArrayList<>(requestEdits);
         allEdits.add(createTraceEdit());
-        var update = new Update(allEdits, false, token, requirement, overwrite, false);
+        var update = new Update(allEdits, keepsRecord, token, requirement, overwrite, false);
         yield new Request.UpdateRecord(Schema.TABLE, key, update, idempotencyKey);
       }
+    };
+  }
+
+  RecordImport createRow() {
+    SortedMap<FieldPath, List<TypedValue>> fields = new TreeMap<>();
+    for (FieldEdit edit : Iterables.concat(edits, List.of(createTraceEdit()))) {
+      fields.put(edit.path(), List.of(requireNonNull(findImportedValue(edit))));
+    }
+    return new RecordImport(
+        RecordImport.Mode.CREATE, new RecordContent(fields, /* deletedConcurrently= */ false));
+  }
+
+  /** Returns null unless a row can have the same effect as {@code edit} under concurrent writes. */
+  private static @Nullable TypedValue findImportedValue(FieldEdit edit) {
+    return switch (edit) {
+      case FieldEdit.SetValue set when set.value().isScalar() && !set.path().startsWith(Schema.LAB) ->
+          TypedValue.plain(set.value());
+      case FieldEdit.EditElements elements when !elements.added().isEmpty() ->
+          new TypedValue(TypedValue.Type.SET, Value.from(elements.added()));
+      default -> null;
     };
   }
 
