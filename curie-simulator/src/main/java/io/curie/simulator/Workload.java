@@ -117,16 +117,16 @@ final class Workload {
     }
   }
 
-  /** Builds run under faults, and the final verification compares their result with a scan. */
+  /** Builds and replacements run under faults, and the final verification compares their result. */
   private void changeSecondIndex(SiteClient client, String key) {
     if (random.nextBoolean(0.9)) {
       startGet(client, key);
     } else if (random.nextBoolean(0.7)) {
+      List<FieldPath> fields =
+          List.of(Schema.SYMPTOMS, Schema.VISITS, FieldPath.parse("status.$phonetic1"));
       client.submit(
           new Request.PutIndex(
-              Schema.TABLE,
-              SECOND_INDEX,
-              List.of(Schema.SYMPTOMS, Schema.VISITS, FieldPath.parse("status.$phonetic1"))),
+              Schema.TABLE, SECOND_INDEX, random.nextBoolean() ? fields : fields.reversed()),
           _ -> {});
     } else {
       client.submit(new Request.DropIndex(Schema.TABLE, SECOND_INDEX), _ -> {});
