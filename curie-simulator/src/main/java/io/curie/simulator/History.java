@@ -165,7 +165,10 @@ final class History {
     if (write.commonTrace != null) {
       throw new Violation("rejected write", write + " was read, then failed with " + code);
     }
-    if (code == ErrorCode.PRECONDITION_FAILED && write.requirement == Requirement.EXISTS) {
+    // A restored site also refuses the keep of an existing record.
+    if (code == ErrorCode.PRECONDITION_FAILED
+        && write.requirement == Requirement.EXISTS
+        && !write.keepsRecord) {
       checkTrace(new Read(write.site, write.causes.copy(), write.startNanos), write.key, Set.of());
     }
     if (code == ErrorCode.CONTEXT_REQUIRED) {
@@ -321,7 +324,8 @@ final class History {
         || trace.stream()
             .filter(write -> write.keepsRecord && !write.mayBeLost)
             .anyMatch(keep -> deletes.stream().allMatch(keep.causes::isDurable))) {
-      throw new Violation("keep", "no delete explains the mark of trace=" + trace + " record=" + body);
+      throw new Violation(
+          "keep", "no delete explains the mark of trace=" + trace + " record=" + body);
     }
   }
 

@@ -116,7 +116,8 @@ final class SurvivingLogs implements SimulatedNetwork.Observer {
     return command.key().getKey().equals(write.key)
         && switch (Mutation.unwrap(command.mutation())) {
           case Mutation.Edit edit -> edit.edits().contains(write.createTraceEdit());
-          case Mutation.Import imported -> write.isImport && imported.row().equals(write.createRow());
+          case Mutation.Import imported ->
+              write.isImport && imported.row().equals(write.createRow());
           default -> write.kind != Write.Kind.UPDATE;
         };
   }

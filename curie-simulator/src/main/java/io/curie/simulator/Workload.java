@@ -161,7 +161,8 @@ final class Workload {
             .toList();
     History.Read read = history.startRead(client.getSite(), null);
     client.submit(
-        new Request.MultiGet(Schema.TABLE, requested, null, /* omitsContext= */ random.nextBoolean()),
+        new Request.MultiGet(
+            Schema.TABLE, requested, null, /* omitsContext= */ random.nextBoolean()),
         response -> {
           if (response instanceof Response.Records result) {
             history.checkRecords(read, requested, result.records());

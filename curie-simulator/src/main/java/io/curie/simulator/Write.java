@@ -1,24 +1,25 @@
 package io.curie.simulator;
 
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
-import io.curie.protocol.FieldPath;
-import io.curie.protocol.RecordContent;
-import io.curie.protocol.RecordImport;
-import io.curie.protocol.TypedValue;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import io.curie.protocol.FieldEdit;
+import io.curie.protocol.FieldPath;
 import io.curie.protocol.IdempotencyKey;
 import io.curie.protocol.RecordBody;
+import io.curie.protocol.RecordContent;
+import io.curie.protocol.RecordImport;
 import io.curie.protocol.Request;
 import io.curie.protocol.Requirement;
+import io.curie.protocol.TypedValue;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -151,7 +152,8 @@ final class Write {
   /** Returns null unless a row can have the same effect as {@code edit} under concurrent writes. */
   private static @Nullable TypedValue findImportedValue(FieldEdit edit) {
     return switch (edit) {
-      case FieldEdit.SetValue set when set.value().isScalar() && !set.path().startsWith(Schema.LAB) ->
+      case FieldEdit.SetValue set
+          when set.value().isScalar() && !set.path().startsWith(Schema.LAB) ->
           TypedValue.plain(set.value());
       case FieldEdit.EditElements elements when !elements.added().isEmpty() ->
           new TypedValue(TypedValue.Type.SET, Value.from(elements.added()));
