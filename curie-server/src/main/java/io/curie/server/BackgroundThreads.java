@@ -58,6 +58,7 @@ final class BackgroundThreads {
   private final MethodHandle getPriority = findFunction("getpriority", 2);
   private final MethodHandle setPriority = findFunction("setpriority", 3);
   private final Set<String> classifiedThreadIds = new HashSet<>();
+  private final Set<String> compilerThreadIds = new HashSet<>();
 
   /** Includes the compiler threads that have exited. */
   private final Map<String, SchedulerTime> compilerTimesByThreadId = new HashMap<>();
@@ -79,9 +80,9 @@ final class BackgroundThreads {
     try {
       while (true) {
         SchedulerTime current = measureCompilerTime();
-        isWarm = isWarm || hasWarmedUp(previous, current);
+        isWarm = isWarm(isWarm, previous, current);
         previous = current;
-        lowerPriorities(isWarm);
+        setPriorities(isWarm);
         Thread.sleep(SCAN_PERIOD);
       }
     } catch (InterruptedException _) {
@@ -90,13 +91,14 @@ final class BackgroundThreads {
   }
 
   /**
-   * Returns whether the compilers were idle for a third of the period between two scans. While they
-   * have a backlog, they speed requests up more than they delay them.
+   * Returns whether the compilers have no backlog. While they have one, they speed requests up more
+   * than they delay them. It ends when they are idle for a third of the period between two scans. A
+   * new kind of load starts another, which keeps them runnable for a whole period.
    */
-  static boolean hasWarmedUp(SchedulerTime previous, SchedulerTime current) {
+  static boolean isWarm(boolean wasWarm, SchedulerTime previous, SchedulerTime current) {
     Duration idleTime = SCAN_PERIOD.minus(current.runnable.minus(previous.runnable));
     return current.running.compareTo(MIN_COMPILATION_TIME) > 0
-        && idleTime.compareTo(SCAN_PERIOD.dividedBy(3)) > 0;
+        && idleTime.compareTo(SCAN_PERIOD.dividedBy(wasWarm ? 20 : 3)) > 0;
   }
 
   SchedulerTime measureCompilerTime() {
@@ -120,20 +122,23 @@ final class BackgroundThreads {
         .reduce(SchedulerTime.ZERO, SchedulerTime::plus);
   }
 
-  /** Lowers the priority of the background threads that have started since the last call. */
-  void lowerPriorities(boolean includesCompilers) {
+  /**
+   * Lowers the priority of the background threads that have started since the last call, and lowers
+   * or restores that of the compilers. Restoring it needs {@code RLIMIT_NICE} or root.
+   */
+  void setPriorities(boolean lowersCompilers) {
     List<String> threadIds = listThreadIds();
     classifiedThreadIds.retainAll(threadIds);
+    compilerThreadIds.retainAll(threadIds);
     for (String threadId : threadIds) {
-      String name = classifiedThreadIds.contains(threadId) ? "" : readFile(threadId, "comm");
-      boolean isCompiler = COMPILER_NAME.matcher(name).lookingAt();
-      if (isCompiler ? includesCompilers : BACKGROUND_NAME.matcher(name).lookingAt()) {
-        lowerPriority(Integer.parseInt(threadId));
-      }
-      if (!isCompiler || includesCompilers) {
-        classifiedThreadIds.add(threadId);
+      String name = classifiedThreadIds.add(threadId) ? readFile(threadId, "comm") : "";
+      if (COMPILER_NAME.matcher(name).lookingAt()) {
+        compilerThreadIds.add(threadId);
+      } else if (BACKGROUND_NAME.matcher(name).lookingAt()) {
+        setNiceIncrement(threadId, NICE_INCREMENT);
       }
     }
+    compilerThreadIds.forEach(id -> setNiceIncrement(id, lowersCompilers ? NICE_INCREMENT : 0));
   }
 
   private static List<String> listThreadIds() {
@@ -151,10 +156,13 @@ final class BackgroundThreads {
   }
 
   /** A refusal only costs latency, so the result is ignored. */
-  private void lowerPriority(int threadId) {
+  private void setNiceIncrement(String threadId, int increment) {
     try {
       int ownNice = (int) getPriority.invokeExact(PRIO_PROCESS, 0);
-      int _ = (int) setPriority.invokeExact(PRIO_PROCESS, threadId, ownNice + NICE_INCREMENT);
+      int _ =
+          (int)
+              setPriority.invokeExact(
+                  PRIO_PROCESS, Integer.parseInt(threadId), ownNice + increment);
     } catch (Throwable e) {
       throw new IllegalStateException("setpriority failed for threadId=" + threadId, e);
     }

@@ -2,6 +2,7 @@ package io.curie.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.security.auth.module.UnixSystem;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -34,16 +35,22 @@ class BackgroundThreadsTest {
       int loweredNice = Math.min(MAX_NICE, normalNice + BackgroundThreads.NICE_INCREMENT);
       var threads = new BackgroundThreads();
 
-      threads.lowerPriorities(/* includesCompilers= */ false);
+      threads.setPriorities(/* lowersCompilers= */ false);
       assertThat(readNice(checkpoint)).isEqualTo(loweredNice);
       assertThat(readNice(compiler)).isEqualTo(normalNice);
 
-      threads.lowerPriorities(/* includesCompilers= */ true);
+      threads.setPriorities(/* lowersCompilers= */ true);
       assertThat(readNice(compiler)).isEqualTo(loweredNice);
       assertThat(readNice(checkpoint)).isEqualTo(loweredNice);
       assertThat(readNice(collector)).isEqualTo(loweredNice);
       assertThat(readNice(shard)).isEqualTo(normalNice);
       assertThat(readNice(writer)).isEqualTo(normalNice);
+
+      threads.setPriorities(/* lowersCompilers= */ false);
+      assertThat(readNice(checkpoint)).isEqualTo(loweredNice);
+      if (new UnixSystem().getUid() == 0) {
+        assertThat(readNice(compiler)).isEqualTo(normalNice);
+      }
     }
   }
 
@@ -71,12 +78,19 @@ class BackgroundThreadsTest {
 
   @ParameterizedTest(name = "{0}")
   @CsvSource({
-    "idle before any request, 2, 0, false",
-    "backlog on a contended core, 12, 5, false",
-    "occasional compilations, 12, 1, true"
+    "idle before any request, false, 2, 0, false",
+    "backlog on a contended core, false, 12, 5, false",
+    "occasional compilations, false, 12, 1, true",
+    "rest of a backlog, false, 12, 4, false",
+    "occasional compilations at low priority, true, 12, 4, true",
+    "backlog from a new kind of load, true, 12, 5, false"
   })
   void warmUpEndsWithTheCompilersBacklog(
-      String scenario, int totalRunningSeconds, int recentRunnableSeconds, boolean expected) {
+      String scenario,
+      boolean wasWarm,
+      int totalRunningSeconds,
+      int recentRunnableSeconds,
+      boolean expected) {
     var previous =
         new BackgroundThreads.SchedulerTime(
             Duration.ofSeconds(totalRunningSeconds), Duration.ofMinutes(1));
@@ -84,7 +98,8 @@ class BackgroundThreadsTest {
         new BackgroundThreads.SchedulerTime(
             Duration.ZERO, Duration.ofSeconds(recentRunnableSeconds));
 
-    assertThat(BackgroundThreads.hasWarmedUp(previous, previous.plus(recent))).isEqualTo(expected);
+    assertThat(BackgroundThreads.isWarm(wasWarm, previous, previous.plus(recent)))
+        .isEqualTo(expected);
   }
 
   private static ExecutorService startThread(String name) throws Exception {
