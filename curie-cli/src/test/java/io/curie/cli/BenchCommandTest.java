@@ -142,7 +142,16 @@ final class BenchCommandTest extends TlsClusterFixture {
         .containsExactly("sample", "cohort", "changes", "heal", "verify");
     // About 100 cases of the even sample, and 100 busy ones.
     assertThat(phases.getFirst().path("operation_count").asLong()).isBetween(150L, 210L);
-    execute("bench " + options).assertFailure(2, "table sampled has already had a heal");
+
+    List<JsonNode> secondPhases =
+        runBenchmark(
+            "--workload heal --reuse-table --changed-keys 100 --skip-final-scan --rate 100"
+                + " --extra-rates 200:1"
+                + common);
+    assertThat(secondPhases)
+        .extracting(phase -> phase.path("name").asText())
+        .containsExactly("sample", "cohort", "steady", "steady-200", "changes", "heal");
+    assertThat(secondPhases.getLast().path("cohort_answer_count").asLong()).isPositive();
   }
 
   @Test

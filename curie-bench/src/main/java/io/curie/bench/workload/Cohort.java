@@ -19,15 +19,13 @@ import java.util.stream.IntStream;
 /**
  * Cases with a postcode of their own that only the split changes, so that the open ones are known
  * at every instant of a heal. Their keys are spread among those of the other cases. Only the first
- * process writes them.
+ * process writes them. Each heal of a table has the next cohort, numbered from 0.
  */
 final class Cohort {
   static final int CASE_COUNT = 800;
 
-  private static final Value POSTCODE = Value.of("00000");
   private static final Value CLOSED = Value.of("closed");
   private static final String KEY_INFIX = "-cohort-";
-  static final String FIRST_KEY = Registry.getKey(0) + KEY_INFIX + 0;
   private static final int NO_SIDE = -1;
 
   /**
@@ -66,8 +64,12 @@ final class Cohort {
 
   private final String table;
   private final int recordCount;
+  private final int number;
+  private final Value postcode;
 
-  Cohort(String table, int recordCount) {
+  Cohort(String table, int recordCount, int number) {
+    this.number = number;
+    postcode = Value.of("%05d".formatted(number));
     this.table = table;
     this.recordCount = recordCount;
   }
@@ -76,10 +78,22 @@ final class Cohort {
     return key.contains(KEY_INFIX);
   }
 
+  static boolean isMember(String key, int cohortNumber) {
+    return key.contains(getKeyInfix(cohortNumber));
+  }
+
+  static String getFirstKey(int cohortNumber) {
+    return Registry.getKey(0) + getKeyInfix(cohortNumber) + 0;
+  }
+
+  private static String getKeyInfix(int cohortNumber) {
+    return KEY_INFIX + cohortNumber + "-";
+  }
+
   Request.UpdateRecord createCase(int index) {
     return createUpdate(
         index,
-        new FieldEdit.SetValue(Registry.POSTCODE, POSTCODE),
+        new FieldEdit.SetValue(Registry.POSTCODE, postcode),
         editStatus(getRole(index).startsOpen()));
   }
 
@@ -152,7 +166,7 @@ final class Cohort {
   }
 
   private String getKey(int index) {
-    return Registry.getKey((int) ((long) index * recordCount / CASE_COUNT)) + KEY_INFIX + index;
+    return Registry.getKey((int) ((long) index * recordCount / CASE_COUNT)) + getKeyInfix(number) + index;
   }
 
   private Request.UpdateRecord createUpdate(int index, FieldEdit... edits) {
@@ -168,7 +182,7 @@ final class Cohort {
     return new FieldEdit.SetValue(Registry.STATUS, isOpen ? Registry.OPEN : CLOSED);
   }
 
-  private static Where matchOpenCases() {
-    return Registry.matchOpenCases(POSTCODE);
+  private Where matchOpenCases() {
+    return Registry.matchOpenCases(postcode);
   }
 }

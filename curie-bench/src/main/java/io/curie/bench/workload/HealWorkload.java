@@ -46,16 +46,12 @@ public final class HealWorkload implements Workload {
   @Override
   public void checkPreconditions(Run run) {
     Steps.checkCanSplit(run);
-    if (options.reusesTable && ReusedTable.hasCohort(run)) {
-      throw new IllegalArgumentException(
-          "table %s has already had a heal".formatted(run.getTable()));
-    }
   }
 
   @Override
   public void execute(Run run) throws IOException, InterruptedException {
     Registry registry = Steps.loadRegistry(run, options);
-    var cohort = new Cohort(run.getTable(), getChangedKeyCount());
+    var cohort = new Cohort(run.getTable(), getChangedKeyCount(), ReusedTable.countCohorts(run));
     Steps.runBulkPhase(
         run,
         "cohort",
@@ -90,7 +86,7 @@ public final class HealWorkload implements Workload {
     if (steady != null && hasLiveTraffic) {
       run.getPhase().setBaseline(steady);
     }
-    Steps.runVerification(run);
+    Steps.runVerification(run, options);
   }
 
   private void changeBothSides(Run run, Registry registry, Cohort cohort)

@@ -28,9 +28,7 @@ public final class RegistryWorkload implements Workload {
       double halfRate = Math.max(1, steady.operationsPerSecond() / 2);
       runSplit(run, source, pacing.isOpenLoop() ? pacing : Pacing.createOpenLoop(halfRate));
     }
-    if (!options.skipsFinalScan) {
-      Steps.runVerification(run);
-    }
+    Steps.runVerification(run, options);
   }
 
   private Pacing findPacing(Run run, Load.Source source) throws IOException, InterruptedException {

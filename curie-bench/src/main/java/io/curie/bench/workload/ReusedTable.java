@@ -39,7 +39,7 @@ final class ReusedTable {
     var sample =
         new CaseSample(
             run, registry.getPopulation(), options.getCheckStride(idLimit), sampledIdLimit);
-    Steps.restrictChecks(run, registry, sample, /* checksCohort= */ !hasCohort(run));
+    Steps.restrictChecks(run, registry, sample, countCohorts(run));
     run.readRecords(sample.streamKeys())
         .flatMap(List::stream)
         .forEach(
@@ -52,9 +52,13 @@ final class ReusedTable {
     run.endPhase();
   }
 
-  /** Returns whether an earlier heal has left its {@link Cohort} in the table. */
-  static boolean hasCohort(Run run) {
-    return run.readRecords(Stream.of(Cohort.FIRST_KEY)).anyMatch(page -> !page.isEmpty());
+  /** Returns the number of earlier heals, each of which has left a {@link Cohort} in the table. */
+  static int countCohorts(Run run) {
+    int count = 0;
+    while (run.readRecords(Stream.of(Cohort.getFirstKey(count))).anyMatch(page -> !page.isEmpty())) {
+      count++;
+    }
+    return count;
   }
 
   /** Returns the first id from {@code minimumId} on that no earlier run has used. */

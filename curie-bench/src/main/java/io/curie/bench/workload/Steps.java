@@ -52,7 +52,7 @@ final class Steps {
     int stride = options.getCheckStride(options.recordCount);
     if (!process.isAlone() || stride > 1) {
       var sample = new CaseSample(run, registry.getPopulation(), stride, Integer.MAX_VALUE);
-      restrictChecks(run, registry, sample, /* checksCohort= */ true);
+      restrictChecks(run, registry, sample, /* cohortNumber= */ 0);
     }
     Registry.defineIndexes(run);
     runBulkPhase(
@@ -64,9 +64,9 @@ final class Steps {
     return registry;
   }
 
-  static void restrictChecks(Run run, Registry registry, CaseSample sample, boolean checksCohort) {
-    boolean ownsCohort = checksCohort && run.getProcess().isFirst();
-    run.restrictCheckedKeys(key -> sample.containsKey(key) || (ownsCohort && Cohort.isMember(key)));
+  static void restrictChecks(Run run, Registry registry, CaseSample sample, int cohortNumber) {
+    boolean ownsCohort = run.getProcess().isFirst();
+    run.restrictCheckedKeys(key -> sample.containsKey(key) || (ownsCohort && Cohort.isMember(key, cohortNumber)));
     run.setAnswerCheck(registry::findSharedCaseFault);
   }
 
@@ -145,9 +145,13 @@ final class Steps {
       Run run, Load.Source source, Pacing pacing, WorkloadOptions options)
       throws IOException, InterruptedException {
     PhaseResult steady = runTimedPhase(run, "steady", source, pacing, options.durationSeconds);
-    for (long rate : options.extraRates) {
-      Pacing extraPacing = Pacing.createOpenLoop((double) rate);
-      runTimedPhase(run, "steady-" + rate, source, extraPacing, options.durationSeconds);
+    for (ExtraPhase extra : options.extraPhases) {
+      runTimedPhase(
+          run,
+          "steady-" + extra.rate(),
+          source,
+          Pacing.createOpenLoop((double) extra.rate()),
+          extra.durationSeconds().orElse(options.durationSeconds));
     }
     return steady;
   }
@@ -232,6 +236,15 @@ final class Steps {
     run.getPhase()
         .addFigure("wire_bytes", bytes.values().stream().mapToLong(Long::longValue).sum());
     return splitBytes;
+  }
+
+  static void runVerification(Run run, WorkloadOptions options)
+      throws IOException, InterruptedException {
+    if (!options.skipsFinalScan) {
+      runVerification(run);
+    } else if (run.isPhaseOpen()) {
+      run.endPhase();
+    }
   }
 
   static void runVerification(Run run) throws IOException, InterruptedException {

@@ -56,7 +56,7 @@ public final class WorkloadOptions {
   @Option(
       names = "--skip-final-scan",
       description =
-          "registry: check the answers during the run, but do not read all records after it.")
+          "registry, heal: check the answers during the run, but do not read all records after it.")
   boolean skipsFinalScan;
 
   @Option(
@@ -132,10 +132,11 @@ public final class WorkloadOptions {
 
   @Option(
       names = "--extra-rates",
-      paramLabel = "N",
+      paramLabel = "N[:SECONDS]",
       split = ",",
+      converter = ExtraPhase.Converter.class,
       description = "registry, heal: after the steady phase, run one more at each of these rates.")
-  List<Long> extraRates = new ArrayList<>();
+  List<ExtraPhase> extraPhases = new ArrayList<>();
 
   @Option(
       names = "--process-count",
@@ -165,7 +166,7 @@ public final class WorkloadOptions {
                 warmupSeconds,
                 durationSeconds)
         + " rate=%s extra-rates=%s concurrency=%d find-rate=%b p99-limit-ms=%s"
-            .formatted(rate, extraRates, concurrency, findsRate, p99LimitMillis)
+            .formatted(rate, extraPhases, concurrency, findsRate, p99LimitMillis)
         + " split=%d changed-keys=%d writes-per-key=%d"
             .formatted(splitSeconds, changedKeyCount, writesPerKey)
         + " stop-load="
@@ -228,7 +229,10 @@ public final class WorkloadOptions {
     checkRange("--changed-keys", changedKeyCount, 0, recordCount);
     checkRange("--writes-per-key", writesPerKey, 1, 1e6);
     checkRange("--elements", elementCount, 1, 1e6);
-    extraRates.forEach(extraRate -> checkRange("--extra-rates", extraRate.doubleValue(), 1, 1e9));
+    for (ExtraPhase extra : extraPhases) {
+      checkRange("--extra-rates", (double) extra.rate(), 1, 1e9);
+      checkRange("the seconds of --extra-rates", extra.durationSeconds().orElse(1), 1, 1e6);
+    }
     checkRange("--process-count", processCount, 1, Math.clamp(recordCount / 20, 1, 500));
     checkRange("--process-index", processIndex, 0, processCount - 1);
     var _ = new Mix(mix);

@@ -6,7 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class CohortTest {
-  private final Cohort cohort = new Cohort("cases", 10);
+  private final Cohort cohort = new Cohort("cases", 10, 0);
   private final Cohort.Expectation split = cohort.getExpectation(0, true, false);
   private final Cohort.Expectation merged = cohort.getExpectation(0, false, true);
 
