@@ -204,3 +204,21 @@ show how much disk a node can use, and how fast a core loads records, which toge
 name index. The server's manifest named commons-codec 1.23.0, while the command line's build, which fills `lib/`, had resolved 1.19.0 through
 commons-csv. `curie dev up` and all tests pass their own class path, so only `curie server` was affected. The version is now managed, and
 `ServerClassPathTest` compares the two lists. The attempt cost 3.5 core-hours. Its rehearsal had been skipped, and would have shown the bug.
+
+**The second attempt passed** (`13b456f1`; 2 cores and 1 shard per node, 80 ms, TLS). In 130 s the power failed on five single nodes, on a whole site, on
+a site that was cut off, during the heal of that 2|3 split, and finally on all 15 servers at once. The checker found no violation in 543,870 operations.
+
+A node can use 24 GB on its root disk and 8 GB on a second one. The same machines as one site of 15 nodes with 2 shards loaded these rates:
+
+| Bulks in flight | Records | Records/s | Server CPU each, µs | Busy cores of 2 |
+| --- | --- | --- | --- | --- |
+| 30, on cold JVMs | 4 million | 36,000 | 433 | |
+| 180 | 3 million more | 55,500 | 298 | 1.4; the slowest machine's shards were 83% busy, and the median's 56% |
+
+Two bulks per server were too few, so the script now sends eight per shard of a site. The nodes then held 2.0 KB per replica with their logs.
+Both attempts together cost 10 core-hours.
+
+### The share of 5 x 9
+
+Question: do 45 nodes of 4 cores carry 9/40 of the targets, and if not, which stage limits them on separate machines? That is 6.75 million records,
+168,750 operations/s, twice that, and both heals over links of 225 Mbit/s. Ten clients have 6 cores each, so the cluster costs 4 core-hours a minute.

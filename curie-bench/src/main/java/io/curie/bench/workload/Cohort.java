@@ -166,7 +166,9 @@ final class Cohort {
   }
 
   private String getKey(int index) {
-    return Registry.getKey((int) ((long) index * recordCount / CASE_COUNT)) + getKeyInfix(number) + index;
+    return Registry.getKey((int) ((long) index * recordCount / CASE_COUNT))
+        + getKeyInfix(number)
+        + index;
   }
 
   private Request.UpdateRecord createUpdate(int index, FieldEdit... edits) {

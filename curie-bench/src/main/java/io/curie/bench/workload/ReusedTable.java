@@ -55,7 +55,8 @@ final class ReusedTable {
   /** Returns the number of earlier heals, each of which has left a {@link Cohort} in the table. */
   static int countCohorts(Run run) {
     int count = 0;
-    while (run.readRecords(Stream.of(Cohort.getFirstKey(count))).anyMatch(page -> !page.isEmpty())) {
+    while (run.readRecords(Stream.of(Cohort.getFirstKey(count)))
+        .anyMatch(page -> !page.isEmpty())) {
       count++;
     }
     return count;

@@ -66,7 +66,8 @@ final class Steps {
 
   static void restrictChecks(Run run, Registry registry, CaseSample sample, int cohortNumber) {
     boolean ownsCohort = run.getProcess().isFirst();
-    run.restrictCheckedKeys(key -> sample.containsKey(key) || (ownsCohort && Cohort.isMember(key, cohortNumber)));
+    run.restrictCheckedKeys(
+        key -> sample.containsKey(key) || (ownsCohort && Cohort.isMember(key, cohortNumber)));
     run.setAnswerCheck(registry::findSharedCaseFault);
   }
 
