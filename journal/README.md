@@ -94,6 +94,7 @@ Each `bug-*.md` file records a bug: who found it, how it showed, its cause, the 
 | Interfaces | [client-io](client-io.md) | The Java client's I/O and retries |
 | | [python-client](python-client.md) | A client in the standard library, without a permanent thread |
 | | [parallel-feed](parallel-feed.md) | Segments, retention, shared waits, and cursors that move between sites |
+| | [snapshots](snapshots.md) | One copy-on-write frame per shard, set back to each partition's pin |
 | | [http-cost](http-cost.md) | The cost of HTTP against the binary protocol |
 | | [generated-codecs](generated-codecs.md) | A record's declaration generates its codec |
 | | [tool-clients](tool-clients.md) | One HTTP client, typed administrative operations, and the server's class path |

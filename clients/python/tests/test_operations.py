@@ -175,3 +175,16 @@ def test_older_event_does_not_replace_a_result(cases):
     update = Update(set={"result": "negative"}, event_time=earlier, overwrite=True)
     with pytest.raises(CurieError, match="later event_time"):
         cases.update("k", update)
+
+
+def test_snapshot_keeps_the_earlier_records(cluster, cases):
+    keys = load_cases(cases, 5)
+    with cluster.connect(0) as client:
+        with client.open_snapshot() as snapshot:
+            frozen = snapshot.get_table(cases.name)
+            frozen.get(keys[0]).delete()
+            assert cases.get(keys[0]) is None
+            assert sorted(record.key for record in frozen.scan()) == keys
+        client.open_snapshot().close()
+        with pytest.raises(CurieError, match="^snapshot_expired"):
+            frozen.get(keys[1])

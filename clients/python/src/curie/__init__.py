@@ -7,6 +7,7 @@ from .feed import Change, ChangePage
 from .frames import to_data_frame
 from .index import Counts, Group, Index
 from .record import Candidate, Record
+from .snapshot import Snapshot
 from .table import Table
 from .writes import Delete, Update, WriteResult
 
@@ -22,6 +23,7 @@ __all__ = [
     "Group",
     "Index",
     "Record",
+    "Snapshot",
     "Table",
     "Update",
     "WriteResult",

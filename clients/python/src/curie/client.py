@@ -9,6 +9,7 @@ from .dispatcher import Call, Dispatcher
 from .encoding import Json
 from .failover import FailoverEvent, SiteSelector
 from .site import ConnectionSettings, Site
+from .snapshot import Snapshot
 from .table import Table
 
 # A site remembers an idempotency key for 10 minutes.
@@ -68,6 +69,10 @@ class Client:
     def get_table(self, name: str) -> Table:
         """Returns a handle, without checking that the table exists."""
         return Table(self._dispatcher, name)
+
+    def open_snapshot(self, lease_seconds: int = 300) -> Snapshot:
+        """Opens a snapshot of the current site, which outlasts its last read."""
+        return Snapshot(self._dispatcher, lease_seconds)
 
     def list_tables(self) -> list[str]:
         response = self._dispatcher.execute(Call("GET", "/v1/tables"))

@@ -34,6 +34,9 @@ class Call:
     idempotency_key: str | None = None
     needs_first_site: bool = False
     may_have_applied: bool = False
+    snapshot: str | None = None
+    # If set, the only site to ask. After a success, the site that has answered.
+    site_index: int | None = None
 
     def check_response(self, response: Json) -> None:
         """May raise a transient error to get another attempt."""
@@ -58,8 +61,14 @@ class Dispatcher:
                 else call.idempotency_key
             )
             headers["Idempotency-Key"] = check_header_value("idempotency_key", key)
-        may_move = not call.needs_first_site and call.idempotency_key is None
-        site_index = self._selector.select_site() if may_move else 0
+        if call.snapshot is not None:
+            headers["Curie-Snapshot"] = call.snapshot
+        may_move = (
+            not call.needs_first_site
+            and call.idempotency_key is None
+            and call.site_index is None
+        )
+        site_index = self._selector.select_site() if may_move else call.site_index or 0
         arrival_time = time.monotonic()
         deadline = arrival_time + self._request_timeout_seconds + call.wait_seconds
         backoff_seconds = MIN_BACKOFF_SECONDS
@@ -102,11 +111,16 @@ class Dispatcher:
             Call(method, target, body, is_write=True, needs_first_site=True)
         )
 
+    def bind_to_snapshot(self, snapshot: str, site_index: int | None) -> "Dispatcher":
+        return _SnapshotDispatcher(
+            self._selector, self._request_timeout_seconds, snapshot, site_index
+        )
+
     def _send_attempt(
         self, call: Call, site_index: int, headers: dict[str, str], deadline: float
     ) -> Json:
         versions = self._selector.versions
-        awaited = versions.list_awaited_versions(site_index)
+        awaited = [] if call.snapshot else versions.list_awaited_versions(site_index)
         try:
             response = self._send_once(
                 call, site_index, headers | format_after_header(awaited), deadline
@@ -127,6 +141,7 @@ class Dispatcher:
                 site_index, _list_versions(response), call.is_write
             )
         call.check_response(response)
+        call.site_index = site_index
         return response
 
     def _report_missing_changes(self, site_index: int, versions: list[str]) -> None:
@@ -156,6 +171,26 @@ class Dispatcher:
                 elif error.code == "outcome_unknown":
                     raise CurieError("no_quorum", error.message) from None
             raise
+
+
+class _SnapshotDispatcher(Dispatcher):
+    """Sends all reads to one snapshot."""
+
+    def __init__(
+        self,
+        selector: SiteSelector,
+        request_timeout_seconds: float,
+        snapshot: str,
+        site_index: int | None,
+    ) -> None:
+        super().__init__(selector, request_timeout_seconds)
+        self._snapshot = snapshot
+        self._site_index = site_index
+
+    def execute(self, call: Call) -> Json:
+        if not call.is_write:
+            call.snapshot, call.site_index = self._snapshot, self._site_index
+        return super().execute(call)
 
 
 def _list_versions(response: Json) -> list[str]:

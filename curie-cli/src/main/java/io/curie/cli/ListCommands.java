@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Commands that page through a whole table and print one line per item. */
@@ -16,6 +17,8 @@ final class ListCommands {
 
   @Command(name = "scan", description = "Print all records of a table as JSON Lines.")
   static final class Scan extends TableScopedCommand {
+    @Mixin private SnapshotOption snapshot;
+
     @Option(names = "--limit", paramLabel = "N", description = "Stop after N records.")
     private long limit = Long.MAX_VALUE;
 
@@ -23,7 +26,7 @@ final class ListCommands {
     void run() throws IOException {
       connect()
           .forEachPage(
-              ApiRequest.scanRecords(table).withAfter(after),
+              ApiRequest.scanRecords(table).withSnapshot(snapshot.token).withAfter(after),
               limit,
               page -> page.path("records").forEach(this::printResult));
     }

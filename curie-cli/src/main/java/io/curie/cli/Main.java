@@ -31,6 +31,7 @@ public final class Main {
           ServerCommand.class,
           TableCommand.class,
           IndexCommand.class,
+          SnapshotCommand.class,
           RecordCommands.Get.class,
           UpdateCommand.class,
           ResolveCommand.class,

@@ -13,6 +13,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -26,6 +27,8 @@ final class QueryCommands {
 
     @Parameters(index = "1", paramLabel = "INDEX")
     String index;
+
+    @Mixin SnapshotOption snapshot;
 
     @Option(
         names = {"-w", "--where"},
@@ -55,6 +58,7 @@ final class QueryCommands {
       return request
           .withParameter("filter", filter.isEmpty() ? null : parseConditions("--filter", filter))
           .withParameter("include_conflicts", includesConflicts ? true : null)
+          .withSnapshot(snapshot.token)
           .withAfter(after);
     }
 

@@ -42,6 +42,8 @@ final class RecordCommands {
 
   @Command(name = "get", description = "Print a record with its conflicts and context.")
   static final class Get extends KeyCommand {
+    @Mixin private SnapshotOption snapshot;
+
     @Option(names = "--fields", paramLabel = "A,B", description = "Print only these fields.")
     private @Nullable String fields;
 
@@ -54,6 +56,7 @@ final class RecordCommands {
           ApiRequest.getRecord(table, key)
               .withParameter("fields", fields)
               .withParameter("omit_context", omitsContext ? true : null)
+              .withSnapshot(snapshot.token)
               .withAfter(after));
     }
   }

@@ -1,6 +1,7 @@
 package io.curie.cli;
 
 import io.curie.cli.transfer.ContentWriter.Status;
+import io.curie.cli.transfer.ExportSnapshot;
 import io.curie.cli.transfer.Exporter;
 import io.curie.cli.transfer.Format;
 import io.curie.cli.transfer.ImportOptions;
@@ -237,6 +238,13 @@ final class TransferCommands {
         description = "Export only these fields.")
     private @Nullable List<String> fields;
 
+    @Mixin private SnapshotOption snapshot;
+
+    @Option(
+        names = "--consistent",
+        description = "Export the table as it is at one instant, from a snapshot of its own.")
+    private boolean isConsistent;
+
     @Override
     void transfer(CurieClient client, Format fileFormat, Progress progress) throws IOException {
       if (!isPipe() && Files.exists(file) && !Files.isRegularFile(file)) {
@@ -244,6 +252,7 @@ final class TransferCommands {
       }
       List<FieldPath> paths = fields == null ? null : FieldPath.parseAll(fields);
       var exporter = new Exporter(client, table, paths, fileFormat, progress);
+      exporter.setSnapshot(ExportSnapshot.fromOptions(client, snapshot.token, isConsistent));
       long rowCount =
           isPipe() ? exporter.exportToStream(this::printText) : exporter.exportToFile(file);
       progress.eraseBar();

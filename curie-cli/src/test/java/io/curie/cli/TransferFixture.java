@@ -2,10 +2,12 @@ package io.curie.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.curie.cli.api.ClusterFile;
 import io.curie.cli.dev.ClusterShape;
 import io.curie.cli.dev.DevCluster;
 import io.curie.cli.dev.RunOptions;
+import io.curie.cli.transfer.Progress;
 import io.curie.client.CurieClient;
 import io.curie.client.Table;
 import io.curie.protocol.RecordContent;
@@ -13,11 +15,15 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -94,5 +100,26 @@ abstract class TransferFixture {
 
   static CommandResult execute(String commandLine) {
     return CommandResult.execute(commandLine + " --directory " + directory);
+  }
+
+  /** Returns a progress bar that interrupts its job at the second report. */
+  static Progress createFailingProgress() {
+    var output =
+        new PrintWriter(Writer.nullWriter()) {
+          private int barCount;
+
+          @Override
+          public void print(String text) {
+            if (text.contains(" rows, ")) {
+              if (++barCount == 2) {
+                throw new CancellationException();
+              }
+              Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1100));
+            }
+          }
+        };
+    var progress = new Progress(output, true);
+    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(250));
+    return progress;
   }
 }

@@ -643,23 +643,4 @@ final class TransferTest extends TransferFixture {
   }
 
   /** Stalls at its first bar, so that a checkpoint becomes due, and fails at its second. */
-  private static Progress createFailingProgress() {
-    var output =
-        new PrintWriter(Writer.nullWriter()) {
-          private int barCount;
-
-          @Override
-          public void print(String text) {
-            if (text.contains(" rows, ")) {
-              if (++barCount == 2) {
-                throw new CancellationException();
-              }
-              Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1100));
-            }
-          }
-        };
-    var progress = new Progress(output, true);
-    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(250));
-    return progress;
-  }
 }

@@ -4,6 +4,7 @@ import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
+import io.curie.protocol.SnapshotRequest;
 import io.curie.protocol.Value;
 import java.time.Duration;
 import java.util.List;
@@ -59,7 +60,25 @@ public final class CurieClient implements AutoCloseable {
 
   /** Returns a handle, without checking that the table exists. */
   public Table getTable(String name) {
-    return new Table(this, name, /* omitsContext= */ false);
+    return new Table(this, name, /* omitsContext= */ false, /* snapshot= */ null);
+  }
+
+  /** Opens a snapshot of the current site, which outlasts its last read by five minutes. */
+  public Snapshot openSnapshot() {
+    return openSnapshot(Duration.ofSeconds(SnapshotRequest.DEFAULT_LEASE_SECONDS));
+  }
+
+  /** Opens a snapshot that outlasts its last read by {@code lease}, from 10 s to an hour. */
+  public Snapshot openSnapshot(Duration lease) {
+    return await(() -> openSnapshotAsync(lease));
+  }
+
+  public CompletableFuture<Snapshot> openSnapshotAsync(Duration lease) {
+    int leaseSeconds = (int) Math.max(0, Math.min(lease.toSeconds(), Integer.MAX_VALUE));
+    return submit(
+        new SnapshotRequest.Open(leaseSeconds),
+        Response.SnapshotInfo.class,
+        info -> new Snapshot(this, info));
   }
 
   public List<Response.TableInfo> listTables() {

@@ -2,12 +2,16 @@ package io.curie.client;
 
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
+import io.curie.protocol.SnapshotRequest;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Remembers which site issued each recent cursor, so that a planned move breaks no paged call. */
+/**
+ * Remembers which site issued each recent cursor or snapshot, so that a planned move breaks no
+ * paged call.
+ */
 final class CursorSites {
   private static final int MAX_CURSOR_COUNT = 16_384;
 
@@ -26,13 +30,19 @@ final class CursorSites {
 
   /** Returns the site that issued the cursor of {@code request}, or else {@code defaultIndex}. */
   int findSite(Request request, int defaultIndex) {
-    byte[] cursor = findCursor(request);
+    byte[] cursor =
+        request instanceof SnapshotRequest.Read read
+            ? read.snapshot()
+            : findCursor(request.unwrap());
     return cursor == null
         ? defaultIndex
         : siteIndexes.getOrDefault(Arrays.hashCode(cursor), defaultIndex);
   }
 
   private static byte @Nullable [] findCursor(Response response) {
+    if (response instanceof Response.SnapshotInfo info) {
+      return info.snapshot();
+    }
     if (response instanceof Response.QueryPage page) {
       return page.cursor();
     }
@@ -40,6 +50,9 @@ final class CursorSites {
   }
 
   private static byte @Nullable [] findCursor(Request request) {
+    if (request instanceof SnapshotRequest.Close close) {
+      return close.snapshot();
+    }
     if (request instanceof Request.Query query) {
       return query.cursor();
     }

@@ -5,6 +5,7 @@ import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Frames;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
+import io.curie.protocol.SnapshotRequest;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -291,7 +292,10 @@ final class Dispatcher implements EventLoop.Handler {
       }
       Site site = sites.get(siteIndex);
       awaitedVersions =
-          isAboutNodes(request.unwrap()) || skipsVersions || !suspectedVersions.isEmpty()
+          isAboutNodes(request.unwrap())
+                  || request instanceof SnapshotRequest.Read
+                  || skipsVersions
+                  || !suspectedVersions.isEmpty()
               ? List.of()
               : history.getUnconfirmedVersions(siteIndex);
       VersionProbe probe = versionProbes.get(siteIndex);
@@ -327,7 +331,7 @@ final class Dispatcher implements EventLoop.Handler {
       if (!selector.hasFailed(siteIndex) && RetryPolicy.mayBeApplied(request.unwrap(), outcome)) {
         return siteIndex;
       }
-      int cursorSiteIndex = cursorSites.findSite(request.unwrap(), selector.getCurrentIndex());
+      int cursorSiteIndex = cursorSites.findSite(request, selector.getCurrentIndex());
       boolean isOverdue =
           outcome != null && System.nanoTime() - startNanos > options.failoverDelayNanos();
       return isOverdue || selector.hasFailed(cursorSiteIndex)
@@ -426,7 +430,8 @@ final class Dispatcher implements EventLoop.Handler {
       OutageTimer versionWait = versionWaits.get(siteIndex);
       if (!(response instanceof Response.Failure)) {
         history.recordResponse(siteIndex, awaitedVersions, response);
-        if (sites.size() > 1) {
+        // The cursors of a long scan must not displace its snapshot.
+        if (sites.size() > 1 && !(request instanceof SnapshotRequest.Read)) {
           cursorSites.recordResponse(siteIndex, response);
         }
         if (!awaitedVersions.isEmpty()) {

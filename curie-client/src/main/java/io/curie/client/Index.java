@@ -119,15 +119,16 @@ public final class Index {
       byte @Nullable [] cursor,
       @Nullable List<String> fields) {
     return client.submit(
-        new Request.Query(
-            table.getName(),
-            name,
-            where,
-            order,
-            limit,
-            cursor,
-            Table.parseFields(fields),
-            table.omitsContext()),
+        table.addSnapshot(
+            new Request.Query(
+                table.getName(),
+                name,
+                where,
+                order,
+                limit,
+                cursor,
+                Table.parseFields(fields),
+                table.omitsContext())),
         Response.QueryPage.class,
         page -> page);
   }
@@ -144,7 +145,7 @@ public final class Index {
   }
 
   public CompletableFuture<Response.Counts> countAsync(Request.Count request) {
-    return client.submit(request, Response.Counts.class, counts -> counts);
+    return client.submit(table.addSnapshot(request), Response.Counts.class, counts -> counts);
   }
 
   public CompletableFuture<Response.Counts> countAsync(Where where, @Nullable String groupBy) {

@@ -29,12 +29,14 @@ public final class Table {
   private final CurieClient client;
   private final String name;
   private final boolean omitsContext;
+  private final @Nullable Snapshot snapshot;
 
-  Table(CurieClient client, String name, boolean omitsContext) {
+  Table(CurieClient client, String name, boolean omitsContext, @Nullable Snapshot snapshot) {
     Limits.checkTableName(name);
     this.client = client;
     this.name = name;
     this.omitsContext = omitsContext;
+    this.snapshot = snapshot;
   }
 
   public String getName() {
@@ -46,7 +48,7 @@ public final class Table {
    * have an empty context. An edit or delete of such a record fails with {@code invalid_request}.
    */
   public Table withoutContext() {
-    return new Table(client, name, /* omitsContext= */ true);
+    return new Table(client, name, /* omitsContext= */ true, snapshot);
   }
 
   /** Declares the table for all sites, and keeps the settings of an existing one. */
@@ -102,7 +104,7 @@ public final class Table {
   public CompletableFuture<Optional<CurieRecord>> getAsync(
       String key, @Nullable List<String> fields) {
     return client.submit(
-        new Request.Get(name, key, parseFields(fields), omitsContext),
+        addSnapshot(new Request.Get(name, key, parseFields(fields), omitsContext)),
         response ->
             response instanceof Response.Failure failure && failure.code() == ErrorCode.NOT_FOUND
                 ? Optional.empty()
@@ -118,7 +120,7 @@ public final class Table {
   public CompletableFuture<List<Optional<CurieRecord>>> multiGetAsync(
       List<String> keys, @Nullable List<String> fields) {
     return client.submit(
-        new Request.MultiGet(name, keys, parseFields(fields), omitsContext),
+        addSnapshot(new Request.MultiGet(name, keys, parseFields(fields), omitsContext)),
         Response.Records.class,
         response ->
             response.records().stream()
@@ -195,14 +197,18 @@ public final class Table {
     return new BulkWriter(client, name);
   }
 
-  /** Returns all records, {@code pageSize} at a time. A scan is not a snapshot. */
+  /**
+   * Returns all records, {@code pageSize} at a time. Only the scan of a {@link Snapshot} shows one
+   * instant.
+   */
   public Pages<CurieRecord> scan(int pageSize) {
     return new Pages<>(
         client,
         cursor ->
             client.submit(
-                new Request.Scan(
-                    name, pageSize, cursor, null, ScanSegment.WHOLE_TABLE, omitsContext),
+                addSnapshot(
+                    new Request.Scan(
+                        name, pageSize, cursor, null, ScanSegment.WHOLE_TABLE, omitsContext)),
                 Response.RecordPage.class,
                 page -> new Pages.Page<>(wrapRecords(page.records()), page.cursor())));
   }
@@ -219,7 +225,7 @@ public final class Table {
         client,
         cursor ->
             client.submit(
-                new Request.ListConflicts(name, pageSize, cursor, path),
+                addSnapshot(new Request.ListConflicts(name, pageSize, cursor, path)),
                 Response.KeyPage.class,
                 page -> new Pages.Page<>(page.keys(), page.cursor())));
   }
@@ -246,12 +252,13 @@ public final class Table {
   public CompletableFuture<Response.ChangePage> readChangesAsync(
       byte @Nullable [] cursor, int limit, Duration maxWait, FeedOptions options) {
     return client.submit(
-        new Request.ReadChanges(
-            name,
-            limit,
-            cursor,
-            maxWait.toMillis(),
-            omitsContext ? options.withoutContext() : options),
+        addSnapshot(
+            new Request.ReadChanges(
+                name,
+                limit,
+                cursor,
+                maxWait.toMillis(),
+                omitsContext ? options.withoutContext() : options)),
         Response.ChangePage.class,
         page -> page);
   }
@@ -274,6 +281,10 @@ public final class Table {
   public CompletableFuture<List<Response.IndexInfo>> listIndexesAsync() {
     return client.submit(
         new Request.ListIndexes(name), Response.Indexes.class, Response.Indexes::indexes);
+  }
+
+  Request addSnapshot(Request read) {
+    return snapshot == null ? read : snapshot.wrapRead(read);
   }
 
   CurieClient getClient() {

@@ -430,7 +430,7 @@ public final class ControlPlane implements EpochService {
    */
   private boolean hasPins() {
     Epoch latest = getLatestEpoch();
-    return latest == null || !latest.pins().isEmpty();
+    return latest == null || latest.hasTransferPins();
   }
 
   private @Nullable Group<?> findGroup(int groupId) {

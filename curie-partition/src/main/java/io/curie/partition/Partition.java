@@ -1,13 +1,12 @@
 package io.curie.partition;
 
 import io.curie.crdt.CrdtRecord;
-import io.curie.crdt.Dot;
 import io.curie.crdt.RecordKey;
-import io.curie.crdt.VersionVector;
 import io.curie.partition.leader.WriteHolds;
 import io.curie.partition.state.ApplyResult;
 import io.curie.partition.state.EncodedWrite;
 import io.curie.partition.state.FeedEpochs;
+import io.curie.partition.state.RecordSource;
 import io.curie.partition.stream.BranchTip;
 import io.curie.records.RecordBatch;
 import io.curie.storage.StoreReader;
@@ -20,11 +19,9 @@ import org.jspecify.annotations.Nullable;
  * during the call. The state may be read from the moment that a callback receives true: it only
  * becomes newer, unless {@link #isIntact} turns false.
  */
-public interface Partition {
+public interface Partition extends RecordSource {
   /** Makes {@link #awaitEpoch} wait for {@link Freshness#CURRENT}. */
   long CURRENT_EPOCH = Long.MAX_VALUE;
-
-  int getId();
 
   /**
    * Like {@link #CURRENT_EPOCH}, for a read of records but not of postings or lists. It need not
@@ -97,12 +94,6 @@ public interface Partition {
     return getRecord(key);
   }
 
-  /** Returns epochs that cover every change in this partition's state. */
-  VersionVector getVersion();
-
-  /** Returns the applied sequences, which are the causal context of {@link #getRecord}. */
-  VersionVector getSequences();
-
   /**
    * Returns the records of {@code table} that follow {@code after}, in key order. Some may be
    * absent or empty.
@@ -119,12 +110,6 @@ public interface Partition {
   long getFeedBranchId(long position);
 
   FeedEpochs getFeedEpochs();
-
-  /** Returns an id that differs if a rollback has reused {@code dot}, which must be applied. */
-  long findBranchId(Dot dot);
-
-  /** Returns the last delta that this site has written, or null if there is none. */
-  @Nullable BranchTip findLocalTip();
 
   /** Returns whether the deltas up to {@code tip} are applied, and not others with their dots. */
   boolean containsTip(BranchTip tip);

@@ -1,7 +1,6 @@
 package io.curie.partition;
 
 import io.curie.control.api.Epoch;
-import io.curie.control.api.Pin;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Dot;
 import io.curie.crdt.RecordKey;
@@ -13,7 +12,6 @@ import io.curie.partition.catchup.BackupChanges;
 import io.curie.partition.catchup.BackupPage;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.catchup.CatchUpSource;
-import io.curie.partition.catchup.PinnedState;
 import io.curie.partition.leader.BranchIndex;
 import io.curie.partition.leader.PartitionLeader;
 import io.curie.partition.leader.PendingWrite;
@@ -588,12 +586,15 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
 
   private PartitionState openState() {
     Environment environment = services.environment();
-    return new PartitionState(
-        services.records(),
-        partition,
-        environment.cluster().partitionCount(),
-        environment.tuning(),
-        new LocalEffects());
+    var opened =
+        new PartitionState(
+            services.records(),
+            partition,
+            environment.cluster().partitionCount(),
+            environment.tuning(),
+            new LocalEffects(services, partition, catchUpSource));
+    services.snapshots().addReplica(partition, opened);
+    return opened;
   }
 
   private void closeState() {
@@ -603,6 +604,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
       state.cancelPlans();
       stopLeading();
       catchUpSource.setPins(List.of());
+      services.snapshots().removeReplica(partition);
       readGate.close();
     }
   }
@@ -649,27 +651,5 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
 
   private long getNowNanos() {
     return services.environment().clock().getMonotonicNanos();
-  }
-
-  private final class LocalEffects implements PartitionState.Listener {
-    @Override
-    public void onPinReached(long pinId, PinnedState pinnedState) {
-      catchUpSource.addPinnedState(pinId, pinnedState);
-    }
-
-    @Override
-    public void onPinsChanged(List<Pin> pins) {
-      catchUpSource.setPins(pins);
-    }
-
-    @Override
-    public void onErasedData() {
-      requestPurge();
-    }
-
-    @Override
-    public void onErasedKeyChanged(RecordKey key) {
-      services.purges().addKey(partition, key);
-    }
   }
 }

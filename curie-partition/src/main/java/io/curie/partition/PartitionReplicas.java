@@ -74,11 +74,16 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
     services
         .environment()
         .scheduler()
+        .repeat(Duration.ofMinutes(1), services.snapshots()::closeEndedSnapshots);
+    services
+        .environment()
+        .scheduler()
         .repeat(
             HEARTBEAT_PERIOD, () -> replicas.values().forEach(PartitionReplica::runPeriodicTasks));
   }
 
   private void learnEpoch(Epoch epoch) {
+    services.snapshots().closeEndedSnapshots();
     replicas.values().forEach(replica -> replica.learnEpoch(epoch));
     // The second half leaves a busy shard the time to commit them before its report.
     services

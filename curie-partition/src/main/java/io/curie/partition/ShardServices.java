@@ -6,6 +6,7 @@ import io.curie.partition.catchup.RowWindows;
 import io.curie.partition.leader.LeaderServices;
 import io.curie.partition.purge.PurgeQueue;
 import io.curie.partition.scrub.ScrubFindings;
+import io.curie.partition.snapshot.ShardSnapshots;
 import io.curie.partition.stream.AdmissionBudget;
 import io.curie.partition.stream.LargeMessageLimit;
 import io.curie.partition.stream.StatusPacer;
@@ -23,6 +24,7 @@ public record ShardServices(
     WorkScheduler work,
     ScrubFindings scrubFindings,
     PurgeQueue purges,
+    ShardSnapshots snapshots,
     RowWindows rowWindows,
     LargeMessageLimit largeMessages,
     StatusPacer statusPacer,

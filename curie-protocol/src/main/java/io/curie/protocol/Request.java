@@ -22,7 +22,8 @@ public sealed interface Request
         Request.Keyed,
         Request.ListTables,
         Request.GetTopology,
-        Request.Admin {
+        Request.Admin,
+        SnapshotRequest {
   default void encode(ByteWriter writer) {
     RequestCodec.encode(this, writer);
   }
@@ -37,7 +38,7 @@ public sealed interface Request
     return RequestCodec.decode(reader);
   }
 
-  /** Returns this request without its {@link After} and {@link Keyed} wrappers. */
+  /** Returns this request without its wrappers, such as {@link After} and {@link Keyed}. */
   default Request unwrap() {
     return this;
   }
@@ -87,6 +88,10 @@ public sealed interface Request
       Limits.checkItemCount("version count", versions.size());
       if (request instanceof After) {
         throw CurieException.invalidRequest("after must not be nested");
+      }
+      if (request instanceof SnapshotRequest.Read) {
+        throw CurieException.invalidRequest(
+            "a snapshot cannot wait for a version; give the version when you open it");
       }
     }
 

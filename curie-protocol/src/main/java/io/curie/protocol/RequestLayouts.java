@@ -137,11 +137,7 @@ final class RequestLayouts {
 
   static Request.Keyed decodeKeyed(ByteReader reader) {
     String idempotencyKey = reader.readString();
-    // The nested tag is checked before decoding, which bounds the recursion.
-    int tag = reader.hasRemaining() ? reader.array()[reader.position()] : 0;
-    if (tag == RequestCodec.AFTER_TAG || tag == RequestCodec.KEYED_TAG) {
-      throw new MalformedDataException("keyed holds another wrapper");
-    }
+    checkNoWrapperFollows(reader, "keyed");
     return new Request.Keyed(idempotencyKey, RequestCodec.decode(reader));
   }
 
@@ -160,6 +156,16 @@ final class RequestLayouts {
     writer.writeVarLong(request.waitMillis());
     if (!request.options().equals(FeedOptions.DEFAULT)) {
       FeedOptionsCodec.encode(request.options(), writer);
+    }
+  }
+
+  /** Checks the nested tag before it is decoded, which bounds the recursion. */
+  static void checkNoWrapperFollows(ByteReader reader, String wrapperName) {
+    int tag = reader.hasRemaining() ? reader.array()[reader.position()] : 0;
+    if (tag == RequestCodec.AFTER_TAG
+        || tag == RequestCodec.KEYED_TAG
+        || tag == RequestCodec.READ_TAG) {
+      throw new MalformedDataException(wrapperName + " holds another wrapper");
     }
   }
 }

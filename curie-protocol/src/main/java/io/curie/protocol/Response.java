@@ -32,6 +32,7 @@ public sealed interface Response
         Response.Indexes,
         Response.Admin,
         Response.Binary,
+        Response.SnapshotInfo,
         Topology {
   default void encode(ByteWriter writer) {
     ResponseCodec.encode(this, writer);
@@ -266,6 +267,11 @@ public sealed interface Response
   /** A table's indexes, sorted by name. */
   @Tag(15)
   record Indexes(List<IndexInfo> indexes) implements Response {}
+
+  /** An open snapshot, with the times of a {@link QueryPage}. */
+  @Tag(110)
+  record SnapshotInfo(byte[] snapshot, int leaseSeconds, Map<String, Long> asOfMillis)
+      implements Response {}
 
   /** The result of an administrative operation. */
   @Tag(17)

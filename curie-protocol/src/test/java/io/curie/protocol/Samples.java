@@ -82,6 +82,9 @@ final class Samples {
         new Request.DropIndex("cases", "by_status"),
         new Request.ListIndexes("cases"),
         new Request.GetTopology(),
+        new SnapshotRequest.Open(60),
+        new SnapshotRequest.Close(new byte[] {1, 2}),
+        new SnapshotRequest.Read(new byte[] {1, 2}, new Request.Get("t", "k", null)),
         new Request.Admin("node.add", NESTED),
         new Request.Admin("backup.write", NESTED, new byte[] {1, 2}));
   }
@@ -121,6 +124,7 @@ final class Samples {
             new int[] {4, -1},
             SiteAvailability.DRAINED),
         new Response.Admin(NESTED),
+        new Response.SnapshotInfo(new byte[] {1, 2}, 60, Map.of("site1", 5L)),
         new Response.Binary(new byte[] {1, 2}));
   }
 

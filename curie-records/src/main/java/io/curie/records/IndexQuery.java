@@ -87,6 +87,10 @@ public final class IndexQuery {
     reader.setView(tree.openSnapshot());
   }
 
+  void setView(PostingView view) {
+    reader.setView(view);
+  }
+
   /** Returns false if the started task is already complete. */
   public boolean hasSnapshot() {
     return reader.getView().isSnapshot();

@@ -297,6 +297,18 @@ public final class IndexStore {
     setDefinitions(definitions);
   }
 
+  /** Returns the heap that a {@link FrozenRecords} retains once every leaf has changed. */
+  public long estimateFrozenBytes() {
+    long leafBytes = 0;
+    long leafCount = 0;
+    for (IndexWriter writer : writers) {
+      LeafList leaves = writer.getTree().getView().leaves();
+      leafCount += leaves.size();
+      leafBytes += leaves.getSizeBytes() + leaves.estimateLeafBytes();
+    }
+    return leafBytes + Math.min(bufferBytes, leafCount * MAX_BLOCK_BYTES);
+  }
+
   @Nullable TermHistory findHistory(int partition) {
     return histories.get(partition);
   }

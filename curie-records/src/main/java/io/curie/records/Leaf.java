@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class Leaf {
   private static final byte[] NO_CHANGES = {};
   private static final long NO_POSITION = -1;
+  private static final int DETACHED_GENERATION = -1;
 
   /** Above all postings' flags: the lower bound is not a prefix of the block's first key. */
   private static final int HAS_ORPHAN_BOUND = 1 << 30;
@@ -194,6 +195,13 @@ final class Leaf {
     copy.cellSummary = cellSummary;
     copy.merge = merge;
     copy.generation = treeGeneration;
+    return copy;
+  }
+
+  /** Like {@link #toWritable}, for a snapshot that changes its own copy on any thread. */
+  Leaf toDetached() {
+    Leaf copy = toWritable(DETACHED_GENERATION);
+    copy.merge = null;
     return copy;
   }
 

@@ -11,6 +11,8 @@ import java.util.List;
  * into one array, so a search follows no references. The first bound is empty.
  */
 final class LeafList {
+  private static final int LEAF_OVERHEAD_BYTES = 128;
+
   private final List<Leaf> leaves;
 
   /** The partitions that have had a posting since the tree was opened. */
@@ -41,6 +43,11 @@ final class LeafList {
   /** Returns the heap that a {@link #copy} occupies. */
   long getSizeBytes() {
     return bounds.length + (long) Integer.BYTES * offsets.length + (long) Long.BYTES * size();
+  }
+
+  /** Estimates the heap that the leaves occupy without their changes. */
+  long estimateLeafBytes() {
+    return size() * (LEAF_OVERHEAD_BYTES + (long) Integer.BYTES * partitions.cardinality());
   }
 
   int size() {

@@ -7,6 +7,7 @@ import io.curie.protocol.ByteWriter;
 import io.curie.storage.KeySnapshot;
 import io.curie.storage.Store;
 import io.curie.storage.StoreCursor;
+import io.curie.storage.StoreSnapshot;
 import io.curie.storage.StoreTable;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -122,9 +123,13 @@ final class PostingTree {
 
   /** Returns the postings and records as of this call. Leaves are copied on their next change. */
   PostingView openSnapshot() {
+    return openSnapshot(store.openSnapshot());
+  }
+
+  /** Like {@link #openSnapshot()}, with a {@code snapshot} of the store from this moment. */
+  PostingView openSnapshot(StoreSnapshot snapshot) {
     generation++;
-    return new PostingView(
-        store.openSnapshot(), null, view.idPrefix(), leaves.copy(), view.tagStates().copy());
+    return new PostingView(snapshot, null, view.idPrefix(), leaves.copy(), view.tagStates().copy());
   }
 
   /** Adds the keys of the uncached blocks at both ends of {@code range} to {@code blockKeys}. */

@@ -10,6 +10,7 @@ import io.curie.shard.replica.ChangeExecutor;
 import io.curie.shard.replica.QueryExecutor;
 import io.curie.shard.replica.RecordExecutor;
 import io.curie.shard.replica.RefusalClassifier;
+import io.curie.shard.replica.SnapshotExecutor;
 import io.curie.shard.routing.TermDirectory;
 import io.curie.shard.routing.TermExecutor;
 import io.curie.shard.rpc.CallClient;
@@ -25,6 +26,7 @@ import java.util.function.Consumer;
 record ReplicaServer(
     RecordExecutor records,
     QueryExecutor queries,
+    SnapshotExecutor snapshots,
     SiteCounter counter,
     TermDirectory termDirectory,
     TermExecutor terms,
@@ -46,6 +48,9 @@ record ReplicaServer(
       case ReplicaRequest.WriteRecord write -> records.writeRecord(write, callback);
       case ReplicaRequest.GetRecord get -> records.getRecord(get, callback);
       case ReplicaRequest.Restricted read -> dispatchRestricted(read, isCancelled, callback);
+      case ReplicaRequest.AtSnapshot read -> snapshots.execute(read, isCancelled, callback);
+      case ReplicaRequest.CheckSnapshot _ ->
+          throw new IllegalArgumentException("the check names no snapshot");
       case ReplicaRequest.HoldWrites hold -> callback.accept(records.holdWrites(hold));
       case ReplicaRequest.ReadRecords read -> records.readRecords(read, callback);
       case ReplicaRequest.CheckRecords check -> records.checkRecords(check, callback);

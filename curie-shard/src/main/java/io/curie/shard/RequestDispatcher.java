@@ -10,6 +10,7 @@ import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Limits;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
+import io.curie.protocol.SnapshotRequest;
 import io.curie.protocol.Value;
 import io.curie.records.IndexDefinition;
 import io.curie.shard.access.AccessPolicy;
@@ -28,6 +29,7 @@ import io.curie.shard.query.ChangeFeedRead;
 import io.curie.shard.query.FeedWatcher;
 import io.curie.shard.query.IndexSelection;
 import io.curie.shard.query.QueryService;
+import io.curie.shard.query.SnapshotService;
 import io.curie.shard.record.GetService;
 import io.curie.shard.record.MultiGet;
 import io.curie.shard.record.WriteService;
@@ -54,6 +56,7 @@ final class RequestDispatcher {
   private final FeedWatcher feedWatcher;
   private final WriteService writes;
   private final QueryService queries;
+  private final SnapshotService snapshots;
   private final CatalogPublisher publisher;
   private final CatalogService catalogService;
   private final TableDropService drops;
@@ -77,6 +80,9 @@ final class RequestDispatcher {
     feedWatcher = new FeedWatcher(siteClient, epochs);
     writes = new WriteService(siteClient, directory, catalogs, renderer.contextAuthenticator());
     queries = new QueryService(siteClient, epochs, tokens, localServer.counter());
+    snapshots =
+        new SnapshotService(
+            siteClient, epochs, directory, tokens, queries, barrier.controlHandler());
     publisher = new CatalogPublisher(siteClient, directory, catalogs, barrier.controlHandler());
     catalogService = new CatalogService(publisher, gets, new CatalogWriter(writes));
     drops = new TableDropService(siteClient, catalogService, queries, barrier);
@@ -96,6 +102,7 @@ final class RequestDispatcher {
     feedWatcher = shared.feedWatcher;
     writes = shared.writes;
     queries = shared.queries;
+    snapshots = shared.snapshots;
     publisher = shared.publisher;
     drops = shared.drops;
     maintenance = shared.maintenance;
@@ -104,7 +111,10 @@ final class RequestDispatcher {
         new CredentialService(catalogService, directory, siteClient.environment().clock());
   }
 
-  /** Creates the dispatcher of one request, whose reads have the restriction of {@code client}. */
+  /**
+   * Creates the dispatcher of one request, whose reads have the restriction and snapshot of {@code
+   * client}.
+   */
   private RequestDispatcher(RequestDispatcher shared, SiteClient client, Tokens encryptingTokens) {
     siteClient = client;
     tokens = encryptingTokens;
@@ -115,6 +125,7 @@ final class RequestDispatcher {
     directory = shared.directory;
     catalogs = shared.catalogs;
     writes = shared.writes;
+    snapshots = shared.snapshots;
     publisher = shared.publisher;
     drops = shared.drops;
     maintenance = shared.maintenance;
@@ -151,6 +162,12 @@ final class RequestDispatcher {
                 _ -> true, callback, catalog -> callback.accept(describeTables(catalog)));
         case Request.Admin admin -> executeAdmin(admin, callback);
         case Request.Keyed keyed -> dispatchKeyed(keyed, origin, callback);
+        case SnapshotRequest.Open open -> snapshots.openSnapshot(open, callback);
+        case SnapshotRequest.Close close -> snapshots.closeSnapshot(close, callback);
+        case SnapshotRequest.Read read ->
+            new RequestDispatcher(
+                    this, siteClient.withSnapshot(snapshots.useSnapshot(read.snapshot())), tokens)
+                .startOperation(read.request(), origin, callback);
         case Request.After _, Request.GetTopology _ ->
             throw new IllegalArgumentException("the router serves " + request.getClass());
       }

@@ -7,6 +7,7 @@ import io.curie.crdt.ReadCache;
 import io.curie.multiraft.RoundListener;
 import io.curie.partition.Maintenance;
 import io.curie.partition.Partitions;
+import io.curie.partition.snapshot.ShardSnapshots;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.records.IndexDefinition;
@@ -91,6 +92,7 @@ public final class RequestRouter {
       Partitions partitions,
       BiConsumer<BitSet, RoundListener> roundStarter,
       Maintenance maintenance,
+      ShardSnapshots snapshots,
       EpochService epochs,
       SiteDirectory directory,
       BiConsumer<Request.Admin, Consumer<Response>> controlHandler) {
@@ -129,10 +131,15 @@ public final class RequestRouter {
     var monitor = new ReplicaMonitor(scheduler, partitions);
     var readBatcher = new ReadBatcher(environment, monitor, roundStarter);
     partitions.setChangeListener(readBatcher::recordStateChange);
+    var recordExecutor =
+        new RecordExecutor(environment, partitions, monitor, readBatcher, renderer, limits);
+    var queries =
+        new QueryExecutor(environment, work, readBatcher, renderer, records, catalogs, limits);
     replicaServer =
         new ReplicaServer(
-            new RecordExecutor(environment, partitions, monitor, readBatcher, renderer, limits),
-            new QueryExecutor(environment, work, readBatcher, renderer, records, catalogs, limits),
+            recordExecutor,
+            queries,
+            queries.createSnapshotExecutor(snapshots, scheduler, recordExecutor),
             new SiteCounter(siteClient, epochs),
             new TermDirectory(siteClient, epochs),
             new TermExecutor(environment, epochs, readBatcher, records.getIndexes()),

@@ -20,6 +20,7 @@ import io.curie.partition.purge.Purger;
 import io.curie.partition.scrub.ScrubDigest;
 import io.curie.partition.scrub.ScrubFindings;
 import io.curie.partition.scrub.Scrubber;
+import io.curie.partition.snapshot.ShardSnapshots;
 import io.curie.partition.stream.AdmissionBudget;
 import io.curie.partition.stream.LargeMessageLimit;
 import io.curie.partition.stream.StatusPacer;
@@ -88,6 +89,7 @@ public final class Shard {
     work = new WorkScheduler(environment.clock(), environment.scheduler(), this::isStoreBehind);
     statusPacer = new StatusPacer(environment);
     purges = new PurgeQueue(store);
+    var snapshots = new ShardSnapshots(environment, records.getIndexes(), epochs);
     var services =
         new ShardServices(
             environment,
@@ -97,6 +99,7 @@ public final class Shard {
             work,
             new ScrubForwarder(),
             purges,
+            snapshots,
             new RowWindows(environment),
             new LargeMessageLimit(environment.clock()),
             statusPacer,
@@ -117,6 +120,7 @@ public final class Shard {
             replicas,
             groups::startReadRound,
             replicas,
+            snapshots,
             epochs,
             directory,
             (request, callback) ->

@@ -180,6 +180,7 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
                 scheduler.defer(() -> listener.onRoundEnded(1, groupIds, new BitSet()));
               },
               /* maintenance= */ null,
+              /* snapshots= */ null,
               this,
               this,
               (admin, callback) -> callback.accept(new Response.Admin(answerAdmin(admin))));

@@ -216,6 +216,16 @@ final class History {
     siteFacts.get(read.site()).addAll(read.visible());
   }
 
+  /** Returns whether any site has received an erasure of {@code key}. */
+  boolean mayBeErased(String key) {
+    return getKey(key).deletes.stream().anyMatch(write -> write.kind == Write.Kind.ERASE);
+  }
+
+  /** Returns whether the site of {@code read} had shown an erasure of {@code key} at its start. */
+  boolean isErased(Read read, String key) {
+    return isErased(getKey(key), read.visible());
+  }
+
   @Nullable SettledRead findSettledRead(int site, String key) {
     return getKey(key).settledReads.get(site);
   }

@@ -58,14 +58,27 @@ final class SiteClient {
             }));
   }
 
+  /**
+   * Returns whether the site had recovered from all faults by {@code startNanos}, and has had none
+   * since.
+   */
+  private boolean isHealthySince(long startNanos) {
+    return faults.isHealthySince(site, Math.max(0, startNanos - RECOVERY_TIME.toNanos()));
+  }
+
+  /** Like {@link #isHealthySince}, but a planned restart counts too. */
+  boolean hasKeptAllNodesSince(long startNanos) {
+    return isHealthySince(startNanos)
+        && !incarnation.hasStoppedNodeSince(startNanos - RECOVERY_TIME.toNanos());
+  }
+
   private void checkFailure(
       Request request,
       Response.Failure failure,
       long startNanos,
       boolean hasForeignVersion,
       boolean hasForeignContext) {
-    boolean isHealthy =
-        faults.isHealthySince(site, Math.max(0, startNanos - RECOVERY_TIME.toNanos()));
+    boolean isHealthy = isHealthySince(startNanos);
     boolean isAllowed =
         switch (failure.code()) {
           case NOT_FOUND, ERASED, PRECONDITION_FAILED, CONTEXT_REQUIRED -> true;
@@ -77,6 +90,7 @@ final class SiteClient {
               hasForeignVersion
                   || hasForeignContext
                   || incarnation.mayAwaitFirstSync(startNanos, isHealthy);
+          case SNAPSHOT_EXPIRED -> true; // SnapshotChecker knows when the snapshot was opened.
           case UNKNOWN_TABLE -> false;
           case UNKNOWN_INDEX, INDEX_BUILDING -> request instanceof Request.DropIndex || !isHealthy;
           // An attempt went to a node that exited, and site_behind of the next does not rule it

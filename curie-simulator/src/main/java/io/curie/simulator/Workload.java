@@ -72,6 +72,8 @@ final class Workload {
     endNanos = cluster.getEvents().getNowNanos() + duration.toNanos();
     scheduleBurst();
     revocations.start(duration, site -> new SiteClient(cluster, faults, site));
+    new SnapshotChecker(cluster, history, keys, random.split())
+        .start(duration, site -> new SiteClient(cluster, faults, site));
   }
 
   /** Starts several requests to {@code site} within a few milliseconds, unless the time is up. */

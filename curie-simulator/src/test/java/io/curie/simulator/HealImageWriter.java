@@ -6,6 +6,7 @@ import io.curie.control.api.Pin;
 import io.curie.partition.catchup.PinnedState;
 import io.curie.partition.catchup.StagedRows.Phase;
 import io.curie.partition.state.PartitionState;
+import io.curie.partition.state.ReplicaListener;
 import io.curie.protocol.Request;
 import io.curie.protocol.Update;
 import io.curie.records.RecordStore;
@@ -30,7 +31,7 @@ import org.junit.jupiter.api.Test;
  * {@code -Dtest=HealImageWriter}. An image has the durable content of all disks at the first
  * instant at which the checkpoint of some partition meets the image's condition.
  */
-final class HealImageWriter implements PartitionState.Listener {
+final class HealImageWriter implements ReplicaListener {
   /** Bounds whose backlog holds all writes of the split. */
   static final Tuning STREAM_BOUNDS = createTuning(1 << 20, 1 << 20, 256);
 

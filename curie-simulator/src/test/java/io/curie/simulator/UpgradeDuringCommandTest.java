@@ -7,6 +7,7 @@ import io.curie.crdt.RecordKey;
 import io.curie.partition.catchup.PinnedState;
 import io.curie.partition.catchup.StagedRows.Phase;
 import io.curie.partition.state.PartitionState;
+import io.curie.partition.state.ReplicaListener;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.Value;
 import io.curie.records.RecordStore;
@@ -27,7 +28,7 @@ import org.junit.jupiter.api.Test;
  * Finishes the commands within which release 0.2.0 has checkpointed a partition. Each image is the
  * store of one scenario of that release's {@code ResumedCommandTest}.
  */
-final class UpgradeDuringCommandTest implements PartitionState.Listener {
+final class UpgradeDuringCommandTest implements ReplicaListener {
   private static final int REMOTE_ACTOR = 17;
   private static final int RECORD_COUNT = 40;
 

@@ -46,6 +46,10 @@ public enum Guarantee {
    * values.
    */
   SOURCE_FEEDS,
+  /**
+   * A snapshot has the writes that preceded it, and its scans, multi-gets and counts always agree.
+   */
+  SNAPSHOTS,
   /** A site that starts with empty disks serves nothing until its first sync. */
   FIRST_SYNC,
   /** Within 5 minutes of the last fault, all replicas of all sites hold identical records. */

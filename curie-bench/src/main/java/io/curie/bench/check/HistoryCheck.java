@@ -116,6 +116,8 @@ public final class HistoryCheck {
       throws IOException, InterruptedException {
     createTables();
     SearchWorkload.createIndex(finalSessions.getFirst());
+    SnapshotWorkload.createIndex(finalSessions.getFirst());
+    var snapshots = new SnapshotWorkload(http, recorder, findings);
     var sources = new SourceWorkload(findings);
     SourceWorkload.declareTypes(finalSessions);
     var access = new AccessWorkload(http, recorder, findings);
@@ -127,6 +129,7 @@ public final class HistoryCheck {
     for (int site = 0; site < siteCount; site++) {
       tasks.add(repeatStep(createSession(site, 0), access::runStep));
       tasks.add(repeatStep(createSession(site, 1), sources::runStep));
+      tasks.add(repeatStep(createSession(site, 1), snapshots::runStep));
       tasks.add(repeatStep(createSession(site, 1), SearchWorkload::runStep));
     }
     tasks.add(() -> injectFaults(faultScheduler));

@@ -61,6 +61,22 @@ final class HttpTransport implements Transport, AutoCloseable {
     return exchange(selectUrl(site), request, REQUEST_TIMEOUT);
   }
 
+  Reply openSnapshot(int site, int leaseSeconds) throws InterruptedException {
+    String body = Json.createObject().put("lease_s", leaseSeconds).toString();
+    return exchange(selectUrl(site), buildRequest("POST", "/v1/snapshots", body), REQUEST_TIMEOUT);
+  }
+
+  Reply readSnapshot(int site, Call call, String snapshot) throws InterruptedException {
+    FullHttpRequest request = buildRequest(call, null);
+    request.headers().set("Curie-Snapshot", snapshot);
+    return exchange(selectUrl(site), request, REQUEST_TIMEOUT);
+  }
+
+  void closeSnapshot(int site, String snapshot) throws InterruptedException {
+    exchange(
+        selectUrl(site), buildRequest("DELETE", "/v1/snapshots/" + snapshot, ""), REQUEST_TIMEOUT);
+  }
+
   /** Creates a credential for {@code table}, with the table's name. */
   Reply createCredential(Table table, ObjectNode arguments) throws InterruptedException {
     String name = table.getName(tablePrefix);

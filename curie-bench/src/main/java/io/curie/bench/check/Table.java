@@ -16,6 +16,7 @@ enum Table {
   REGIONS,
   PATIENTS,
   RESULTS,
+  REPORTS,
   BACKLOG;
 
   boolean hasSafeWrites() {

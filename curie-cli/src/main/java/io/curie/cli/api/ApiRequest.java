@@ -27,6 +27,7 @@ public record ApiRequest(
     Map<String, String> headers,
     Duration serverWait) {
   private static final String IDEMPOTENCY_KEY = "Idempotency-Key";
+  private static final String SNAPSHOTS = "/v1/snapshots";
 
   public static ApiRequest getStatus() {
     return create("GET", "/v1/status", null);
@@ -53,6 +54,14 @@ public record ApiRequest(
         Json.toTree(Map.of("tables", tables)),
         Map.of(),
         Duration.ofHours(12));
+  }
+
+  public static ApiRequest openSnapshot(int leaseSeconds) {
+    return create("POST", SNAPSHOTS, Json.createObject().put("lease_s", leaseSeconds));
+  }
+
+  public static ApiRequest closeSnapshot(String snapshot) {
+    return create("DELETE", SNAPSHOTS + "/" + encode(snapshot), null);
   }
 
   public static ApiRequest listTables() {
@@ -145,6 +154,11 @@ public record ApiRequest(
     return withHeader("Curie-After", version);
   }
 
+  /** Sets the {@code Curie-Snapshot} header, unless {@code snapshot} is null. */
+  public ApiRequest withSnapshot(@Nullable String snapshot) {
+    return withHeader("Curie-Snapshot", snapshot);
+  }
+
   /** Replaces the random idempotency key of a write, unless {@code key} is null. */
   public ApiRequest withIdempotencyKey(@Nullable String key) {
     return withHeader(IDEMPOTENCY_KEY, key);
@@ -152,6 +166,7 @@ public record ApiRequest(
 
   boolean hasSideEffects() {
     return !method.equals("GET")
+        && !target.startsWith(SNAPSHOTS)
         && !(method.equals("POST") && target.matches(".*/indexes/[^/]+/(query|count)"))
         && !ReadOnlyOperations.containsName(target.replace("/v1/admin/", ""));
   }

@@ -49,7 +49,8 @@ public final class Exporter {
       List<Position> positions,
       long rowCount,
       long outputSize,
-      Map<String, Long> lastRecords) {}
+      Map<String, Long> lastRecords,
+      byte @Nullable [] snapshot) {}
 
   private record Page<T>(
       T content, int rowCount, List<Position> positions, Map<String, Long> sample) {}
@@ -59,6 +60,7 @@ public final class Exporter {
   private final @Nullable List<FieldPath> fields;
   private final Format format;
   private final Progress progress;
+  private ExportSnapshot snapshot;
   private long rowCount;
   private double expectedRowCount = Double.NaN;
 
@@ -74,13 +76,23 @@ public final class Exporter {
     this.fields = fields;
     this.format = format;
     this.progress = progress;
+    snapshot = ExportSnapshot.fromOptions(client, null, /* isConsistent= */ false);
+  }
+
+  public void setSnapshot(ExportSnapshot newSnapshot) {
+    snapshot = newSnapshot;
   }
 
   /** Passes the text to {@code output} in pieces, and returns the number of records. */
   public long exportToStream(Consumer<String> output) throws IOException {
-    Map<String, String> columnTypes = chooseColumnTypes();
-    output.accept(formatHeader(columnTypes));
-    scanText(columnTypes, ParallelScan.START, page -> output.accept(page.content()));
+    snapshot.openIfOwned();
+    try {
+      Map<String, String> columnTypes = chooseColumnTypes();
+      output.accept(formatHeader(columnTypes));
+      scanText(columnTypes, ParallelScan.START, page -> output.accept(page.content()));
+    } finally {
+      snapshot.closeIfOwned();
+    }
     return rowCount;
   }
 
@@ -132,7 +144,8 @@ public final class Exporter {
                       page.positions(),
                       rowCount,
                       output.getSize(),
-                      page.sample()),
+                      page.sample(),
+                      snapshot.getToken()),
                   output);
             }
           });
@@ -141,6 +154,7 @@ public final class Exporter {
     checkpointFile.delete();
     Files.move(partialFile, file, ATOMIC_MOVE);
     FileSync.syncPath(PrivateFiles.getDirectory(file));
+    snapshot.closeIfOwned();
     return rowCount;
   }
 
@@ -152,23 +166,32 @@ public final class Exporter {
             + " "
             + format
             + " "
-            + fields;
-    if (saved != null
-        && job.equals(saved.job())
-        && AppendFile.canResume(partialFile, saved.outputSize())
-        && hasMostRecords(saved.lastRecords())
-        && saved.positions().stream().noneMatch(this::isRefused)) {
-      progress.printRemark("resuming after " + saved.rowCount() + " records");
-      return saved;
+            + fields
+            + snapshot.describeChoice();
+    if (saved != null && job.equals(saved.job())) {
+      snapshot.resume(saved.snapshot());
+      if (AppendFile.canResume(partialFile, saved.outputSize())
+          && saved.positions().stream().noneMatch(this::isRefused)
+          && hasMostRecords(saved.lastRecords())) {
+        progress.printRemark("resuming after " + saved.rowCount() + " records");
+        return saved;
+      }
     }
-    return new Checkpoint(job, chooseColumnTypes(), ParallelScan.START, 0, 0, Map.of());
+    snapshot.openIfOwned();
+    return new Checkpoint(
+        job, chooseColumnTypes(), ParallelScan.START, 0, 0, Map.of(), snapshot.getToken());
   }
 
   /** A rotation of the secret invalidates cursors. */
   private boolean isRefused(Position position) {
-    return client.execute(new Request.Scan(table, 1, position.cursor(), fields, position.segment()))
+    return snapshot
+                .executeRead(
+                    new Request.Scan(table, 1, position.cursor(), fields, position.segment()))
+                .join()
             instanceof Response.Failure(ErrorCode code, _)
-        && (code == ErrorCode.INVALID_REQUEST || code == ErrorCode.CURSOR_EXPIRED);
+        && (code == ErrorCode.INVALID_REQUEST
+            || code == ErrorCode.CURSOR_EXPIRED
+            || code == ErrorCode.SNAPSHOT_EXPIRED);
   }
 
   /**
@@ -179,7 +202,7 @@ public final class Exporter {
     var read =
         new Request.MultiGet(table, List.copyOf(sample.keySet()), List.of(FieldPath.of("_")));
     long count =
-        Responses.cast(client.execute(read), Response.Records.class).records().stream()
+        Responses.cast(snapshot.executeRead(read).join(), Response.Records.class).records().stream()
             .filter(data -> data != null && getStateTag(data).equals(sample.get(data.key())))
             .count();
     return 2 * count > sample.size();
@@ -253,7 +276,7 @@ public final class Exporter {
           progress.addRows(page.rowCount(), rowCount / expectedRowCount);
         };
     try (var pipeline = new Pipeline<>(CONVERTER_COUNT, countingHandler)) {
-      var scan = new ParallelScan(client::executeAsync, table, fields, positions);
+      var scan = new ParallelScan(snapshot::executeRead, table, fields, positions);
       while (scan.hasNext()) {
         List<RecordData> records = scan.next();
         List<Position> nextPositions = scan.getPositions();

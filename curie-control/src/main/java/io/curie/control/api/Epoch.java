@@ -31,4 +31,9 @@ public record Epoch(
     @Nullable CatchUp catchUp,
     List<@Signed Integer> closedActors,
     List<Long> asOfMillis,
-    long catalogEpoch) {}
+    long catalogEpoch) {
+  /** Returns whether a catch-up or a backup reads from this site. */
+  public boolean hasTransferPins() {
+    return pins.stream().anyMatch(pin -> !pin.isSnapshot());
+  }
+}

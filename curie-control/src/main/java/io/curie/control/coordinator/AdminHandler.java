@@ -36,6 +36,7 @@ final class AdminHandler {
   private final LayoutManager layoutManager;
   private final NodeTracker nodes;
   private final BackupOperations backups;
+  private final SnapshotLeases snapshots;
   private final Retirements retirements;
   private final List<SiteLink> links;
   private final Supplier<StatusReport> statusSupplier;
@@ -50,6 +51,7 @@ final class AdminHandler {
       LayoutManager layoutManager,
       NodeTracker nodes,
       BackupOperations backups,
+      SnapshotLeases snapshots,
       Retirements retirements,
       List<SiteLink> links,
       Supplier<StatusReport> statusSupplier) {
@@ -60,6 +62,7 @@ final class AdminHandler {
     this.layoutManager = layoutManager;
     this.nodes = nodes;
     this.backups = backups;
+    this.snapshots = snapshots;
     this.retirements = retirements;
     this.links = links;
     this.statusSupplier = statusSupplier;
@@ -70,7 +73,7 @@ final class AdminHandler {
   void receive(Address source, AdminRequest request) {
     Runnable answer = () -> answerRequest(source, request);
     switch (request.operation()) {
-      case STATUS, SITE_DESCRIBE, SITE_GET_EPOCHS -> answer.run();
+      case STATUS, SITE_DESCRIBE, SITE_GET_EPOCHS, SNAPSHOT_RENEW -> answer.run();
       // Only reports that follow the request show a node that was stopped just before it.
       case NODE_OK_TO_STOP -> environment.scheduler().schedule(NodeTracker.HEALTH_TIMEOUT, answer);
       case LAYOUT_GET_VERSION -> layoutManager.confirmLeadership(answer);
@@ -118,6 +121,8 @@ final class AdminHandler {
       case SITE_FENCE -> onResult.accept(retirements.fence(new AdminArguments(arguments)));
       case BACKUP_PIN, BACKUP_UNPIN, BACKUP_CHECK, BACKUP_RESTORE ->
           onResult.accept(backups.execute(operation, new AdminArguments(arguments), retirements));
+      case SNAPSHOT_PIN, SNAPSHOT_RENEW, SNAPSHOT_UNPIN ->
+          onResult.accept(snapshots.execute(operation, new AdminArguments(arguments)));
       case BACKUP_RECORD ->
           group.propose(
               new ControlCommand.RecordBackup(Math.max(1, environment.clock().getWallMillis()))

@@ -16,6 +16,7 @@ import io.curie.control.coordinator.CoordinatorMessage.ShardReport;
 import io.curie.control.layout.LayoutEditor;
 import io.curie.control.layout.LayoutMessage.LayoutReply;
 import io.curie.multiraft.Group;
+import io.curie.protocol.AdminOperation;
 import io.curie.protocol.SiteAvailability;
 import io.curie.runtime.Address;
 import io.curie.runtime.Environment;
@@ -108,6 +109,7 @@ public final class Coordinator {
             services.directory().listReducedWeights());
     exchange = new HistoryExchange(environment, state, progress, received, links);
     backups = new BackupOperations(environment, state, progress);
+    var snapshots = new SnapshotLeases(environment.clock(), state.findEpoch());
     catchUpPlanner =
         new CatchUpPlanner(environment, state, progress, exchange, backups, links, inSyncSites);
 
@@ -126,6 +128,7 @@ public final class Coordinator {
             exchange,
             catchUpPlanner,
             backups,
+            snapshots,
             retirements,
             links,
             inSyncSites,
@@ -139,6 +142,7 @@ public final class Coordinator {
             layoutManager,
             nodes,
             backups,
+            snapshots,
             retirements,
             links,
             this::createStatusReport);
@@ -198,6 +202,9 @@ public final class Coordinator {
           .forEach(link -> receivePeerUpdate(link, update));
     } else if (message instanceof AdminRequest request) {
       adminHandler.receive(source, request);
+      if (request.operation() == AdminOperation.SNAPSHOT_PIN) {
+        proposeEpochIfDue();
+      }
     }
   }
 
@@ -318,7 +325,7 @@ public final class Coordinator {
     long turnoverNanos = getNowNanos() - proposalNanos - grantDuration.toNanos();
     proposalNanos = getNowNanos();
     grantDuration =
-        !isEstablished || next.catchUp() != null || !next.pins().isEmpty()
+        !isEstablished || next.catchUp() != null || next.hasTransferPins()
             ? EpochPace.MIN_GRANT_DURATION
             : EpochPace.getGrantDuration(
                 environment.tuning(),

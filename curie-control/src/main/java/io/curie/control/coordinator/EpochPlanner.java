@@ -20,6 +20,7 @@ final class EpochPlanner {
   private final HistoryExchange exchange;
   private final CatchUpPlanner catchUpPlanner;
   private final BackupOperations backups;
+  private final SnapshotLeases snapshots;
   private final Retirements retirements;
   private final List<SiteLink> links;
   private final InSyncSites inSyncSites;
@@ -34,6 +35,7 @@ final class EpochPlanner {
       HistoryExchange exchange,
       CatchUpPlanner catchUpPlanner,
       BackupOperations backups,
+      SnapshotLeases snapshots,
       Retirements retirements,
       List<SiteLink> links,
       InSyncSites inSyncSites,
@@ -45,6 +47,7 @@ final class EpochPlanner {
     this.exchange = exchange;
     this.catchUpPlanner = catchUpPlanner;
     this.backups = backups;
+    this.snapshots = snapshots;
     this.retirements = retirements;
     this.links = links;
     this.inSyncSites = inSyncSites;
@@ -62,7 +65,8 @@ final class EpochPlanner {
   boolean isCatchUpStepDue() {
     Epoch current = state.getEpoch();
     CatchUp catchUp = planCatchUp();
-    return !Objects.equals(catchUp, current.catchUp()) || !planPins(current).equals(current.pins());
+    return !Objects.equals(catchUp, current.catchUp())
+        || !planPins(current, catchUp).equals(current.pins());
   }
 
   /** Returns the command that starts the epoch after the last committed one. */
@@ -76,7 +80,7 @@ final class EpochPlanner {
     progress.dropAdmitted(current.vector());
     long number = current.number() + 1;
     CatchUp catchUp = planCatchUp();
-    List<Pin> pins = planPins(current);
+    List<Pin> pins = planPins(current, catchUp);
     if (catchUp != null && catchUp.admittedEpoch() == number) {
       return createCommand(actor, catchUp.vectorAfter(), pins, catchUp, List.of());
     }
@@ -117,12 +121,15 @@ final class EpochPlanner {
         current.actor());
   }
 
-  private List<Pin> planPins(Epoch current) {
+  private List<Pin> planPins(Epoch current, @Nullable CatchUp catchUp) {
     List<Pin> pins = PinPlanner.planPins(current, state.isRolledBack() ? List.of() : links);
     Pin backupPin = backups.planPin(current);
     if (backupPin != null) {
       pins.add(backupPin);
     }
+    // Before an admission, each partition would have to freeze its shard's indexes by itself.
+    boolean admitsCatchUp = catchUp != null && catchUp.admittedEpoch() > current.number();
+    pins.addAll(snapshots.planPins(current, !admitsCatchUp));
     return pins;
   }
 

@@ -113,7 +113,7 @@ final class LayoutManager {
 
   /** Pinned states exist only on the present replicas, so pins pause balancing. */
   private boolean mayBalance() {
-    return state.getEpoch().pins().isEmpty();
+    return !state.getEpoch().hasTransferPins();
   }
 
   private Rebalancer createRebalancer(LayoutEditor editor) {

@@ -64,8 +64,8 @@ public final class StagedRows implements StagedRowsView {
     /** The source has changes of {@code key} that have no effect here. A full sync omits these. */
     void onUnchangedRow(RecordKey key);
 
-    /** A row has erased a record, or has brought data of an erased one. */
-    void onErasedRecord();
+    /** A row has erased the record of {@code key}, or has brought data of that erased record. */
+    void onErasedRecord(RecordKey key);
   }
 
   /** The stored fields. */
@@ -390,7 +390,7 @@ public final class StagedRows implements StagedRowsView {
     rows.markJoined(key);
     changes.recordJoin(key, catchUpId, transfer.getSequences());
     if (joined.isErased()) {
-      listener.onErasedRecord();
+      listener.onErasedRecord(key);
     }
     if (!joined.equals(stored)) {
       records.put(partition, key, stored, joined);
@@ -585,7 +585,7 @@ public final class StagedRows implements StagedRowsView {
             .join(
                 partition, staged.batchNumber(), staged.join(), staged.plans(), staged.planIndex());
     if (result.isErased()) {
-      listener.onErasedRecord();
+      listener.onErasedRecord(staged.join().key());
     }
     return result.isChanged();
   }

@@ -45,23 +45,6 @@ import org.jspecify.annotations.Nullable;
 public final class PartitionState implements PartitionView {
   private static final int MAX_DEFERRED_CHUNK_COUNT = 32;
 
-  /** Receives the effects of commands on what is local to one replica. */
-  public interface Listener {
-    /** Takes ownership of {@code state}, whose pin the next {@link #onPinsChanged} lists. */
-    void onPinReached(long pinId, PinnedState state);
-
-    /** Reports the pins of the current epoch, also when the state is opened. */
-    void onPinsChanged(List<Pin> pins);
-
-    /** Reports that the replica's logs or files may hold data of an erased record. */
-    void onErasedData();
-
-    /** Like {@link #onErasedData}, if only the record {@code key} is concerned. */
-    default void onErasedKeyChanged(RecordKey key) {
-      onErasedData();
-    }
-  }
-
   /** The stored fields of this class. Those of its parts are the other {@link SavedParts}. */
   @Encoded
   record Saved(
@@ -71,7 +54,7 @@ public final class PartitionState implements PartitionView {
 
   private final int partition;
   private final int partitionCount;
-  private final Listener listener;
+  private final ReplicaListener listener;
   private final PurgeTrigger purges;
   private final Store store;
   private final RecordStore records;
@@ -99,7 +82,11 @@ public final class PartitionState implements PartitionView {
 
   /** Opens the state that {@code store} holds, which is empty if nothing was ever saved. */
   public PartitionState(
-      RecordStore records, int partition, int partitionCount, Tuning tuning, Listener listener) {
+      RecordStore records,
+      int partition,
+      int partitionCount,
+      Tuning tuning,
+      ReplicaListener listener) {
     this.records = records;
     this.partition = partition;
     this.partitionCount = partitionCount;
@@ -554,6 +541,7 @@ public final class PartitionState implements PartitionView {
   }
 
   private void admitCatchUp(CatchUp admitted) {
+    listener.onCatchUpAdmitting();
     rows.admit(admitted.id());
     // A pin has every delta of its epochs, so any others are of a rolled-back site's other branch.
     dropUnapplied(deltas.listActorsStagedWithin(admitted.vectorAfter()));
@@ -582,7 +570,12 @@ public final class PartitionState implements PartitionView {
   }
 
   private void takePin(Pin pin) {
-    if (!rows.hasUnjoinedRows()) {
+    if (rows.hasUnjoinedRows()) {
+      return;
+    }
+    if (pin.isSnapshot()) {
+      listener.onSnapshotReached(pin);
+    } else {
       listener.onPinReached(
           pin.catchUpId(), new PinnedState(store, partition, deltas, changes, feed.getPosition()));
     }

@@ -11,7 +11,7 @@ import io.curie.records.RecordStore;
 /**
  * Requests purges. A change to an erased record has no effect, but brings field data into the logs.
  */
-record PurgeTrigger(RecordStore records, int partition, PartitionState.Listener listener) {
+record PurgeTrigger(RecordStore records, int partition, ReplicaListener listener) {
   void purgeIfErased(RecordKey key, CrdtRecord record) {
     if (record.isErased()) {
       listener.onErasedKeyChanged(key);

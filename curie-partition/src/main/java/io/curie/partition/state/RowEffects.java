@@ -4,8 +4,7 @@ import io.curie.crdt.RecordKey;
 import io.curie.partition.catchup.StagedRows;
 
 /** Passes the effects of a catch-up to the change feed and to the replica. */
-record RowEffects(ChangeFeed feed, PartitionState.Listener listener)
-    implements StagedRows.Listener {
+record RowEffects(ChangeFeed feed, ReplicaListener listener) implements StagedRows.Listener {
   @Override
   public void onChanged(RecordKey key) {
     feed.append(key);
@@ -22,7 +21,7 @@ record RowEffects(ChangeFeed feed, PartitionState.Listener listener)
   }
 
   @Override
-  public void onErasedRecord() {
-    listener.onErasedData();
+  public void onErasedRecord(RecordKey key) {
+    listener.onErasureStaged(key);
   }
 }

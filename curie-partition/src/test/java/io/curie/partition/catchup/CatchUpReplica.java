@@ -6,6 +6,7 @@ import io.curie.partition.scrub.RangeDigest;
 import io.curie.partition.state.Command;
 import io.curie.partition.state.PartitionSnapshot;
 import io.curie.partition.state.PartitionState;
+import io.curie.partition.state.ReplicaListener;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Where;
 import io.curie.records.IndexCount;
@@ -19,7 +20,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** A replica of partition 0 in its own store, with an index of the field {@code status}. */
-final class CatchUpReplica implements PartitionState.Listener {
+final class CatchUpReplica implements ReplicaListener {
   static final int STATUS_COUNT = 3;
 
   private static final IndexDefinition INDEX =

@@ -12,6 +12,7 @@ import io.curie.partition.catchup.CatchUpMessage.Position;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.state.Command;
 import io.curie.partition.state.PartitionState;
+import io.curie.partition.state.ReplicaListener;
 import io.curie.records.RecordStore;
 import io.curie.runtime.Clock;
 import io.curie.runtime.Scheduler;
@@ -22,7 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-final class ChunkProposerTest implements ChunkProposer.Host, PartitionState.Listener, Clock {
+final class ChunkProposerTest implements ChunkProposer.Host, ReplicaListener, Clock {
   private static final int ACTOR = 1;
   private static final long CATCH_UP_ID = 7;
 

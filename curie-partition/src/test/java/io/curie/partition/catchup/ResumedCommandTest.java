@@ -16,6 +16,7 @@ import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.state.Command;
 import io.curie.partition.state.PartitionSnapshot;
 import io.curie.partition.state.PartitionState;
+import io.curie.partition.state.ReplicaListener;
 import io.curie.partition.stream.DeltaRun;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.FieldPath;
@@ -31,7 +32,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Commands that a replica continues after a restart or an upgrade. */
-final class ResumedCommandTest implements PartitionState.Listener {
+final class ResumedCommandTest implements ReplicaListener {
   private static final int ACTOR = 16;
   private static final int REMOTE_ACTOR = 17;
   private static final long CATCH_UP_ID = 7;

@@ -36,7 +36,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Release 0.2.0 has logged and started admissions that exceed the heap. */
-final class AdmissionMemoryTest implements PartitionState.Listener {
+final class AdmissionMemoryTest implements ReplicaListener {
   private static final int ACTOR = 16;
   private static final List<Integer> REMOTE_ACTORS = List.of(17, 18);
   private static final VersionVector VECTOR =

@@ -30,7 +30,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-final class ChangePlannerTest implements PartitionState.Listener {
+final class ChangePlannerTest implements ReplicaListener {
   private static final int ACTOR = 16;
   private static final int REMOTE_ACTOR = 17;
   private static final RecordKey KEY = RecordKey.of("cases", "case");

@@ -46,7 +46,7 @@ final class HeapEstimator {
 
   private static Collection<?> listReferences(Object object) {
     return switch (object) {
-      case Store _, PartitionState.Listener _ -> List.of();
+      case Store _, ReplicaListener _ -> List.of();
       case Object[] array -> Arrays.asList(array);
       case Collection<?> collection -> collection;
       case Map<?, ?> map -> List.of(map.keySet(), map.values());

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Reads and pins of a replica that holds a staged catch-up. */
-final class PartitionStateTest implements PartitionState.Listener {
+final class PartitionStateTest implements ReplicaListener {
   private static final int ACTOR = 1;
   private static final long CATCH_UP_ID = 7;
 

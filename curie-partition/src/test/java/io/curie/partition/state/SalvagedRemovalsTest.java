@@ -29,7 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-final class SalvagedRemovalsTest implements PartitionState.Listener {
+final class SalvagedRemovalsTest implements ReplicaListener {
   private static final int ACTOR = 2;
   private static final int REMOTE_ACTOR = 1 << 27;
   private static final RecordKey KEY = RecordKey.of("cases", "case");

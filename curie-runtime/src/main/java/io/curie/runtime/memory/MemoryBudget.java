@@ -61,6 +61,11 @@ public record MemoryBudget(long heapBytes) {
     return getShare(64, 4 * MIB, 256 * MIB);
   }
 
+  /** Returns what the snapshots of clients may retain of the indexes, unless there is only one. */
+  public long getReadSnapshotBytes() {
+    return heapBytes / 8;
+  }
+
   /** Returns the size of the log records that may wait for a slow or stalled disk. */
   public long getMaxUnsyncedLogBytes() {
     return getShare(12, 24 * MIB, 64 * MIB);

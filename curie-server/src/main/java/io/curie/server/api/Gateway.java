@@ -245,6 +245,7 @@ public final class Gateway {
     return !(response instanceof Response.WriteResult
         || response instanceof Response.BulkResults
         || response instanceof Response.Done
+        || response instanceof Response.SnapshotInfo
         || response instanceof Response.Admin);
   }
 

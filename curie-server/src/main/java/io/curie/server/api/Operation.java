@@ -2,6 +2,7 @@ package io.curie.server.api;
 
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.Request;
+import io.curie.protocol.SnapshotRequest;
 import io.curie.protocol.Update;
 import io.curie.shard.catalog.Credential;
 import io.curie.shard.catalog.Role;
@@ -17,6 +18,8 @@ enum Operation {
   CHANGES(Role.READ),
   QUERY(Role.READ),
   COUNT(Role.COUNT),
+  /** Opens or closes a snapshot. Its reads are checked like others. */
+  SNAPSHOT(Role.COUNT),
   UPDATE(Role.WRITE),
   DELETE(Role.WRITE),
   BULK(Role.WRITE),
@@ -68,6 +71,8 @@ enum Operation {
           Request.ListIndexes _,
           Request.GetTopology _ ->
           DESCRIBE;
+      case SnapshotRequest.Open _, SnapshotRequest.Close _ -> SNAPSHOT;
+      case SnapshotRequest.Read read -> of(read.request());
       case Request.After after -> of(after.request());
       case Request.Keyed keyed -> of(keyed.request());
     };
@@ -75,6 +80,7 @@ enum Operation {
 
   /** {@code table} is null for a request about the whole cluster. */
   boolean isAllowed(Credential credential, @Nullable String table) {
-    return (this == DESCRIBE && table == null) || credential.allows(requiredRole, table);
+    return ((this == DESCRIBE || this == SNAPSHOT) && table == null)
+        || credential.allows(requiredRole, table);
   }
 }

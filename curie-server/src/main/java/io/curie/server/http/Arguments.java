@@ -9,6 +9,7 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
 import io.curie.protocol.ScanSegment;
+import io.curie.protocol.SnapshotRequest;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.server.json.JsonRequests;
@@ -60,6 +61,15 @@ final class Arguments {
     if (Request.Keyed.acceptsRequest(request)
         && findIdempotencyKey() instanceof IdempotencyKey.Named(String key)) {
       request = new Request.Keyed(key, request);
+    }
+    List<String> snapshots = headers.getAll("Curie-Snapshot");
+    if (snapshots.size() > 1) {
+      throw CurieException.invalidRequest("Curie-Snapshot must be given once");
+    }
+    if (!snapshots.isEmpty()) {
+      request =
+          new SnapshotRequest.Read(
+              JsonValues.parseOpaque("Curie-Snapshot", snapshots.getFirst()), request);
     }
     List<byte[]> versions = new ArrayList<>();
     for (String header : headers.getAll("Curie-After")) {

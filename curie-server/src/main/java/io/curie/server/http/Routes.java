@@ -8,8 +8,10 @@ import static io.netty.handler.codec.http.HttpMethod.PUT;
 
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.Request;
+import io.curie.protocol.SnapshotRequest;
 import io.curie.protocol.Value;
 import io.curie.server.json.JsonRequests;
+import io.curie.server.json.JsonValues;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 import java.util.Map;
@@ -110,6 +112,14 @@ final class Routes {
               in ->
                   new Request.Admin(
                       AdminOperation.TABLE_DROP, Value.from(Map.of("table", in.getTable())))),
+          new Route(
+              POST, "/v1/snapshots", in -> JsonRequests.parseOpenSnapshot(in.parseOptionalBody())),
+          new Route(
+              DELETE,
+              "/v1/snapshots/{snapshot}",
+              in ->
+                  new SnapshotRequest.Close(
+                      JsonValues.parseOpaque("snapshot", in.getPathVariable("snapshot")))),
           new Route(GET, "/v1/tables", in -> new Request.ListTables()),
           new Route(
               PUT,

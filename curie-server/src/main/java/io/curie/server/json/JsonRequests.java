@@ -1,5 +1,6 @@
 package io.curie.server.json;
 
+import com.google.common.primitives.Ints;
 import io.curie.protocol.Condition;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.DateBucket;
@@ -9,6 +10,7 @@ import io.curie.protocol.Grouping;
 import io.curie.protocol.Limits;
 import io.curie.protocol.Order;
 import io.curie.protocol.Request;
+import io.curie.protocol.SnapshotRequest;
 import io.curie.protocol.Value;
 import io.curie.protocol.Where;
 import java.util.HashMap;
@@ -61,6 +63,14 @@ public final class JsonRequests {
         JsonObject.toStrings("keys", object.get("keys")),
         object.findPaths("fields"),
         object.getFlag("omit_context"));
+  }
+
+  public static SnapshotRequest.Open parseOpenSnapshot(Value body) {
+    Value lease = new JsonObject("body", body, List.of("lease_s")).find("lease_s");
+    return new SnapshotRequest.Open(
+        lease == null
+            ? SnapshotRequest.DEFAULT_LEASE_SECONDS
+            : Ints.saturatedCast(JsonObject.toLong("lease_s", lease)));
   }
 
   public static Request.PutTable parseTableDefinition(String table, Value body) {

@@ -104,6 +104,11 @@ public final class JsonResponses {
       }
       case Response.QueryPage page -> writeQueryMembers(page);
       case Response.Counts counts -> writeCountMembers(counts);
+      case Response.SnapshotInfo info -> {
+        writeOpaque("snapshot", info.snapshot());
+        json.writeNumberField("lease_s", info.leaseSeconds());
+        writeAsOf(info.asOfMillis());
+      }
       case Response.TableInfo table -> {
         json.writeStringField("name", table.name());
         json.writeBooleanField("require_context", table.requireContext());
@@ -187,6 +192,10 @@ public final class JsonResponses {
 
   private void writeFreshness(boolean isIndexing, Map<String, Long> asOfMillis) throws IOException {
     json.writeBooleanField("indexing", isIndexing);
+    writeAsOf(asOfMillis);
+  }
+
+  private void writeAsOf(Map<String, Long> asOfMillis) throws IOException {
     json.writeObjectFieldStart("as_of");
     for (Map.Entry<String, Long> site : asOfMillis.entrySet()) {
       json.writeStringField(site.getKey(), JsonValues.formatTime(site.getValue()));

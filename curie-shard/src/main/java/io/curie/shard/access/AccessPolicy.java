@@ -7,6 +7,7 @@ import io.curie.protocol.FieldEdit;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response.Failure;
+import io.curie.protocol.SnapshotRequest;
 import io.curie.protocol.Where;
 import io.curie.records.IndexDefinition;
 import io.curie.shard.catalog.Catalog;
@@ -60,7 +61,9 @@ public final class AccessPolicy {
           Request.ListTables _,
           Request.GetIndex _,
           Request.ListIndexes _,
-          Request.GetTopology _ ->
+          Request.GetTopology _,
+          SnapshotRequest.Open _,
+          SnapshotRequest.Close _ ->
           null;
       case Request.Admin admin when admin.findOperation() == AdminOperation.STATUS -> null;
       default -> UNSUPPORTED;

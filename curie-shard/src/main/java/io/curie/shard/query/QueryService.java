@@ -1,8 +1,10 @@
 package io.curie.shard.query;
 
 import io.curie.control.api.EpochService;
+import io.curie.control.api.SnapshotIdCodec;
 import io.curie.crdt.IndexTerms;
 import io.curie.crdt.TermGroups;
+import io.curie.partition.Partition;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
@@ -23,6 +25,7 @@ import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaReply.Row;
 import io.curie.shard.rpc.ReplyBudget.Reservation;
 import io.curie.shard.rpc.SiteClient;
+import io.curie.shard.rpc.SnapshotRef;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -72,7 +75,7 @@ public final class QueryService {
     router = shared.router;
   }
 
-  /** Returns the service of one request of a restricted token. */
+  /** Returns the service of one request with a restricted token or a snapshot. */
   public QueryService withClient(SiteClient restrictedClient, Tokens encryptingTokens) {
     return new QueryService(this, restrictedClient, encryptingTokens);
   }
@@ -83,7 +86,7 @@ public final class QueryService {
       boolean allowsStaleness,
       Consumer<Response> callback) {
     request.where().resolve(index.fields());
-    Bound bound = epochs.selectBound(allowsStaleness);
+    Bound bound = selectBound(allowsStaleness);
     if (request.cursor() == null
         && allowsStaleness
         && isLargeSite()
@@ -206,7 +209,7 @@ public final class QueryService {
         new CountQuery(index, request.where(), request.groupings(), request.aggregatedField());
     Consumer<ReplicaReply> onReply =
         reply -> callback.accept(createResponse(query, request.topCount(), reply));
-    Bound bound = epochs.selectBound(allowsStaleness);
+    Bound bound = selectBound(allowsStaleness);
     SiteClient client = siteClient.forClient(callback);
     if (!allowsStaleness || !isLargeSite() || !seesAllRecords()) {
       SiteCounter.count(client, query, siteClient.getAllPartitions(), bound, onReply);
@@ -261,6 +264,13 @@ public final class QueryService {
     }
   }
 
+  private Bound selectBound(boolean allowsStaleness) {
+    SnapshotRef snapshot = siteClient.snapshot();
+    return snapshot == null
+        ? epochs.selectBound(allowsStaleness)
+        : new Bound(Partition.CURRENT_EPOCH, snapshot.asOfMillis());
+  }
+
   /** Other requests can share only results that no restriction has filtered. */
   private boolean seesAllRecords() {
     return !siteClient.restriction().limitsRecords();
@@ -304,6 +314,7 @@ public final class QueryService {
             onPage,
             respond);
     if (source instanceof PageSource.Matches(IndexDefinition index, Where where, _)
+        && siteClient.snapshot() == null
         && where.countFixedFields(index.fields()) < index.fields().size()) {
       read.trackTerms(baselines);
     }
@@ -322,14 +333,17 @@ public final class QueryService {
     return tokens.sign(getScope(source), payload);
   }
 
-  private static byte[] getScope(PageSource source) {
+  private byte[] getScope(PageSource source) {
     var scope = new ByteWriter(128);
     PageSourceCodec.encode(source, scope);
+    if (siteClient.snapshot() != null) {
+      SnapshotIdCodec.encode(siteClient.snapshot().id(), scope);
+    }
     return scope.toByteArray();
   }
 
   /** Returns the times of the other sites by name. Consecutive calls mostly have equal times. */
-  private Map<String, Long> nameSites(List<Long> times) {
+  public Map<String, Long> nameSites(List<Long> times) {
     if (!times.equals(namedTimes)) {
       List<ClusterConfig.Site> sites = siteClient.environment().cluster().sites();
       Map<String, Long> timesByName = new LinkedHashMap<>();

@@ -34,7 +34,8 @@ public final class GetService {
             siteClient.getPartitionKey(request.table(), request.key()),
             request.fields(),
             request.omitsContext());
-    if (!siteClient.selector().prefersLocalRead(read.key().partition())) {
+    if (siteClient.snapshot() != null
+        || !siteClient.selector().prefersLocalRead(read.key().partition())) {
       readFromAnyReplica(read, callback);
       return;
     }

@@ -109,8 +109,8 @@ public final class MultiGet {
 
   private void onRead(List<Part<ReplicaReply.Records>> parts) {
     parts.forEach(part -> addResults(selectKeys(part.partitions()), part.reply()));
-    if (partitions.cardinality() == 1) {
-      respond(); // One partition is read in one step.
+    if (partitions.cardinality() == 1 || siteClient.snapshot() != null) {
+      respond(); // One partition is read in one step, and a snapshot does not change.
       return;
     }
     Scatter.start(

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * each load from the disk. All further steps read a snapshot, on other threads. While snapshots
  * occupy their share of the heap, a read that needs another one waits, and then starts again.
  */
-final class IndexTaskRunner {
+public final class IndexTaskRunner {
   /** A first step that needs more loads than this costs more than a snapshot. */
   private static final int MAX_ABORT_COUNT = 8;
 
@@ -104,6 +104,12 @@ final class IndexTaskRunner {
         });
   }
 
+  /** Runs and closes {@code task}, which reads a snapshot. {@code onEnd} gets null on success. */
+  void runSteps(
+      IndexTask task, BooleanSupplier isCancelled, Consumer<Response.@Nullable Failure> onEnd) {
+    new Steps(task, isCancelled, onEnd).continueTask(/* isComplete= */ false);
+  }
+
   private void resumeWaitingRuns() {
     while (!waitingRuns.isEmpty() && !snapshotMemory.isFull()) {
       Run<?> run = waitingRuns.remove();
@@ -123,12 +129,8 @@ final class IndexTaskRunner {
     final Consumer<ReplicaReply> onFailure;
     final Consumer<Result<T>> onComplete;
     final NonBlockingReader reader = new NonBlockingReader(store);
-    final Reservation reservation = taskMemory.createBoundedReservation();
     final MemoryPool.Account snapshotAccount = snapshotMemory.openAccount();
     long snapshotBytes;
-
-    /** Set by the step that has failed, before the shard's thread receives its result. */
-    Response.@Nullable Failure failure;
 
     Run(
         Selection selection,
@@ -163,7 +165,8 @@ final class IndexTaskRunner {
       }
       snapshotBytes = result.query().getSnapshotBytes();
       if (snapshotAccount.getHeldBytes() > 0 || snapshotAccount.tryAdd(snapshotBytes)) {
-        continueTask(result, !result.isDelayed());
+        new Steps(result.task(), isCancelled, failure -> finish(result, failure))
+            .continueTask(!result.isDelayed());
         return;
       }
       result.task().close();
@@ -220,8 +223,33 @@ final class IndexTaskRunner {
       }
     }
 
-    void continueTask(Result<T> result, boolean isComplete) {
-      T task = result.task();
+    void finish(Result<T> result, Response.@Nullable Failure failure) {
+      releaseSnapshotMemory();
+      if (failure == null) {
+        onComplete.accept(result);
+      } else {
+        onFailure.accept(new ReplicaReply.Failed(failure));
+      }
+    }
+  }
+
+  /** The steps of a task on other threads. */
+  private final class Steps {
+    final IndexTask task;
+    final BooleanSupplier isCancelled;
+    final Consumer<Response.@Nullable Failure> onEnd;
+    final Reservation reservation = taskMemory.createBoundedReservation();
+
+    /** Set by the step that has failed, before the shard's thread receives its result. */
+    Response.@Nullable Failure failure;
+
+    Steps(IndexTask task, BooleanSupplier isCancelled, Consumer<Response.@Nullable Failure> onEnd) {
+      this.task = task;
+      this.isCancelled = isCancelled;
+      this.onEnd = onEnd;
+    }
+
+    void continueTask(boolean isComplete) {
       if (failure == null) {
         failure =
             isCancelled.getAsBoolean()
@@ -230,23 +258,15 @@ final class IndexTaskRunner {
       }
       if (failure == null && !isComplete) {
         work.<Boolean>submitOffThread(
-            WorkClass.LONG_REQUEST,
-            store::readInBackground,
-            () -> runStep(task),
-            isLast -> continueTask(result, isLast));
+            WorkClass.LONG_REQUEST, store::readInBackground, this::runStep, this::continueTask);
         return;
       }
       task.close();
       reservation.release();
-      releaseSnapshotMemory();
-      if (failure == null) {
-        onComplete.accept(result);
-      } else {
-        onFailure.accept(new ReplicaReply.Failed(failure));
-      }
+      onEnd.accept(failure);
     }
 
-    boolean runStep(T task) {
+    boolean runStep() {
       try {
         return task.step();
       } catch (CurieException e) {

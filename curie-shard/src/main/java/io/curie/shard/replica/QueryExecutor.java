@@ -2,20 +2,19 @@ package io.curie.shard.replica;
 
 import io.curie.crdt.ConflictFilter;
 import io.curie.crdt.CrdtRecord;
-import io.curie.crdt.Projection;
 import io.curie.crdt.RecordAccess;
 import io.curie.crdt.RecordKey;
 import io.curie.partition.Partition;
-import io.curie.protocol.RecordData;
+import io.curie.partition.snapshot.ShardSnapshots;
+import io.curie.partition.state.RecordSource;
 import io.curie.records.IndexHit;
 import io.curie.records.IndexPage;
 import io.curie.records.IndexQuery;
-import io.curie.records.KeyedRecord;
 import io.curie.records.RecordBatch;
 import io.curie.records.RecordStore;
 import io.curie.records.TermBaseline;
 import io.curie.runtime.Environment;
-import io.curie.runtime.work.WorkClass;
+import io.curie.runtime.Scheduler;
 import io.curie.runtime.work.WorkScheduler;
 import io.curie.shard.catalog.cache.CatalogCache;
 import io.curie.shard.replica.IndexTaskRunner.Selection;
@@ -30,7 +29,6 @@ import io.curie.shard.rpc.ReplicaRequest.ReadPage;
 import io.curie.shard.rpc.ReplyLimits;
 import io.curie.storage.NonBlockingReader;
 import io.curie.storage.StoreReader;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -41,13 +39,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Executes this shard's part of queries, counts, scans and conflict lists, in bounded slices. */
 public final class QueryExecutor {
-  private static final int MAX_SLICE_KEY_COUNT = 2048;
-  private static final int MAX_SLICE_RECORD_COUNT = 256;
-
-  private static final int SCAN_STEP_RECORD_COUNT = 128;
-
-  private static final byte[] NO_TERM = {};
-
   /** Lists up to {@code limit} records of one partition. */
   private interface KeyLister {
     RecordBatch list(NonBlockingReader reader, int partition, @Nullable RecordKey after, int limit);
@@ -94,6 +85,22 @@ public final class QueryExecutor {
     return new QueryExecutor(this, access);
   }
 
+  /** Returns the executor of reads on {@code snapshots}, which shares this one's memory. */
+  public SnapshotExecutor createSnapshotExecutor(
+      ShardSnapshots snapshots, Scheduler scheduler, RecordExecutor recordExecutor) {
+    return new SnapshotExecutor(
+        snapshots,
+        scheduler,
+        work,
+        readBatcher,
+        records.getStore(),
+        indexTasks,
+        recordExecutor,
+        renderer,
+        limits,
+        random);
+  }
+
   public void readPage(
       ReadPage request, BooleanSupplier isCancelled, Consumer<ReplicaReply> callback) {
     BitSet partitions = request.partitions();
@@ -115,7 +122,7 @@ public final class QueryExecutor {
   public void countMatches(
       CountMatches request, BooleanSupplier isCancelled, Consumer<ReplicaReply> callback) {
     CountQuery query = request.query();
-    RecordAccess access = findRecordLimit();
+    RecordAccess access = renderer.findRecordLimit();
     indexTasks.runTask(
         new Selection(query.index(), query.where(), request.partitions(), request.minEpoch()),
         indexQuery ->
@@ -128,16 +135,6 @@ public final class QueryExecutor {
                     result.task().getTotal(),
                     result.task().getNumbers(),
                     result.task().getGroupCounts())));
-  }
-
-  /** Returns null if the request may read all records. */
-  private @Nullable RecordAccess findRecordLimit() {
-    RecordAccess access = renderer.access();
-    return access != null && access.limitsRecords() ? access : null;
-  }
-
-  private boolean isAccessible(CrdtRecord record) {
-    return renderer.access() == null || renderer.access().allowsRecord(record);
   }
 
   private void readAllRecords(
@@ -156,7 +153,7 @@ public final class QueryExecutor {
             return batch;
           }
         };
-    new ScanSlice(request, replicas, lister, CrdtRecord::isPresent, callback).readStep();
+    startScan(request, replicas, lister, CrdtRecord::isPresent, callback);
   }
 
   private void readConflicts(
@@ -175,128 +172,40 @@ public final class QueryExecutor {
         access == null ? CrdtRecord::hasConflicts : access::hasVisibleConflicts;
     Predicate<CrdtRecord> filter =
         source.field() == null ? hasConflicts : new ConflictFilter(source.field());
-    new ScanSlice(request, replicas, lister, filter, callback).readStep();
+    startScan(request, replicas, lister, filter, callback);
   }
 
-  /** The rows of one reply. */
-  private class Slice {
-    final ReadPage request;
-    final @Nullable Projection projection;
-    final List<Row> rows = new ArrayList<>();
-    long remainingBytes;
-    List<TermBaseline> baselines = List.of();
-    long branchDigest;
-
-    Slice(ReadPage request) {
-      this.request = request;
-      projection = Projection.of(request.fields());
-      remainingBytes = limits.getMaxSliceBytes(request.partitions());
-    }
-
-    void add(IndexHit hit, CrdtRecord record, Replicas replicas) {
-      RecordData data =
-          request.includesRecords()
-              ? renderer.render(
-                  replicas.get(hit.partition()),
-                  hit.key(),
-                  record,
-                  projection,
-                  request.omitsContext())
-              : null;
-      rows.add(new Row(hit, data));
-      remainingBytes -= Math.max(record.getSizeBytes(), ReplicaReply.estimateRowBytes(data));
-    }
-
-    /** A record that yields no row still counts toward the work of this slice. */
-    void skip(CrdtRecord record) {
-      remainingBytes -= record.getSizeBytes();
-    }
-
-    boolean isFull() {
-      return rows.size() == request.limit() || remainingBytes <= 0;
-    }
-
-    ReplicaReply finish(@Nullable IndexHit end) {
-      return new ReplicaReply.Page(rows, end, baselines, branchDigest);
-    }
-  }
-
-  /** The rows of a scan, which reads the partitions one after another, each in key order. */
-  private final class ScanSlice extends Slice {
-    final Replicas replicas;
-    final KeyLister lister;
-    final NonBlockingReader reader = new NonBlockingReader(records.getStore());
-    final Predicate<CrdtRecord> filter;
-    final Consumer<ReplicaReply> callback;
-    int partition;
-    @Nullable RecordKey after;
-    int examinedCount;
-    int stepEnd = SCAN_STEP_RECORD_COUNT;
-
-    ScanSlice(
-        ReadPage request,
-        Replicas replicas,
-        KeyLister lister,
-        Predicate<CrdtRecord> filter,
-        Consumer<ReplicaReply> callback) {
-      super(request);
-      this.replicas = replicas;
-      this.lister = lister;
-      this.filter = filter;
-      this.callback = callback;
-      IndexHit start = request.after();
-      partition = request.partitions().nextSetBit(start == null ? 0 : start.partition());
-      after = start != null && start.partition() == partition ? start.key() : null;
-    }
-
-    /** Examines about {@link #SCAN_STEP_RECORD_COUNT} records; other events run between steps. */
-    void readStep() {
-      BitSet unreadable = replicas.findUnreadable(request.partitions());
-      if (!unreadable.isEmpty()) {
-        callback.accept(new ReplicaReply.Unreadable(unreadable));
-        return;
-      }
-
-      while (partition >= 0 && examinedCount < stepEnd) {
-        // Each batch loads a range of the store, so batches grow among tombstones.
-        int tombstoneCount =
-            request.source() instanceof PageSource.AllRecords ? examinedCount - rows.size() : 0;
-        int limit =
-            Math.min(request.limit() - rows.size(), SCAN_STEP_RECORD_COUNT) + tombstoneCount;
-        RecordBatch batch =
-            reader.tryRead(() -> lister.list(reader, partition, after, limit), this::readStep);
-        if (batch == null) {
-          return;
-        }
-        for (KeyedRecord keyed : batch.records()) {
-          after = keyed.key();
-          var hit = new IndexHit(NO_TERM, partition, after);
-          if (isAccessible(keyed.record()) && filter.test(keyed.record())) {
-            add(hit, keyed.record(), replicas);
-          } else {
-            skip(keyed.record());
+  private void startScan(
+      ReadPage request,
+      Replicas replicas,
+      KeyLister lister,
+      Predicate<CrdtRecord> filter,
+      Consumer<ReplicaReply> callback) {
+    var reader = new NonBlockingReader(records.getStore());
+    var source =
+        new ScanSlice.Source() {
+          @Override
+          public @Nullable ReplicaReply findRefusal() {
+            BitSet unreadable = replicas.findUnreadable(request.partitions());
+            return unreadable.isEmpty() ? null : new ReplicaReply.Unreadable(unreadable);
           }
-          if (isFull() || ++examinedCount == MAX_SLICE_KEY_COUNT) {
-            callback.accept(finish(hit));
-            return;
+
+          @Override
+          public @Nullable RecordBatch tryList(
+              int partition, @Nullable RecordKey after, int limit, Runnable onLoaded) {
+            return reader.tryRead(() -> lister.list(reader, partition, after, limit), onLoaded);
           }
-        }
-        if (batch.isLast()) {
-          partition = request.partitions().nextSetBit(partition + 1);
-          after = null;
-        }
-      }
-      if (partition < 0) {
-        callback.accept(finish(null));
-      } else {
-        stepEnd = examinedCount + SCAN_STEP_RECORD_COUNT;
-        work.submit(WorkClass.LONG_REQUEST, this::readStep);
-      }
-    }
+
+          @Override
+          public RecordSource getState(int partition) {
+            return replicas.get(partition);
+          }
+        };
+    new ScanSlice(request, renderer, limits, work, source, filter, callback).readStep();
   }
 
   /** The rows of an index page. */
-  private final class MatchSlice extends Slice {
+  private final class MatchSlice extends PageSlice {
     final PageSource.Matches source;
     final boolean hasFilter;
     final boolean readsRecords;
@@ -308,10 +217,10 @@ public final class QueryExecutor {
         PageSource.Matches source,
         BooleanSupplier isCancelled,
         Consumer<ReplicaReply> callback) {
-      super(request);
+      super(request, renderer, limits);
       this.source = source;
       this.isCancelled = isCancelled;
-      hasFilter = source.hasFilter() || findRecordLimit() != null;
+      hasFilter = source.hasFilter() || renderer.findRecordLimit() != null;
       readsRecords = request.includesRecords() || hasFilter;
       this.callback = callback;
     }
@@ -345,7 +254,8 @@ public final class QueryExecutor {
 
     /** A filter on indexed fields already applies to the postings. */
     private boolean mayRejectHits(IndexQuery query) {
-      return hasFilter && (findRecordLimit() != null || !query.getTermQuery().isFilterIndexed());
+      return hasFilter
+          && (renderer.findRecordLimit() != null || !query.getTermQuery().isFilterIndexed());
     }
 
     private void setBaselines(List<TermBaseline> pageBaselines, Replicas replicas) {
@@ -412,7 +322,7 @@ public final class QueryExecutor {
         }
         CrdtRecord record = current.get(hit.partition()).getRecord(hit.key());
         if (isAccessible(record) && query.getTermQuery().matches(record)) {
-          add(hit, record, current);
+          add(hit, record, current.get(hit.partition()));
         } else {
           skip(record);
         }

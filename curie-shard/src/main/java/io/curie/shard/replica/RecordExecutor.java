@@ -36,6 +36,13 @@ public final class RecordExecutor {
   public static final Failure NOT_FOUND =
       new Failure(ErrorCode.NOT_FOUND, "the record does not exist");
 
+  static final ReplicaReply TOO_MANY_STORED_BYTES =
+      new ReplicaReply.Failed(
+          ErrorCode.TOO_LARGE,
+          "the records have more than "
+              + Limits.MAX_MULTI_GET_STORED_BYTES
+              + " bytes, including the fields that are not selected; ask for fewer keys");
+
   private final Worker worker;
   private final Partitions partitions;
   private final ReplicaMonitor monitor;
@@ -200,11 +207,7 @@ public final class RecordExecutor {
       CrdtRecord record = replica.getRecord(key.key());
       storedBytes += record.getSizeBytes();
       if (storedBytes > maxStoredBytes) {
-        return new ReplicaReply.Failed(
-            ErrorCode.TOO_LARGE,
-            "the records have more than "
-                + Limits.MAX_MULTI_GET_STORED_BYTES
-                + " bytes, including the fields that are not selected; ask for fewer keys");
+        return TOO_MANY_STORED_BYTES;
       }
       RecordData data =
           renderer.render(replica, key.key(), record, projection, request.omitsContext());
@@ -222,7 +225,7 @@ public final class RecordExecutor {
    * Returns a limit on whole records. It is random for a restricted token, which could otherwise
    * bisect it, and so measure hidden fields and other records.
    */
-  private long drawStoredLimit(long minBytes) {
+  long drawStoredLimit(long minBytes) {
     return renderer.access() == null ? minBytes : minBytes + random.nextLong(minBytes / 2);
   }
 

@@ -8,7 +8,7 @@ import io.curie.crdt.ReadCache;
 import io.curie.crdt.ReadContext;
 import io.curie.crdt.RecordAccess;
 import io.curie.crdt.RecordKey;
-import io.curie.partition.Partition;
+import io.curie.partition.state.RecordSource;
 import io.curie.partition.state.WriteVersion;
 import io.curie.partition.stream.BranchTip;
 import io.curie.protocol.RecordData;
@@ -32,12 +32,17 @@ public record RecordRenderer(
     return new RecordRenderer(readCache, contextAuthenticator, tokens, epochs, newAccess);
   }
 
+  /** Returns null if the request may read all records. */
+  @Nullable RecordAccess findRecordLimit() {
+    return access != null && access.limitsRecords() ? access : null;
+  }
+
   /**
    * Returns {@code record}, or its {@code fields} unless that is null; null if it is absent or not
    * accessible.
    */
   public @Nullable RecordData render(
-      Partition partition,
+      RecordSource partition,
       RecordKey key,
       CrdtRecord record,
       @Nullable Projection fields,
@@ -61,14 +66,14 @@ public record RecordRenderer(
   }
 
   /** Returns the {@code written} version, or the present one if that is null. */
-  byte[] signVersion(Partition partition, @Nullable WriteVersion written) {
+  byte[] signVersion(RecordSource partition, @Nullable WriteVersion written) {
     return written == null
         ? signVersion(partition)
         : tokens.signVersion(new Version(written.epochs(), partition.getId(), written.tip()));
   }
 
   /** Returns the version of the present state of {@code partition}. */
-  byte[] signVersion(Partition partition) {
+  byte[] signVersion(RecordSource partition) {
     BranchTip tip = partition.findLocalTip();
     if (tip == null && partition.getSequences().size() > 0) {
       // A token's term marks follow a tip, and every site with these epochs has this one.

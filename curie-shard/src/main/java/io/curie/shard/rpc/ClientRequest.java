@@ -2,6 +2,7 @@ package io.curie.shard.rpc;
 
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
+import io.curie.protocol.SnapshotRequest;
 import io.curie.shard.admission.RequestSize;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -27,7 +28,7 @@ public record ClientRequest(
 
   /** Returns whether a query or count may miss the last second's changes. */
   public boolean allowsStaleness() {
-    return !(request instanceof Request.After);
+    return !(request instanceof Request.After || request instanceof SnapshotRequest);
   }
 
   public ClientRequest withResponder(BiConsumer<ClientRequest, Response> newResponder) {

@@ -80,6 +80,10 @@ public interface ReplicaReply {
   @Tag(40)
   record TimedOut(BitSet partitions) implements ReplicaReply {}
 
+  /** Nothing was read, because the replicas of {@code partitions} have lost the snapshot. */
+  @Tag(110)
+  record SnapshotMissing(BitSet partitions) implements ReplicaReply {}
+
   /** Nothing was read, because the shard has not finished building the index. */
   @Tag(5)
   record IndexBuilding() implements ReplicaReply {}

@@ -1,5 +1,7 @@
 package io.curie.shard.rpc;
 
+import io.curie.control.api.SnapshotId;
+import io.curie.control.api.SnapshotIdCodec;
 import io.curie.crdt.Mutation;
 import io.curie.crdt.ReadContext;
 import io.curie.crdt.RecordKey;
@@ -56,6 +58,25 @@ public sealed interface ReplicaRequest {
       return new Restricted(RestrictionCodec.decode(reader), ReplicaRequestCodec.decode(reader));
     }
   }
+
+  /**
+   * Runs the read {@code request} on a snapshot; its reply or {@link ReplicaReply.SnapshotMissing}.
+   */
+  @Tag(110)
+  record AtSnapshot(SnapshotId id, ReplicaRequest request) implements ReplicaRequest {
+    void encodeFields(ByteWriter writer) {
+      SnapshotIdCodec.encode(id, writer);
+      ReplicaRequestCodec.encode(request, writer);
+    }
+
+    static AtSnapshot decodeFields(ByteReader reader) {
+      return new AtSnapshot(SnapshotIdCodec.decode(reader), ReplicaRequestCodec.decode(reader));
+    }
+  }
+
+  /** Within {@link AtSnapshot}, waits until it can be read; {@link ReplicaReply.Confirmed}. */
+  @Tag(111)
+  record CheckSnapshot(BitSet partitions) implements ReplicaRequest {}
 
   /** Reads one record; {@link ReplicaReply.Found}, or {@code not_found}. */
   @Tag(1)

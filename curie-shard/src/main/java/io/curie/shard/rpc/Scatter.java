@@ -35,6 +35,9 @@ public final class Scatter<R extends ReplicaReply> {
   /** Ends a call whose replica is alive but makes no progress. */
   private static final Duration CALL_TIMEOUT = Duration.ofMinutes(10);
 
+  /** Gives a suspected replica, which may have the snapshot, about two seconds to return. */
+  private static final int MIN_SNAPSHOT_RETRY_COUNT = 20;
+
   private static final Failure INDEX_BUILDING =
       new Failure(ErrorCode.INDEX_BUILDING, "the index is still being built");
 
@@ -51,6 +54,7 @@ public final class Scatter<R extends ReplicaReply> {
   private final Map<Address, BitSet> buildingByShard = new HashMap<>();
   private final Set<Address> shardsWithoutHistory = new HashSet<>();
   private final BitSet refusedForNow = new BitSet();
+  private final BitSet withoutSnapshot = new BitSet();
   private int retryCount;
   private boolean hasFailed;
 
@@ -181,11 +185,19 @@ public final class Scatter<R extends ReplicaReply> {
     // A replica that has refused may have the index.
     if (isBuilding(partitions) && !partitions.intersects(refusedForNow)) {
       fail(INDEX_BUILDING);
+    } else if (isSnapshotLost(partitions) && retryCount >= MIN_SNAPSHOT_RETRY_COUNT) {
+      fail(SnapshotRef.LOST);
     } else {
       excluded.values().forEach(refused -> refused.andNot(partitions));
       refusedForNow.andNot(partitions);
       siteClient.scheduleRetry(++retryCount, () -> dispatch(partitions));
     }
+  }
+
+  /** Returns whether a replica lacks the snapshot of a partition, and none has asked for time. */
+  private boolean isSnapshotLost(BitSet partitions) {
+    return partitions.stream()
+        .anyMatch(partition -> withoutSnapshot.get(partition) && !refusedForNow.get(partition));
   }
 
   /** One replica's answer proves nothing, because a refilled node builds its indexes alone. */
@@ -217,6 +229,10 @@ public final class Scatter<R extends ReplicaReply> {
       }
       case ReplicaReply.Unreadable(BitSet refused) -> onRefusal(assignment, refused);
       case ReplicaReply.TimedOut(BitSet refused) -> onRefusal(assignment, refused);
+      case ReplicaReply.SnapshotMissing(BitSet missing) -> {
+        withoutSnapshot.or(missing);
+        reassign(assignment, missing);
+      }
       case ReplicaReply.Unknown _, ReplicaReply.NotSent _ ->
           reassign(assignment, assignment.partitions());
       case ReplicaReply.IndexBuilding _ -> {
@@ -250,7 +266,11 @@ public final class Scatter<R extends ReplicaReply> {
     excluded.computeIfAbsent(assignment.shard(), _ -> new BitSet()).or(refused);
     // One slow call can outlast the deadline, so each replica is asked once in any case.
     if (deadline.hasPassed() && retryCount > 0) {
-      fail(isBuilding(refused) ? INDEX_BUILDING : deadline.createFailure(refused.nextSetBit(0)));
+      Failure timeout =
+          isSnapshotLost(refused)
+              ? SnapshotRef.LOST
+              : deadline.createFailure(refused.nextSetBit(0));
+      fail(isBuilding(refused) ? INDEX_BUILDING : timeout);
     } else {
       dispatch(assignment.partitions());
     }

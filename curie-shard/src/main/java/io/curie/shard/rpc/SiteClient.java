@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The means of calling the shards of the local site, which the operations of a gateway share.
@@ -24,6 +25,7 @@ import java.util.function.Function;
  * @param isCancelled cancels the calls of each {@link Scatter} and broadcast; see {@link
  *     #forClient}
  * @param restriction what the replicas apply to each {@link #call}
+ * @param snapshot unless null, what each {@link #call} reads
  */
 public record SiteClient(
     Environment environment,
@@ -32,7 +34,8 @@ public record SiteClient(
     ReplyBudget replies,
     AdmissionControl admission,
     BooleanSupplier isCancelled,
-    Restriction restriction) {
+    Restriction restriction,
+    @Nullable SnapshotRef snapshot) {
   /** How long an operation retries. It spans several elections. */
   static final Duration RETRY_TIMEOUT = Duration.ofSeconds(4);
 
@@ -59,7 +62,8 @@ public record SiteClient(
         replies,
         admission,
         CallClient.NEVER_CANCELLED,
-        Restriction.NONE);
+        Restriction.NONE,
+        /* snapshot= */ null);
   }
 
   /** Returns a copy for one read, which is cancelled if the client of {@code callback} closes. */
@@ -68,12 +72,17 @@ public record SiteClient(
     BooleanSupplier hasClientLeft =
         () -> hasPassed(earliestNanos) && ClientCallback.hasClientClosed(callback);
     return new SiteClient(
-        environment, calls, selector, replies, admission, hasClientLeft, restriction);
+        environment, calls, selector, replies, admission, hasClientLeft, restriction, snapshot);
   }
 
   public SiteClient withRestriction(Restriction newRestriction) {
     return new SiteClient(
-        environment, calls, selector, replies, admission, isCancelled, newRestriction);
+        environment, calls, selector, replies, admission, isCancelled, newRestriction, snapshot);
+  }
+
+  public SiteClient withSnapshot(SnapshotRef newSnapshot) {
+    return new SiteClient(
+        environment, calls, selector, replies, admission, isCancelled, restriction, newSnapshot);
   }
 
   /** Returns the client for calls without a restriction. A client's reads use {@link #call}. */
@@ -92,11 +101,13 @@ public record SiteClient(
       long deadlineNanos,
       BooleanSupplier isCallCancelled,
       Consumer<ReplicaReply> callback) {
-    calls.call(destination, addRestriction(request), deadlineNanos, isCallCancelled, callback);
+    calls.call(destination, wrapRequest(request), deadlineNanos, isCallCancelled, callback);
   }
 
-  private ReplicaRequest addRestriction(ReplicaRequest request) {
-    return restriction.isEmpty() ? request : new ReplicaRequest.Restricted(restriction, request);
+  private ReplicaRequest wrapRequest(ReplicaRequest request) {
+    ReplicaRequest inner =
+        restriction.isEmpty() ? request : new ReplicaRequest.Restricted(restriction, request);
+    return snapshot == null ? inner : new ReplicaRequest.AtSnapshot(snapshot.id(), inner);
   }
 
   public long getDeadlineNanos(Duration timeout) {
@@ -138,15 +149,14 @@ public record SiteClient(
       Address shard, ReplicaRequest request, long deadlineNanos, Consumer<ReplicaReply> callback) {
     calls.callFixedShard(
         shard,
-        addRestriction(request),
+        wrapRequest(request),
         deadlineNanos,
         isCancelled,
         reply -> {
           if (reply instanceof ReplicaReply.Unknown
               && !calls.isSuspected(shard)
               && !hasPassed(deadlineNanos)) {
-            calls.callFixedShard(
-                shard, addRestriction(request), deadlineNanos, isCancelled, callback);
+            calls.callFixedShard(shard, wrapRequest(request), deadlineNanos, isCancelled, callback);
           } else {
             callback.accept(reply);
           }

@@ -1,0 +1,49 @@
+package io.curie.partition;
+
+import io.curie.control.api.Pin;
+import io.curie.crdt.RecordKey;
+import io.curie.partition.catchup.CatchUpSource;
+import io.curie.partition.catchup.PinnedState;
+import io.curie.partition.state.ReplicaListener;
+import java.util.List;
+
+/** Passes the effects of a replica's commands to the parts of its shard that are not replicated. */
+record LocalEffects(ShardServices services, int partition, CatchUpSource catchUpSource)
+    implements ReplicaListener {
+  @Override
+  public void onPinReached(long pinId, PinnedState pinnedState) {
+    catchUpSource.addPinnedState(pinId, pinnedState);
+  }
+
+  @Override
+  public void onPinsChanged(List<Pin> pins) {
+    catchUpSource.setPins(pins);
+  }
+
+  @Override
+  public void onErasedData() {
+    services.purges().add(partition);
+  }
+
+  @Override
+  public void onErasedKeyChanged(RecordKey key) {
+    services.purges().addKey(partition, key);
+    services.snapshots().recordErasure(partition, key);
+  }
+
+  @Override
+  public void onErasureStaged(RecordKey key) {
+    onErasedData();
+    services.snapshots().recordStagedErasure(partition, key);
+  }
+
+  @Override
+  public void onSnapshotReached(Pin pin) {
+    services.snapshots().keepState(partition, pin);
+  }
+
+  @Override
+  public void onCatchUpAdmitting() {
+    services.snapshots().prepareAdmission(partition);
+  }
+}

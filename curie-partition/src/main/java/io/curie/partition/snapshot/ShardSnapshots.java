@@ -1,0 +1,164 @@
+package io.curie.partition.snapshot;
+
+import io.curie.control.api.EpochService;
+import io.curie.control.api.Pin;
+import io.curie.control.api.SnapshotId;
+import io.curie.crdt.RecordKey;
+import io.curie.partition.state.PartitionState;
+import io.curie.protocol.SnapshotRequest;
+import io.curie.records.IndexStore;
+import io.curie.runtime.Environment;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The snapshots that a shard keeps. They are on its heap, so a restart loses them. */
+public final class ShardSnapshots {
+  /** Beyond its part of this number, a replica gives a snapshot up. */
+  private static final int MAX_ERASURE_COUNT = 1 << 16;
+
+  /** A replica, and the erasures that the admission of its catch-up will make visible. */
+  private static final class LiveReplica {
+    final PartitionState state;
+    final Set<RecordKey> stagedErasures = new HashSet<>();
+    long catchUpId;
+
+    /** False if rows were staged before the state was opened, or if too many were erasures. */
+    boolean hasAllStagedErasures;
+
+    LiveReplica(PartitionState state) {
+      this.state = state;
+      catchUpId = state.getRows().getCatchUpId();
+    }
+
+    void followCatchUp() {
+      if (catchUpId != state.getRows().getCatchUpId()) {
+        catchUpId = state.getRows().getCatchUpId();
+        stagedErasures.clear();
+        hasAllStagedErasures = true;
+      }
+    }
+  }
+
+  private final Environment environment;
+  private final IndexStore indexes;
+  private final EpochService epochs;
+  private final Map<Integer, LiveReplica> liveReplicas = new TreeMap<>();
+  private final Map<SnapshotId, ShardSnapshot> snapshots = new LinkedHashMap<>();
+
+  public ShardSnapshots(Environment environment, IndexStore indexes, EpochService epochs) {
+    this.environment = environment;
+    this.indexes = indexes;
+    this.epochs = epochs;
+  }
+
+  /**
+   * Returns null unless the replica of {@code partition} has reached the pin and kept its state.
+   */
+  public @Nullable SnapshotReplica findReplica(SnapshotId id, int partition) {
+    ShardSnapshot snapshot = snapshots.get(id);
+    return snapshot == null ? null : snapshot.findReplica(partition);
+  }
+
+  /** Returns whether the replica of {@code partition} has yet to pass the pin. */
+  public boolean isBeforePin(SnapshotId id, int partition) {
+    LiveReplica live = liveReplicas.get(partition);
+    return live != null && live.state.getEpochNumber() <= id.epoch();
+  }
+
+  /** Closes the snapshots that are no longer listed, or too old even if no coordinator says so. */
+  public void closeEndedSnapshots() {
+    long oldestNanos = environment.clock().getMonotonicNanos() - SnapshotRequest.MAX_AGE.toNanos();
+    for (SnapshotId id : List.copyOf(snapshots.keySet())) {
+      ShardSnapshot snapshot = Objects.requireNonNull(snapshots.get(id));
+      if (hasEnded(id) || snapshot.getStartNanos() - oldestNanos < 0) {
+        snapshots.remove(id);
+        snapshot.close();
+      }
+    }
+  }
+
+  public boolean hasEnded(SnapshotId id) {
+    return id.hasEnded(epochs.getLatestEpoch());
+  }
+
+  public void addReplica(int partition, PartitionState state) {
+    liveReplicas.put(partition, new LiveReplica(state));
+  }
+
+  /** The state that replaces this one may include erasures that nobody reports. */
+  public void removeReplica(int partition) {
+    liveReplicas.remove(partition);
+    snapshots.values().forEach(snapshot -> snapshot.removeReplica(partition));
+  }
+
+  /** Keeps the present state of {@code partition}, which is that of {@code pin}. */
+  public void keepState(int partition, Pin pin) {
+    SnapshotId id = SnapshotId.of(pin);
+    if (hasEnded(id)) {
+      return;
+    }
+    ShardSnapshot snapshot =
+        snapshots.computeIfAbsent(
+            id, _ -> new ShardSnapshot(environment, indexes, this::hasMemoryFor));
+    snapshot.addReplica(partition, getLiveReplica(partition).state, pin);
+    if (liveReplicas.keySet().stream()
+        .allMatch(other -> snapshot.findReplica(other) != null || !isBeforePin(id, other))) {
+      snapshot.freezeWaitingReplicas();
+    }
+  }
+
+  /** Hides {@code key}, whose live record is erased, in all snapshots. */
+  public void recordErasure(int partition, RecordKey key) {
+    for (ShardSnapshot snapshot : snapshots.values()) {
+      SnapshotReplica replica = snapshot.findReplica(partition);
+      if (replica != null && replica.recordErasure(key) > getMaxErasureCount()) {
+        snapshot.removeReplica(partition);
+      }
+    }
+  }
+
+  public void recordStagedErasure(int partition, RecordKey key) {
+    LiveReplica live = getLiveReplica(partition);
+    live.followCatchUp();
+    if (live.stagedErasures.size() < getMaxErasureCount()) {
+      live.stagedErasures.add(key);
+    } else {
+      live.hasAllStagedErasures = false;
+    }
+  }
+
+  /** Must precede the admission of a catch-up, which changes too many records to set them back. */
+  public void prepareAdmission(int partition) {
+    LiveReplica live = getLiveReplica(partition);
+    live.followCatchUp();
+    for (ShardSnapshot snapshot : snapshots.values()) {
+      if (!live.hasAllStagedErasures) {
+        snapshot.removeReplica(partition);
+      } else if (snapshot.findReplica(partition) != null) {
+        snapshot.freezeWaitingReplicas();
+      }
+    }
+    live.stagedErasures.forEach(key -> recordErasure(partition, key));
+    live.stagedErasures.clear();
+  }
+
+  private boolean hasMemoryFor(long frameBytes) {
+    long heldBytes = snapshots.values().stream().mapToLong(ShardSnapshot::getHeldBytes).sum();
+    return heldBytes == 0
+        || heldBytes + frameBytes <= environment.tuning().getMemory().getReadSnapshotBytes();
+  }
+
+  private int getMaxErasureCount() {
+    return MAX_ERASURE_COUNT / liveReplicas.size();
+  }
+
+  private LiveReplica getLiveReplica(int partition) {
+    return Objects.requireNonNull(liveReplicas.get(partition));
+  }
+}

@@ -1,0 +1,153 @@
+package io.curie.shard.replica;
+
+import io.curie.crdt.RecordAccess;
+import io.curie.partition.Partition;
+import io.curie.partition.snapshot.ShardSnapshots;
+import io.curie.partition.snapshot.SnapshotReplica;
+import io.curie.records.FrozenRecords;
+import io.curie.records.IndexDefinition;
+import io.curie.runtime.Scheduler;
+import io.curie.runtime.work.WorkScheduler;
+import io.curie.shard.rpc.PageSource;
+import io.curie.shard.rpc.ReplicaReply;
+import io.curie.shard.rpc.ReplicaRequest;
+import io.curie.shard.rpc.ReplyLimits;
+import io.curie.shard.rpc.SnapshotRef;
+import io.curie.storage.Store;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Executes this shard's part of the reads on snapshots. A snapshot does not change, but each read
+ * still passes a barrier, so that it knows every acknowledged erasure.
+ */
+public record SnapshotExecutor(
+    ShardSnapshots snapshots,
+    Scheduler scheduler,
+    WorkScheduler work,
+    ReadBatcher readBatcher,
+    Store store,
+    IndexTaskRunner indexTasks,
+    RecordExecutor records,
+    RecordRenderer renderer,
+    ReplyLimits limits,
+    RandomGenerator random) {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
+  private static final int MAX_POLL_COUNT = 200;
+
+  public void execute(
+      ReplicaRequest.AtSnapshot request,
+      BooleanSupplier isCancelled,
+      Consumer<ReplicaReply> callback) {
+    if (request.request() instanceof ReplicaRequest.Restricted(var restriction, var inner)) {
+      var access = new RecordAccess(restriction);
+      new SnapshotExecutor(
+              snapshots,
+              scheduler,
+              work,
+              readBatcher,
+              store,
+              indexTasks,
+              records.withAccess(access),
+              renderer.withAccess(access),
+              limits,
+              random)
+          .execute(new ReplicaRequest.AtSnapshot(request.id(), inner), isCancelled, callback);
+      return;
+    }
+    BitSet partitions = getPartitions(request.request());
+    readBatcher.await(
+        partitions,
+        // An index read asks whether any record is erased, so all admissions must be merged.
+        findIndex(request.request()) == null ? Partition.CURRENT_RECORDS : Partition.CURRENT_EPOCH,
+        callback,
+        _ -> awaitFrames(request, partitions, MAX_POLL_COUNT, isCancelled, callback));
+  }
+
+  private void awaitFrames(
+      ReplicaRequest.AtSnapshot request,
+      BitSet partitions,
+      int remainingPollCount,
+      BooleanSupplier isCancelled,
+      Consumer<ReplicaReply> callback) {
+    Map<Integer, SnapshotReplica> replicas = new TreeMap<>();
+    var pending = new BitSet();
+    var missing = new BitSet();
+    IndexDefinition index = findIndex(request.request());
+    for (int partition : partitions.stream().toArray()) {
+      SnapshotReplica replica = snapshots.findReplica(request.id(), partition);
+      FrozenRecords frame = replica == null ? null : replica.findFrame();
+      if (replica == null) {
+        (snapshots.isBeforePin(request.id(), partition) ? pending : missing).set(partition);
+      } else if (frame == null) {
+        pending.set(partition);
+      } else if (index != null && !frame.hasIndex(index)) {
+        missing.set(partition);
+      } else {
+        replicas.put(partition, replica);
+      }
+    }
+    if (snapshots.hasEnded(request.id())) {
+      callback.accept(new ReplicaReply.Failed(SnapshotRef.EXPIRED));
+    } else if (!missing.isEmpty()) {
+      callback.accept(new ReplicaReply.SnapshotMissing(missing));
+    } else if (pending.isEmpty()) {
+      startRead(request.request(), replicas, isCancelled, callback);
+    } else if (remainingPollCount == 0) {
+      callback.accept(new ReplicaReply.Unreadable(pending));
+    } else {
+      scheduler.schedule(
+          POLL_INTERVAL,
+          () -> awaitFrames(request, partitions, remainingPollCount - 1, isCancelled, callback));
+    }
+  }
+
+  private void startRead(
+      ReplicaRequest request,
+      Map<Integer, SnapshotReplica> replicas,
+      BooleanSupplier isCancelled,
+      Consumer<ReplicaReply> callback) {
+    if (request instanceof ReplicaRequest.CheckSnapshot) {
+      callback.accept(new ReplicaReply.Confirmed());
+      return;
+    }
+    FrozenRecords frame = Objects.requireNonNull(replicas.values().iterator().next().findFrame());
+    var inOtherFrames = new BitSet();
+    replicas.forEach(
+        (partition, replica) -> inOtherFrames.set(partition, !frame.equals(replica.findFrame())));
+    if (inOtherFrames.isEmpty()) {
+      new SnapshotRead(this, frame, replicas, isCancelled, callback).start(request);
+    } else {
+      // The gateway asks other replicas about these, or this shard in a call of their own.
+      callback.accept(new ReplicaReply.Unreadable(inOtherFrames));
+    }
+  }
+
+  private static BitSet getPartitions(ReplicaRequest request) {
+    return switch (request) {
+      case ReplicaRequest.CheckSnapshot check -> check.partitions();
+      case ReplicaRequest.GetRecord get -> RecordExecutor.getPartitions(List.of(get.key()));
+      case ReplicaRequest.ReadRecords read -> RecordExecutor.getPartitions(read.keys());
+      case ReplicaRequest.ReadPage read -> read.partitions();
+      case ReplicaRequest.CountMatches count -> count.partitions();
+      default -> throw new IllegalArgumentException("no snapshot serves " + request.getClass());
+    };
+  }
+
+  private static @Nullable IndexDefinition findIndex(ReplicaRequest request) {
+    return switch (request) {
+      case ReplicaRequest.ReadPage read when read.source() instanceof PageSource.Matches source ->
+          source.index();
+      case ReplicaRequest.CountMatches count -> count.query().index();
+      default -> null;
+    };
+  }
+}

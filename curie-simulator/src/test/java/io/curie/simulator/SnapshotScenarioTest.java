@@ -1,0 +1,282 @@
+package io.curie.simulator;
+
+import static io.curie.simulator.ScriptedCluster.INDEX;
+import static io.curie.simulator.ScriptedCluster.TABLE;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.crdt.Restriction;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Order;
+import io.curie.protocol.RecordBody;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.protocol.SnapshotRequest;
+import io.curie.protocol.Update;
+import io.curie.protocol.Value;
+import io.curie.protocol.Where;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Snapshots under writes, erasures, catch-ups and failures. */
+final class SnapshotScenarioTest {
+  private static final Request COUNT =
+      new Request.Count(TABLE, INDEX, QueryChecker.ANY_STATUS, Schema.STATUS);
+
+  private final ScriptedCluster sites =
+      new ScriptedCluster(1, ClusterSettings.of(2, 3, 12, 1, ScriptedCluster.SMALL_BOUNDS));
+
+  private byte[] openSnapshot(int leaseSeconds) {
+    return ((Response.SnapshotInfo) sites.call(0, new SnapshotRequest.Open(leaseSeconds)))
+        .snapshot();
+  }
+
+  private Response read(byte[] snapshot, Request request) {
+    return sites.call(0, new SnapshotRequest.Read(snapshot, request));
+  }
+
+  private ErrorCode findError(byte[] snapshot, Request request) {
+    return read(snapshot, request) instanceof Response.Failure failure ? failure.code() : null;
+  }
+
+  private static Request get(String key) {
+    return new Request.Get(TABLE, key, null);
+  }
+
+  private Map<String, RecordBody> scan(byte[] snapshot) {
+    Map<String, RecordBody> records = new TreeMap<>();
+    byte[] cursor = null;
+    do {
+      var page = (Response.RecordPage) read(snapshot, new Request.Scan(TABLE, 17, cursor, null));
+      page.records()
+          .forEach(record -> assertThat(records.put(record.key(), record.decodeBody())).isNull());
+      cursor = page.cursor();
+    } while (cursor != null);
+    return records;
+  }
+
+  private void assertIndexAgrees(byte[] snapshot, Map<String, RecordBody> records) {
+    Map<Value, List<String>> keysByStatus =
+        records.keySet().stream()
+            .collect(groupingBy(key -> records.get(key).fields().get("status")));
+    var counts = (Response.Counts) read(snapshot, COUNT);
+    assertThat(counts.count()).isEqualTo(records.size());
+    for (Response.Group group : counts.groups()) {
+      var query =
+          new Request.Query(
+              TABLE,
+              INDEX,
+              Where.equal("status", group.value()),
+              Order.ASCENDING,
+              1000,
+              null,
+              null);
+      assertThat(((Response.QueryPage) read(snapshot, query)).keys())
+          .isEqualTo(keysByStatus.get(group.value()))
+          .hasSize((int) group.count());
+    }
+  }
+
+  private void writeRecords(int site, String status, int count) {
+    for (int index = 0; index < count; index++) {
+      sites.update(site, "k" + index, Update.builder().set("status", status));
+    }
+  }
+
+  private void erase(int site, String key) {
+    assertThat(sites.call(site, new Request.EraseRecord(TABLE, key, null)))
+        .isInstanceOf(Response.Written.class);
+  }
+
+  /**
+   * Each write of a chain follows the previous one's response, and goes to the next of its keys.
+   */
+  private void continueChain(int site, int chain, int step) {
+    Update update = Update.builder().set("step", step).set("status", "s" + step % 3).build();
+    sites.cluster.submit(
+        site,
+        new Request.UpdateRecord(TABLE, chain + "-" + step % 5, update, null),
+        response -> {
+          assertThat(response).isInstanceOf(Response.Written.class);
+          continueChain(site, chain, step + 1);
+        });
+  }
+
+  @Test
+  void showsOneInstantUnderLocalAndRemoteWrites() {
+    for (int chain = 0; chain < 8; chain++) {
+      continueChain(chain % 2, chain, 0);
+    }
+    sites.runSeconds(1);
+    for (int round = 0; round < 6; round++) {
+      byte[] snapshot = openSnapshot(10);
+      Map<String, RecordBody> records = scan(snapshot);
+
+      for (int chain = 0; chain < 8; chain++) {
+        String prefix = chain + "-";
+        var steps =
+            IntStream.range(0, 5)
+                .mapToLong(index -> records.get(prefix + index).fields().get("step").asLong())
+                .summaryStatistics();
+        assertThat(steps.getMax() - steps.getMin()).isEqualTo(4);
+      }
+      assertIndexAgrees(snapshot, records);
+      assertThat(scan(snapshot)).isEqualTo(records).isNotEqualTo(sites.scan(0));
+      sites.call(0, new SnapshotRequest.Close(snapshot));
+    }
+  }
+
+  @Test
+  void outlastsACatchUpThatOnlyItsErasureChanges() {
+    writeRecords(0, "old", 40);
+    sites.awaitConvergence();
+    sites.isolate(0);
+    erase(1, "k3");
+    // These overflow the backlog of each partition, so the erasure arrives as a row.
+    for (int index = 0; index < 480; index++) {
+      if (index % 60 != 3) {
+        sites.update(
+            1,
+            "k" + index % 60,
+            Update.builder().set("status", "new").set("note", index + "x".repeat(1000)));
+      }
+    }
+    Map<String, RecordBody> expected = sites.scan(0);
+    byte[] snapshot = openSnapshot(600);
+    assertIndexAgrees(snapshot, expected);
+    sites.heal();
+    assertThat(sites.awaitConvergence()).hasSize(59);
+
+    expected.remove("k3");
+    assertThat(scan(snapshot)).isEqualTo(expected);
+    assertThat(findError(snapshot, COUNT)).isEqualTo(ErrorCode.SNAPSHOT_EXPIRED);
+  }
+
+  @Test
+  void erasureHidesItsRecordAndIsPurgedOnceTheSnapshotEnds() {
+    writeRecords(0, "open", 10);
+    erase(0, "k1");
+    byte[] snapshot = openSnapshot(600);
+    sites.call(
+        0, new Request.UpdateRecord(TABLE, "k1", Update.builder().set("a", 1).build(), null));
+    erase(0, "never written");
+    assertIndexAgrees(snapshot, scan(snapshot));
+
+    erase(0, "k2");
+    assertThat(findError(snapshot, get("k2"))).isEqualTo(ErrorCode.NOT_FOUND);
+    assertThat(scan(snapshot)).hasSize(8).doesNotContainKey("k2");
+    assertThat(findError(snapshot, COUNT)).isEqualTo(ErrorCode.SNAPSHOT_EXPIRED);
+
+    var operator = new SiteOperator(sites, 0);
+    Map<String, String> arguments = Map.of("table", TABLE, "key", "k2");
+    sites.runSeconds(40);
+    assertThat(operator.execute("erasure.status", arguments))
+        .containsEntry("state", Value.of("purging"));
+    sites.call(0, new SnapshotRequest.Close(snapshot));
+    operator.waitUntil(
+        site -> site.execute("erasure.status", arguments).get("state").equals(Value.of("purged")));
+  }
+
+  @Test
+  void survivesRestartsUntilAPartitionHasLostItsLastCopy() {
+    writeRecords(0, "old", 30);
+    Map<String, RecordBody> expected = sites.scan(0);
+    byte[] snapshot = openSnapshot(600);
+    writeRecords(0, "new", 40);
+    sites.runSeconds(35); // A restart from an earlier checkpoint would reach the pin again.
+
+    for (SimulatedNode node : sites.cluster.getNodes(0)) {
+      assertThat(scan(snapshot)).isEqualTo(expected);
+      assertIndexAgrees(snapshot, expected);
+      node.crash();
+      sites.runSeconds(3);
+      node.start();
+      sites.runSeconds(5);
+    }
+    assertThat(findError(snapshot, get("k1"))).isEqualTo(ErrorCode.SNAPSHOT_EXPIRED);
+    assertThat(findError(snapshot, COUNT)).isEqualTo(ErrorCode.SNAPSHOT_EXPIRED);
+  }
+
+  @Test
+  void readsExtendTheLease() {
+    writeRecords(0, "open", 1);
+    byte[] snapshot = openSnapshot(10);
+    for (int round = 0; round < 4; round++) {
+      sites.runSeconds(9.5);
+      assertThat(findError(snapshot, get("k0"))).isNull();
+    }
+    sites.runSeconds(13);
+    assertThat(findError(snapshot, get("k0"))).isEqualTo(ErrorCode.SNAPSHOT_EXPIRED);
+  }
+
+  @Test
+  void siteRefusesTheNinthSnapshotUntilOneIsClosed() {
+    List<byte[]> snapshots = IntStream.range(0, 8).mapToObj(_ -> openSnapshot(600)).toList();
+    assertThat(((Response.Failure) sites.call(0, new SnapshotRequest.Open(10))).code())
+        .isEqualTo(ErrorCode.OVERLOADED);
+
+    assertThat(sites.call(0, new SnapshotRequest.Close(snapshots.getFirst())))
+        .isEqualTo(new Response.Done());
+    assertThat(findError(openSnapshot(10), COUNT)).isNull();
+    assertThat(findError(snapshots.getFirst(), COUNT)).isEqualTo(ErrorCode.SNAPSHOT_EXPIRED);
+  }
+
+  @Test
+  void refusesWhatBelongsToAnotherSiteSnapshotOrIndex() {
+    writeRecords(0, "open", 5);
+    byte[] snapshot = openSnapshot(600);
+    byte[] cursor =
+        ((Response.RecordPage) read(snapshot, new Request.Scan(TABLE, 1, null, null))).cursor();
+    var nextPage = new Request.Scan(TABLE, 1, cursor, null);
+    sites.call(0, new Request.PutIndex(TABLE, "later", List.of(Schema.NOTE)));
+    sites.runSeconds(3);
+
+    assertThat(findError(openSnapshot(10), nextPage)).isEqualTo(ErrorCode.INVALID_REQUEST);
+    assertThat(((Response.Failure) sites.call(0, nextPage)).code())
+        .isEqualTo(ErrorCode.INVALID_REQUEST);
+    assertThat(((Response.Failure) sites.call(1, new SnapshotRequest.Read(snapshot, COUNT))).code())
+        .isEqualTo(ErrorCode.SNAPSHOT_EXPIRED);
+    assertThat(findError(new byte[] {1, 2}, COUNT)).isEqualTo(ErrorCode.INVALID_REQUEST);
+    assertThat(findError(snapshot, new Request.Count(TABLE, "later", Where.ALL, null)))
+        .isEqualTo(ErrorCode.SNAPSHOT_EXPIRED);
+  }
+
+  @Test
+  void restrictedTokenSeesOnlyWhatItsRestrictionAllowsInTheSnapshot() {
+    writeRecords(0, "open", 6);
+    writeRecords(0, "closed", 4);
+    sites.update(0, "k5", Update.builder().set("note", "hidden"));
+    byte[] snapshot = openSnapshot(600);
+    writeRecords(0, "open", 8);
+    var restriction =
+        new Restriction(
+            List.of(new Restriction.Limit(Schema.STATUS, List.of(Value.of("open")))),
+            List.of(Schema.NOTE));
+    List<Response> responses = new ArrayList<>();
+    for (Request request :
+        List.of(
+            get("k0"),
+            new Request.Scan(TABLE, 100, null, null),
+            COUNT,
+            new Request.Query(
+                TABLE, INDEX, QueryChecker.ANY_STATUS, Order.ASCENDING, 100, null, null))) {
+      sites.cluster.submit(
+          0,
+          new SnapshotRequest.Read(snapshot, request),
+          AccessChecker.restrictCallback(restriction, responses::add));
+      sites.runSeconds(1);
+    }
+
+    assertThat(((Response.Failure) responses.get(0)).code()).isEqualTo(ErrorCode.NOT_FOUND);
+    assertThat(((Response.RecordPage) responses.get(1)).records())
+        .hasSize(2)
+        .map(record -> (Value) record.decodeBody().fields())
+        .containsOnly(Value.from(Map.of("status", "open")));
+    assertThat(((Response.Counts) responses.get(2)).count()).isEqualTo(2);
+    assertThat(((Response.QueryPage) responses.get(3)).keys()).containsExactly("k4", "k5");
+  }
+}

@@ -1,0 +1,50 @@
+# Snapshots for reports
+
+## Problem
+
+With 400 writes a second moving cases between regions, five regional counts missed the total in 43 of 60 reports. The only snapshot was a backup, which took 82 s to write and read back.
+A snapshot must serve counts and queries, not only records. It must open within 300 ms, and cost nothing while there is none.
+
+An arbitrary past epoch does not exist in a partition, which combines the epochs that it skips. Only a pin stops at an exact vector, so a snapshot is a leased pin.
+The question was what a replica keeps when it reaches that pin.
+
+## Options
+
+None but the last was built, so the costs of the others are estimates for a shard of 15 million records in 38 partitions, with three indexes.
+
+| Option | Why not |
+| --- | --- |
+| Undo rows in the replicated state: the first change of a key saves its former record | It survives restarts and never delays a purge. But it adds 2 KB to most writes, and a hook to each path that changes a record, a catch-up's write-back included. A count must read both versions of every changed record: about 10 s after ten minutes at the peak. |
+| A second posting tree for the former and one for the new versions | It doubles the index work of each write, and a minimum cannot be subtracted. |
+| A store snapshot and copy-on-write indexes for each partition, as a backup has for records | Partitions share their shard's trees, so 38 copies of the lists of leaves take 365 MB, and a count walks 38 trees. |
+| One such copy per shard, with each partition paused until the last has reached the pin | All requests of the shard would wait for its slowest merge, up to 250 ms. |
+| **One copy per shard, set back to each partition's pin** | Chosen. |
+
+## Mechanism
+
+At its pin, a replica notes its position in the change feed, opens a store snapshot, and goes on. When all replicas of the shard have done so, or after 100 ms, the shard takes one **frame**:
+a store snapshot and a copy of each list of leaves. The feed names the few keys that each replica has changed since its pin. A reader thread puts their former records over the frame's store, and the inverse posting changes into its leaves.
+
+After that, the ordinary page and count code runs on the frame. The write path has no hook, and paging needs no history of terms.
+
+- **Late replicas** get a further frame. A call that spans two frames is refused for the second, and the gateway's retry separates them. That saved a second merge of pages and counts on the replica.
+- **A catch-up's admission** changes too many keys to set back, so it takes the frame first. The coordinator starts no snapshot in the admitting epoch, where every partition would take one of its own.
+- **A new coordinator** reads the lease from the pin's id, so the layout of an epoch is unchanged.
+- **Snapshots do not pause balancing,** as other pins do. Overlapping reports could pause it forever, and a move leaves two replicas that have the snapshot.
+
+## Erasure
+
+Erased records must disappear, and counts must add up. Both cannot hold for a count that included the record, so that count fails.
+Failing only the counts that match the record would have been an oracle: bisecting `where` finds the erased values. A query's cursor can hold the erased term too. So all index reads of that table fail.
+Scans go on without the record, because one erasure should not end an export of an hour.
+
+Each read passes a barrier although its data is fixed, so that it knows every acknowledged erasure. The rows of a catch-up are erased when it is admitted, long after they were staged,
+so a replica remembers those keys. One that restarted in between lacks them, and gives its snapshots up at the admission.
+
+The purge waits for open snapshots, as it does for a backup. The age limit of six hours bounds that, and each shard enforces it without the coordinator.
+
+## Tests
+
+`SnapshotChecker` runs in every random simulation. Of its first 100 seeds, two failed with an expiry that no fault explained. Both were planned restarts of all nodes, which do lose a snapshot.
+
+The first test of a catch-up passed without the code for staged erasures: its writes fit the backlog, so no catch-up happened. Two mutations now guard that code and the setting back.
