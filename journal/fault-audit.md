@@ -104,3 +104,30 @@ A model that had written none of the changes after `19aaace8` repeated both chec
 | Stale forms | A nested edit, a removed field, a set and a counter at once, after a restart, through HTTP, bulk, the CLI, Java and import; a stale delete; forms around discards | No fault |
 | Dashboards, import and lifecycle, from the manual | `in` with ranges and filters, buckets, arrays of objects; missing values, generated and composite keys; a drop across a split; expiry; a new certificate, authority and secret; status without a majority | An import loses `deleted_concurrently` of a record without fields, which remains [open](open-problems.md#import-backups-and-tokens) |
 | Upgrade from 0.1.0 under writes, then two shards | The steps of `bin/test-upgrade` | 3,622 writes acknowledged and 3,622 stored, both times |
+
+## Value files, backups and the changed tests of 0.3.0
+
+A model that had written none of `32b119a3..b2c46e8e` ran two sites of three processes, with 10,000 records of 0.5 to 5 KB. It compared every multi-get, and the final scans, with an exact model.
+
+| Trial | Result |
+| --- | --- |
+| 7 kills of a node or site as a value file appeared, and a disk that filled at such a moment; 200,000 writes | No wrong read, and all replicas equal |
+| Value files that were deleted (twice), truncated (twice) or overwritten in 30 places | Each shard was quarantined and refilled. 70,580 reads were right. |
+| 406 erasures in 6 bulks, three of them with a kill or the full disk | Once a site said `purged`, `grep` found no former value of those keys in its files. Before, it found them in value files. |
+| Full and incremental backups with two assistants; `restore-table`; a restore in three parts, of which one was killed and repeated | Equal to the model |
+| 0.2.0 killed during a split after about 1,100 random writes of all kinds, twice, and started as 0.3.0 | Both sites showed the records that they had shown before. Checkpoints held an unknown share of the writes. |
+| 450 queries and counts with `similar` on 1,500 names of 7 letters from four scripts, two of them outside the BMP | Equal to a textbook implementation of the distance |
+
+The suspected difference in the replay of old writes was not reproduced. By the code, a write must add over 4 MiB, and an amount between two replicas' encoded sizes of its record. Any such write grows the record, and is
+refused either way, unless it is a restore or assigns existing counters.
+
+`SlowStoreTest.longerWriteBacklogFailsNoRequest` now fails for 19 of 100 seeds, not 4: 11 refuse writes, and in 8 a read takes 0.5 to 1.1 s. The [smaller reserve](apply-backpressure.md#the-reserve-follows-the-buffers-size) is the likely cause.
+No refused write appeared. The test's write buffer has 3 KB, so production sizes are affected only while a snapshot has shrunk the buffer below 1 MiB.
+
+| Changed test | Verdict |
+| --- | --- |
+| `ExamplesTest` | As strict. `test_retries.py` checks the same header through the client's public interface, and `.ci/run` runs it. |
+| `FeedConsumer`, `Workload`, `Backups`, `QueryModelTest` | Stricter: they add segments, sites, functions and conditions, and drop no check. The workload never replaced an index; it now does. |
+| `ResumedCommandTest`, `SequenceLogTest`, `HeapEstimator` | The deleted cases tested code that was deleted with them. `LargeAdmissionTest` bounds the growth of the buffers instead of their size, and more tightly. |
+| `FatalErrorTest`, `DamagedSiteTest` | As strict. They damage value files now, and `RocksStorageTest` still damages RocksDB's. |
+| `RecoveryTest.erasedValuesLeaveEveryFile` | Unchanged, but weaker: its record is too small for a value file. It now also erases a large one, in a bulk. |
