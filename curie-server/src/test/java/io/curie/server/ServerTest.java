@@ -168,6 +168,15 @@ final class ServerTest {
     assertThat(response.statusCode()).as(response.body()).isEqualTo(expectedStatus);
   }
 
+  @ParameterizedTest
+  @CsvSource({"write, 403", "admin, 200"})
+  void bulkErasureNeedsRoleAdmin(String token, int expectedStatus) throws Exception {
+    String bulk = "{\"operations\": [{\"key\": \"case-3\", \"erase\": true}]}";
+
+    assertThat(send(1, token, "POST", "/v1/tables/cases/bulk", bulk).statusCode())
+        .isEqualTo(expectedStatus);
+  }
+
   @Test
   void countTokenListsOnlyCommonValuesAndItsOwnFields() throws Exception {
     String table = "/v1/tables/cases";

@@ -6,15 +6,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.multiraft.GroupMessage;
 import io.curie.protocol.Request;
+import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.runtime.Tuning;
+import io.curie.storage.StoreTable;
 import io.curie.storage.wal.MemoryDisk;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Writes to a record that is already purged. */
+/** Erasures in bulks, and writes to a record that is already purged. */
 final class PurgeScenarioTest {
   private static final String MARKER = "q7Zr1xKw93Lm";
   private static final Request WRITE =
@@ -64,12 +68,61 @@ final class PurgeScenarioTest {
     assertThat(isPurged("erased")).isFalse();
   }
 
+  @Test
+  void bulkErasureDefeatsConcurrentEditsAndIsPurgedInEverySite() {
+    var sites = new ScriptedCluster(1, 2, Tuning.DEFAULT);
+    List<String> keys = IntStream.range(0, 20).mapToObj(index -> "case-" + index).toList();
+    keys.forEach(key -> sites.update(0, key, Update.builder().set("status", MARKER)));
+    sites.update(0, "kept", Update.builder().set("status", "open"));
+    sites.awaitConvergence();
+    sites.isolate(1);
+    sites.update(1, keys.getFirst(), Update.builder().set("name", MARKER));
+
+    assertThat(sites.call(0, createBulkErasure(keys)))
+        .isInstanceOfSatisfying(
+            Response.BulkResults.class, bulk -> assertThat(bulk.countFailures()).isZero());
+    sites.heal();
+
+    assertThat(sites.awaitConvergence()).containsOnlyKeys("kept");
+    for (int site = 0; site < 2; site++) {
+      var siteOperator = new SiteOperator(sites, site);
+      keys.forEach(key -> siteOperator.waitUntil(_ -> isPurged(siteOperator, key)));
+      assertThat(sites.cluster.getNodes(site)).noneMatch(PurgeScenarioTest::hasMarkerInLog);
+      for (StoreTable table : StoreTable.values()) {
+        assertThat(sites.listRows(site, table)).noneMatch(row -> row.contains(MARKER));
+      }
+    }
+  }
+
+  @Test
+  void droppedTableAcceptsABulkErasure() {
+    operator.execute("table.drop", Map.of("table", TABLE));
+
+    assertThat(script.call(0, createBulkErasure(List.of("a", "b"))))
+        .isInstanceOf(Response.BulkResults.class);
+
+    operator.waitUntil(_ -> isPurged("a") && isPurged("b"));
+  }
+
+  private static Request createBulkErasure(List<String> keys) {
+    return new Request.Bulk(
+        TABLE,
+        keys.stream()
+            .<Request.RecordWrite>map(key -> new Request.EraseRecord(TABLE, key, null))
+            .toList(),
+        null);
+  }
+
   private void eraseRecord(String key) {
     script.call(0, new Request.EraseRecord(TABLE, key, null));
     operator.waitUntil(_ -> isPurged(key));
   }
 
   private boolean isPurged(String key) {
+    return isPurged(operator, key);
+  }
+
+  private static boolean isPurged(SiteOperator operator, String key) {
     return operator
         .execute("erasure.status", Map.of("table", TABLE, "key", key))
         .get("state")
