@@ -32,6 +32,9 @@ public final class SequenceLog {
     boolean isDirty;
     boolean isStored;
 
+    /** Is false only after {@link #entries} were read from the store, until the read-ahead. */
+    boolean hasLoadedSuccessor = true;
+
     Chunk(long id) {
       this.id = id;
     }
@@ -143,6 +146,9 @@ public final class SequenceLog {
     ByteReader entry = loadEntries(chunk).read(Math.toIntExact(sequence - chunk.firstSequence));
     if (!chunk.isDirty && isOversized(chunk)) {
       chunk.entries = null;
+    }
+    if (!chunk.hasLoadedSuccessor && sequence - chunk.firstSequence >= chunk.entryCount / 2) {
+      loadSuccessor(chunk);
     }
     return entry;
   }
@@ -312,8 +318,18 @@ public final class SequenceLog {
       byte[] row = Objects.requireNonNull(store.get(StoreTable.STREAMS, getKey(chunk)), "chunk");
       replaceLoadedChunk(chunk);
       chunk.entries = PackedEntries.fromBytes(row);
+      chunk.hasLoadedSuccessor = false;
     }
     return chunk.entries;
+  }
+
+  /** Readers of old entries ascend, so only their first chunk makes the store's thread wait. */
+  private void loadSuccessor(Chunk chunk) {
+    chunk.hasLoadedSuccessor = true;
+    Map.Entry<Long, Chunk> next = chunks.higherEntry(chunk.id);
+    if (next != null && next.getValue().entries == null && !isOversized(next.getValue())) {
+      store.load(StoreTable.STREAMS, List.of(getKey(next.getValue())), () -> {});
+    }
   }
 
   /** Readers may pass all logs of a store while no checkpoint runs. */

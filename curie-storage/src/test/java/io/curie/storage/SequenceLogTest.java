@@ -2,10 +2,12 @@ package io.curie.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -52,6 +54,30 @@ final class SequenceLogTest {
         verifyContents(log, expected, point, "seed=" + seed + " step=" + step);
       }
     }
+  }
+
+  @Test
+  void ascendingReaderWaitsOnlyForItsFirstChunk() {
+    var storage = new MemoryStorage();
+    Queue<Runnable> diskTasks = new ArrayDeque<>();
+    Store store = storage.openStore(diskTasks::add);
+    var log = new SequenceLog(store, KEY_PREFIX, CHUNK_BYTES);
+    for (long sequence = 1; sequence <= 100; sequence++) {
+      log.append(sequence, new byte[] {(byte) sequence, 0, 0, 0, 0});
+    }
+    log.save();
+    store.checkpointAndWait();
+    storage.setReadSlow(true);
+    long startCount = storage.getReadRowCount();
+
+    for (long sequence = 1; sequence <= 100; sequence++) {
+      assertThat(log.get(sequence)).startsWith((byte) sequence);
+      while (!diskTasks.isEmpty()) {
+        diskTasks.remove().run();
+      }
+    }
+
+    assertThat(storage.getReadRowCount() - startCount).isOne();
   }
 
   @Test
