@@ -39,6 +39,11 @@ interface Engine extends StoreReader, AutoCloseable {
   /** See {@link Store#readInBackground}. {@code read} may also read this engine. */
   <T> void readInBackground(Supplier<T> read, Consumer<T> onRead);
 
+  /** See {@link Store#scanInBackground}. */
+  default <T> void scanInBackground(Supplier<T> read, Consumer<T> onRead) {
+    readInBackground(read, onRead);
+  }
+
   StoreSnapshot openSnapshot();
 
   /** Starts to rewrite the files that hold the range, without its deleted and replaced values. */

@@ -78,12 +78,11 @@ final class RocksEngine implements Engine {
   private final WritePacer pacer;
   private final Statistics statistics;
   private final Executor storeExecutor;
-  private final ExecutorService checkpointExecutor = createExecutor("curie-checkpoint");
-  private final ExecutorService compactionExecutor = createExecutor("curie-compaction");
-  private final ExecutorService collectorExecutor = createExecutor("curie-collector");
-  private final ExecutorService readExecutor =
-      Executors.newFixedThreadPool(
-          READER_THREAD_COUNT, Thread.ofPlatform().name("curie-reader").daemon().factory());
+  private final ExecutorService checkpointExecutor = createPool("curie-checkpoint", 1);
+  private final ExecutorService compactionExecutor = createPool("curie-compaction", 1);
+  private final ExecutorService collectorExecutor = createPool("curie-collector", 1);
+  private final ExecutorService readExecutor = createPool("curie-reader", READER_THREAD_COUNT);
+  private final ExecutorService scanExecutor = createPool("curie-scanner", READER_THREAD_COUNT);
 
   /** It reuses the thread that ran last, whose caches are warm. {@link RowLoader} bounds it. */
   private final ExecutorService loadExecutor =
@@ -197,6 +196,11 @@ final class RocksEngine implements Engine {
   @Override
   public <T> void readInBackground(Supplier<T> read, Consumer<T> onRead) {
     readOn(readExecutor, read, onRead);
+  }
+
+  @Override
+  public <T> void scanInBackground(Supplier<T> read, Consumer<T> onRead) {
+    readOn(scanExecutor, read, onRead);
   }
 
   @Override
@@ -343,7 +347,12 @@ final class RocksEngine implements Engine {
     database.cancelAllBackgroundWork(false);
     List<ExecutorService> executors =
         List.of(
-            checkpointExecutor, compactionExecutor, collectorExecutor, readExecutor, loadExecutor);
+            checkpointExecutor,
+            compactionExecutor,
+            collectorExecutor,
+            readExecutor,
+            scanExecutor,
+            loadExecutor);
     executors.forEach(ExecutorService::shutdownNow);
     executors.forEach(ExecutorService::close);
     openCursors.forEach(RocksCursor::close);
@@ -545,9 +554,9 @@ final class RocksEngine implements Engine {
     }
   }
 
-  private static ExecutorService createExecutor(String threadName) {
-    return Executors.newSingleThreadExecutor(
-        Thread.ofPlatform().name(threadName).daemon().factory());
+  private static ExecutorService createPool(String threadName, int threadCount) {
+    return Executors.newFixedThreadPool(
+        threadCount, Thread.ofPlatform().name(threadName).daemon().factory());
   }
 
   private interface RocksTask {

@@ -108,6 +108,14 @@ public final class Store implements StoreReader, AutoCloseable {
     engine.readInBackground(read, onRead);
   }
 
+  /**
+   * Like {@link #readInBackground}, for a step of a job that reads whole tables. Its thread has a
+   * low priority, and serves no request.
+   */
+  public <T> void scanInBackground(Supplier<T> read, Consumer<T> onRead) {
+    engine.scanInBackground(read, onRead);
+  }
+
   /** Like {@link #load}, for background work, which bounds its own keys in progress. */
   public void prefetch(StoreTable table, List<byte[]> keys, Runnable onLoaded) {
     loader.prefetch(table, keys, onLoaded);

@@ -12,9 +12,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.zip.CRC32C;
 
 /**
@@ -41,9 +39,18 @@ record ValueFile(long number, Path path, FileChannel channel, long sizeBytes) {
    */
   private static final int COMPRESSION_LEVEL = -3;
 
-  // The idle contexts. There are at most as many as threads that have used one at the same time.
-  private static final Deque<ZstdCompressCtx> COMPRESSORS = new ConcurrentLinkedDeque<>();
-  private static final Deque<ZstdDecompressCtx> DECOMPRESSORS = new ConcurrentLinkedDeque<>();
+  /** Holds the entry of an ordinary record. */
+  private static final int READ_BUFFER_BYTES = 16 << 10;
+
+  private static final StripedPool<ZstdCompressCtx> COMPRESSORS =
+      new StripedPool<>(
+          () -> new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL), ZstdCompressCtx::close);
+  private static final StripedPool<Decoder> DECODERS =
+      new StripedPool<>(
+          () -> new Decoder(new ZstdDecompressCtx(), new byte[READ_BUFFER_BYTES]),
+          decoder -> decoder.context().close());
+
+  private record Decoder(ZstdDecompressCtx context, byte[] buffer) {}
 
   /** The key and location of a value. */
   record IndexEntry(byte[] key, ValuePointer pointer) {}
@@ -54,15 +61,12 @@ record ValueFile(long number, Path path, FileChannel channel, long sizeBytes) {
 
   static ByteBuffer encodeEntry(byte[] key, byte[] value) {
     var entry = new byte[HEADER_BYTES + (int) Zstd.compressBound(value.length)];
-    ZstdCompressCtx compressor = COMPRESSORS.poll();
-    if (compressor == null) {
-      compressor = new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL);
-    }
+    ZstdCompressCtx compressor = COMPRESSORS.acquire();
     int length =
         HEADER_BYTES
             + compressor.compressByteArray(
                 entry, HEADER_BYTES, entry.length - HEADER_BYTES, value, 0, value.length);
-    COMPRESSORS.push(compressor);
+    COMPRESSORS.release(compressor);
     ByteBuffer buffer = ByteBuffer.wrap(entry, 0, length).putInt(Integer.BYTES, value.length);
     return buffer.putInt(0, computeChecksum(key, entry, Integer.BYTES, length));
   }
@@ -76,22 +80,24 @@ record ValueFile(long number, Path path, FileChannel channel, long sizeBytes) {
 
   /** Returns the value of {@code key}, followed by {@code suffix}. */
   byte[] readValue(byte[] key, ValuePointer pointer, byte[] suffix) {
-    byte[] bytes = readRange(pointer.offset(), pointer.length());
-    ByteBuffer entry = ByteBuffer.wrap(bytes);
-    checkIntact(
-        entry.getInt(0) == computeChecksum(key, bytes, Integer.BYTES, pointer.length()),
-        pointer.offset());
-    int valueLength = entry.getInt(Integer.BYTES);
-    var value = new byte[valueLength + suffix.length];
-    ZstdDecompressCtx decompressor = DECOMPRESSORS.poll();
-    if (decompressor == null) {
-      decompressor = new ZstdDecompressCtx();
+    Decoder decoder = DECODERS.acquire();
+    try {
+      int length = pointer.length();
+      byte[] bytes = length <= READ_BUFFER_BYTES ? decoder.buffer() : new byte[length];
+      readRange(pointer.offset(), bytes, length);
+      ByteBuffer entry = ByteBuffer.wrap(bytes);
+      checkIntact(
+          entry.getInt(0) == computeChecksum(key, bytes, Integer.BYTES, length), pointer.offset());
+      int valueLength = entry.getInt(Integer.BYTES);
+      var value = new byte[valueLength + suffix.length];
+      decoder
+          .context()
+          .decompressByteArray(value, 0, valueLength, bytes, HEADER_BYTES, length - HEADER_BYTES);
+      System.arraycopy(suffix, 0, value, valueLength, suffix.length);
+      return value;
+    } finally {
+      DECODERS.release(decoder);
     }
-    decompressor.decompressByteArray(
-        value, 0, valueLength, bytes, HEADER_BYTES, bytes.length - HEADER_BYTES);
-    DECOMPRESSORS.push(decompressor);
-    System.arraycopy(suffix, 0, value, valueLength, suffix.length);
-    return value;
   }
 
   /** Returns the entry unchecked. A copy of it keeps its checksum. */
@@ -124,7 +130,13 @@ record ValueFile(long number, Path path, FileChannel channel, long sizeBytes) {
   }
 
   private byte[] readRange(long offset, int length) {
-    ByteBuffer buffer = ByteBuffer.allocate(length);
+    var bytes = new byte[length];
+    readRange(offset, bytes, length);
+    return bytes;
+  }
+
+  private void readRange(long offset, byte[] target, int length) {
+    ByteBuffer buffer = ByteBuffer.wrap(target);
     try {
       while (buffer.position() < length) {
         buffer.limit(Math.min(length, buffer.position() + MAX_TRANSFER_BYTES));
@@ -138,7 +150,6 @@ record ValueFile(long number, Path path, FileChannel channel, long sizeBytes) {
           "cannot read %s at offset=%d: %s".formatted(path, offset, e.getMessage()),
           e);
     }
-    return buffer.array();
   }
 
   private void checkIntact(boolean isIntact, long offset) {

@@ -16,6 +16,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -68,7 +69,8 @@ final class RecordJson {
 
   /** Returns the object for {@code content}, without a member for a null argument. */
   static String format(@Nullable String key, RecordContent content, @Nullable ExportBase base) {
-    Map<String, Object> fields = new HashMap<>();
+    // The paths ascend, so the members need no sorting.
+    Map<String, Object> fields = new LinkedHashMap<>();
     Map<String, Object> types = new HashMap<>();
     Map<String, Object> conflicts = new HashMap<>();
     FieldPath lastAdded = null;
@@ -226,7 +228,7 @@ final class RecordJson {
   private static void addNested(Map<String, Object> root, FieldPath path, Value value) {
     Map<String, Object> parent = root;
     for (String name : path.segments().subList(0, path.segments().size() - 1)) {
-      parent = (Map<String, Object>) parent.computeIfAbsent(name, _ -> new HashMap<>());
+      parent = (Map<String, Object>) parent.computeIfAbsent(name, _ -> new LinkedHashMap<>());
     }
     parent.put(path.segments().getLast(), value);
   }

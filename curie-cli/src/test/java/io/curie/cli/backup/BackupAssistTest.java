@@ -122,10 +122,14 @@ final class BackupAssistTest {
     String token = exchange.getRequestHeaders().getFirst("Authorization").replace("Bearer ", "");
     Map<String, ?> pin =
         Map.of(
-            "id", 1,
-            "site", "east",
-            "partition_count", PARTITION_COUNT,
-            "vector", AdminArguments.encode(VersionVector.EMPTY::encode));
+            "id",
+            1,
+            "site",
+            "east",
+            "partition_count",
+            PARTITION_COUNT,
+            "vector",
+            AdminArguments.encode(VersionVector.EMPTY::encode));
     byte[] body = Json.toTree(pin).toString().getBytes(UTF_8);
     int status = 200;
     if (exchange.getRequestURI().getPath().endsWith(".read")) {

@@ -102,7 +102,7 @@ public final class CatchUpSource {
           } else {
             work.runOffThread(
                 WorkClass.BACKUP,
-                state::readInBackground,
+                state::scanInBackground,
                 () -> state.readPage(selection),
                 page -> {
                   work.charge(WorkClass.BACKUP, page.rows().length * GATEWAY_NANOS_PER_PAGE_BYTE);

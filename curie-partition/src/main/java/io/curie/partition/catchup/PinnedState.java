@@ -78,13 +78,20 @@ public final class PinnedState {
 
   /** Runs {@code read} on another thread, then {@code onRead} on the shard's, even if closed. */
   <T> void readInBackground(Supplier<T> read, Consumer<T> onRead) {
+    store.readInBackground(read, retainUntilAfter(onRead));
+  }
+
+  /** Like {@link #readInBackground}; see {@link Store#scanInBackground}. */
+  <T> void scanInBackground(Supplier<T> read, Consumer<T> onRead) {
+    store.scanInBackground(read, retainUntilAfter(onRead));
+  }
+
+  private <T> Consumer<T> retainUntilAfter(Consumer<T> onRead) {
     referenceCount++;
-    store.readInBackground(
-        read,
-        result -> {
-          onRead.accept(result);
-          releaseReference();
-        });
+    return result -> {
+      onRead.accept(result);
+      releaseReference();
+    };
   }
 
   /**

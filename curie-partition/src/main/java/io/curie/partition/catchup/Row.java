@@ -12,9 +12,15 @@ import java.util.function.BiConsumer;
 public record Row(RecordKey key, RecordDiff diff) {
   /** Writes all keys before all diffs, because each column compresses better alone. */
   public static byte[] encodeAll(List<Row> rows) {
-    var writer = new ByteWriter(4096).writeList(rows, (row, output) -> row.key().encode(output));
-    rows.forEach(row -> writer.writeBytes(row.diff().toBytes()));
-    return writer.toByteArray();
+    var keys = new ByteWriter(1024).writeList(rows, (row, output) -> row.key().encode(output));
+    List<byte[]> diffs = rows.stream().map(row -> row.diff().toBytes()).toList();
+    int length = keys.size();
+    for (byte[] diff : diffs) {
+      length += ByteWriter.getVarLongLength(diff.length) + diff.length;
+    }
+    var writer = new ByteWriter(length).writeRaw(keys.array(), 0, keys.size());
+    diffs.forEach(writer::writeBytes);
+    return writer.array();
   }
 
   public static List<Row> decodeAll(byte[] bytes) {

@@ -171,7 +171,7 @@ public final class ShardVerifier {
       }
       work.<Boolean>submitOffThread(
           WorkClass.LONG_REQUEST,
-          store::readInBackground,
+          store::scanInBackground,
           this::runStep,
           isFinished -> {
             if (isFinished && ++finishedTaskCount == scans.size()) {

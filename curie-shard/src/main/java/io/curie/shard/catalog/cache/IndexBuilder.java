@@ -87,7 +87,7 @@ public final class IndexBuilder {
   }
 
   private <T> void readOffThread(Supplier<T> read, Consumer<T> onRead) {
-    work.runOffThread(WorkClass.INDEX_BUILD, indexes.getStore()::readInBackground, read, onRead);
+    work.runOffThread(WorkClass.INDEX_BUILD, indexes.getStore()::scanInBackground, read, onRead);
   }
 
   private void runStep() {
