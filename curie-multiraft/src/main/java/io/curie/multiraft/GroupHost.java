@@ -96,7 +96,7 @@ public final class GroupHost {
     this.work = work;
     this.factory = factory;
     this.log = new ShardLog(environment, log, store);
-    peers = new Peers(environment, this.log, expiredReadTag);
+    peers = new Peers(environment, this.log, expiredReadTag, this::requestRun);
     sharedRounds = new SharedRounds(peers, expiredReadTag);
     driver = new ReplicaDriver(environment, work, this.log, sharedRounds, this::flush);
     delayProbe = new DelayProbe(environment.clock(), this.log);
@@ -494,6 +494,10 @@ public final class GroupHost {
     if (batch.statusReply() != null) {
       peers.getStatusExchange(node).onReply(batch.statusReply(), this::confirmReads);
     }
+  }
+
+  private void requestRun() {
+    driver.requestRun();
   }
 
   private void confirmReads(int groupId) {

@@ -45,8 +45,6 @@ final class Peers {
     /** Whether this process has checked the mark that the peer observed of this shard. */
     boolean isChecked;
 
-    boolean isBatchDue;
-
     Peer(Address address, LogMark observedMark) {
       this.address = address;
       this.observedMark = observedMark;
@@ -54,12 +52,14 @@ final class Peers {
           new StatusExchange(
               address.node(),
               environment.random().nextLong(),
+              environment.clock()::getMonotonicNanos,
               () -> nextRound,
-              () -> requestBatch(this));
+              () -> duePeers.add(this));
     }
   }
 
   final LineageExchange lineageExchange;
+  final HedgedRounds hedgedRounds;
 
   private final Environment environment;
   private final ShardLog log;
@@ -73,7 +73,9 @@ final class Peers {
   private boolean isRecovering;
   private long nextRound;
 
-  Peers(Environment environment, ShardLog log, LongSupplier expiredReadTag) {
+  /** {@code flushRequester} causes a call of {@link #flush} in the current iteration. */
+  Peers(Environment environment, ShardLog log, LongSupplier expiredReadTag, Runnable flushRequester) {
+    hedgedRounds = new HedgedRounds(environment.clock(), environment.scheduler(), flushRequester);
     this.expiredReadTag = expiredReadTag;
     // No reply to an earlier process of this node may confirm a round of this one.
     nextRound = environment.random().nextLong(1, 1L << 62);
@@ -110,6 +112,7 @@ final class Peers {
   void tick(IntPredicate isLeader, IntConsumer onSilent) {
     peers.forEach(
         (node, peer) -> {
+          peer.statuses.tick();
           if (peer.failureDetector.tick(() -> isLeader.test(node))) {
             onSilent.accept(node);
           }
@@ -242,10 +245,10 @@ final class Peers {
     if (!log.isStructureDurable()) {
       return;
     }
+    hedgedRounds.startRound(nextRound);
     for (Peer peer : duePeers) {
       List<Envelope> envelopes = peer.outbox;
       peer.outbox = new ArrayList<>();
-      peer.isBatchDue = false;
       StatusRequest request = peer.statuses.pollRequest();
       StatusReply reply = peer.statuses.pollReply(expiredReadTag.getAsLong());
       if (peer.isChecked && isLatestProcess(peer)) {
@@ -299,10 +302,7 @@ final class Peers {
   }
 
   private void requestBatch(Peer peer) {
-    if (!peer.isBatchDue) {
-      peer.isBatchDue = true;
-      duePeers.add(peer);
-    }
+    peer.statuses.requestBatch();
   }
 
   private Peer getPeer(int node) {

@@ -90,15 +90,23 @@ final class StatusExchange {
 
     @Override
     public void requestRound() {
+      awaitRound().requestRound();
+    }
+
+    /** Makes the answer to the next round, if that asks this peer, reach the group. */
+    StatusExchange awaitRound() {
       if (awaitedRound == 0) {
         waitingRows.add(this);
       }
       awaitedRound = nextRound.getAsLong();
-      StatusExchange.this.requestRound();
+      return StatusExchange.this;
     }
   }
 
+  private static final int SMOOTHED_ROUND_COUNT = 8;
+
   private final int node;
+  private final LongSupplier nanoClock;
   private final long localTableId;
   private final long firstRound;
   private final LongSupplier nextRound;
@@ -123,6 +131,16 @@ final class StatusExchange {
   private long peerExpiredReadTag;
   private long answeredRound;
   private boolean isRequestDue;
+  private boolean isBatchDue;
+
+  /** The last round that was sent, or 0 once a tick has passed. */
+  private long sentRound;
+
+  /** The unanswered round that samples the round trip, or 0. */
+  private long timedRound;
+
+  private long timedRoundNanos;
+  private long roundTripNanos;
 
   /**
    * Creates the exchange with {@code node}.
@@ -130,8 +148,10 @@ final class StatusExchange {
    * @param localTableId a random number that distinguishes this process's versions from others'
    * @param batchRequester makes the next flush poll the request and the reply
    */
-  StatusExchange(int node, long localTableId, LongSupplier nextRound, Runnable batchRequester) {
+  StatusExchange(
+      int node, long localTableId, LongSupplier nanoClock, LongSupplier nextRound, Runnable batchRequester) {
     this.node = node;
+    this.nanoClock = nanoClock;
     this.localTableId = localTableId;
     this.nextRound = nextRound;
     firstRound = nextRound.getAsLong();
@@ -172,16 +192,62 @@ final class StatusExchange {
     return answeredRound;
   }
 
-  void requestRound() {
-    isRequestDue = true;
-    batchRequester.run();
+  /** Returns the smoothed time from a request to its reply. */
+  long getRoundTripNanos() {
+    return roundTripNanos;
   }
 
+  boolean isRoundInFlight() {
+    return sentRound > answeredRound;
+  }
+
+  boolean isRequestDue() {
+    return isRequestDue;
+  }
+
+  /** Returns whether the next flush sends a batch to the peer. */
+  boolean isBatchDue() {
+    return isBatchDue;
+  }
+
+  void requestBatch() {
+    if (!isBatchDue) {
+      isBatchDue = true;
+      batchRequester.run();
+    }
+  }
+
+  /**
+   * Adds a request to the next batch. While a round is in flight, that waits for its reply, for a
+   * tick, or for other messages.
+   */
+  void requestRound() {
+    isRequestDue = true;
+    if (!isRoundInFlight()) {
+      requestBatch();
+    }
+  }
+
+  /** Stops waiting for the round in flight, whose messages may be lost. */
+  void tick() {
+    sentRound = 0;
+    if (isRequestDue) {
+      requestBatch();
+    }
+  }
+
+  /** Starts a batch, and returns the request that is due. */
   @Nullable StatusRequest pollRequest() {
+    isBatchDue = false;
     if (!isRequestDue) {
       return null;
     }
     isRequestDue = false;
+    sentRound = nextRound.getAsLong();
+    if (timedRound == 0) {
+      timedRound = sentRound;
+      timedRoundNanos = nanoClock.getAsLong();
+    }
     return new StatusRequest(nextRound.getAsLong(), peerTableId, peerVersion);
   }
 
@@ -189,7 +255,7 @@ final class StatusExchange {
     if (unansweredRequest == null || request.round() > unansweredRequest.round()) {
       unansweredRequest = request;
     }
-    batchRequester.run();
+    requestBatch();
   }
 
   /** Returns the reply that is due. All changes before its request must have been published. */
@@ -225,6 +291,7 @@ final class StatusExchange {
     }
     peerExpiredReadTag = reply.expiredReadTag();
     answeredRound = reply.round();
+    finishRound();
     for (int count = waitingRows.size(); count > 0; count--) {
       Row row = waitingRows.remove();
       if (row.awaitedRound > answeredRound) {
@@ -233,6 +300,17 @@ final class StatusExchange {
         row.awaitedRound = 0;
       }
       groupListener.accept(row.groupId);
+    }
+  }
+
+  private void finishRound() {
+    if (timedRound != 0 && timedRound <= answeredRound) {
+      timedRound = 0;
+      long sampleNanos = nanoClock.getAsLong() - timedRoundNanos;
+      roundTripNanos += (sampleNanos - roundTripNanos) / SMOOTHED_ROUND_COUNT;
+    }
+    if (isRequestDue) {
+      requestRound();
     }
   }
 

@@ -135,11 +135,11 @@ final class StatusExchangeTest {
 
   private StatusExchange startReader() {
     nextRound = random.nextLong(1, 1L << 62);
-    return new StatusExchange(1, random.nextLong(), () -> nextRound, () -> {});
+    return new StatusExchange(1, random.nextLong(), () -> 0, () -> nextRound, () -> {});
   }
 
   private StatusExchange startResponder() {
-    return new StatusExchange(0, random.nextLong(), () -> 1, () -> {});
+    return new StatusExchange(0, random.nextLong(), () -> 0, () -> 1, () -> {});
   }
 
   private StatusRequest startRound() {
