@@ -1,5 +1,8 @@
 package io.curie.client;
 
+import io.curie.protocol.QueryRotation;
+import java.time.temporal.ChronoUnit;
+import java.time.Instant;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Partitioner;
@@ -52,6 +55,7 @@ final class Site {
    */
   private int[] unkeyedPartitions = {0};
 
+  private @Nullable QueryRotation queryRotation;
   private volatile int[] leaderNodeIds = {-1};
   private int shardCount = 1;
   private int rotation = ThreadLocalRandom.current().nextInt();
@@ -91,7 +95,7 @@ final class Site {
     int partition =
         routed instanceof Request.RecordRequest request
             ? Partitioner.getPartition(request.table(), request.key(), leadersByPartition.length)
-            : unkeyedPartitions[ThreadLocalRandom.current().nextInt(unkeyedPartitions.length)];
+            : selectUnkeyedPartition(routed, /* isRetry= */ avoidedNode != null);
     Node node = leadersByPartition[partition];
     if (node == null || !node.isUp() || node.equals(avoidedNode)) {
       node = chooseNode(avoidedNode);
@@ -100,6 +104,15 @@ final class Site {
       node.getConnection(partition % shardCount).send(call);
     }
     return node;
+  }
+
+  private int selectUnkeyedPartition(Request request, boolean isRetry) {
+    if (queryRotation != null
+        && !isRetry
+        && (request instanceof Request.Query || request instanceof Request.Count)) {
+      return queryRotation.selectPartition(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
+    }
+    return unkeyedPartitions[ThreadLocalRandom.current().nextInt(unkeyedPartitions.length)];
   }
 
   /** Returns {@link Topology#leaderNodeIds} of the last topology. Thread-safe. */
@@ -241,6 +254,11 @@ final class Site {
     }
     updateLeaders();
     updateUnkeyedPartitions();
+    queryRotation =
+        members.size() < QueryRotation.MIN_NODE_COUNT
+            ? null
+            : new QueryRotation(
+                topology, unkeyedPartitions, bound -> ThreadLocalRandom.current().nextInt(bound));
     // A removed node finishes its calls; it is forgotten once its connections fail.
     for (Node node : List.copyOf(nodesByAddress.values())) {
       if (!node.isUp() && !members.contains(node) && !seeds.contains(node)) {

@@ -8,9 +8,18 @@ package io.curie.simulator;
  * @param kibibyteNanos per KiB of a received message
  * @param storeWriteNanos per write to the store; it stands for the merge that caused the write
  * @param diskReadNanos per row that the shard's thread reads from the store's files
+ * @param frameNanos per other node that one flush writes to; it stands for both ends
  */
-record CostModel(long messageNanos, long kibibyteNanos, long storeWriteNanos, long diskReadNanos) {
+record CostModel(long messageNanos, long kibibyteNanos, long storeWriteNanos, long diskReadNanos, long frameNanos) {
   static final CostModel FREE = new CostModel(0, 0, 0, 0);
+
+  CostModel(long messageNanos, long kibibyteNanos, long storeWriteNanos, long diskReadNanos) {
+    this(messageNanos, kibibyteNanos, storeWriteNanos, diskReadNanos, /* frameNanos= */ 0);
+  }
+
+  CostModel withFrameNanos(long nanos) {
+    return new CostModel(messageNanos, kibibyteNanos, storeWriteNanos, diskReadNanos, nanos);
+  }
 
   /** Returns the costs on a machine that is {@code slowdown} times slower than a server's core. */
   static CostModel of(long slowdown) {

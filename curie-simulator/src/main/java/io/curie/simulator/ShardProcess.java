@@ -1,5 +1,7 @@
 package io.curie.simulator;
 
+import java.util.HashSet;
+import java.util.Set;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.Request;
@@ -42,6 +44,7 @@ final class ShardProcess implements Clock, Network {
   private final MemoryStorage storage;
   private final Store store;
   private final Shard shard;
+  private final Set<Address> outputLinks = new HashSet<>();
   private List<Runnable> output = new ArrayList<>();
 
   /**
@@ -177,6 +180,10 @@ final class ShardProcess implements Clock, Network {
 
   @Override
   public void send(Address destination, Message message) {
+    Address link = destination.withShard(address.shard());
+    if (costs.frameNanos() > 0 && !link.equals(address) && outputLinks.add(link)) {
+      consumeTime(costs.frameNanos());
+    }
     addOutput(() -> cluster.getNetwork().send(address, destination, message));
   }
 
@@ -217,6 +224,7 @@ final class ShardProcess implements Clock, Network {
     if (!output.isEmpty()) {
       List<Runnable> transmissions = output;
       output = new ArrayList<>();
+      outputLinks.clear();
       events.schedule(
           getBusyNanos(),
           () -> {

@@ -1,5 +1,7 @@
 package io.curie.simulator;
 
+import io.curie.protocol.QueryRotation;
+import java.util.stream.IntStream;
 import static io.curie.simulator.Schema.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,6 +24,7 @@ final class RegistryLoad {
   private static final String POSTCODE_INDEX = "by_postcode_state";
   private static final String PATIENT_INDEX = "by_patient";
   private static final int REMOTE_SITE_COUNT = 4;
+  private static final int CLIENT_COUNT = 8;
   private static final int LOAD_BATCH_SIZE = 1000;
 
   /** A fifth of the benchmark's, like the cases of a postcode, so that fan-outs are the same. */
@@ -42,8 +45,10 @@ final class RegistryLoad {
   private final RandomSource random;
   private final List<Topology> topologies = new ArrayList<>();
   private final Map<Operation, List<Long>> latencyNanos = new EnumMap<>(Operation.class);
+  private final List<QueryRotation> rotations = new ArrayList<>();
   private final int caseCount;
   private int nextCaseId;
+  private boolean rotatesQueries;
 
   /** Starts the nodes of {@code cluster}, and loads {@code caseCount} cases. */
   RegistryLoad(SimulatedCluster cluster, int caseCount) {
@@ -60,6 +65,11 @@ final class RegistryLoad {
     for (int site = 0; site < 2; site++) {
       topologies.add((Topology) cluster.call(site, new Request.GetTopology()));
     }
+    Topology topology = topologies.getFirst();
+    int[] partitions = IntStream.range(0, topology.getPartitionCount()).toArray();
+    for (int client = 0; client < CLIENT_COUNT; client++) {
+      rotations.add(new QueryRotation(topology, partitions, random::nextInt));
+    }
     while (nextCaseId < caseCount) {
       createCase(0);
       if (nextCaseId % LOAD_BATCH_SIZE == 0) {
@@ -67,6 +77,11 @@ final class RegistryLoad {
       }
     }
     events.runFor(Duration.ofSeconds(2));
+  }
+
+  /** Sends queries as the Java client does, instead of to random nodes. */
+  void setQueryRotation(boolean isEnabled) {
+    rotatesQueries = isEnabled;
   }
 
   /** Forgets earlier latencies, and sends requests for {@code duration}. */
@@ -87,7 +102,7 @@ final class RegistryLoad {
   private void sendRequest() {
     int percentile = random.nextInt(100);
     int id = drawCaseId();
-    SimulatedNode gateway = random.chooseElement(cluster.getNodes(0));
+    SimulatedNode gateway = percentile < 76 ? null : selectGateway();
     Where postcode = Where.equal("postcode", drawPostcode());
     if (percentile < 20) {
       sendWrite(0);
@@ -111,6 +126,15 @@ final class RegistryLoad {
           Operation.COUNT,
           new Request.Count(TABLE, POSTCODE_INDEX, where, FieldPath.of("state")));
     }
+  }
+
+  private SimulatedNode selectGateway() {
+    List<SimulatedNode> nodes = cluster.getNodes(0);
+    if (nodes.size() < QueryRotation.MIN_NODE_COUNT || !rotatesQueries) {
+      return random.chooseElement(nodes);
+    }
+    int partition = random.chooseElement(rotations).selectPartition(events.getNowNanos() / 1000);
+    return nodes.get(topologies.getFirst().leaderNodeIds()[partition]);
   }
 
   private void sendWrite(int site) {

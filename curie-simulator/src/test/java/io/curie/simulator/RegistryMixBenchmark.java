@@ -1,5 +1,8 @@
 package io.curie.simulator;
 
+import io.curie.runtime.Address;
+import java.util.HashMap;
+import java.util.List;
 import com.sun.management.ThreadMXBean;
 import io.curie.runtime.Tuning;
 import io.curie.runtime.Worker;
@@ -18,16 +21,19 @@ final class RegistryMixBenchmark {
   /** As for 1,024 partitions on 80 shards. */
   private static final int PARTITIONS_PER_NODE = 13;
 
+  /** As measured on processes with TLS. */
+  private static final long FRAME_NANOS = 50_000;
+
   private static final int CASE_COUNT = 100_000;
+  private static final int WARMUP_REQUESTS_PER_SECOND = 400;
   private static final Duration WARMUP = Duration.ofSeconds(4);
-  private static final Duration WINDOW = Duration.ofSeconds(2);
+  private static final Duration WINDOW = Duration.ofMillis(500);
 
   private RegistryMixBenchmark() {}
 
-  /** The arguments are the nodes of a site, and the requests per node and second. */
+  /** The arguments are the nodes of a site, and one or more rates of requests per node and second. */
   static void main(String[] arguments) {
     int nodeCount = Integer.parseInt(arguments[0]);
-    int requestsPerSecond = nodeCount * Integer.parseInt(arguments[1]);
     var settings =
         new ClusterSettings(
             2,
@@ -38,17 +44,29 @@ final class RegistryMixBenchmark {
             700_000,
             40_000_000,
             1_500_000,
-            CostModel.of(2),
+            CostModel.of(2).withFrameNanos(FRAME_NANOS),
             /* hasUncachedData= */ false,
             Worker.LARGE_INPUT_BYTES);
     var cluster = new SimulatedCluster(1, settings);
     cluster.setRecordCacheBytes(32 << 20); // It also sizes the term logs.
     var load = new RegistryLoad(cluster, CASE_COUNT);
-    load.sendRequests(requestsPerSecond, WARMUP);
+    load.sendRequests(nodeCount * WARMUP_REQUESTS_PER_SECOND, WARMUP);
+    for (int index = 1; index < arguments.length; index++) {
+      for (boolean rotatesQueries : List.of(false, true)) {
+        System.out.printf("rate=%s rotates_queries=%b%n", arguments[index], rotatesQueries);
+        load.setQueryRotation(rotatesQueries);
+        measureWindow(cluster, load, nodeCount * Integer.parseInt(arguments[index]));
+      }
+    }
+  }
+
+  private static void measureWindow(SimulatedCluster cluster, RegistryLoad load, int requestsPerSecond) {
+    load.sendRequests(requestsPerSecond, WINDOW.dividedBy(5));
 
     Map<String, Integer> messageCounts = new TreeMap<>();
     Map<Integer, Integer> receivedCounts = new TreeMap<>();
-    cluster
+    Map<List<Address>, Long> flushNanosByLink = new HashMap<>();
+    Runnable observerRemover = cluster
         .getNetwork()
         .addObserver(
             (source, destination, message) -> {
@@ -60,6 +78,11 @@ final class RegistryMixBenchmark {
                     message instanceof RequestMessage.Call call ? call.request() : message;
                 messageCounts.merge(content.getClass().getSimpleName(), 1, Integer::sum);
                 messageCounts.merge("total", 1, Integer::sum);
+                long nowNanos = cluster.getEvents().getNowNanos();
+                Long lastNanos = flushNanosByLink.put(List.of(source, destination), nowNanos);
+                if (lastNanos == null || lastNanos != nowNanos) {
+                  messageCounts.merge("frames", 1, Integer::sum);
+                }
               }
             });
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
@@ -67,7 +90,8 @@ final class RegistryMixBenchmark {
     long startNanos = threads.getCurrentThreadCpuTime();
     load.sendRequests(requestsPerSecond, WINDOW);
 
-    double requestCount = (double) requestsPerSecond * WINDOW.toSeconds();
+    observerRemover.run();
+    double requestCount = requestsPerSecond * WINDOW.toMillis() / 1e3;
     System.out.printf(
         "cpu_micros=%.0f allocated_bytes=%.0f busiest_receiver_ratio=%.2f%n",
         (threads.getCurrentThreadCpuTime() - startNanos) / 1e3 / requestCount,
