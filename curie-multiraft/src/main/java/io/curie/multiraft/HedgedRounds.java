@@ -80,7 +80,11 @@ final class HedgedRounds {
         : Long.compare(first.getRoundTripNanos(), second.getRoundTripNanos());
   }
 
+  /** A request is answered soonest if it can leave now, and is free if a batch leaves anyway. */
   private static int getCostRank(StatusExchange exchange) {
+    if (exchange.isSilent()) {
+      return 5;
+    }
     if (exchange.isRoundInFlight()) {
       return exchange.isRequestDue() ? 3 : 4;
     }

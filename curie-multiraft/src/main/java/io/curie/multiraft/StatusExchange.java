@@ -1,5 +1,6 @@
 package io.curie.multiraft;
 
+import io.curie.raft.Raft;
 import io.curie.multiraft.GroupMessage.GroupStatus;
 import io.curie.multiraft.GroupMessage.StatusReply;
 import io.curie.multiraft.GroupMessage.StatusRequest;
@@ -132,6 +133,7 @@ final class StatusExchange {
   private long answeredRound;
   private boolean isRequestDue;
   private boolean isBatchDue;
+  private boolean isSilent;
 
   /** The last round that was sent, or 0 once a tick has passed. */
   private long sentRound;
@@ -201,6 +203,11 @@ final class StatusExchange {
     return sentRound > answeredRound;
   }
 
+  /** Returns whether no reply has arrived since a tick found a round in flight. */
+  boolean isSilent() {
+    return isSilent;
+  }
+
   boolean isRequestDue() {
     return isRequestDue;
   }
@@ -230,6 +237,7 @@ final class StatusExchange {
 
   /** Stops waiting for the round in flight, whose messages may be lost. */
   void tick() {
+    isSilent |= isRoundInFlight();
     sentRound = 0;
     if (isRequestDue) {
       requestBatch();
@@ -304,9 +312,10 @@ final class StatusExchange {
   }
 
   private void finishRound() {
+    isSilent = false;
     if (timedRound != 0 && timedRound <= answeredRound) {
       timedRound = 0;
-      long sampleNanos = nanoClock.getAsLong() - timedRoundNanos;
+      long sampleNanos = Math.min(nanoClock.getAsLong() - timedRoundNanos, Raft.TICK.toNanos());
       roundTripNanos += (sampleNanos - roundTripNanos) / SMOOTHED_ROUND_COUNT;
     }
     if (isRequestDue) {

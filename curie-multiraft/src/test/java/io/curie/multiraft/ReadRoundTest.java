@@ -1,5 +1,8 @@
 package io.curie.multiraft;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.BitSet;
@@ -32,6 +35,50 @@ final class ReadRoundTest {
 
     assertThat(pollAllGroups(first).values()).containsOnly(0L);
     assertThat(cluster.nowMicros - startMicros).isLessThanOrEqualTo(2L * cluster.maxDelayMicros);
+  }
+
+  @Test
+  void readOfLeaderAsksOneFollower() {
+    pollAllGroups(first);
+    cluster.runFor(10);
+    long startCount = cluster.statusRequestCount;
+    for (int count = 0; count < 100; count++) {
+      measureReadMicros(first);
+    }
+    assertThat(cluster.statusRequestCount - startCount).isEqualTo(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void leaderHedgesAndThenAvoidsSilentFollower(int silentNode) {
+    pollAllGroups(first);
+    cluster.runFor(10);
+    cluster.setIsolated(silentNode, true);
+    for (int count = 0; count < 20; count++) {
+      assertThat(measureReadMicros(first)).isLessThanOrEqualTo(2_000 + 2L * cluster.maxDelayMicros);
+      cluster.runFor(5);
+    }
+    for (int count = 0; count < 20; count++) {
+      assertThat(measureReadMicros(first)).isLessThanOrEqualTo(2L * cluster.maxDelayMicros);
+      cluster.runFor(5);
+    }
+  }
+
+  @Test
+  void readsDuringRoundShareTheNextOne() {
+    cluster.minDelayMicros = 5_000;
+    cluster.maxDelayMicros = 5_001;
+    long startCount = cluster.statusRequestCount;
+    List<TestCluster.Outcome> outcomes = new ArrayList<>();
+    for (int count = 0; count < 9; count++) {
+      outcomes.add(cluster.read(second, count));
+      cluster.runFor(1);
+    }
+    cluster.runFor(12);
+
+    assertThat(outcomes).allMatch(outcome -> outcome.isSuccess);
+    // A tick may send the second request early, so that the last reads need a third.
+    assertThat(cluster.statusRequestCount - startCount).isBetween(2L, 3L);
   }
 
   @Test
@@ -100,6 +147,25 @@ final class ReadRoundTest {
 
     cluster.setIsolated(second.id, true);
     assertThat(listChangedGroups(second)).hasSize(GROUP_COUNT);
+  }
+
+  /** Returns the duration of a successful barrier of one group. */
+  private long measureReadMicros(TestNode node) {
+    var outcome = new TestCluster.Outcome();
+    var listener =
+        new BarrierListener() {
+          @Override
+          public void onReady(long readTag) {
+            outcome.complete(true);
+          }
+
+          @Override
+          public void onFailed() {
+            outcome.complete(false);
+          }
+        };
+    node.runNow(() -> node.getGroup(7).awaitReadBarrier(listener));
+    return cluster.runUntil(200, () -> outcome.isSuccess);
   }
 
   private List<Integer> listChangedGroups(TestNode node) {

@@ -49,6 +49,7 @@ final class TestCluster {
   int minDelayMicros = 100;
   int maxDelayMicros = 500;
   long messageCount;
+  long statusRequestCount;
   long commandCount;
 
   private final Queue<Event> events =
@@ -235,6 +236,9 @@ final class TestCluster {
   void transmit(TestNode sender, int destination, Message message) {
     int source = sender.id;
     messageCount++;
+    if (message instanceof GroupMessage.Batch batch && batch.statusRequest() != null) {
+      statusRequestCount++;
+    }
     if (findProcess(source, destination) != sender
         || isLinkCut[source][destination]
         || random.nextInt(100) < lossPercent) {
