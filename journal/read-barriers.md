@@ -101,8 +101,4 @@ Shares are of the shard's thread with 256 partitions, from one profile.
   The follower's status must then also say that it has its state, its entries and disk space. A one-way batch must not count as contact: a follower that cannot reach its former leader would keep a stale copy and refuse pre-votes.
   We estimate 2% to 3%, and did not build it.
 
-## Not tried
-
-Asking one follower would halve a leader's messages, but reads would stall until a retry when that
-follower pauses. Allowing one round in flight per peer would save messages at moderate load, for up
-to one more round trip of latency.
+The number of rounds is [limited per peer](frames-per-operation.md), and a leader asks only one follower.

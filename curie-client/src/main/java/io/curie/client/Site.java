@@ -1,16 +1,16 @@
 package io.curie.client;
 
-import io.curie.protocol.QueryRotation;
-import java.time.temporal.ChronoUnit;
-import java.time.Instant;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Partitioner;
+import io.curie.protocol.QueryRotation;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.SiteAvailability;
 import io.curie.protocol.Topology;
 import java.net.InetSocketAddress;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

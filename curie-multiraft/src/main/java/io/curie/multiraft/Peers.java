@@ -74,7 +74,8 @@ final class Peers {
   private long nextRound;
 
   /** {@code flushRequester} causes a call of {@link #flush} in the current iteration. */
-  Peers(Environment environment, ShardLog log, LongSupplier expiredReadTag, Runnable flushRequester) {
+  Peers(
+      Environment environment, ShardLog log, LongSupplier expiredReadTag, Runnable flushRequester) {
     hedgedRounds = new HedgedRounds(environment.clock(), environment.scheduler(), flushRequester);
     this.expiredReadTag = expiredReadTag;
     // No reply to an earlier process of this node may confirm a round of this one.

@@ -1,10 +1,10 @@
 package io.curie.multiraft;
 
-import io.curie.raft.Raft;
 import io.curie.multiraft.GroupMessage.GroupStatus;
 import io.curie.multiraft.GroupMessage.StatusReply;
 import io.curie.multiraft.GroupMessage.StatusRequest;
 import io.curie.raft.MemberStatus;
+import io.curie.raft.Raft;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -151,7 +151,11 @@ final class StatusExchange {
    * @param batchRequester makes the next flush poll the request and the reply
    */
   StatusExchange(
-      int node, long localTableId, LongSupplier nanoClock, LongSupplier nextRound, Runnable batchRequester) {
+      int node,
+      long localTableId,
+      LongSupplier nanoClock,
+      LongSupplier nextRound,
+      Runnable batchRequester) {
     this.node = node;
     this.nanoClock = nanoClock;
     this.localTableId = localTableId;

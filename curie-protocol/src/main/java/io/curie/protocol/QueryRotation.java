@@ -7,10 +7,10 @@ import java.util.stream.IntStream;
 /**
  * Chooses the shard that takes a client's next query. Not thread-safe.
  *
- * <p>A query in a large site calls up to a third of the shards. If queries arrived at random shards,
- * each call would need its own frames and its own read barrier. So the shards take turns by the
- * wall clock, and the queries of all clients in one turn share both. Any shard serves any query, so
- * a wrong clock costs only that gain; see journal/query-rotation.md.
+ * <p>A query in a large site calls up to a third of the shards. If queries arrived at random
+ * shards, each call would need its own frames and its own read barrier. So the shards take turns by
+ * the wall clock, and the queries of all clients in one turn share both. Any shard serves any
+ * query, so a wrong clock costs only that gain; see journal/query-rotation.md.
  */
 public final class QueryRotation {
   /** In a smaller site, a query calls at most one other node. */

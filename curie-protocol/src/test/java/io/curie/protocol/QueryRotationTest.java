@@ -47,7 +47,8 @@ final class QueryRotationTest {
 
   private QueryRotation createRotation(long seed) {
     var topology = new Topology("north", 2, List.of(), leaderNodeIds, SiteAvailability.READY);
-    return new QueryRotation(topology, IntStream.range(0, 100).toArray(), new Random(seed)::nextInt);
+    return new QueryRotation(
+        topology, IntStream.range(0, 100).toArray(), new Random(seed)::nextInt);
   }
 
   private int getShard(int partition) {

@@ -10,7 +10,12 @@ package io.curie.simulator;
  * @param diskReadNanos per row that the shard's thread reads from the store's files
  * @param frameNanos per other node that one flush writes to; it stands for both ends
  */
-record CostModel(long messageNanos, long kibibyteNanos, long storeWriteNanos, long diskReadNanos, long frameNanos) {
+record CostModel(
+    long messageNanos,
+    long kibibyteNanos,
+    long storeWriteNanos,
+    long diskReadNanos,
+    long frameNanos) {
   static final CostModel FREE = new CostModel(0, 0, 0, 0);
 
   CostModel(long messageNanos, long kibibyteNanos, long storeWriteNanos, long diskReadNanos) {

@@ -1,7 +1,5 @@
 package io.curie.simulator;
 
-import java.util.HashSet;
-import java.util.Set;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.Request;
@@ -23,8 +21,10 @@ import io.curie.storage.wal.Disk;
 import io.curie.storage.wal.WriteAheadLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** One run of a shard, from its start to its crash. It is the shard's clock, network and thread. */

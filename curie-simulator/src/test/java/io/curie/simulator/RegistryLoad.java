@@ -1,13 +1,12 @@
 package io.curie.simulator;
 
-import io.curie.protocol.QueryRotation;
-import java.util.stream.IntStream;
 import static io.curie.simulator.Schema.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Order;
 import io.curie.protocol.Partitioner;
+import io.curie.protocol.QueryRotation;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Topology;
@@ -18,6 +17,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** An open loop of the benchmark's registry mix on site 0. Site 1 writes as four sites would. */
 final class RegistryLoad {

@@ -1,9 +1,7 @@
 package io.curie.simulator;
 
-import io.curie.runtime.Address;
-import java.util.HashMap;
-import java.util.List;
 import com.sun.management.ThreadMXBean;
+import io.curie.runtime.Address;
 import io.curie.runtime.Tuning;
 import io.curie.runtime.Worker;
 import io.curie.shard.rpc.RequestMessage;
@@ -11,6 +9,8 @@ import io.curie.simulator.RegistryLoad.Operation;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -31,7 +31,9 @@ final class RegistryMixBenchmark {
 
   private RegistryMixBenchmark() {}
 
-  /** The arguments are the nodes of a site, and one or more rates of requests per node and second. */
+  /**
+   * The arguments are the nodes of a site, and one or more rates of requests per node and second.
+   */
   static void main(String[] arguments) {
     int nodeCount = Integer.parseInt(arguments[0]);
     var settings =
@@ -60,31 +62,33 @@ final class RegistryMixBenchmark {
     }
   }
 
-  private static void measureWindow(SimulatedCluster cluster, RegistryLoad load, int requestsPerSecond) {
+  private static void measureWindow(
+      SimulatedCluster cluster, RegistryLoad load, int requestsPerSecond) {
     load.sendRequests(requestsPerSecond, WINDOW.dividedBy(5));
 
     Map<String, Integer> messageCounts = new TreeMap<>();
     Map<Integer, Integer> receivedCounts = new TreeMap<>();
     Map<List<Address>, Long> flushNanosByLink = new HashMap<>();
-    Runnable observerRemover = cluster
-        .getNetwork()
-        .addObserver(
-            (source, destination, message) -> {
-              if (destination.site() == 0) {
-                receivedCounts.merge(destination.node(), 1, Integer::sum);
-              }
-              if (source.site() == 0) {
-                Object content =
-                    message instanceof RequestMessage.Call call ? call.request() : message;
-                messageCounts.merge(content.getClass().getSimpleName(), 1, Integer::sum);
-                messageCounts.merge("total", 1, Integer::sum);
-                long nowNanos = cluster.getEvents().getNowNanos();
-                Long lastNanos = flushNanosByLink.put(List.of(source, destination), nowNanos);
-                if (lastNanos == null || lastNanos != nowNanos) {
-                  messageCounts.merge("frames", 1, Integer::sum);
-                }
-              }
-            });
+    Runnable observerRemover =
+        cluster
+            .getNetwork()
+            .addObserver(
+                (source, destination, message) -> {
+                  if (destination.site() == 0) {
+                    receivedCounts.merge(destination.node(), 1, Integer::sum);
+                  }
+                  if (source.site() == 0) {
+                    Object content =
+                        message instanceof RequestMessage.Call call ? call.request() : message;
+                    messageCounts.merge(content.getClass().getSimpleName(), 1, Integer::sum);
+                    messageCounts.merge("total", 1, Integer::sum);
+                    long nowNanos = cluster.getEvents().getNowNanos();
+                    Long lastNanos = flushNanosByLink.put(List.of(source, destination), nowNanos);
+                    if (lastNanos == null || lastNanos != nowNanos) {
+                      messageCounts.merge("frames", 1, Integer::sum);
+                    }
+                  }
+                });
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long startBytes = threads.getCurrentThreadAllocatedBytes();
     long startNanos = threads.getCurrentThreadCpuTime();
