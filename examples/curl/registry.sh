@@ -66,19 +66,20 @@ resolve_conflict() {
 }
 
 # merge_duplicate KEY DUPLICATE_KEY
-# No transaction spans two records, so each step is safe to repeat in one site.
+# Both records get both fields, so opposite merges in two sites have one winner.
 merge_duplicate() {
-  local duplicate update
-  update_record "$2" "$(get_record "$2" | jq --arg key "$1" \
-    '{set: {status: "duplicate", merged_into: $key}, context}')"
-  duplicate=$(get_record "$2")
-  update=$(get_record "$1" | jq --argjson duplicate "$duplicate" '
-    select(.fields.merged_from // [] | index($duplicate.key) | not) | {
-      add: {symptoms: $duplicate.fields.symptoms, merged_from: [$duplicate.key]},
-      increment: {contact_count: $duplicate.fields.contact_count},
-      context, require: "unchanged"}')
-  if [[ -n $update ]]; then
-    update_record "$1" "$update"
+  local batch
+  batch=$(jq -n --argjson record "$(get_record "$1")" --argjson duplicate "$(get_record "$2")" '
+    select($record.fields.status != "duplicate" and $duplicate.fields.status != "duplicate")
+    | {atomic: true, operations: [
+      ($record | {key, context, require: "unchanged",
+        set: {status: .fields.status, merged_into: .key},
+        add: {symptoms: $duplicate.fields.symptoms},
+        increment: {contact_count: $duplicate.fields.contact_count}}),
+      ($duplicate | {key, context, require: "unchanged",
+        set: {status: "duplicate", merged_into: $record.key}})]}')
+  if [[ -n $batch ]]; then
+    last_version=$(send_request POST /bulk --data "$batch" | jq -r '.results[0].version')
   fi
   get_record "$1" | jq -r '.fields | "merged: \(.contact_count) contacts; \(.symptoms | join(", "))"'
 }

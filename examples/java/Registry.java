@@ -98,20 +98,29 @@ public final class Registry {
     System.out.println("resolved: " + getRecord(key).getConflicts().size() + " conflicts");
   }
 
-  /** No transaction spans two records, so each step is safe to repeat in one site. */
+  /** Both records get both fields, so opposite merges in two sites have one winner. */
   private void mergeDuplicate(String key, String duplicateKey) {
-    getRecord(duplicateKey).edit().set("status", "duplicate").set("merged_into", key).save();
-    CurieRecord duplicate = getRecord(duplicateKey);
     CurieRecord record = getRecord(key);
-    List<Value> mergedKeys = record.getField("merged_from").map(Value::asList).orElse(List.of());
-    if (!mergedKeys.contains(Value.of(duplicateKey))) {
-      record
-          .edit()
-          .add("symptoms", getField(duplicate, "symptoms").asList().toArray())
-          .add("merged_from", duplicateKey)
-          .increment("contact_count", getField(duplicate, "contact_count").asLong())
-          .requireUnchanged()
-          .save();
+    CurieRecord duplicate = getRecord(duplicateKey);
+    Value status = getField(record, "status");
+    if (!List.of(status, getField(duplicate, "status")).contains(Value.of("duplicate"))) {
+      cases
+          .createBulk()
+          .save(
+              record
+                  .edit()
+                  .set("status", status)
+                  .set("merged_into", key)
+                  .add("symptoms", getField(duplicate, "symptoms").asList().toArray())
+                  .increment("contact_count", getField(duplicate, "contact_count").asLong())
+                  .requireUnchanged())
+          .save(
+              duplicate
+                  .edit()
+                  .set("status", "duplicate")
+                  .set("merged_into", key)
+                  .requireUnchanged())
+          .executeAtomically();
     }
     CurieRecord merged = getRecord(key);
     System.out.printf(

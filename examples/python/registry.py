@@ -43,20 +43,22 @@ def resolve_conflict(cases: Table, key: str) -> None:
 
 
 def merge_duplicate(cases: Table, key: str, duplicate_key: str) -> None:
-    """No transaction spans two records, so each step is safe to repeat in one site."""
-    get_case(cases, duplicate_key).update(
-        Update(set={"status": "duplicate", "merged_into": key})
-    )
-    duplicate = get_case(cases, duplicate_key).fields
-    record = get_case(cases, key)
-    if duplicate_key not in record.fields.get("merged_from", []):
-        record.update(
-            Update(
-                add={"symptoms": duplicate["symptoms"], "merged_from": [duplicate_key]},
-                increment={"contact_count": duplicate["contact_count"]},
-                require="unchanged",
-            )
+    """Both records get both fields, so opposite merges in two sites have one winner."""
+    record, duplicate = get_case(cases, key), get_case(cases, duplicate_key)
+    if "duplicate" not in (record.fields["status"], duplicate.fields["status"]):
+        absorb = Update(
+            set={"status": record.fields["status"], "merged_into": key},
+            add={"symptoms": duplicate.fields["symptoms"]},
+            increment={"contact_count": duplicate.fields["contact_count"]},
+            context=record.context,
+            require="unchanged",
         )
+        retire = Update(
+            set={"status": "duplicate", "merged_into": key},
+            context=duplicate.context,
+            require="unchanged",
+        )
+        cases.write_atomically([(key, absorb), (duplicate_key, retire)])
     fields = get_case(cases, key).fields
     symptoms = ", ".join(fields["symptoms"])
     print(f"merged: {fields['contact_count']} contacts; {symptoms}")

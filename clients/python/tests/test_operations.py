@@ -95,6 +95,18 @@ def test_bulk_reports_each_operation(cases):
     assert cases.get("a").fields == {"count": 1}
 
 
+def test_atomic_writes_apply_all_or_none(cases):
+    writes = [(key, Update(increment={"count": 1})) for key in "abcde"]
+    with pytest.raises(CurieError, match=r"operations\[5\]") as failure:
+        cases.write_atomically([*writes, ("f", Delete(require="exists"))])
+    assert failure.value.code == "precondition_failed"
+    assert cases.get_many(list("abcde")) == [None] * 5
+    for _ in range(2):
+        cases.write_atomically(writes, idempotency_key="batch-1")
+    records = cases.get_many(list("abcde"))
+    assert [record.fields for record in records] == [{"count": 1}] * 5
+
+
 def test_iterators_read_all_pages(cases):
     keys = load_cases(cases, 50)
     index = cases.create_index("by_status", ["status", "age"])

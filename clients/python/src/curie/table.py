@@ -124,6 +124,26 @@ class Table:
             return call.list_results(error)
         return call.list_results(None)
 
+    def write_atomically(
+        self,
+        writes: Iterable[tuple[str, Update | Delete]],
+        *,
+        idempotency_key: str | None = None,
+    ) -> str:
+        """Applies 1 to 100 writes of distinct keys, all or none; returns a version."""
+        operations = [{"key": key, **encode_write(write)} for key, write in writes]
+        if not operations:
+            raise ValueError("writes is empty")
+        call = Call(
+            "POST",
+            self._path + "/bulk",
+            {"operations": operations, "atomic": True},
+            RECORD_TIMEOUT_SECONDS,
+            is_write=True,
+            idempotency_key=idempotency_key,
+        )
+        return str(self._dispatcher.execute(call)["results"][0]["version"])
+
     def scan(
         self,
         *,

@@ -30,10 +30,14 @@ final class JsonArguments {
 
   private JsonArguments() {}
 
-  /** Parses a JSON object, which is read from standard input if {@code text} is {@code -}. */
+  /** Parses a JSON value, which is read from standard input if {@code text} is {@code -}. */
+  static JsonNode parseValue(String text) throws IOException {
+    return text.equals("-") ? Json.parse(System.in.readAllBytes()) : Json.parse(text);
+  }
+
+  /** Like {@link #parseValue}, for an object. */
   static ObjectNode parseObject(String parameter, String text) throws IOException {
-    JsonNode value = text.equals("-") ? Json.parse(System.in.readAllBytes()) : Json.parse(text);
-    if (value instanceof ObjectNode object) {
+    if (parseValue(text) instanceof ObjectNode object) {
       return object;
     }
     throw new IllegalArgumentException(parameter + " must be a JSON object");

@@ -34,6 +34,7 @@ public final class Main {
           SnapshotCommand.class,
           RecordCommands.Get.class,
           UpdateCommand.class,
+          BatchCommand.class,
           ResolveCommand.class,
           RecordCommands.Delete.class,
           RecordCommands.Erase.class,

@@ -23,20 +23,13 @@ final class RecordCommands {
   }
 
   abstract static class WriteCommand extends KeyCommand {
-    @Option(
-        names = "--idempotency-key",
-        paramLabel = "ID",
-        description = "Makes a repeated command apply once in the same site (default: random).")
-    private @Nullable String idempotencyKey;
+    @Mixin private IdempotencyOption idempotency;
 
     abstract ApiRequest createRequest() throws IOException;
 
     @Override
     void run() throws IOException {
-      if (idempotencyKey != null) {
-        target.checkUrlsHaveOneSite();
-      }
-      printResponse(createRequest().withIdempotencyKey(idempotencyKey).withAfter(after));
+      printResponse(idempotency.applyTo(createRequest(), target).withAfter(after));
     }
   }
 

@@ -54,6 +54,27 @@ final class CommandsTest extends TlsClusterFixture {
   }
 
   @Test
+  void appliesABatchWholeOrNotAtAll() {
+    execute("table create batches").assertSuccess();
+    String batch =
+        "batch batches [{\"key\":\"a\",\"increment\":{\"n\":1}},{\"key\":\"b\",\"increment\":{\"n\":1},\"require\":\"%s\"}]";
+    execute(batch.formatted("exists")).assertFailure(1, "operations[1]: require=exists");
+    execute("get batches a").assertFailure(3, "not_found");
+    execute("batch batches {}").assertFailure(2, "must be an array");
+
+    String command = batch.formatted("absent") + " --idempotency-key first";
+    String version = execute(command).parseJson().path("version").asText();
+    assertThat(execute(command).parseJson().path("version").asText()).isEqualTo(version);
+    for (String key : List.of("a", "b")) {
+      assertThat(
+              execute("get batches " + key + " --site site1 --after=" + version)
+                  .parseJson()
+                  .path("fields"))
+          .hasToString("{\"n\":1}");
+    }
+  }
+
+  @Test
   void administratorOfOneTableCanRepeatAnErasure() throws IOException {
     execute("table create private").assertSuccess();
     execute("update private k --set a=b").assertSuccess();

@@ -40,6 +40,7 @@ final class BulkSplit {
   static @Nullable BulkSplit trySplit(Request request, int[] leaderNodeIds) {
     // A serial key numbers the operations by their indexes in the request.
     if (!(request.unwrap() instanceof Request.Bulk bulk)
+        || bulk.isAtomic()
         || bulk.idempotencyKey() instanceof IdempotencyKey.Serial) {
       return null;
     }

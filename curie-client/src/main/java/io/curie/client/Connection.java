@@ -359,7 +359,10 @@ final class Connection {
   private int getTimeoutFactor() {
     int maxFactor = 1;
     for (Call call : sentCalls.values()) {
-      int factor = call.getRequest() instanceof Request.Bulk ? BULK_TIMEOUT_FACTOR : 1;
+      int factor =
+          call.getRequest() instanceof Request.Bulk bulk && !bulk.isAtomic()
+              ? BULK_TIMEOUT_FACTOR
+              : 1;
       int doublingCount =
           call.getSizeBytes() > MAX_BATCH_BYTES ? 2 * call.getNodeTimeoutCount() : 0;
       maxFactor = Math.max(maxFactor, factor << Math.min(doublingCount, MAX_TIMEOUT_DOUBLINGS));

@@ -36,7 +36,8 @@ final class IdempotencyKeys {
       return request;
     }
     var bulk = (Request.Bulk) request;
-    return new Request.Bulk(bulk.table(), bulk.operations(), createKey(bulk.operations().size()));
+    return new Request.Bulk(
+        bulk.table(), bulk.operations(), createKey(bulk.operations().size()), bulk.isAtomic());
   }
 
   private IdempotencyKey createKey(int operationCount) {

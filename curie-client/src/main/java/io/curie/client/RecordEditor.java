@@ -2,6 +2,7 @@ package io.curie.client;
 
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordBody;
+import io.curie.protocol.Request;
 import io.curie.protocol.Requirement;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
@@ -132,6 +133,10 @@ public final class RecordEditor {
       return CompletableFuture.completedFuture(original.getVersion());
     }
     return table.updateAsync(original.getKey(), update);
+  }
+
+  Request.RecordWrite toOperation() {
+    return new Request.UpdateRecord(table.getName(), original.getKey(), builder.build(), null);
   }
 
   private void markEdited(String path) {

@@ -90,7 +90,7 @@ final class Site {
   @Nullable Node send(Call call, @Nullable Node avoidedNode) {
     Request routed =
         call.getRequest() instanceof Request.Bulk bulk && !bulk.operations().isEmpty()
-            ? bulk.operations().get(0)
+            ? bulk.getHomeOperation()
             : call.getRequest();
     int partition =
         routed instanceof Request.RecordRequest request

@@ -123,6 +123,27 @@ final class CurieClientTest {
   }
 
   @Test
+  void sendsAnAtomicBulkWholeToTheLeaderOfItsSmallestKey() throws InterruptedException {
+    site.waitUntilTopologyIsApplied();
+    site.handler =
+        exchange ->
+            exchange.respond(
+                new Response.BulkResults(Collections.nCopies(100, MockSite.createWritten(7))));
+    BulkWriter bulk = table.createBulk();
+    IntStream.range(0, 100).forEach(index -> bulk.update("" + (99 - index), UPDATE));
+
+    assertThat(bulk.executeAtomically()).containsExactly(7);
+
+    assertThat(site.exchanges)
+        .singleElement()
+        .satisfies(
+            exchange -> {
+              assertThat(((Request.Bulk) exchange.request()).isAtomic()).isTrue();
+              assertThat(exchange.node()).isSameAs(site.getLeader("cases", "0"));
+            });
+  }
+
+  @Test
   void routesToCurrentLeaderAndShard() throws InterruptedException {
     for (int leaderOffset = 0; leaderOffset < 2; leaderOffset++) {
       site.leaderOffset = leaderOffset;

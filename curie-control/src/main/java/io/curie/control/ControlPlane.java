@@ -242,6 +242,11 @@ public final class ControlPlane implements EpochService {
     coordinatorClient.reportProgress(progress);
   }
 
+  @Override
+  public void expediteReport() {
+    coordinatorClient.expediteReport();
+  }
+
   public void receive(Address source, ControlMessage message) {
     if (groups != null
         && source.site() == environment.address().site()

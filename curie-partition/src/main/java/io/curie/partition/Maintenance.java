@@ -7,6 +7,7 @@ import io.curie.partition.catchup.BackupChanges;
 import io.curie.partition.catchup.BackupPage;
 import io.curie.partition.catchup.BackupSelection;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
+import io.curie.partition.state.SalvagedState;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,9 @@ public interface Maintenance {
 
   /** See {@link GroupHost#stop}. */
   List<StoppedReplica> stopReplicas();
+
+  /** Returns null if this shard has no stopped replica of {@code partition} with a state. */
+  @Nullable SalvagedState findSalvagedState(int partition);
 
   /** Returns epochs that cover the states of all of this shard's replicas. */
   VersionVector getVersion();

@@ -2,6 +2,9 @@ package io.curie.partition;
 
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
+import io.curie.crdt.VersionVector;
+import io.curie.partition.leader.BatchLeader;
+import io.curie.partition.leader.LockWaiters;
 import io.curie.partition.leader.WriteHolds;
 import io.curie.partition.state.ApplyResult;
 import io.curie.partition.state.EncodedWrite;
@@ -85,6 +88,19 @@ public interface Partition extends RecordSource {
 
   /** Returns the holds of the current leadership, or null if this replica does not lead. */
   @Nullable WriteHolds findWriteHolds();
+
+  /** Returns null if this replica does not lead. */
+  default @Nullable BatchLeader findBatchLeader() {
+    return null;
+  }
+
+  /**
+   * Returns null unless an atomic batch has locked {@code key}. That batch may be visible in other
+   * partitions, so a read of {@code key} must wait for the lock that follows its barrier.
+   */
+  default @Nullable LockWaiters findLockWaiters(RecordKey key) {
+    return null;
+  }
 
   /** Returns the record with all admitted changes, which is empty if nothing is stored. */
   CrdtRecord getRecord(RecordKey key);

@@ -12,22 +12,25 @@ import io.curie.partition.catchup.BackupChanges;
 import io.curie.partition.catchup.BackupPage;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.catchup.CatchUpSource;
+import io.curie.partition.catchup.PinnedState;
+import io.curie.partition.leader.BatchLeader;
 import io.curie.partition.leader.BranchIndex;
+import io.curie.partition.leader.LockWaiters;
 import io.curie.partition.leader.PartitionLeader;
 import io.curie.partition.leader.PendingWrite;
 import io.curie.partition.leader.RestartDetector;
 import io.curie.partition.leader.WriteHolds;
 import io.curie.partition.scrub.ReplicaScrub;
 import io.curie.partition.state.ApplyResult;
+import io.curie.partition.state.BatchCommand;
 import io.curie.partition.state.Command;
-import io.curie.partition.state.DetachedWrites;
 import io.curie.partition.state.EncodedWrite;
 import io.curie.partition.state.FeedEpochs;
 import io.curie.partition.state.PartitionSnapshot;
 import io.curie.partition.state.PartitionState;
 import io.curie.partition.state.PartitionView;
 import io.curie.partition.state.PlanPool;
-import io.curie.partition.state.SalvagedRemovals;
+import io.curie.partition.state.SalvagedState;
 import io.curie.partition.stream.BranchTip;
 import io.curie.protocol.ErrorCode;
 import io.curie.records.RecordBatch;
@@ -61,15 +64,11 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
   private final RestartDetector restartDetector;
   private final CatchUpSource catchUpSource;
   private PartitionState state;
-  private final SalvagedRemovals salvagedRemovals = new SalvagedRemovals();
-  private final DetachedWrites detachedWrites = new DetachedWrites();
+  private final SalvagedState salvage;
   private ReadGate readGate;
   private @Nullable PartitionLeader leader;
 
   private boolean isCleared;
-
-  /** Whether the salvage of a stopped group has reached entries that cannot have been committed. */
-  private boolean isInReplacedSuffix;
 
   /** No earlier than the commit of the last rotation, on this replica's own monotonic clock. */
   private long lastRotationNanos;
@@ -96,6 +95,9 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
     catchUpSource = new CatchUpSource(environment, services.work(), services.rowWindows());
     restartDetector = new RestartDetector(group, () -> getState().getLocalSequence());
     state = openState();
+    salvage =
+        new SalvagedState(
+            () -> state, services.records(), partition, environment.cluster().partitionCount());
     services.appliedEpoch().accumulate(state.getCatalogEpoch());
     readGate = new ReadGate(services, group, state);
     releaseReads = services.environment().scheduler().createTrigger(() -> readGate.releaseReads());
@@ -104,14 +106,8 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
     submitDeferredWork(WorkClass.CATCH_UP_RECEIVE);
   }
 
-  /** Completes the state of a replica whose group has stopped for a salvage. */
-  void finishStop() {
-    salvagedRemovals.saveRecords(
-        state, services.records(), partition, services.environment().cluster().partitionCount());
-  }
-
-  DetachedWrites getDetachedWrites() {
-    return detachedWrites;
+  SalvagedState getSalvage() {
+    return salvage;
   }
 
   BackupPage readSalvagePage(@Nullable RecordKey after) {
@@ -220,11 +216,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
       state.cancelPlans();
     }
     Command command = state.decodeCommand(bytes);
-    isInReplacedSuffix |=
-        command instanceof Command.Advance(Epoch next, _)
-            && !group.hasState()
-            && !state.canAdvanceTo(next);
-    if (isInReplacedSuffix) {
+    if (!group.hasState() && salvage.tryApply(command)) {
       return Optional.empty();
     }
     ApplyResult result = null;
@@ -247,10 +239,13 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
         lastMarkNanos = getNowNanos();
         state.apply(command);
       }
-      case Command.Write write when !group.hasState() ->
-          result = salvagedRemovals.applyWrite(state, write);
-      case Command.StageRows stage when !group.hasState() ->
-          salvagedRemovals.applyRows(state, stage);
+      case Command.Batch(BatchCommand.Commit _), Command.Batch(BatchCommand.Abort _) -> {
+        if (leader != null) {
+          group.announceCommitIndex(); // Reads on the followers may wait for the locks.
+        }
+        result = state.apply(command);
+        releaseReads.run();
+      }
       case Command.StageRows _, Command.ApplyRows _ -> {
         state.apply(command);
         submitDeferredWork(Command.getWorkClass(bytes));
@@ -272,17 +267,12 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
 
   @Override
   public void onEntriesLost(long entryCount) {
-    detachedWrites.addGap(entryCount);
+    salvage.getDetachedWrites().addGap(entryCount);
   }
 
   @Override
   public void onCommandDetached(byte[] bytes) {
-    switch (Command.fromBytes(bytes)) {
-      case Command.Write write -> detachedWrites.addWrite(state, write);
-      case Command.StartBranch _ -> detachedWrites.addBranch();
-      case Command.StageDeltas stage -> detachedWrites.addDeltas(stage);
-      default -> {}
-    }
+    salvage.getDetachedWrites().addCommand(state, Command.fromBytes(bytes));
   }
 
   @Override
@@ -484,6 +474,16 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
   }
 
   @Override
+  public @Nullable BatchLeader findBatchLeader() {
+    return leader == null ? null : leader.getBatches();
+  }
+
+  @Override
+  public @Nullable LockWaiters findLockWaiters(RecordKey key) {
+    return state.getBatches().findLock(key) == null ? null : readGate.getLockWaiters();
+  }
+
+  @Override
   public CrdtRecord getRecord(RecordKey key) {
     return state.getRecord(key);
   }
@@ -622,6 +622,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
               catchUpSource,
               restartDetector,
               branches,
+              readGate.getLockWaiters(),
               epoch);
       leader = started;
 

@@ -17,6 +17,7 @@ import io.curie.partition.scrub.ReplicaScrub;
 import io.curie.partition.scrub.ScrubDigest;
 import io.curie.partition.state.PartitionView;
 import io.curie.partition.state.PlanPool;
+import io.curie.partition.state.SalvagedState;
 import io.curie.partition.stream.StreamMessage;
 import io.curie.partition.stream.StreamMessage.Status;
 import io.curie.runtime.Address;
@@ -216,7 +217,7 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
             .filter(stopped -> replicas.containsKey(stopped.groupId()))
             .filter(stopped -> !damagedPartitions.contains(stopped.groupId()))
             .toList();
-    replicas.values().forEach(PartitionReplica::finishStop);
+    replicas.values().forEach(replica -> replica.getSalvage().finishStop());
     return stoppedReplicas;
   }
 
@@ -230,14 +231,13 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
   @Override
   public @Nullable BackupPage readSalvagePage(
       int partition, boolean isDetached, @Nullable RecordKey after) {
-    PartitionReplica replica = replicas.get(partition);
-    if (replica == null
-        || stoppedReplicas.stream().noneMatch(stopped -> stopped.groupId() == partition)) {
+    PartitionReplica replica = findStoppedReplica(partition);
+    if (replica == null) {
       return null;
     }
     try {
       return isDetached
-          ? replica.getDetachedWrites().readPage(after)
+          ? replica.getSalvage().getDetachedWrites().readPage(after)
           : replica.readSalvagePage(after);
     } catch (StoreException e) {
       if (!isOmittingDamagedReplicas) {
@@ -246,6 +246,18 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
       damagedPartitions.add(partition);
       return null;
     }
+  }
+
+  @Override
+  public @Nullable SalvagedState findSalvagedState(int partition) {
+    PartitionReplica replica = findStoppedReplica(partition);
+    return replica == null ? null : replica.getSalvage();
+  }
+
+  private @Nullable PartitionReplica findStoppedReplica(int partition) {
+    return stoppedReplicas.stream().anyMatch(stopped -> stopped.groupId() == partition)
+        ? replicas.get(partition)
+        : null;
   }
 
   /** Makes a salvage's failed read omit its replica from later salvages, and not stop the node. */

@@ -6,6 +6,7 @@ import io.curie.multiraft.BarrierListener;
 import io.curie.multiraft.Group;
 import io.curie.multiraft.UnappliedCommands;
 import io.curie.partition.catchup.StagedRows;
+import io.curie.partition.leader.LockWaiters;
 import io.curie.partition.state.PartitionView;
 import io.curie.partition.state.UnappliedKeys;
 import java.time.Duration;
@@ -26,6 +27,7 @@ final class ReadGate {
   private final ShardServices services;
   private final Group<?> group;
   private final PartitionView state;
+  private final LockWaiters lockWaiters;
   private final UnappliedKeys unappliedKeys = new UnappliedKeys();
   private final Queue<Read> waitingRecordReads = new ArrayDeque<>();
   private final Queue<Read> waitingPostingReads = new ArrayDeque<>();
@@ -40,6 +42,11 @@ final class ReadGate {
     this.services = services;
     this.group = group;
     this.state = state;
+    lockWaiters = new LockWaiters(services.environment().clock(), state.getBatches());
+  }
+
+  LockWaiters getLockWaiters() {
+    return lockWaiters;
   }
 
   /** See {@link Partition#awaitReadable}. */
@@ -80,6 +87,7 @@ final class ReadGate {
   void releaseReads() {
     releaseReads(waitingRecordReads);
     releaseReads(waitingPostingReads);
+    lockWaiters.releaseWaiters();
   }
 
   private void releaseReads(Queue<Read> reads) {
@@ -98,6 +106,7 @@ final class ReadGate {
   /** Fails all reads, because the state is being replaced. */
   void close() {
     isClosed = true;
+    lockWaiters.close();
     releaseReads();
   }
 

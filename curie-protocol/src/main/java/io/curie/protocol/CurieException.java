@@ -21,6 +21,11 @@ public final class CurieException extends RuntimeException {
     return new CurieException(ErrorCode.TOO_LARGE, message);
   }
 
+  /** Returns this error as that of an atomic bulk, whose operation at {@code index} has it. */
+  public CurieException withOperationIndex(int index) {
+    return new CurieException(code, "operations[" + index + "]: " + getMessage());
+  }
+
   public ErrorCode getCode() {
     return code;
   }

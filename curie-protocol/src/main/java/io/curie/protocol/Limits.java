@@ -34,6 +34,12 @@ public final class Limits {
 
   public static final int MAX_EXPANDED_BULK_BYTES = 256 << 20;
 
+  /** Limits an atomic bulk, whose keys stay locked until all of its partitions have checked it. */
+  public static final int MAX_BATCH_OPERATION_COUNT = 100;
+
+  /** A replica evaluates its part of an atomic bulk in a single step. */
+  public static final int MAX_EXPANDED_BATCH_BYTES = 2 << 20;
+
   /**
    * Limits the sum of a record's sizes before each further value of an imported row's conflicts.
    */

@@ -4,6 +4,8 @@ import io.curie.protocol.Encoded.InTag;
 import io.curie.protocol.Encoded.Tag;
 import io.curie.protocol.Encoded.With;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -272,27 +274,34 @@ public sealed interface Request
    *
    * @param operations updates, deletes and imports in {@code table}, without idempotency keys of
    *     their own
+   * @param isAtomic whether all operations apply or none; the first failure is then the response
    */
-  @Tag(4)
+  @Tag({4, 80})
   record Bulk(
       String table,
       List<RecordWrite> operations,
-      @With(IdempotencyKeyCodec.class) @Nullable IdempotencyKey idempotencyKey)
+      @With(IdempotencyKeyCodec.class) @Nullable IdempotencyKey idempotencyKey,
+      @InTag boolean isAtomic)
       implements Write {
+    public Bulk(
+        String table, List<RecordWrite> operations, @Nullable IdempotencyKey idempotencyKey) {
+      this(table, operations, idempotencyKey, /* isAtomic= */ false);
+    }
+
     public Bulk {
       Limits.checkTableName(table);
-      Limits.checkItemCount("operation count", operations.size());
       operations = List.copyOf(operations);
-      for (RecordWrite operation : operations) {
-        // The audit log names one operation for all keys of a request.
-        if ((operation instanceof EraseRecord) != (operations.get(0) instanceof EraseRecord)) {
-          throw CurieException.invalidRequest("a bulk with an erasure must have only erasures");
-        }
-        if (!operation.table().equals(table) || operation.idempotencyKey() != null) {
-          throw CurieException.invalidRequest(
-              "operations must be in the bulk's table, without idempotency keys");
-        }
-      }
+      BulkRules.checkOperations(table, operations, isAtomic);
+    }
+
+    /**
+     * Returns the operation whose partition leads a bulk that is not empty. In an atomic one it has
+     * the smallest key, so that a reordered retry finds the outcome of the first attempt.
+     */
+    public RecordWrite getHomeOperation() {
+      return isAtomic
+          ? Collections.min(operations, Comparator.comparing(RecordWrite::key))
+          : operations.get(0);
     }
 
     /** Returns whether the operations are erasures. */

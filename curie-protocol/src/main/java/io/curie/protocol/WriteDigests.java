@@ -30,6 +30,9 @@ final class WriteDigests {
         encodeWithoutKey(operation, writer);
         IdempotencyKeyCodec.encode(null, writer);
       }
+      if (bulk.isAtomic()) {
+        writer.writeBoolean(true);
+      }
       return;
     }
     // The key is the last component. Writing it again gives its length.

@@ -20,6 +20,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -222,6 +223,29 @@ final class HttpApiTest {
     assertThat(response.body())
         .containsSubsequence(
             "\"failed\":3", "\"status\":400", "\"status\":200", "\"status\":400", "\"status\":409");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      {"key": "a"}, {"key": "b", "set": 1} | 1   | 400 | operations[1]: set
+      {"key": "a"}, {"key": "a"}           | 1   | 400 | operations[1]: its key is also that of operations[0]
+      {"key": "a"}                         | 101 | 413 | the maximum is 100
+      """)
+  void refusesAnInvalidAtomicBulkAsAWhole(
+      String operations, int repeatCount, int expectedStatus, String expectedMessage)
+      throws Exception {
+    HttpResponse<String> response =
+        send(
+            "POST",
+            "T/bulk",
+            "{\"atomic\": true, \"operations\": [%s]}"
+                .formatted(String.join(",", Collections.nCopies(repeatCount, operations))));
+
+    assertThat(response.statusCode()).isEqualTo(expectedStatus);
+    assertThat(response.body()).contains(expectedMessage);
   }
 
   @Test

@@ -4,6 +4,7 @@ import io.curie.crdt.RecordAccess;
 import io.curie.shard.access.AccessPolicy;
 import io.curie.shard.admin.MaintenanceExecutor;
 import io.curie.shard.admin.ShardVerifier;
+import io.curie.shard.batch.BatchCoordinator;
 import io.curie.shard.query.SiteCounter;
 import io.curie.shard.replica.CatalogExecutor;
 import io.curie.shard.replica.ChangeExecutor;
@@ -25,6 +26,7 @@ import java.util.function.Consumer;
  */
 record ReplicaServer(
     RecordExecutor records,
+    BatchCoordinator batches,
     QueryExecutor queries,
     SnapshotExecutor snapshots,
     SiteCounter counter,
@@ -47,11 +49,13 @@ record ReplicaServer(
     switch (request) {
       case ReplicaRequest.WriteRecord write -> records.writeRecord(write, callback);
       case ReplicaRequest.GetRecord get -> records.getRecord(get, callback);
+      case ReplicaRequest.WriteBatch batch -> batches.writeBatch(batch, callback);
+      case ReplicaRequest.RunBatchCommand step -> batches.runCommand(step, callback);
       case ReplicaRequest.Restricted read -> dispatchRestricted(read, isCancelled, callback);
       case ReplicaRequest.AtSnapshot read -> snapshots.execute(read, isCancelled, callback);
       case ReplicaRequest.CheckSnapshot _ ->
           throw new IllegalArgumentException("the check names no snapshot");
-      case ReplicaRequest.HoldWrites hold -> callback.accept(records.holdWrites(hold));
+      case ReplicaRequest.HoldWrites hold -> records.holdWrites(hold, callback);
       case ReplicaRequest.ReadRecords read -> records.readRecords(read, callback);
       case ReplicaRequest.CheckRecords check -> records.checkRecords(check, callback);
       case ReplicaRequest.PreviewImports preview -> records.previewImports(preview, callback);
@@ -76,6 +80,8 @@ record ReplicaServer(
       case ReplicaRequest.ReadTips read -> maintenance.readTips(read, callback);
       case ReplicaRequest.FindErasedKeys find -> maintenance.findErasedKeys(find, callback);
       case ReplicaRequest.StopReplicas _ -> callback.accept(maintenance.stopReplicas());
+      case ReplicaRequest.ResolveStoppedBatches resolve ->
+          callback.accept(maintenance.resolveStoppedBatches(resolve));
       case ReplicaRequest.ReadSalvagePage read ->
           callback.accept(maintenance.readSalvagePage(read));
       case ReplicaRequest.CheckPurge check -> maintenance.checkPurge(check, callback);

@@ -24,6 +24,7 @@ import io.curie.shard.admin.MaintenanceExecutor;
 import io.curie.shard.admin.ShardVerifier;
 import io.curie.shard.admin.SiteBarrier;
 import io.curie.shard.admission.AdmissionControl;
+import io.curie.shard.batch.BatchCoordinator;
 import io.curie.shard.catalog.Catalog;
 import io.curie.shard.catalog.cache.CatalogCache;
 import io.curie.shard.catalog.cache.FirstBuildReporter;
@@ -138,6 +139,7 @@ public final class RequestRouter {
     replicaServer =
         new ReplicaServer(
             recordExecutor,
+            new BatchCoordinator(siteClient, partitions, recordExecutor),
             queries,
             queries.createSnapshotExecutor(snapshots, scheduler, recordExecutor),
             new SiteCounter(siteClient, epochs),
@@ -167,6 +169,7 @@ public final class RequestRouter {
   /** Starts the periodic refresh of the catalog, and a {@link FirstBuildReporter}. */
   public void start(LongConsumer indexedEpochListener) {
     catalogs.start();
+    replicaServer.batches().start();
     new FirstBuildReporter(
             environment.scheduler(),
             directory,

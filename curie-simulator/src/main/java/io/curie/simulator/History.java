@@ -51,6 +51,7 @@ final class History {
 
   private final SimulatedCluster cluster;
   private final List<Write> writes = new ArrayList<>();
+  private final List<List<Write>> batches = new ArrayList<>();
   private final Map<String, KeyHistory> keys = new HashMap<>();
   private final List<Facts> siteFacts = new ArrayList<>();
 
@@ -224,6 +225,35 @@ final class History {
   /** Returns whether the site of {@code read} had shown an erasure of {@code key} at its start. */
   boolean isErased(Read read, String key) {
     return isErased(getKey(key), read.visible());
+  }
+
+  void recordBatch(List<Write> parts) {
+    batches.add(parts);
+  }
+
+  /**
+   * Checks that a get or multi-get reflects all of each atomic batch of which its site has shown a
+   * part. It records nothing, because a later scan or query may still lack the other parts.
+   */
+  void checkBatches(Read start, List<String> keyNames, List<@Nullable RecordData> records) {
+    Facts visible = start.visible().copy();
+    List<Set<Write>> traces = records.stream().map(this::getTrace).toList();
+    traces.forEach(trace -> trace.forEach(visible::addApplied));
+    Facts completed = visible.copy();
+    for (List<Write> parts : batches.reversed()) {
+      if (parts.stream().anyMatch(completed::isDurable)) {
+        parts.forEach(completed::addApplied);
+      }
+    }
+    for (int index = 0; index < keyNames.size(); index++) {
+      String key = keyNames.get(index);
+      checkTrace(new Read(start.site(), visible, start.startNanos()), key, traces.get(index));
+      try {
+        checkTrace(new Read(start.site(), completed, start.startNanos()), key, traces.get(index));
+      } catch (Violation e) {
+        throw new Violation("atomic batch", "a read shows a part: " + e.getMessage());
+      }
+    }
   }
 
   @Nullable SettledRead findSettledRead(int site, String key) {

@@ -51,6 +51,7 @@ final class Incarnation {
     return switch (request.unwrap()) {
       case Request.UpdateRecord update -> isForeign(update.update().context());
       case Request.DeleteRecord delete -> isForeign(delete.context());
+      case Request.Bulk bulk -> bulk.operations().stream().anyMatch(this::hasForeignContext);
       default -> false;
     };
   }

@@ -140,6 +140,7 @@ final class Simulation {
     if (!(response instanceof Response.Records result)) {
       throw new Violation("availability", "site=" + site + " answered " + response);
     }
+    history.checkBatches(read, keys, result.records());
     history.checkRecords(read, keys, result.records());
   }
 

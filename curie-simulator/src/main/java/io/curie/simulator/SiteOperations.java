@@ -210,7 +210,7 @@ final class SiteOperations {
       startFaults.run();
       workload.startBurst(site);
     }
-    var image = cluster.copySite(site);
+    var image = copySite(site);
     events.runFor(isShort ? random.nextMillis(10, 300) : ADMISSION_TIME);
     if (!isShort) {
       startFaults.run();
@@ -280,7 +280,7 @@ final class SiteOperations {
     List<Integer> side = List.of(site, follower);
     Runnable healFollower = isolate(List.of(follower));
     events.runFor(DOWNTIME);
-    var image = cluster.copySite(site);
+    var image = copySite(site);
     events.runFor(ADMISSION_TIME);
     runForRandomTime();
     Runnable endOutage = faults.startOutage(site);
@@ -303,6 +303,12 @@ final class SiteOperations {
           endOutage.run();
           endFollowerOutage.run();
         });
+  }
+
+  /** Both branches would commit a batch that is running in the image; see docs/known-issues.md. */
+  private Map<Integer, List<SimulatedNode.ShardDisk>> copySite(int site) {
+    workload.getBatches().awaitResponses(site);
+    return cluster.copySite(site);
   }
 
   private void waitUntilRolledBack(int site) {

@@ -3,9 +3,11 @@ package io.curie.simulator;
 import io.curie.crdt.Mutation;
 import io.curie.multiraft.GroupHost;
 import io.curie.multiraft.GroupMessage;
+import io.curie.partition.state.BatchCommand;
+import io.curie.partition.state.BatchIntent;
+import io.curie.partition.state.Command;
 import io.curie.partition.state.WriteCommand;
-import io.curie.partition.state.WriteCommandCodec;
-import io.curie.protocol.ByteReader;
+import io.curie.partition.state.WriteId;
 import io.curie.raft.Entry;
 import io.curie.raft.RaftMessage;
 import io.curie.runtime.Address;
@@ -16,14 +18,15 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Derives from one site's Raft messages which writes are on the disks that survive a loss. */
 final class SurvivingLogs implements SimulatedNetwork.Observer {
-  private static final int WRITE_COMMAND_TAG = 0;
-
   private record Position(int partition, long term, long index) {}
 
-  private record LoggedWrite(Position position, WriteCommand command) {}
+  /** {@code attempt} is null unless the write is a part of a batch. */
+  private record LoggedWrite(Position position, WriteCommand command, @Nullable WriteId attempt) {}
 
   private record Replica(int node, int partition) {}
 
@@ -40,13 +43,35 @@ final class SurvivingLogs implements SimulatedNetwork.Observer {
 
   /** Returns whether an entry that may have decided {@code write} is on no surviving disk. */
   boolean mayHaveLost(Write write) {
-    // The first attempt decides an update without a context. A delete's entries have no write id.
-    boolean isDecidedByFirst = write.kind == Write.Kind.UPDATE && write.context == null;
-    return write.site == site
-        && loggedWrites.stream()
-            .filter(logged -> mayBeAttempt(logged.command(), write))
-            .limit(isDecidedByFirst ? 1 : Long.MAX_VALUE)
-            .anyMatch(logged -> !survives(logged.position()));
+    if (write.site != site) {
+      return false;
+    }
+    List<LoggedWrite> attempts = listAttempts(write);
+    if (attempts.stream().anyMatch(logged -> logged.attempt() != null)) {
+      // A batch is whole if the intents of all of its partitions survive.
+      Set<WriteId> ids = attempts.stream().map(LoggedWrite::attempt).collect(Collectors.toSet());
+      return loggedWrites.stream()
+          .filter(logged -> ids.contains(logged.attempt()))
+          .filter(logged -> logged.attempt() != null || attempts.contains(logged))
+          .anyMatch(logged -> !survives(logged.position()));
+    }
+    // The first attempt decides an update without a context, unless a batch has locked its key.
+    // A delete's entries have no write id.
+    boolean isDecidedByFirst =
+        write.kind == Write.Kind.UPDATE
+            && write.context == null
+            && loggedWrites.stream()
+                .noneMatch(
+                    logged ->
+                        logged.attempt() != null
+                            && logged.command().key().getKey().equals(write.key));
+    return attempts.stream()
+        .limit(isDecidedByFirst ? 1 : Long.MAX_VALUE)
+        .anyMatch(logged -> !survives(logged.position()));
+  }
+
+  private List<LoggedWrite> listAttempts(Write write) {
+    return loggedWrites.stream().filter(logged -> mayBeAttempt(logged.command(), write)).toList();
   }
 
   /**
@@ -54,8 +79,7 @@ final class SurvivingLogs implements SimulatedNetwork.Observer {
    * than the one that answered.
    */
   boolean mayHaveRetried(Write write) {
-    return loggedWrites.stream().filter(logged -> mayBeAttempt(logged.command(), write)).count()
-        > 1;
+    return listAttempts(write).size() > 1;
   }
 
   @Override
@@ -84,11 +108,20 @@ final class SurvivingLogs implements SimulatedNetwork.Observer {
         var position = new Position(sender.partition(), entry.term(), ++index);
         if (positions.add(position)) {
           logEnds.put(sender, position);
-          var reader = new ByteReader(entry.data());
-          if (entry.type() == Entry.Type.COMMAND && reader.readByte() == WRITE_COMMAND_TAG) {
-            loggedWrites.add(new LoggedWrite(position, WriteCommandCodec.decode(reader)));
+          if (entry.type() == Entry.Type.COMMAND && entry.data().length > 0) {
+            recordCommand(position, Command.fromBytes(entry.data()));
           }
         }
+      }
+    }
+  }
+
+  private void recordCommand(Position position, Command command) {
+    if (command instanceof Command.Write write) {
+      loggedWrites.add(new LoggedWrite(position, write.write(), null));
+    } else if (command instanceof Command.Batch(BatchCommand.Prepare(BatchIntent intent))) {
+      for (BatchIntent.Part part : intent.parts()) {
+        loggedWrites.add(new LoggedWrite(position, part.write(), intent.attempt()));
       }
     }
   }

@@ -12,6 +12,7 @@ import io.curie.protocol.Response;
 import io.curie.protocol.Value;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,7 @@ final class Workload {
   private final List<String> keys;
   private final QueryChecker queries;
   private final RevocationChecker revocations;
+  private final BatchWorkload batches;
   private final Map<String, List<Write.Context>> contexts = new HashMap<>();
   private final List<Acknowledgment> acknowledgments = new ArrayList<>();
   private final long meanIntervalNanos;
@@ -57,6 +59,15 @@ final class Workload {
     contextProbability = random.nextDouble();
     hasSafeWrites = random.nextBoolean();
     revocations = new RevocationChecker(cluster, random.split());
+    batches = new BatchWorkload(cluster, history, this, random.split());
+  }
+
+  BatchWorkload getBatches() {
+    return batches;
+  }
+
+  boolean isRunning() {
+    return cluster.getEvents().getNowNanos() < endNanos;
   }
 
   boolean hasSafeWrites() {
@@ -101,13 +112,14 @@ final class Workload {
     if (cluster.getEvents().getNowNanos() >= endNanos) {
       return;
     }
-    switch (random.nextInt(21)) {
+    switch (random.nextInt(23)) {
       case 0 -> queries.startQuery(client);
       case 1 -> queries.startScanOrCount(client);
       case 2 -> changeSecondIndex(client, key);
       case 3, 4, 5 -> startMultiGet(client, key);
       case 6, 7, 8, 9 -> startGet(client, key);
       case 20 -> new AccessChecker(history, keys).startRead(client, key, random);
+      case 21, 22 -> batches.startBatch(client, key);
       default -> startWrite(client, key);
     }
   }
@@ -143,6 +155,7 @@ final class Workload {
         addVersion(new Request.Get(Schema.TABLE, key, null, omitsContext), after),
         response -> {
           if (response instanceof Response.Found(RecordData record)) {
+            history.checkBatches(read, List.of(key), List.of(record));
             history.checkRecord(read, key, record);
             if (!omitsContext) {
               Write.Context context = history.createContext(record);
@@ -150,6 +163,7 @@ final class Workload {
             }
           } else if (response instanceof Response.Failure failure
               && (failure.code() == ErrorCode.NOT_FOUND || failure.code() == ErrorCode.ERASED)) {
+            history.checkBatches(read, List.of(key), Collections.singletonList(null));
             history.checkRecord(read, key, null);
           }
           continueSession(client, key);
@@ -157,19 +171,24 @@ final class Workload {
   }
 
   private void startMultiGet(SiteClient client, String firstKey) {
-    List<String> requested =
+    startMultiGet(
+        client,
         Stream.concat(Stream.of(firstKey), Stream.generate(this::drawKey).limit(5))
             .distinct()
-            .toList();
+            .toList());
+  }
+
+  void startMultiGet(SiteClient client, List<String> requested) {
     History.Read read = history.startRead(client.getSite(), null);
     client.submit(
         new Request.MultiGet(
             Schema.TABLE, requested, null, /* omitsContext= */ random.nextBoolean()),
         response -> {
           if (response instanceof Response.Records result) {
+            history.checkBatches(read, requested, result.records());
             history.checkRecords(read, requested, result.records());
           }
-          continueSession(client, firstKey);
+          continueSession(client, requested.getFirst());
         });
   }
 
@@ -185,7 +204,7 @@ final class Workload {
     startAttempt(client, write, request, isIdempotent ? MAX_ATTEMPT_COUNT - 1 : 0, false);
   }
 
-  private static IdempotencyKey createKey(Write write) {
+  static IdempotencyKey createKey(Write write) {
     return write.id % 2 == 0
         ? new IdempotencyKey.Named(write.toString())
         : new IdempotencyKey.Serial(new UUID(0, 0), write.id);
@@ -229,7 +248,7 @@ final class Workload {
             }));
   }
 
-  private Write.Content drawContent(String key) {
+  Write.Content drawContent(String key) {
     List<Write.Context> recent = contexts.get(key);
     Write.Context context = null;
     if (recent != null && random.nextBoolean(contextProbability)) {
@@ -252,7 +271,7 @@ final class Workload {
     return new Write.Content(key, Write.Kind.UPDATE, edits, requirement, context);
   }
 
-  private Write.Safety drawSafety(Write.Content content) {
+  Write.Safety drawSafety(Write.Content content) {
     if (!hasSafeWrites) {
       return Write.Safety.UNSAFE_TABLE;
     }
@@ -262,7 +281,7 @@ final class Workload {
   }
 
   /** Returns a key; those with a low index are far busier than the rest. */
-  private String drawKey() {
+  String drawKey() {
     return keys.get((int) random.nextLogUniform(1, keys.size()) - 1);
   }
 

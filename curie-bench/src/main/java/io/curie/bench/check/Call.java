@@ -17,6 +17,8 @@ record Call(Kind kind, Table table, String target, ObjectNode body, @Nullable St
     DELETE("DELETE", "/records/%s"),
     ERASE("POST", "/records/%s/erase"),
     BULK("POST", "/bulk"),
+    /** An atomic bulk, which is recorded as one operation. */
+    BATCH("POST", "/bulk"),
     GET("GET", "/records/%s"),
     MULTI_GET("POST", "/multi-get"),
     QUERY("POST", "/indexes/%s/query"),
@@ -37,7 +39,7 @@ record Call(Kind kind, Table table, String target, ObjectNode body, @Nullable St
     }
 
     boolean isWrite() {
-      return this == UPDATE || this == DELETE || this == ERASE || this == BULK;
+      return this == UPDATE || this == DELETE || this == ERASE || this == BULK || this == BATCH;
     }
   }
 

@@ -12,6 +12,11 @@ public enum Guarantee {
   CAUSAL_ORDER,
   /** The records of a multi-get are causally consistent with each other. */
   MULTI_GET,
+  /**
+   * An atomic batch applies once and whole, or not at all, and no get or multi-get shows a part. Of
+   * concurrent batches, all keys display the same one.
+   */
+  ATOMIC_BATCH,
   /** A read with {@code Curie-After} includes everything that the version saw. */
   CURIE_AFTER,
   /** A site accepts a context only once it has the writes and deletes that its read observed. */

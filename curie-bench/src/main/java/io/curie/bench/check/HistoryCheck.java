@@ -40,6 +40,7 @@ public final class HistoryCheck {
   private final Findings findings = new Findings();
   private final Random seeds;
   private final CaseWorkload cases = new CaseWorkload();
+  private final BatchWorkload batches = new BatchWorkload();
   private final List<CheckSession> finalSessions = new ArrayList<>();
   private @Nullable MovingFeedWorkload movingFeed;
   private final List<CheckSession> feedSessions = new ArrayList<>();
@@ -105,6 +106,7 @@ public final class HistoryCheck {
     CausalChecker.check(history, findings);
     EditChecker.check(history, findings);
     CounterChecker.check(history, findings);
+    BatchChecker.check(history, findings);
     ErasureChecker.check(history, findings);
     IndexChecker.check(history, new Staleness(0, staleness.remoteMicros()), findings);
     LookupChecker.check(history, staleness, findings);
@@ -170,6 +172,7 @@ public final class HistoryCheck {
     for (CheckSession session : finalSessions) {
       SearchWorkload.compareWithScan(session, findings);
       sources.checkRecords(session);
+      batches.readAllGroups(session);
     }
 
     History history = recorder.toHistory();
@@ -298,6 +301,7 @@ public final class HistoryCheck {
       for (int index = 0; index < MODES.size(); index++) {
         clients.add(repeatStep(createSession(site, index), lookups::runStep));
         clients.add(repeatStep(createSession(site, index), FormWorkload::runStep));
+        clients.add(repeatStep(createSession(site, index), batches::runStep));
       }
       clients.add(repeatStep(createSession(site, site), contexts::runStep));
       feedSessions.add(createSession(site, site));

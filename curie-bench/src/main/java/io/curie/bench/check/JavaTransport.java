@@ -67,7 +67,7 @@ final class JavaTransport implements Transport, AutoCloseable {
           new Request.DeleteRecord(
               table, call.target(), decodeToken(body, "context"), idempotencyKey);
       case ERASE -> new Request.EraseRecord(table, call.target(), idempotencyKey);
-      case BULK ->
+      case BULK, BATCH ->
           new Request.Bulk(
               table,
               body.path("operations")
@@ -77,7 +77,8 @@ final class JavaTransport implements Transport, AutoCloseable {
                           new Request.UpdateRecord(
                               table, update.path("key").asText(), toUpdate(update), null))
                   .toList(),
-              idempotencyKey);
+              idempotencyKey,
+              body.path("atomic").asBoolean());
       case GET -> new Request.Get(table, call.target(), null);
       case MULTI_GET -> new Request.MultiGet(table, Json.listTexts(body.path("keys")), null);
       case QUERY ->

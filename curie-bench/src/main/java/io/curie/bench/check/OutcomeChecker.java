@@ -58,7 +58,7 @@ final class OutcomeChecker {
   private static boolean isExpectedRefusal(Operation operation) {
     JsonNode request = operation.parseRequest();
     return switch (operation.error()) {
-      case "precondition_failed" -> request.has("require") || request.has("discard");
+      case "precondition_failed" -> request.findValue("require") != null || request.has("discard");
       case "context_required" ->
           operation.table() == Table.FORMS && !request.has("context") && !request.has("add");
       case "erased" -> operation.table() == Table.ERASURES;

@@ -17,6 +17,7 @@ enum Table {
   PATIENTS,
   RESULTS,
   REPORTS,
+  BATCHES,
   BACKLOG;
 
   boolean hasSafeWrites() {

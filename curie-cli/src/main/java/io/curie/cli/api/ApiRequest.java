@@ -90,7 +90,7 @@ public record ApiRequest(
     return createWrite("POST", getPath(table, "records", key, "erase"), null);
   }
 
-  static ApiRequest writeBulk(String table, List<? extends JsonNode> operations) {
+  public static ApiRequest writeBulk(String table, List<? extends JsonNode> operations) {
     JsonNode body = Json.toTree(Map.of("operations", operations));
     return createWrite("POST", getPath(table, "bulk"), body);
   }

@@ -60,4 +60,7 @@ public interface EpochService {
    * 200 ms.
    */
   void reportProgress(PartitionProgress progress);
+
+  /** Sends the reported progress now, because the next epoch may be waiting only for it. */
+  default void expediteReport() {}
 }

@@ -23,6 +23,7 @@ public final class CoordinatorClient {
   private final Environment environment;
   private final SiteDirectory directory;
   private final GrantTimer grantTimer;
+  private final Runnable expeditedReport;
   private final Map<Integer, PartitionProgress> unsentProgress = new TreeMap<>();
 
   private List<Integer> movedGroups = List.of();
@@ -47,6 +48,7 @@ public final class CoordinatorClient {
     this.environment = environment;
     this.directory = directory;
     this.grantTimer = grantTimer;
+    expeditedReport = environment.scheduler().createTrigger(this::sendReport);
     // Deferred, so that the report carries the leaders' releases.
     grantTimer.addListener(() -> environment.scheduler().defer(this::startReportTimer));
   }
@@ -79,6 +81,11 @@ public final class CoordinatorClient {
       // The coordinator exchanges epochs with the other branch until it has this report.
       startReportTimer();
     }
+  }
+
+  /** Sends a report at the end of this batch of events, however recent the last one is. */
+  public void expediteReport() {
+    expeditedReport.run();
   }
 
   /** Sets the scrub's status for the following reports. */
@@ -153,14 +160,18 @@ public final class CoordinatorClient {
     Duration interval = EpochPace.getReportInterval(nodeCount, environment.cluster().shardCount());
     long delayNanos = reportNanos + interval.toNanos() - environment.clock().getMonotonicNanos();
     if (delayNanos > 0) {
-      environment.scheduler().schedule(Duration.ofNanos(delayNanos), this::sendReport);
+      environment.scheduler().schedule(Duration.ofNanos(delayNanos), this::sendScheduledReport);
     } else {
-      environment.scheduler().defer(this::sendReport);
+      environment.scheduler().defer(this::sendScheduledReport);
     }
   }
 
-  private void sendReport() {
+  private void sendScheduledReport() {
     isReportScheduled = false;
+    sendReport();
+  }
+
+  private void sendReport() {
     if (coordinatorNode >= 0 && directory.hasLayout()) {
       SiteLayout layout = directory.getLayout();
       reportNanos = environment.clock().getMonotonicNanos();

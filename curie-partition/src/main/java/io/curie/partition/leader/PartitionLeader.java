@@ -30,6 +30,7 @@ import io.curie.partition.stream.StreamExchange;
 import io.curie.partition.stream.StreamMessage;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Partitioner;
+import io.curie.protocol.Response.Failure;
 import io.curie.runtime.Address;
 import io.curie.runtime.PartitionMessage;
 import java.util.List;
@@ -42,6 +43,9 @@ import org.jspecify.annotations.Nullable;
  * the partition to the coordinator and to other sites. Once closed, it proposes nothing.
  */
 public final class PartitionLeader implements ChunkProposer.Host {
+
+  static final Failure DISK_FULL =
+      new Failure(ErrorCode.DISK_FULL, "no majority of the partition's replicas has disk space");
 
   private final LeaderServices services;
   private final Group<Optional<ApplyResult>> group;
@@ -58,6 +62,8 @@ public final class PartitionLeader implements ChunkProposer.Host {
   private final WriteHolds writeHolds;
   private final ProposalQueue proposals;
   private final DelayedCommands delayedCommands;
+  private final EpochHolds epochHolds;
+  private final BatchLeader batches;
   private Epoch latestEpoch;
   private long proposedEpoch;
   private @Nullable CatchUpReceiver catchUp;
@@ -67,6 +73,10 @@ public final class PartitionLeader implements ChunkProposer.Host {
 
   private @Nullable PartitionProgress reportedProgress;
   private List<VersionVector> lastPruning = List.of();
+
+  /** Whether a batch kept the last report from releasing its epoch. */
+  private boolean isReleaseWithheld;
+
   private boolean isClosed;
 
   public PartitionLeader(
@@ -76,6 +86,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
       CatchUpSource catchUpSource,
       RestartDetector restartDetector,
       BranchIndex branches,
+      LockWaiters lockWaiters,
       Epoch latestEpoch) {
     this.services = services;
     this.group = group;
@@ -89,6 +100,16 @@ public final class PartitionLeader implements ChunkProposer.Host {
     grant = new EpochGrant(services.epochs(), latestEpoch, update);
     proposals = new ProposalQueue(services, group, grant, restartDetector, this::proposeAdvance);
 
+    epochHolds = new EpochHolds(grant, state.getBatches(), this::updateIfReleased);
+    batches =
+        new BatchLeader(
+            services.environment().clock(),
+            group,
+            state.getBatches(),
+            proposals,
+            writeHolds,
+            lockWaiters,
+            epochHolds);
     sealer = new Sealer(group, update);
     delayedCommands =
         new DelayedCommands(
@@ -134,20 +155,23 @@ public final class PartitionLeader implements ChunkProposer.Host {
     services.statusPacer().removeLeader(group.getId(), streams);
     catchUpSource.closeSenders();
     streams.close();
+    batches.close();
     proposals.close();
     writeHolds.releaseAll();
   }
 
   public void write(PendingWrite write) {
     if (!group.hasDiskSpace()) {
-      write.complete(
-          ApplyResult.reject(
-              ErrorCode.DISK_FULL, "no majority of the partition's replicas has disk space"));
-    } else if (writeHolds.isEmpty()) {
-      proposals.addWrite(write);
+      write.complete(ApplyResult.reject(DISK_FULL));
+    } else if (!writeHolds.isEmpty() && write.command() instanceof EncodedWrite encoded) {
+      writeHolds.runAfterHolds(encoded.readKey(), () -> proposals.addWrite(write));
     } else {
-      writeHolds.runAfterHolds(write.command().readKey(), () -> proposals.addWrite(write));
+      proposals.addWrite(write);
     }
+  }
+
+  public BatchLeader getBatches() {
+    return batches;
   }
 
   public boolean isAbsorbingBurst() {
@@ -190,6 +214,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
     }
     grant.learnEpoch(epoch);
     proposals.checkGrantedWrites();
+    epochHolds.startHolds();
     group.publishReadTag();
     update.run();
   }
@@ -234,7 +259,8 @@ public final class PartitionLeader implements ChunkProposer.Host {
   public void recordApplied(Command command) {
     proposals.releaseWrites();
     boolean isReportDue = isReleased() && (reportedProgress == null || !reportedProgress.hasWork());
-    if (!(command instanceof Command.Write) || isReportDue || sealer.isWaitingForLog()) {
+    boolean isWrite = command instanceof Command.Write || command instanceof Command.Batch;
+    if (!isWrite || isReportDue || sealer.isWaitingForLog()) {
       update.run();
     }
   }
@@ -242,6 +268,9 @@ public final class PartitionLeader implements ChunkProposer.Host {
   /** Repeats what may have been lost, and prunes. */
   public void sendHeartbeats() {
     grant.readFirstEpoch();
+    if (epochHolds.hasWaiters()) {
+      epochHolds.expireWaiters(services.environment().clock().getMonotonicNanos());
+    }
     proposals.releaseWrites();
     boolean isTurn = streams.sendHeartbeats(services.statusPacer());
     catchUpSource.sendProbes(streams::getLink);
@@ -325,6 +354,12 @@ public final class PartitionLeader implements ChunkProposer.Host {
         });
   }
 
+  private void updateIfReleased() {
+    if (isReleased()) {
+      update.run();
+    }
+  }
+
   /** Acts on whatever changed in the current batch of events. */
   private void update() {
     if (isClosed) {
@@ -356,6 +391,10 @@ public final class PartitionLeader implements ChunkProposer.Host {
       reportedProgress = progress;
       services.epochs().reportProgress(progress);
     }
+    if (isReleaseWithheld && !epochHolds.isWithholdingRelease()) {
+      services.epochs().expediteReport();
+    }
+    isReleaseWithheld = epochHolds.isWithholdingRelease();
   }
 
   /** Returns whether this leader has sealed every epoch that its predecessors' reports affected. */
@@ -413,14 +452,19 @@ public final class PartitionLeader implements ChunkProposer.Host {
         state.getLastWriteEpoch() >= latestEpoch.number()
             || streams.isAwaitingAdmission()
             || delayedCommands.hasDeltas()
+            || epochHolds.hasWaiters()
             || !hasSupersededPredecessors();
     // The admission or the next round would run the deferred joins ahead of all requests.
     boolean isJoined = rows.getPhase() == StagedRows.Phase.STAGED && !rows.hasDeferredWork();
+    long releasedEpoch = Math.min(grant.getReleasedEpoch(), sealer.getConfirmedEpoch());
+    if (epochHolds.isWithholdingRelease()) {
+      releasedEpoch = Math.min(releasedEpoch, latestEpoch.number() - 1);
+    }
     return new PartitionProgress(
         group.getId(),
         group.getTerm(),
         latestEpoch.number(),
-        Math.min(grant.getReleasedEpoch(), sealer.getConfirmedEpoch()),
+        releasedEpoch,
         admissibleEpochs,
         hasWork,
         rows.getPhase() == StagedRows.Phase.STAGED ? -1 : streams.findCatchUpSource(),

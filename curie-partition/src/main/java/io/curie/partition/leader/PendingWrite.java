@@ -2,7 +2,7 @@ package io.curie.partition.leader;
 
 import io.curie.multiraft.ProposalListener;
 import io.curie.partition.state.ApplyResult;
-import io.curie.partition.state.EncodedWrite;
+import io.curie.partition.state.LogPayload;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -13,7 +13,7 @@ import java.util.function.Consumer;
  * @param catalogEpoch the last catalog epoch whose definitions its checks have covered
  */
 public record PendingWrite(
-    EncodedWrite command, long deadlineNanos, long catalogEpoch, Consumer<ApplyResult> callback)
+    LogPayload command, long deadlineNanos, long catalogEpoch, Consumer<ApplyResult> callback)
     implements ProposalListener<Optional<ApplyResult>> {
   public void complete(ApplyResult result) {
     callback.accept(result);

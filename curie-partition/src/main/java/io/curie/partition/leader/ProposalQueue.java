@@ -118,7 +118,8 @@ final class ProposalQueue {
     }
   }
 
-  private void addCheckedWrite(PendingWrite write) {
+  /** Adds a write for which the leader's latest epoch is known to be current. */
+  void addCheckedWrite(PendingWrite write) {
     byte[] entry = write.command().toLogEntry(clock.getWallMillis());
     if (!group.hasLogCapacity(checkedBytes + entry.length)) {
       refuseAsOverloaded(write);

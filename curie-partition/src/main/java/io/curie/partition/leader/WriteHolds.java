@@ -11,8 +11,8 @@ import java.util.Set;
 
 /**
  * Defers the writes to keys that multi-gets are about to read. A write waits only for the holds
- * that exist when it arrives, and a hold waits for nothing, so there is no starvation and no
- * deadlock.
+ * that exist when it arrives, and a hold waits only for batches, which never wait for a hold. So
+ * there is no starvation and no deadlock.
  */
 public final class WriteHolds {
   /** Ends the hold of a reader that has failed. A reader that is merely slow has to retry. */
@@ -57,6 +57,10 @@ public final class WriteHolds {
 
   boolean isEmpty() {
     return holds.isEmpty();
+  }
+
+  boolean isHeld(RecordKey key) {
+    return holds.values().stream().anyMatch(hold -> hold.keys().contains(key));
   }
 
   void releaseAll() {

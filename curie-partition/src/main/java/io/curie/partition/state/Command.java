@@ -182,6 +182,10 @@ public sealed interface Command {
   @Tag(40)
   record MarkFeed(long elapsedMillis) implements Command {}
 
+  /** Runs a step of an atomic batch. */
+  @Tag(50)
+  record Batch(BatchCommand command) implements Command {}
+
   default byte[] toBytes() {
     var writer =
         new ByteWriter(

@@ -48,6 +48,8 @@ final class CommandLoader {
     switch (Command.fromBytes(command)) {
       case Command.Advance advance ->
           records.loadForUpdate(partition, pollAdmittedKeys(advance.epoch().vector()), onLoaded);
+      case Command.Batch(BatchCommand.Prepare(BatchIntent intent)) ->
+          records.loadForUpdate(partition, intent.listKeys(), onLoaded);
       case Command.PruneFloors prune -> records.loadForUpdate(partition, prune.keys(), onLoaded);
       case Command.StageRows stage ->
           records.loadForUpdate(partition, stage.chunk().listUnplannedKeys(), onLoaded);

@@ -11,7 +11,10 @@ import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.BackupPage;
 import io.curie.partition.stream.StreamEntry;
 import io.curie.protocol.ByteReader;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
@@ -30,6 +33,7 @@ public final class DetachedWrites {
 
   private final NavigableSet<RecordKey> writtenKeys = new TreeSet<>();
   private final Set<WriteId> writeIds = new HashSet<>();
+  private final Map<WriteId, BatchIntent> intents = new HashMap<>();
   private @Nullable PartitionState stoppedState;
 
   /** The entries so far that may have taken dots, and their number at the end of the last gap. */
@@ -42,28 +46,51 @@ public final class DetachedWrites {
     gapEndCount = entryCount;
   }
 
-  public void addBranch() {
-    entryCount++;
-  }
-
-  public void addWrite(PartitionState state, Command.Write command) {
-    stoppedState = state;
-    entryCount += ChangeCost.estimateDeltaCount(command.write().mutation());
-    var bounds =
-        new RecordEstimate.SequenceBounds(
-            state.getLocalSequence() + entryCount, state.getLocalSequence() + gapEndCount);
-    WriteCommand write = command.write();
-    if (!state.hasOutcome(write.id()) && writeIds.add(write.id())) {
-      writtenKeys.add(write.key());
-      changes.put(
-          write.key(),
-          estimate ->
-              estimate.applyWrite(
-                  write.mutation(), write.context(), command.timestampMillis(), bounds));
+  public void addCommand(PartitionState state, Command command) {
+    switch (command) {
+      case Command.Write(WriteCommand write, long timestampMillis) ->
+          addWrites(state, write.id(), List.of(write), timestampMillis);
+      case Command.Batch(BatchCommand.Prepare(BatchIntent intent)) when intent.isWholeBatch() ->
+          addParts(state, Objects.requireNonNull(intent.decision()).batchId(), intent);
+      case Command.Batch(BatchCommand.Prepare(BatchIntent intent)) ->
+          intents.put(intent.attempt(), intent);
+      case Command.Batch(BatchCommand.Commit(WriteId attempt)) -> {
+        BatchIntent intent = intents.remove(attempt);
+        if (intent != null) {
+          addParts(state, attempt, intent);
+        }
+      }
+      case Command.StartBranch _ -> entryCount++;
+      case Command.StageDeltas stage -> addDeltas(stage);
+      default -> {}
     }
   }
 
-  public void addDeltas(Command.StageDeltas command) {
+  private void addParts(PartitionState state, WriteId id, BatchIntent intent) {
+    List<WriteCommand> writes = intent.parts().stream().map(BatchIntent.Part::write).toList();
+    addWrites(state, id, writes, intent.timestampMillis());
+  }
+
+  private void addWrites(
+      PartitionState state, WriteId id, List<WriteCommand> writes, long timestampMillis) {
+    stoppedState = state;
+    boolean isNew = !state.hasOutcome(id) && writeIds.add(id);
+    for (WriteCommand write : writes) {
+      entryCount += ChangeCost.estimateDeltaCount(write.mutation());
+      var bounds =
+          new RecordEstimate.SequenceBounds(
+              state.getLocalSequence() + entryCount, state.getLocalSequence() + gapEndCount);
+      if (isNew) {
+        writtenKeys.add(write.key());
+        changes.put(
+            write.key(),
+            estimate ->
+                estimate.applyWrite(write.mutation(), write.context(), timestampMillis, bounds));
+      }
+    }
+  }
+
+  private void addDeltas(Command.StageDeltas command) {
     for (byte[] bytes : command.run().entries()) {
       StreamEntry entry = StreamEntry.decode(new ByteReader(bytes));
       changes.put(entry.key(), estimate -> estimate.applyDelta(entry.delta()));

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param namedId its id, if the application chose its idempotency key
  */
 @Encoded
-public record EncodedWrite(byte[] bytes, @Nullable WriteId namedId) {
+public record EncodedWrite(byte[] bytes, @Nullable WriteId namedId) implements LogPayload {
   public static EncodedWrite of(WriteCommand command) {
     return of(command, /* hasCallerKey= */ false);
   }
@@ -28,6 +28,7 @@ public record EncodedWrite(byte[] bytes, @Nullable WriteId namedId) {
   }
 
   /** Returns the encoding of a {@link Command.Write}. */
+  @Override
   public byte[] toLogEntry(long timestampMillis) {
     return new ByteWriter(bytes.length + 16)
         .writeByte(CommandCodec.WRITE_TAG)

@@ -118,18 +118,11 @@ final class LocalWrites {
           plan == null || plan.before() == null
               ? rows.borrowForEvaluation(write.key())
               : rows.readForUpdate(write.key(), plan.before());
-      if (context != null && before.isBehind(context, deltas.getAppliedSequences())) {
+      CurieException refusal = findContextRefusal(write, before);
+      if (refusal != null) {
         purges.purgeIfErased(write.key(), before);
         // Not recorded, so that a retry succeeds once the changes have arrived.
-        return ApplyResult.reject(
-            ErrorCode.SITE_BEHIND,
-            "context has changes to this record that this site has not received");
-      }
-      if (context != null && branches.hasDivergedFrom(context, write.mutation())) {
-        purges.purgeIfErased(write.key(), before);
-        return ApplyResult.reject(
-            ErrorCode.PRECONDITION_FAILED,
-            "context is from another branch of a rolled-back site; read the record again");
+        return new ApplyResult.Rejected(refusal);
       }
       outcome =
           Outcome.of(
@@ -152,11 +145,58 @@ final class LocalWrites {
     } else {
       purges.purgeIfErased(write.key());
     }
+    return createResult(id, outcome);
+  }
+
+  ApplyResult createResult(WriteId id, Outcome outcome) {
     CurieException error = outcome.getError();
     return error == null
         ? new ApplyResult.Applied(
             id.isNamed() ? idempotency.openGroup(id.group()).findVersion(id.slot()) : null)
         : new ApplyResult.Rejected(error);
+  }
+
+  /** Returns the error that {@code write} would get now, or null. It changes no record. */
+  @Nullable CurieException findRejection(WriteCommand write, long timestampMillis) {
+    admittedDeltas.mergeKey(write.key());
+    CrdtRecord before = rows.borrowForEvaluation(write.key());
+    CurieException refusal = findContextRefusal(write, before);
+    if (refusal != null) {
+      return refusal;
+    }
+    // A restart before the commit makes each increment start a run, which enlarges the record.
+    WriteEvaluator next = createEvaluator();
+    var evaluator = new WriteEvaluator(next.dot(), state.getLocalSequence(), next.sequences());
+    try {
+      var _ =
+          evaluator.evaluateMutation(before, write.mutation(), write.context(), timestampMillis);
+      return null;
+    } catch (CurieException rejection) {
+      return rejection;
+    }
+  }
+
+  /** Applies {@code write}, whose record has not changed since {@link #findRejection} passed it. */
+  void applyChecked(WriteCommand write, long timestampMillis) {
+    admittedDeltas.mergeKey(write.key());
+    CrdtRecord before = rows.borrowForEvaluation(write.key());
+    evaluate(
+        write.key(), before, write.mutation(), write.context(), timestampMillis, Evaluation.NONE);
+  }
+
+  private @Nullable CurieException findContextRefusal(WriteCommand write, CrdtRecord before) {
+    ReadContext context = write.context();
+    if (context != null && before.isBehind(context, deltas.getAppliedSequences())) {
+      return new CurieException(
+          ErrorCode.SITE_BEHIND,
+          "context has changes to this record that this site has not received");
+    }
+    if (context != null && branches.hasDivergedFrom(context, write.mutation())) {
+      return new CurieException(
+          ErrorCode.PRECONDITION_FAILED,
+          "context is from another branch of a rolled-back site; read the record again");
+    }
+    return null;
   }
 
   void startBranch(Command.StartBranch start, int partition, int partitionCount) {

@@ -1,5 +1,6 @@
 package io.curie.partition.state;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.curie.control.api.CatchUp;
 import io.curie.control.api.Epoch;
@@ -65,6 +66,7 @@ public final class PartitionState implements PartitionView {
   private final CommandLoader loader;
   private final ChangePlanner planner;
   private final LocalWrites writes;
+  private final BatchTable batches;
   private final ChangeFeed feed;
   private final TermHistory termHistory;
   private final AppliedBranches branches;
@@ -130,6 +132,7 @@ public final class PartitionState implements PartitionView {
     writes =
         new LocalWrites(this, deltas, admittedDeltas, rows, idempotency, branches, feed, purges);
     writes.load(parts.find(SavedParts.WRITES));
+    batches = new BatchTable(this, writes, idempotency, purges, parts.find(SavedParts.BATCHES));
     var historyBounds =
         new TermHistory.Bounds(
             tuning.getTermHistoryBytes(partitionCount),
@@ -150,6 +153,7 @@ public final class PartitionState implements PartitionView {
     parts.put(SavedParts.CATCH_UP, rows.save());
     parts.put(SavedParts.ADMITTED_DELTAS, admittedDeltas.save());
     parts.put(SavedParts.WRITES, writes.save());
+    parts.put(SavedParts.BATCHES, batches.save());
     parts.put(SavedParts.IDEMPOTENCY, idempotency.save());
     parts.put(SavedParts.FEED, feed.save());
     parts.put(SavedParts.FEED_MARKS, feed.getMarks().save());
@@ -236,7 +240,7 @@ public final class PartitionState implements PartitionView {
         && (Command.Write.isEncodedIn(command)
             || Command.StageDeltas.isEncodedIn(command)
             || switch (Command.fromBytes(command)) {
-              case Command.StartBranch _ -> true;
+              case Command.StartBranch _, Command.Batch _ -> true;
               case Command.PruneBacklog _, Command.MarkFeed _ -> true;
               case Command.Advance(Epoch next, boolean isVersion1) ->
                   !isVersion1 && !needsAdvance(next);
@@ -293,6 +297,11 @@ public final class PartitionState implements PartitionView {
   @Override
   public StagedRowsView getRows() {
     return rows;
+  }
+
+  @Override
+  public BatchTable getBatches() {
+    return batches;
   }
 
   @Override
@@ -413,6 +422,7 @@ public final class PartitionState implements PartitionView {
   public boolean holdsOnlyErasure(RecordKey key) {
     return records.get(partition, key).isErased()
         && rows.getPhase() == StagedRows.Phase.IDLE
+        && batches.findLock(key) == null
         && !admittedDeltas.contains(key)
         && !deltas.hasUnappliedChange(key);
   }
@@ -466,7 +476,10 @@ public final class PartitionState implements PartitionView {
   public @Nullable ApplyResult apply(Command command) {
     switch (command) {
       case Command.Write(WriteCommand write, long timestampMillis) -> {
-        return writes.applyWrite(write, timestampMillis);
+        return batches.applyWrite(write, timestampMillis);
+      }
+      case Command.Batch batch -> {
+        return batches.apply(batch.command());
       }
       case Command.Advance(Epoch next, boolean isVersion1) -> {
         isVersion1Admission = isVersion1;
@@ -622,7 +635,7 @@ public final class PartitionState implements PartitionView {
   }
 
   private void pruneFloors(Command.PruneFloors prune) {
-    for (RecordKey key : prune.keys()) {
+    for (RecordKey key : Iterables.filter(prune.keys(), each -> batches.findLock(each) == null)) {
       rows.readForUpdate(key);
       records.transform(
           partition,

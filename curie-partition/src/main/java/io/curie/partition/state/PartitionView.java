@@ -32,6 +32,8 @@ public interface PartitionView {
 
   StagedRowsView getRows();
 
+  BatchTable getBatches();
+
   FullSyncStatus getFullSyncStatus();
 
   long getEpochNumber();

@@ -32,6 +32,8 @@ record PurgeTrigger(RecordStore records, int partition, ReplicaListener listener
   void discardCommand(Command command) {
     switch (command) {
       case Command.Write(WriteCommand write, _) -> purgeIfErased(write.key());
+      case Command.Batch(BatchCommand.Prepare(BatchIntent intent)) ->
+          intent.listKeys().forEach(this::purgeIfErased);
       case Command.StageDeltas(DeltaRun run, _) -> discardDeltasOutside(run, 0, 0);
       case Command.StageRows _, Command.StageVersion1Rows _ -> listener.onErasedData();
       default -> {}

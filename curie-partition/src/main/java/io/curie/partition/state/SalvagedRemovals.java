@@ -17,13 +17,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Tracks what the writes remove that a replica applies after its stop for a salvage. They may be
  * uncommitted, and a removal leaves no entry by which a {@link SalvageMerge} could revert it.
  */
-public final class SalvagedRemovals {
+final class SalvagedRemovals {
   static final InternalRecords<Removal> RECORDS =
       new InternalRecords<>(
           "_removals", FieldPath.parse("removals"), Removal::encode, Removal::decode);
@@ -42,24 +41,30 @@ public final class SalvagedRemovals {
   private final CatchUpRemovals catchUpRemovals = new CatchUpRemovals();
   private VersionVector startSequences = VersionVector.EMPTY;
 
-  public @Nullable ApplyResult applyWrite(PartitionState state, Command.Write command) {
+  void applyWrite(PartitionState state, Command.Write command) {
+    trackWrite(state, command.write().key(), () -> state.apply(command));
+  }
+
+  void applyBatch(PartitionState state, BatchCommand command) {
+    state.getBatches().apply(command, (key, write) -> trackWrite(state, key, write));
+  }
+
+  private void trackWrite(PartitionState state, RecordKey key, Runnable write) {
     if (entriesByKey.isEmpty()) {
       startSequences = state.getDeltas().getAppliedSequences();
     }
-    RecordKey key = command.write().key();
     CrdtRecord before = state.getRecord(key);
     catchUpRemovals.trackRecord(state.getRows(), key, before, state.readPrepared(key, before));
     long previousSequence = state.getLocalSequence();
-    ApplyResult result = state.apply(command);
+    write.run();
     if (state.getLocalSequence() > previousSequence) {
       entriesByKey
           .computeIfAbsent(key, _ -> new RemovedEntries())
           .recordWrite(state.getLocalSequence(), before, state.getRecord(key));
     }
-    return result;
   }
 
-  public void applyRows(PartitionState state, Command.StageRows command) {
+  void applyRows(PartitionState state, Command.StageRows command) {
     long byteCount = state.getRows().getTransfer().getByteCount();
     state.apply(command);
     if (state.getRows().getTransfer().getByteCount() != byteCount) {
@@ -69,10 +74,9 @@ public final class SalvagedRemovals {
 
   /**
    * Adds the removals and the closed actors to the stopped partition's records, once its whole log
-   * is applied.
+   * is applied. It may be repeated after further writes.
    */
-  public void saveRecords(
-      PartitionState state, RecordStore records, int partition, int partitionCount) {
+  void saveRecords(PartitionState state, RecordStore records, int partition, int partitionCount) {
     VersionVector applied = state.getDeltas().getAppliedSequences();
     if (!state.getClosedActors().isEmpty() && applied.size() > 0) {
       RecordKey key = RECORDS.findKey("closed", partition, partitionCount);
@@ -107,7 +111,6 @@ public final class SalvagedRemovals {
             .flatMap(entries -> entries.listRemovals().stream())
             .filter(removal -> !removedByCatchUp.contains(removal.id()))
             .toList();
-    entriesByKey.clear();
 
     int index = 0;
     for (List<Removal> part : Lists.partition(removals, REMOVALS_PER_RECORD)) {

@@ -60,6 +60,9 @@ record SavedParts(Map<String, byte[]> partsByName) {
   static final StoredFormat<FeedMarks.Saved> FEED_MARKS =
       new StoredFormat<>("feed_marks", 4, FeedMarksSavedCodec::encode, FeedMarksSavedCodec::decode);
 
+  static final StoredFormat<BatchTable.Saved> BATCHES =
+      new StoredFormat<>("batches", 4, BatchTableSavedCodec::encode, BatchTableSavedCodec::decode);
+
   SavedParts() {
     this(new LinkedHashMap<>());
   }

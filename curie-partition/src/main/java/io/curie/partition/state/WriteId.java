@@ -81,7 +81,7 @@ public record WriteId(Group group, int slot, long bodyDigest, @Nullable WriteId 
     return new Group(hash.getLong(), hash.getLong(), 0);
   }
 
-  void encode(ByteWriter writer) {
+  public void encode(ByteWriter writer) {
     group.encode(writer);
     int flags = version2Id == null ? 0 : HAS_VERSION_2_ID;
     writer.writeShort(slot | flags).writeVarLong(bodyDigest);
@@ -90,7 +90,7 @@ public record WriteId(Group group, int slot, long bodyDigest, @Nullable WriteId 
     }
   }
 
-  static WriteId decode(ByteReader reader) {
+  public static WriteId decode(ByteReader reader) {
     Group group = Group.decode(reader);
     int flaggedSlot = reader.readShort();
     long bodyDigest = reader.readVarLong();

@@ -80,15 +80,23 @@ final class Arguments {
     return versions.isEmpty() ? request : new Request.After(versions, request);
   }
 
-  /** Returns the valid operations; {@link #completeResponse} reports the others. */
-  List<Request.RecordWrite> parseBulkOperations() {
+  /**
+   * Returns a bulk of the valid operations; {@link #completeResponse} reports the others. An atomic
+   * bulk fails with the first invalid one.
+   */
+  Request parseBulk() {
     String table = getTable();
-    List<Value> operations = JsonWrites.splitBulk(parseBody());
+    Value bulk = parseBody();
+    List<Value> operations = JsonWrites.splitBulk(bulk);
+    boolean isAtomic = JsonWrites.isAtomicBulk(bulk);
     List<Request.RecordWrite> writes = new ArrayList<>();
     for (int i = 0; i < operations.size(); i++) {
       try {
         writes.add(JsonWrites.parseBulkOperation(table, operations.get(i)));
       } catch (CurieException e) {
+        if (isAtomic) {
+          throw e.withOperationIndex(i);
+        }
         invalidBulkOperations.put(i, Response.Failure.of(e));
         invalidBulkKeys.add(
             operations.get(i) instanceof Value.ObjectValue operation
@@ -97,7 +105,7 @@ final class Arguments {
                 : Value.NULL);
       }
     }
-    return writes;
+    return new Request.Bulk(table, writes, findIdempotencyKey(), isAtomic);
   }
 
   /** Returns the unvalidated key of each invalid operation of a bulk. */

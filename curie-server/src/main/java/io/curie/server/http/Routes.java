@@ -51,12 +51,7 @@ final class Routes {
               POST,
               TABLE + "/multi-get",
               in -> JsonRequests.parseMultiGet(in.getTable(), in.parseBody())),
-          new Route(
-              POST,
-              TABLE + "/bulk",
-              in ->
-                  new Request.Bulk(
-                      in.getTable(), in.parseBulkOperations(), in.findIdempotencyKey())),
+          new Route(POST, TABLE + "/bulk", Arguments::parseBulk),
           new Route(
               GET,
               TABLE + "/records",

@@ -39,6 +39,7 @@ public final class JsonWrites {
           "context",
           "require",
           "overwrite");
+  private static final List<String> BULK_MEMBERS = List.of("operations", "atomic");
   private static final List<String> BULK_UPDATE_MEMBERS =
       Stream.concat(Stream.of("key", "delete", "erase"), UPDATE_MEMBERS.stream()).toList();
   private static final List<String> BULK_DELETE_MEMBERS =
@@ -54,10 +55,14 @@ public final class JsonWrites {
 
   /** Returns the operations of a bulk's body, each for {@link #parseBulkOperation}. */
   public static List<Value> splitBulk(Value body) {
-    Value member = new JsonObject("body", body, List.of("operations")).get("operations");
+    Value member = new JsonObject("body", body, BULK_MEMBERS).get("operations");
     List<Value> operations = JsonObject.toList("operations", member);
     Limits.checkItemCount("operation count", operations.size());
     return operations;
+  }
+
+  public static boolean isAtomicBulk(Value body) {
+    return new JsonObject("body", body, BULK_MEMBERS).getFlag("atomic");
   }
 
   public static Request.RecordWrite parseBulkOperation(String table, Value operation) {

@@ -16,6 +16,7 @@ import io.curie.shard.rpc.ReplicaRequest;
 import io.curie.shard.rpc.SiteClient;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,13 +29,36 @@ import java.util.function.Consumer;
  */
 record SalvageService(SiteClient siteClient, SiteDirectory directory) {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(4);
+  private static final Response.Failure SOURCE_LOST =
+      new Response.Failure(
+          ErrorCode.NO_QUORUM, "a stopped node no longer answers; repeat the salvage");
 
   /** Answers with the {@link SalvageSources}. */
   void stopSite(Consumer<Response> callback) {
     siteClient.broadcast(
         _ -> new ReplicaRequest.StopReplicas(),
         CALL_TIMEOUT,
-        replies -> callback.accept(new Response.Admin(Value.from(describeReplicas(replies)))));
+        replies -> {
+          var sources = new SalvageSources(siteClient.environment().cluster().partitionCount());
+          var description = new Response.Admin(Value.from(describeReplicas(replies, sources)));
+          resolveBatches(
+              sources.listSourceNodes().iterator(),
+              isResolved -> callback.accept(isResolved ? description : SOURCE_LOST));
+        });
+  }
+
+  private void resolveBatches(Iterator<List<Integer>> branches, Consumer<Boolean> callback) {
+    new SalvageBatchResolver(
+            siteClient,
+            branches.next(),
+            isResolved -> {
+              if (isResolved && branches.hasNext()) {
+                resolveBatches(branches, callback);
+              } else {
+                callback.accept(isResolved);
+              }
+            })
+        .start();
   }
 
   void readPage(AdminArguments arguments, Consumer<Response> callback) {
@@ -66,9 +90,9 @@ record SalvageService(SiteClient siteClient, SiteDirectory directory) {
                                 .formatted(nodeId, partition))));
   }
 
-  private Map<String, ?> describeReplicas(Map<Address, ReplicaReply> replies) {
+  private Map<String, ?> describeReplicas(
+      Map<Address, ReplicaReply> replies, SalvageSources sources) {
     ClusterConfig cluster = siteClient.environment().cluster();
-    var sources = new SalvageSources(cluster.partitionCount());
     Set<Integer> silentNodeIds = new TreeSet<>();
     VersionVector vector = VersionVector.EMPTY;
     for (Map.Entry<Address, ReplicaReply> reply : replies.entrySet()) {

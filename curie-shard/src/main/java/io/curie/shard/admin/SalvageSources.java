@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
@@ -14,6 +15,8 @@ import java.util.stream.Stream;
 
 /** Chooses the stopped replicas that a salvage reads. */
 final class SalvageSources {
+  private static final String SOURCE_NODES = "source_nodes";
+
   private record Source(int node, StoppedReplica replica) {}
 
   private final List<List<Source>> sourcesByPartition;
@@ -73,6 +76,14 @@ final class SalvageSources {
         .toList();
   }
 
+  /** Returns the source nodes of each of {@link #describeBranches}. */
+  List<List<Integer>> listSourceNodes() {
+    return describeBranches().stream()
+        .map(branch -> (List<?>) Objects.requireNonNull(branch.get(SOURCE_NODES)))
+        .map(nodes -> nodes.stream().map(Integer.class::cast).toList())
+        .toList();
+  }
+
   private static Map<String, ?> describeBranch(List<List<Source>> chosen, int branchIndex) {
     List<Integer> nodeIds = new ArrayList<>();
     List<Long> committedSequences = new ArrayList<>();
@@ -93,7 +104,7 @@ final class SalvageSources {
       }
     }
     return Map.of(
-        "source_nodes",
+        SOURCE_NODES,
         nodeIds,
         "committed_sequences",
         committedSequences,

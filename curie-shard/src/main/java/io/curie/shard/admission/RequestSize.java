@@ -74,6 +74,7 @@ public final class RequestSize {
     }
     return switch (request) {
       case Request.RecordWrite _ -> findViolation("update", Limits.MAX_EXPANDED_UPDATE_BYTES);
+      case Request.Bulk bulk when bulk.isAtomic() -> findBatchViolation();
       case Request.Bulk _, Request.PreviewImports _ ->
           findViolation("bulk", Limits.MAX_EXPANDED_BULK_BYTES);
       case Request.MultiGet get ->
@@ -81,6 +82,16 @@ public final class RequestSize {
           of(new Request.Scan(get.table(), 1, null, get.fields())).findViolation();
       default -> findViolation("where and fields", Limits.MAX_EXPANDED_SELECTION_BYTES);
     };
+  }
+
+  private @Nullable Failure findBatchViolation() {
+    for (int index = 0; index < operationSizes.size(); index++) {
+      Failure violation = operationSizes.get(index).findViolation();
+      if (violation != null) {
+        return Failure.of(violation.toException().withOperationIndex(index));
+      }
+    }
+    return findViolation("atomic bulk", Limits.MAX_EXPANDED_BATCH_BYTES);
   }
 
   private @Nullable Failure findViolation(String subject, long maxBytes) {

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -97,6 +98,10 @@ public final class WriteService {
 
   public void writeBulk(
       Catalog.Table table, Request.Bulk bulk, RequestSize bulkSize, Consumer<Response> callback) {
+    if (bulk.isAtomic() && !bulk.operations().isEmpty()) {
+      writeAtomically(table, bulk, callback);
+      return;
+    }
     Supplier<WriteIds> ids =
         bulk.idempotencyKey() instanceof IdempotencyKey.Named named
             ? Suppliers.memoize(() -> assignBulkIds(named, bulk))
@@ -118,6 +123,21 @@ public final class WriteService {
     long hashedBytes =
         bulk.idempotencyKey() instanceof IdempotencyKey.Named ? bulkSize.getExpandedBytes() : 0;
     worker.computeResult(hashedBytes, ids, _ -> write.startOperations());
+  }
+
+  private void writeAtomically(
+      Catalog.Table table, Request.Bulk bulk, Consumer<Response> callback) {
+    var guard = new WriteGuard(catalogs, table, callback);
+    WriteId batchId =
+        assignWriteIds(bulk, 1).get(0, RecordKey.of(table.name(), bulk.getHomeOperation().key()));
+    Function<Request.RecordWrite, WriteCommand> partFactory =
+        operation -> {
+          var key = RecordKey.of(table.name(), operation.key());
+          WriteCommand draft = createDraft(guard.getTable(), key, operation);
+          return new WriteCommand(
+              key, guard.restrictMutation(draft.mutation()), draft.context(), NO_ID);
+        };
+    new AtomicBulk(siteClient, guard, bulk, batchId, partFactory, callback).send();
   }
 
   /** Evaluates {@code request} with the commands that its writes would have. */

@@ -8,6 +8,7 @@ import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.Partition;
 import io.curie.partition.Partitions;
+import io.curie.partition.leader.LockWaiters;
 import io.curie.partition.leader.WriteHolds;
 import io.curie.partition.state.ApplyResult;
 import io.curie.protocol.CurieException;
@@ -15,6 +16,7 @@ import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Limits;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Response.Failure;
+import io.curie.runtime.Clock;
 import io.curie.runtime.Environment;
 import io.curie.runtime.Worker;
 import io.curie.shard.rpc.RecordStamp;
@@ -25,6 +27,7 @@ import io.curie.shard.rpc.ReplicaRequest.PartitionKey;
 import io.curie.shard.rpc.ReplyLimits;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -43,6 +46,9 @@ public final class RecordExecutor {
               + Limits.MAX_MULTI_GET_STORED_BYTES
               + " bytes, including the fields that are not selected; ask for fewer keys");
 
+  private static final byte[] NO_VERSION = {};
+
+  private final Clock clock;
   private final Worker worker;
   private final Partitions partitions;
   private final ReplicaMonitor monitor;
@@ -59,6 +65,7 @@ public final class RecordExecutor {
       ReadBatcher readBatcher,
       RecordRenderer renderer,
       ReplyLimits limits) {
+    clock = environment.clock();
     worker = environment.worker();
     largeGets = new LargeGetQueue(environment);
     random = environment.random();
@@ -70,6 +77,7 @@ public final class RecordExecutor {
   }
 
   private RecordExecutor(RecordExecutor shared, RecordAccess access) {
+    clock = shared.clock;
     worker = shared.worker;
     partitions = shared.partitions;
     monitor = shared.monitor;
@@ -90,19 +98,56 @@ public final class RecordExecutor {
     if (replica == null) {
       callback.accept(new ReplicaReply.NotLeader(-1));
     } else {
-      replica.write(
-          request.command(),
-          request.maxQueueNanos(),
-          request.catalogEpoch(),
-          result -> callback.accept(toReply(replica, result)));
+      long deadlineNanos = clock.getMonotonicNanos() + request.maxQueueNanos();
+      proposeWrite(replica, request, deadlineNanos, request.maxQueueNanos(), callback);
     }
   }
 
-  private ReplicaReply toReply(Partition replica, ApplyResult result) {
+  private void proposeWrite(
+      Partition replica,
+      ReplicaRequest.WriteRecord request,
+      long deadlineNanos,
+      long maxQueueNanos,
+      Consumer<ReplicaReply> callback) {
+    replica.write(
+        request.command(),
+        maxQueueNanos,
+        request.catalogEpoch(),
+        result -> {
+          if (result instanceof ApplyResult.Locked(RecordKey key)
+              && clock.getMonotonicNanos() < deadlineNanos) {
+            awaitUnlock(
+                replica,
+                key,
+                _ -> {
+                  long remainingNanos = Math.max(0, deadlineNanos - clock.getMonotonicNanos());
+                  proposeWrite(replica, request, deadlineNanos, remainingNanos, callback);
+                });
+          } else {
+            callback.accept(toReply(replica, result));
+          }
+        });
+  }
+
+  private static void awaitUnlock(Partition replica, RecordKey key, Consumer<Boolean> callback) {
+    LockWaiters waiters = replica.findLockWaiters(key);
+    if (waiters == null) {
+      callback.accept(true);
+    } else {
+      waiters.awaitUnlock(key, callback);
+    }
+  }
+
+  /** Returns the reply to a write that {@code replica} has ended with {@code result}. */
+  public ReplicaReply toReply(Partition replica, ApplyResult result) {
     return switch (result) {
       case ApplyResult.Applied applied ->
           new ReplicaReply.Written(
               renderer.signVersion(replica, applied.version()), replica.isAbsorbingBurst());
+      case ApplyResult.Acknowledged _ ->
+          new ReplicaReply.Written(NO_VERSION, /* isInBurst= */ false);
+      case ApplyResult.Locked _ ->
+          new ReplicaReply.Failed(ErrorCode.OVERLOADED, "an atomic batch kept the key locked");
       case ApplyResult.Rejected(CurieException error) -> new ReplicaReply.Failed(Failure.of(error));
       case ApplyResult.NotLeader _, ApplyResult.NoQuorum _ ->
           new ReplicaReply.NotLeader(replica.getLeaderNode());
@@ -157,13 +202,39 @@ public final class RecordExecutor {
         && worker.isLarge(ChangeCost.estimateReadBytes(record, request.fields()));
   }
 
-  public ReplicaReply holdWrites(ReplicaRequest.HoldWrites request) {
+  /** Replies once the batches that had locked the keys have ended. */
+  public void holdWrites(ReplicaRequest.HoldWrites request, Consumer<ReplicaReply> callback) {
+    Partition replica = partitions.get(request.partition());
     WriteHolds holds = findWriteHolds(request.partition());
-    if (holds == null) {
-      return createNotLeader(request.partition());
+    if (replica == null || holds == null) {
+      callback.accept(createNotLeader(request.partition()));
+      return;
     }
     holds.addHold(request.holdId(), request.keys());
-    return new ReplicaReply.WritesHeld();
+    awaitUnlocks(
+        replica,
+        request.keys().stream().filter(key -> replica.findLockWaiters(key) != null).iterator(),
+        isUnlocked ->
+            callback.accept(
+                isUnlocked ? new ReplicaReply.WritesHeld() : createNotLeader(request.partition())));
+  }
+
+  private static void awaitUnlocks(
+      Partition replica, Iterator<RecordKey> keys, Consumer<Boolean> callback) {
+    if (!keys.hasNext()) {
+      callback.accept(true);
+      return;
+    }
+    awaitUnlock(
+        replica,
+        keys.next(),
+        isUnlocked -> {
+          if (isUnlocked) {
+            awaitUnlocks(replica, keys, callback);
+          } else {
+            callback.accept(false);
+          }
+        });
   }
 
   public void readRecords(ReplicaRequest.ReadRecords request, Consumer<ReplicaReply> callback) {

@@ -3,6 +3,7 @@ package io.curie.shard.replica;
 import io.curie.crdt.RecordKey;
 import io.curie.partition.Partition;
 import io.curie.partition.Partitions;
+import io.curie.partition.leader.LockWaiters;
 import io.curie.runtime.Scheduler;
 import io.curie.shard.rpc.SiteClient;
 import java.util.BitSet;
@@ -34,7 +35,16 @@ public final class ReplicaMonitor {
       callback.accept(null);
     } else {
       replica.awaitReadable(
-          key, isReadable -> callback.accept(recordOutcome(partition, replica, isReadable)));
+          key,
+          isReadable -> {
+            LockWaiters waiters = isReadable ? replica.findLockWaiters(key) : null;
+            if (waiters == null) {
+              callback.accept(recordOutcome(partition, replica, isReadable));
+            } else {
+              // A lock that outlasts the wait says nothing about the replica's other keys.
+              waiters.awaitUnlock(key, isUnlocked -> callback.accept(isUnlocked ? replica : null));
+            }
+          });
     }
   }
 

@@ -189,8 +189,7 @@ public final class CallClient {
       call.isSent = true;
       localHandler.execute(
           request, () -> !pendingCalls.containsKey(call.id), reply -> complete(call.id, reply));
-    } else if (peer.channelId == NO_CHANNEL
-        || (request instanceof ReplicaRequest.WriteRecord && needsConfirmation(peer))) {
+    } else if (peer.channelId == NO_CHANNEL || (request.isWrite() && needsConfirmation(peer))) {
       openChannel(peer);
     } else {
       send(call);
@@ -294,7 +293,7 @@ public final class CallClient {
   }
 
   private void send(PendingCall call) {
-    if (call.request instanceof ReplicaRequest.WriteRecord && getNowNanos() >= call.deadlineNanos) {
+    if (call.request.isWrite() && getNowNanos() >= call.deadlineNanos) {
       return; // The next tick ends the call.
     }
     call.isSent = true;

@@ -91,7 +91,7 @@ public final class CallServer {
       confirmChannel(client, call.clientId(), /* sentNanos= */ null);
     } else if (channel.seenCallIds().add(call.callId())) {
       var runningCall = new RunningCall(client, call.callId());
-      if (call.request() instanceof ReplicaRequest.WriteRecord
+      if (call.request().isWrite()
           && getNowSeconds() - call.openSeconds() > MAX_WRITE_AGE.toSeconds()) {
         sendReply(runningCall, new ReplicaReply.Failed(EXPIRED));
         confirmChannel(client, call.clientId(), /* sentNanos= */ null);

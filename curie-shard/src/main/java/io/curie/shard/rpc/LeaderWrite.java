@@ -14,13 +14,37 @@ import java.util.function.Consumer;
  * makes the attempts apply once. The write is reported as not applied only if that is certain.
  */
 public final class LeaderWrite {
-  /**
-   * A command that follows the definitions of {@code catalogEpoch}.
-   *
-   * @param onOutdated runs if the leader has refused that epoch; it must start another attempt, or
-   *     fail the write
-   */
-  public record CheckedWrite(EncodedWrite encoded, long catalogEpoch, Runnable onOutdated) {}
+  /** What each attempt sends. */
+  public interface Payload {
+    ReplicaRequest createRequest(int partition, long maxQueueNanos);
+
+    /**
+     * Runs if the leader has refused the request's catalog epoch. It must start another attempt, or
+     * fail the write.
+     */
+    default void handleOutdatedChecks() {
+      throw new IllegalStateException("the request has no catalog epoch");
+    }
+
+    /** Returns whether it fails at once if the site knows that a write would lack a majority. */
+    default boolean failsFast() {
+      return true;
+    }
+  }
+
+  /** A command that follows the definitions of {@code catalogEpoch}. */
+  public record CheckedWrite(EncodedWrite encoded, long catalogEpoch, Runnable onOutdated)
+      implements Payload {
+    @Override
+    public ReplicaRequest createRequest(int partition, long maxQueueNanos) {
+      return new ReplicaRequest.WriteRecord(partition, encoded, maxQueueNanos, catalogEpoch);
+    }
+
+    @Override
+    public void handleOutdatedChecks() {
+      onOutdated.run();
+    }
+  }
 
   /** No replica was asked, so this is no evidence of an outage, which would move clients away. */
   private static final Failure QUEUE_TIMEOUT =
@@ -54,13 +78,13 @@ public final class LeaderWrite {
   }
 
   /** Sends {@code command}. Its deadlines count from the creation of this object. */
-  public void startAttempt(CheckedWrite command) {
+  public void startAttempt(Payload command) {
     if (siteClient.hasPassed(callDeadlineNanos)) {
       fail(attemptCount == 0 ? QUEUE_TIMEOUT : deadline.createFailure(partition));
       return;
     }
     attemptCount++;
-    if (siteClient.selector().lacksWriteMajority(partition)) {
+    if (siteClient.selector().lacksWriteMajority(partition) && command.failsFast()) {
       fail(Scatter.createNoQuorumFailure(partition));
       return;
     }
@@ -68,18 +92,13 @@ public final class LeaderWrite {
 
     long remainingNanos = callDeadlineNanos - siteClient.getDeadlineNanos(Duration.ZERO);
     // The last third is for the commit. A later proposal would likely get an unknown outcome.
-    var request =
-        new ReplicaRequest.WriteRecord(
-            partition,
-            command.encoded(),
-            Math.max(0, remainingNanos * 2 / 3),
-            command.catalogEpoch());
+    ReplicaRequest request = command.createRequest(partition, Math.max(0, remainingNanos * 2 / 3));
     siteClient
         .calls()
         .call(leader, request, callDeadlineNanos, reply -> onReply(command, leader, reply));
   }
 
-  private void onReply(CheckedWrite command, Address leader, ReplicaReply reply) {
+  private void onReply(Payload command, Address leader, ReplicaReply reply) {
     switch (reply) {
       case ReplicaReply.Written(byte[] version, boolean isInBurst) -> {
         if (isInBurst) {
@@ -88,7 +107,7 @@ public final class LeaderWrite {
         callback.accept(new Response.Written(version));
       }
       case ReplicaReply.Failed(Failure failure) when failure.equals(ApplyResult.EPOCH_REFUSED) ->
-          command.onOutdated().run();
+          command.handleOutdatedChecks();
       case ReplicaReply.Failed(Failure failure)
           when mayBeApplied && failure.code() == ErrorCode.OVERLOADED && !deadline.hasPassed() ->
           // Only an attempt that enters the log learns the outcome of the earlier one.

@@ -6,6 +6,8 @@ import io.curie.crdt.VersionVector;
 import io.curie.multiraft.StoppedReplica;
 import io.curie.partition.catchup.BackupChanges;
 import io.curie.partition.catchup.BackupPage;
+import io.curie.partition.state.BatchTable;
+import io.curie.partition.state.WriteId;
 import io.curie.partition.stream.BranchTip;
 import io.curie.protocol.Encoded;
 import io.curie.protocol.Encoded.Biased;
@@ -302,6 +304,12 @@ public interface ReplicaReply {
   /** The shard's stopped replicas, and epochs that cover their states. */
   @Tag(23)
   record Stopped(List<StoppedReplica> replicas, VersionVector version) implements ReplicaReply {}
+
+  /** What one stopped replica knows of a batch's {@code attempt}. */
+  record BatchStatus(WriteId attempt, BatchTable.Status status) {}
+
+  @Tag(130)
+  record BatchStatuses(List<BatchStatus> statuses) implements ReplicaReply {}
 
   /** What the request asked for is done. */
   @Tag(21)

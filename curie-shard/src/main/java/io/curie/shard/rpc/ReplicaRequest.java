@@ -10,7 +10,10 @@ import io.curie.crdt.RestrictionCodec;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.BackupSelection;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
+import io.curie.partition.state.BatchCommand;
 import io.curie.partition.state.EncodedWrite;
+import io.curie.partition.state.WriteCommand;
+import io.curie.partition.state.WriteId;
 import io.curie.partition.stream.BranchTip;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
@@ -44,6 +47,34 @@ public sealed interface ReplicaRequest {
    */
   @Tag(0)
   record WriteRecord(int partition, EncodedWrite command, long maxQueueNanos, long catalogEpoch)
+      implements ReplicaRequest {}
+
+  /**
+   * Asks the leader of the home {@code partition}, which one of {@code writes} is in, to apply all
+   * of them or none; {@link ReplicaReply.Written}. The other components are as in {@link
+   * WriteRecord}.
+   */
+  @Tag(130)
+  record WriteBatch(
+      int partition,
+      WriteId batchId,
+      List<WriteCommand> writes,
+      long maxQueueNanos,
+      long catalogEpoch)
+      implements ReplicaRequest {}
+
+  /** Asks the leader to apply a step of a batch; {@link ReplicaReply.Written}. */
+  @Tag(131)
+  record RunBatchCommand(int partition, BatchCommand command, long maxQueueNanos)
+      implements ReplicaRequest {}
+
+  /**
+   * Commits {@code commits} in the stopped replicas of {@code partitions}, and then lists their
+   * status of {@code attempts} and of their intents; {@link ReplicaReply.BatchStatuses}.
+   */
+  @Tag(132)
+  record ResolveStoppedBatches(
+      List<Integer> partitions, List<WriteId> attempts, List<WriteId> commits)
       implements ReplicaRequest {}
 
   /** Runs the read {@code request} for a restricted token, and has its reply. */
@@ -265,6 +296,13 @@ public sealed interface ReplicaRequest {
   record UploadChunkPart(
       int partition, @Fixed long uploadId, int totalBytes, int offset, byte[] bytes)
       implements ReplicaRequest {}
+
+  /** Returns whether a late delivery could repeat a write; see {@link CallServer}. */
+  default boolean isWrite() {
+    return this instanceof WriteRecord
+        || this instanceof WriteBatch
+        || this instanceof RunBatchCommand;
+  }
 
   /** Returns false if a replica without a leader may serve this request. */
   default boolean needsMajority() {

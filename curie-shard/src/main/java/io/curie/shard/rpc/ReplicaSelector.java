@@ -188,6 +188,11 @@ public final class ReplicaSelector {
     return directory.getUnavailablePartitions().get(partition) || directory.lacksControlMajority();
   }
 
+  /** Returns whether some group is known to lack a majority, which stops the site's epochs. */
+  public boolean lacksAnyMajority() {
+    return !directory.getUnavailablePartitions().isEmpty() || directory.lacksControlMajority();
+  }
+
   /** Returns whether a read of {@code partition} should try this shard first. */
   public boolean prefersLocalRead(int partition) {
     return isLocal(partition) && directory.getWeightPercent(environment.address()) > 0;

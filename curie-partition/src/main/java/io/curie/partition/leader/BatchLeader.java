@@ -1,0 +1,176 @@
+package io.curie.partition.leader;
+
+import io.curie.crdt.RecordKey;
+import io.curie.multiraft.Group;
+import io.curie.partition.state.ApplyResult;
+import io.curie.partition.state.BatchCommand;
+import io.curie.partition.state.BatchDecision;
+import io.curie.partition.state.BatchIntent;
+import io.curie.partition.state.BatchTable;
+import io.curie.partition.state.Command;
+import io.curie.partition.state.WriteId;
+import io.curie.runtime.Clock;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/**
+ * Puts the steps of atomic batches into the log of one leadership. Lock conflicts follow wait-die:
+ * a batch waits only for a younger or a decided one, and otherwise fails with {@link
+ * BatchTable#CONFLICT}, so there is no deadlock and the oldest batch succeeds.
+ */
+public final class BatchLeader {
+  private final Clock clock;
+  private final Group<Optional<ApplyResult>> group;
+  private final BatchTable table;
+  private final ProposalQueue proposals;
+  private final WriteHolds writeHolds;
+  private final LockWaiters lockWaiters;
+  private final EpochHolds epochHolds;
+  private Set<WriteId> polledAttempts = Set.of();
+  private boolean isClosed;
+
+  BatchLeader(
+      Clock clock,
+      Group<Optional<ApplyResult>> group,
+      BatchTable table,
+      ProposalQueue proposals,
+      WriteHolds writeHolds,
+      LockWaiters lockWaiters,
+      EpochHolds epochHolds) {
+    this.clock = clock;
+    this.group = group;
+    this.table = table;
+    this.proposals = proposals;
+    this.writeHolds = writeHolds;
+    this.lockWaiters = lockWaiters;
+    this.epochHolds = epochHolds;
+  }
+
+  /** Callers must not acquire a hold once this leader {@link #isClosed}. */
+  public EpochHolds getEpochHolds() {
+    return epochHolds;
+  }
+
+  public boolean isClosed() {
+    return isClosed;
+  }
+
+  /**
+   * Applies {@code command}. The result is never {@link ApplyResult.Locked}. A decision for several
+   * partitions needs a hold of this leader's {@link EpochHolds}.
+   *
+   * @param deadlineNanos the end of its waits for locks and for room in the log
+   * @param catalogEpoch for a batch of one partition, as in {@link PendingWrite}
+   */
+  public void runCommand(
+      BatchCommand command, long deadlineNanos, long catalogEpoch, Consumer<ApplyResult> callback) {
+    var write =
+        new PendingWrite(
+            _ -> new Command.Batch(command).toBytes(), deadlineNanos, catalogEpoch, callback);
+    if (isClosed) {
+      write.complete(new ApplyResult.NotLeader());
+    } else if (!group.hasDiskSpace() || group.isBlockedByFullDisk()) {
+      write.complete(ApplyResult.reject(PartitionLeader.DISK_FULL));
+    } else if (command instanceof BatchCommand.Prepare prepare) {
+      prepareIntent(prepare, write);
+    } else if (command instanceof BatchCommand.Commit(WriteId attempt)
+        && table.hasIntent(attempt)) {
+      // The home keeps the intent's epoch open, so this leader needs no grant.
+      proposals.addCheckedWrite(write);
+    } else if (command instanceof BatchCommand.Abort(WriteId attempt)
+        && !table.hasIntent(attempt)) {
+      write.complete(new ApplyResult.Acknowledged());
+    } else {
+      // It creates no delta, so it needs neither the current epoch nor a branch.
+      group.propose(write.command().toLogEntry(0), write);
+    }
+  }
+
+  private void prepareIntent(BatchCommand.Prepare prepare, PendingWrite write) {
+    BatchIntent intent = prepare.intent();
+    Runnable retry =
+        () -> runCommand(prepare, write.deadlineNanos(), write.catalogEpoch(), write.callback());
+    RecordKey lockedKey = table.findLockedKey(intent);
+    if (isHeld(intent) || (lockedKey != null && !mayWait(intent, lockedKey, write))) {
+      write.complete(ApplyResult.reject(BatchTable.CONFLICT));
+      return;
+    }
+    if (lockedKey != null) {
+      lockWaiters.awaitUnlock(lockedKey, _ -> retry.run());
+      return;
+    }
+    Consumer<ApplyResult> onResult =
+        result -> {
+          if (result instanceof ApplyResult.Locked) {
+            retry.run();
+          } else if (result instanceof ApplyResult.Acknowledged
+              && intent.decision() == null
+              && isHeld(intent)) {
+            // The hold started before this intent existed, so it has not waited for its end.
+            write.complete(ApplyResult.reject(BatchTable.CONFLICT));
+          } else {
+            write.complete(result);
+          }
+        };
+    var proposal =
+        new PendingWrite(write.command(), write.deadlineNanos(), write.catalogEpoch(), onResult);
+    if (intent.decision() == null || intent.isWholeBatch()) {
+      proposals.addWrite(proposal);
+    } else {
+      proposals.addCheckedWrite(proposal);
+    }
+  }
+
+  /** A multi-get's hold waits for locks, so a batch must not wait for a hold. */
+  private boolean isHeld(BatchIntent intent) {
+    return !writeHolds.isEmpty() && intent.listKeys().stream().anyMatch(writeHolds::isHeld);
+  }
+
+  private boolean mayWait(BatchIntent intent, RecordKey lockedKey, PendingWrite write) {
+    BatchIntent holder = Objects.requireNonNull(table.findLock(lockedKey));
+    return clock.getMonotonicNanos() < write.deadlineNanos()
+        && (intent.isWholeBatch()
+            || holder.decision() != null
+            || intent.priority() <= holder.priority());
+  }
+
+  /** Records that all partitions have applied the decision of {@code attempt}. */
+  public void finishAttempt(WriteId attempt) {
+    epochHolds.markFinished(attempt);
+    runCommand(
+        new BatchCommand.Forget(attempt),
+        Long.MAX_VALUE,
+        Long.MAX_VALUE,
+        _ -> epochHolds.forgetAttempt(attempt));
+  }
+
+  /** Returns the decisions that some partition may not have applied. */
+  public List<BatchDecision> listUnfinishedDecisions() {
+    return table.getDecisions().stream()
+        .filter(decision -> !epochHolds.isFinished(decision.attempt()))
+        .toList();
+  }
+
+  /** Returns the undecided intents that already existed at the previous call. */
+  public List<BatchIntent> pollOverdueIntents() {
+    List<BatchIntent> undecided =
+        table.getIntents().stream().filter(intent -> intent.decision() == null).toList();
+    Set<WriteId> previous = polledAttempts;
+    polledAttempts = undecided.stream().map(BatchIntent::attempt).collect(Collectors.toSet());
+    return undecided.stream().filter(intent -> previous.contains(intent.attempt())).toList();
+  }
+
+  /** Returns whether the partition has no intent and no decision. */
+  public boolean isIdle() {
+    return table.getIntents().isEmpty() && table.getDecisions().isEmpty();
+  }
+
+  void close() {
+    isClosed = true;
+    epochHolds.expireWaiters(Long.MAX_VALUE);
+  }
+}

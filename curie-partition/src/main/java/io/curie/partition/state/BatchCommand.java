@@ -1,0 +1,33 @@
+package io.curie.partition.state;
+
+import io.curie.protocol.CurieException;
+import io.curie.protocol.Encoded;
+import io.curie.protocol.Encoded.Tag;
+
+/** A step of an atomic batch's two-phase commit. Each may be repeated. */
+@Encoded
+public sealed interface BatchCommand {
+  /** Checks the intent's writes and locks their keys. */
+  @Tag(0)
+  record Prepare(BatchIntent intent) implements BatchCommand {}
+
+  /** Applies the writes of an intent, if it still exists. */
+  @Tag(1)
+  record Commit(WriteId attempt) implements BatchCommand {}
+
+  /** Drops an intent. */
+  @Tag(2)
+  record Abort(WriteId attempt) implements BatchCommand {}
+
+  /** Asks the home to abort an attempt. It succeeds unless the attempt is committed. */
+  @Tag(3)
+  record Resolve(WriteId attempt) implements BatchCommand {}
+
+  /** Drops the home's {@link BatchDecision}. */
+  @Tag(4)
+  record Forget(WriteId attempt) implements BatchCommand {}
+
+  /** Makes {@code error} the outcome of a batch in its home, unless it has one. */
+  @Tag(5)
+  record Refuse(WriteId batchId, CurieException error) implements BatchCommand {}
+}

@@ -1,0 +1,35 @@
+package io.curie.partition.state;
+
+import io.curie.crdt.RecordKey;
+import io.curie.protocol.Encoded;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One partition's share of an attempt of an atomic batch. Once prepared, it locks its keys.
+ *
+ * @param home the partition that decides the attempt
+ * @param priority lower for an older batch, which may wait for the locks of a younger one
+ * @param timestampMillis equal in all partitions, so that the same batch wins each conflict
+ * @param decision null except in the home, whose intent is prepared last and commits the attempt
+ */
+@Encoded
+public record BatchIntent(
+    WriteId attempt,
+    int home,
+    @Encoded.Fixed long priority,
+    @Encoded.Signed long timestampMillis,
+    List<Part> parts,
+    @Nullable BatchDecision decision) {
+  /** The batch's operation at {@code index}. The id of {@code write} is unused. */
+  public record Part(int index, WriteCommand write) {}
+
+  public List<RecordKey> listKeys() {
+    return parts.stream().map(part -> part.write().key()).toList();
+  }
+
+  /** Returns whether this is the whole batch, which then needs no lock and no commit. */
+  public boolean isWholeBatch() {
+    return decision != null && decision.partitions().size() == 1;
+  }
+}

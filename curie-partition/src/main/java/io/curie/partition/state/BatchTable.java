@@ -1,0 +1,277 @@
+package io.curie.partition.state;
+
+import io.curie.crdt.RecordKey;
+import io.curie.partition.state.OutcomeGroup.Outcome;
+import io.curie.protocol.CurieException;
+import io.curie.protocol.Encoded;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Response.Failure;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A partition's prepared intents, and the decisions of the batches whose home it is. Part of the
+ * replicated state; models/atomic-batch.pml specifies the protocol.
+ *
+ * <p>A commit evaluates its writes again, and cannot fail: the locks keep local changes away from
+ * their records, and no admission happens in between, because the home keeps the epoch open.
+ */
+public final class BatchTable {
+  /** Another attempt may succeed soon. */
+  public static final Failure CONFLICT =
+      new Failure(ErrorCode.OVERLOADED, "other requests kept the keys of the batch locked");
+
+  /** Another attempt has committed the batch, but some partition may not have applied it yet. */
+  public static final Failure UNFINISHED =
+      new Failure(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "the batch waits for one of its partitions; retry it with the same idempotency key");
+
+  private static final Outcome COMMITTED = new Outcome(0, null);
+  private static final Outcome ABORTED = new Outcome(0, CONFLICT);
+  private static final ApplyResult DONE = new ApplyResult.Acknowledged();
+
+  /**
+   * What a partition knows of an attempt. It keeps the last two for 10 minutes or more. Of several
+   * partitions' statuses, the latest in this order holds.
+   */
+  public enum Status {
+    UNKNOWN,
+    PREPARED,
+    DECIDED,
+    ABORTED,
+    COMMITTED
+  }
+
+  @Encoded
+  record Saved(List<BatchIntent> intents, List<BatchDecision> decisions) {}
+
+  private final PartitionState state;
+  private final LocalWrites writes;
+  private final IdempotencyTable idempotency;
+  private final PurgeTrigger purges;
+  private final Map<WriteId, BatchIntent> intents = new LinkedHashMap<>();
+  private final Map<RecordKey, BatchIntent> locks = new HashMap<>();
+  private final Map<WriteId, BatchDecision> decisions = new LinkedHashMap<>();
+
+  BatchTable(
+      PartitionState state,
+      LocalWrites writes,
+      IdempotencyTable idempotency,
+      PurgeTrigger purges,
+      @Nullable Saved saved) {
+    this.state = state;
+    this.writes = writes;
+    this.idempotency = idempotency;
+    this.purges = purges;
+    if (saved != null) {
+      saved.intents().forEach(this::addIntent);
+      saved.decisions().forEach(decision -> decisions.put(decision.attempt(), decision));
+    }
+  }
+
+  Saved save() {
+    return new Saved(List.copyOf(intents.values()), List.copyOf(decisions.values()));
+  }
+
+  /** Returns the intent that locks {@code key}, or null. */
+  public @Nullable BatchIntent findLock(RecordKey key) {
+    return locks.isEmpty() ? null : locks.get(key);
+  }
+
+  /** Returns a key of {@code intent} that another attempt locks, or null. */
+  public @Nullable RecordKey findLockedKey(BatchIntent intent) {
+    for (BatchIntent.Part part : intent.parts()) {
+      BatchIntent holder = findLock(part.write().key());
+      if (holder != null && !holder.attempt().equals(intent.attempt())) {
+        return part.write().key();
+      }
+    }
+    return null;
+  }
+
+  public boolean hasIntent(WriteId attempt) {
+    return intents.containsKey(attempt);
+  }
+
+  /** Returns a view, which callers must not change. */
+  public Collection<BatchIntent> getIntents() {
+    return intents.values();
+  }
+
+  /** Returns a view, which callers must not change. */
+  public Collection<BatchDecision> getDecisions() {
+    return decisions.values();
+  }
+
+  /** It extends the lifetime of an outcome, so only a command or a stopped replica may call it. */
+  Status getStatus(WriteId attempt) {
+    if (intents.containsKey(attempt)) {
+      return decisions.containsKey(attempt) ? Status.DECIDED : Status.PREPARED;
+    }
+    Outcome outcome = decisions.containsKey(attempt) ? COMMITTED : idempotency.findOutcome(attempt);
+    if (outcome == null) {
+      return Status.UNKNOWN;
+    }
+    return outcome.equals(COMMITTED) ? Status.COMMITTED : Status.ABORTED;
+  }
+
+  /** Applies a write of a single record, unless its key is locked. */
+  ApplyResult applyWrite(WriteCommand write, long timestampMillis) {
+    if (findLock(write.key()) == null) {
+      return writes.applyWrite(write, timestampMillis);
+    }
+    purges.purgeIfErased(write.key());
+    return new ApplyResult.Locked(write.key());
+  }
+
+  ApplyResult apply(BatchCommand command) {
+    return apply(command, (_, write) -> write.run());
+  }
+
+  /** Passes the key and the action of each write to {@code writeRunner}, which must run it. */
+  ApplyResult apply(BatchCommand command, BiConsumer<RecordKey, Runnable> writeRunner) {
+    return switch (command) {
+      case BatchCommand.Prepare(BatchIntent intent) -> prepareIntent(intent, writeRunner);
+      case BatchCommand.Commit(WriteId attempt) -> commitIntent(attempt, writeRunner);
+      case BatchCommand.Abort(WriteId attempt) -> abortAttempt(attempt);
+      case BatchCommand.Resolve(WriteId attempt) ->
+          switch (getStatus(attempt)) {
+            case DECIDED, COMMITTED -> ApplyResult.reject(UNFINISHED);
+            case UNKNOWN, PREPARED, ABORTED -> abortAttempt(attempt);
+          };
+      case BatchCommand.Forget(WriteId attempt) -> {
+        decisions.remove(attempt);
+        yield DONE;
+      }
+      case BatchCommand.Refuse(WriteId batchId, CurieException error) -> {
+        ApplyResult earlier = findEarlierResult(batchId);
+        yield earlier == null ? refuseBatch(batchId, error) : earlier;
+      }
+    };
+  }
+
+  private ApplyResult prepareIntent(
+      BatchIntent intent, BiConsumer<RecordKey, Runnable> writeRunner) {
+    ApplyResult result = findResultWithoutIntent(intent);
+    if (result != null) {
+      intent.listKeys().forEach(purges::purgeIfErased);
+      return result;
+    }
+    BatchDecision decision = intent.decision();
+    if (decision != null) {
+      addOutcome(decision.batchId(), new Outcome(decision.batchId().bodyDigest(), null));
+    }
+    if (intent.isWholeBatch()) {
+      return applyParts(intent, writeRunner);
+    }
+    addIntent(intent);
+    if (decision != null) {
+      decisions.put(intent.attempt(), decision);
+    }
+    return DONE;
+  }
+
+  /** Returns null if {@code intent} is new and all of its writes would succeed. */
+  private @Nullable ApplyResult findResultWithoutIntent(BatchIntent intent) {
+    Status status = intent.isWholeBatch() ? Status.UNKNOWN : getStatus(intent.attempt());
+    if (status != Status.UNKNOWN) {
+      return status == Status.ABORTED ? ApplyResult.reject(CONFLICT) : DONE;
+    }
+    BatchDecision decision = intent.decision();
+    ApplyResult earlier = decision == null ? null : findEarlierResult(decision.batchId());
+    if (earlier != null) {
+      return earlier;
+    }
+    RecordKey lockedKey = findLockedKey(intent);
+    if (lockedKey != null) {
+      return new ApplyResult.Locked(lockedKey);
+    }
+    for (BatchIntent.Part part : intent.parts()) {
+      CurieException cause = writes.findRejection(part.write(), intent.timestampMillis());
+      if (cause != null) {
+        CurieException error = cause.withOperationIndex(part.index());
+        return decision == null || error.getCode().isTransient()
+            ? new ApplyResult.Rejected(error)
+            : refuseBatch(decision.batchId(), error);
+      }
+    }
+    return null;
+  }
+
+  private @Nullable ApplyResult findEarlierResult(WriteId batchId) {
+    Outcome outcome = idempotency.findOutcome(batchId);
+    if (outcome == null) {
+      return null;
+    }
+    boolean isUnfinished =
+        decisions.values().stream().anyMatch(decision -> decision.batchId().equals(batchId));
+    return isUnfinished ? ApplyResult.reject(UNFINISHED) : writes.createResult(batchId, outcome);
+  }
+
+  private ApplyResult refuseBatch(WriteId batchId, CurieException error) {
+    addOutcome(batchId, Outcome.of(batchId.bodyDigest(), error));
+    return new ApplyResult.Rejected(error);
+  }
+
+  private ApplyResult commitIntent(WriteId attempt, BiConsumer<RecordKey, Runnable> writeRunner) {
+    BatchIntent intent = removeIntent(attempt);
+    if (intent == null) {
+      return decisions.containsKey(attempt) ? new ApplyResult.Applied(null) : DONE;
+    }
+    addOutcome(attempt, COMMITTED);
+    return applyParts(intent, writeRunner);
+  }
+
+  /** Only the home's result has a version. */
+  private ApplyResult applyParts(BatchIntent intent, BiConsumer<RecordKey, Runnable> writeRunner) {
+    for (BatchIntent.Part part : intent.parts()) {
+      writeRunner.accept(
+          part.write().key(), () -> writes.applyChecked(part.write(), intent.timestampMillis()));
+    }
+    BatchDecision decision = intent.decision();
+    if (decision == null) {
+      return DONE;
+    }
+    WriteId batchId = decision.batchId();
+    if (!batchId.isNamed()) {
+      return new ApplyResult.Applied(null);
+    }
+    var version = new WriteVersion(state.getVersion(), state.findLocalTip());
+    idempotency.openGroup(batchId.group()).addVersion(batchId.slot(), version);
+    return new ApplyResult.Applied(version);
+  }
+
+  private ApplyResult abortAttempt(WriteId attempt) {
+    BatchIntent intent = removeIntent(attempt);
+    if (intent != null) {
+      intent.listKeys().forEach(purges::purgeIfErased);
+    }
+    if (idempotency.findOutcome(attempt) == null) {
+      addOutcome(attempt, ABORTED);
+    }
+    return DONE;
+  }
+
+  private void addOutcome(WriteId id, Outcome outcome) {
+    idempotency.openGroup(id.group()).add(id.slot(), outcome);
+  }
+
+  private void addIntent(BatchIntent intent) {
+    intents.put(intent.attempt(), intent);
+    intent.parts().forEach(part -> locks.put(part.write().key(), intent));
+  }
+
+  private @Nullable BatchIntent removeIntent(WriteId attempt) {
+    BatchIntent intent = intents.remove(attempt);
+    if (intent != null) {
+      intent.parts().forEach(part -> locks.remove(part.write().key()));
+    }
+    return intent;
+  }
+}

@@ -1,0 +1,96 @@
+package io.curie.partition.state;
+
+import io.curie.control.api.Epoch;
+import io.curie.records.RecordStore;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** What a replica that stops for a salvage keeps beside its state, and how it completes that. */
+public final class SalvagedState {
+  private final Supplier<PartitionState> stateSupplier;
+  private final RecordStore records;
+  private final int partition;
+  private final int partitionCount;
+  private final SalvagedRemovals removals = new SalvagedRemovals();
+  private final DetachedWrites detachedWrites = new DetachedWrites();
+
+  /** Whether the log has reached entries that cannot have been committed. */
+  private boolean isInReplacedSuffix;
+
+  public SalvagedState(
+      Supplier<PartitionState> stateSupplier,
+      RecordStore records,
+      int partition,
+      int partitionCount) {
+    this.stateSupplier = stateSupplier;
+    this.records = records;
+    this.partition = partition;
+    this.partitionCount = partitionCount;
+  }
+
+  public DetachedWrites getDetachedWrites() {
+    return detachedWrites;
+  }
+
+  /** Handles a command after the stop. Returns false if it must be applied as usual. */
+  public boolean tryApply(Command command) {
+    PartitionState state = getState();
+    isInReplacedSuffix |=
+        command instanceof Command.Advance(Epoch next, _) && !state.canAdvanceTo(next);
+    if (isInReplacedSuffix) {
+      return true;
+    }
+    switch (command) {
+      case Command.Write write -> removals.applyWrite(state, write);
+      case Command.Batch batch -> removals.applyBatch(state, batch.command());
+      case Command.StageRows stage -> removals.applyRows(state, stage);
+      default -> {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Completes the state, once the whole log is applied. */
+  public void finishStop() {
+    removals.saveRecords(getState(), records, partition, partitionCount);
+  }
+
+  /** Returns the status of {@code attempts} and of all prepared ones, except the unknown. */
+  public Map<WriteId, BatchTable.Status> listBatchStatuses(List<WriteId> attempts) {
+    BatchTable table = getState().getBatches();
+    Map<WriteId, BatchTable.Status> statuses = new LinkedHashMap<>();
+    Stream.concat(attempts.stream(), table.getIntents().stream().map(BatchIntent::attempt))
+        .forEach(attempt -> statuses.put(attempt, table.getStatus(attempt)));
+    statuses.values().removeIf(status -> status == BatchTable.Status.UNKNOWN);
+    return statuses;
+  }
+
+  /**
+   * Commits the intents of {@code attempts}. A lost replica may have used the same dots, so they go
+   * into a branch of their own, which a rejoin treats as an uncommitted suffix.
+   */
+  public void commitIntents(List<WriteId> attempts) {
+    getState().cancelPlans();
+    for (BatchIntent intent : List.copyOf(getState().getBatches().getIntents())) {
+      WriteId attempt = intent.attempt();
+      if (attempts.contains(attempt)) {
+        // The same id in each salvage lets a second rejoin recognize the writes.
+        long branchId = attempt.group().high() + attempt.slot();
+        getState()
+            .apply(
+                new Command.StartBranch(
+                    branchId, /* mayFollowRollback= */ false, /* isSinglePage= */ false));
+        removals.applyBatch(getState(), new BatchCommand.Commit(attempt));
+        finishStop();
+      }
+    }
+  }
+
+  private PartitionState getState() {
+    return stateSupplier.get();
+  }
+}

@@ -1,0 +1,189 @@
+package io.curie.shard.batch;
+
+import io.curie.multiraft.Group;
+
+import io.curie.partition.Partition;
+import io.curie.partition.Partitions;
+import io.curie.partition.leader.BatchLeader;
+import io.curie.partition.state.BatchCommand;
+import io.curie.partition.state.BatchDecision;
+import io.curie.partition.state.BatchIntent;
+import io.curie.partition.state.BatchTable;
+import io.curie.partition.state.WriteId;
+import io.curie.protocol.Response;
+import io.curie.protocol.Response.Failure;
+import io.curie.protocol.Response.WriteResult;
+import io.curie.shard.replica.RecordExecutor;
+import io.curie.shard.rpc.LeaderWrite;
+import io.curie.shard.rpc.ReplicaReply;
+import io.curie.shard.rpc.ReplicaRequest;
+import io.curie.shard.rpc.SiteClient;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the atomic batches whose home partition this shard leads, and completes those that a failure
+ * has interrupted. models/atomic-batch.pml specifies the protocol.
+ */
+public final class BatchCoordinator {
+  private static final Duration RECOVERY_PERIOD = Duration.ofMillis(200);
+
+  /** After this time an attempt without all votes frees its keys and its epoch. */
+  private static final Duration PREPARE_TIMEOUT = Duration.ofSeconds(1);
+
+  private record Recovery(int partition, WriteId attempt) {}
+
+  private final SiteClient siteClient;
+  private final Partitions partitions;
+  private final RecordExecutor records;
+
+  /** The attempts that may still be decided, or whose first commits are in flight. */
+  private final Map<WriteId, BatchAttempt> runningAttempts = new HashMap<>();
+
+  private final Set<Recovery> recoveries = new HashSet<>();
+  private WriteId.@Nullable Group attemptSource;
+  private long attemptCount;
+
+  public BatchCoordinator(SiteClient siteClient, Partitions partitions, RecordExecutor records) {
+    this.siteClient = siteClient;
+    this.partitions = partitions;
+    this.records = records;
+  }
+
+  public void start() {
+    siteClient.environment().scheduler().repeat(RECOVERY_PERIOD, this::recoverBatches);
+  }
+
+  public void writeBatch(ReplicaRequest.WriteBatch request, Consumer<ReplicaReply> callback) {
+    Partition home = partitions.get(request.partition());
+    if (home == null) {
+      callback.accept(new ReplicaReply.NotLeader(-1));
+    } else {
+      new BatchRun(this, siteClient, home, request, records, callback).startAttempt();
+    }
+  }
+
+  public void runCommand(ReplicaRequest.RunBatchCommand request, Consumer<ReplicaReply> callback) {
+    Partition replica = partitions.get(request.partition());
+    BatchLeader leader = replica == null ? null : replica.findBatchLeader();
+    if (replica == null || leader == null) {
+      callback.accept(new ReplicaReply.NotLeader(replica == null ? -1 : replica.getLeaderNode()));
+    } else if (request.command() instanceof BatchCommand.Resolve(WriteId attempt)
+        && runningAttempts.containsKey(attempt)) {
+      callback.accept(new ReplicaReply.Failed(BatchTable.UNFINISHED));
+    } else {
+      leader.runCommand(
+          request.command(),
+          siteClient.getDeadlineNanos(Duration.ofNanos(request.maxQueueNanos())),
+          Long.MAX_VALUE,
+          result -> callback.accept(records.toReply(replica, result)));
+    }
+  }
+
+  WriteId createAttemptId() {
+    if (attemptSource == null) {
+      RandomGenerator random = siteClient.environment().random();
+      attemptSource = new WriteId.Group(random.nextLong(), random.nextLong(), 0);
+    }
+    return WriteId.of(attemptSource, attemptCount++, 0);
+  }
+
+  void addAttempt(WriteId id, BatchAttempt attempt) {
+    runningAttempts.put(id, attempt);
+    // Timers cannot be canceled, so this one must not retain the writes.
+    siteClient.schedule(
+        PREPARE_TIMEOUT,
+        () -> {
+          BatchAttempt running = runningAttempts.get(id);
+          if (running != null) {
+            running.expire();
+          }
+        });
+  }
+
+  void removeAttempt(WriteId id) {
+    runningAttempts.remove(id);
+  }
+
+  /** Calls back with the home's result once all have committed, or else with any failure. */
+  void commitDecision(
+      int home, BatchLeader leader, BatchDecision decision, Consumer<WriteResult> callback) {
+    Map<Integer, WriteResult> results = new TreeMap<>();
+    for (int partition : decision.partitions()) {
+      sendCommand(
+          partition,
+          new BatchCommand.Commit(decision.attempt()),
+          result -> {
+            results.put(partition, result);
+            if (results.size() < decision.partitions().size()) {
+              return;
+            }
+            boolean isFinished = results.values().stream().noneMatch(Failure.class::isInstance);
+            if (isFinished) {
+              leader.finishAttempt(decision.attempt());
+            }
+            callback.accept(
+                isFinished ? Objects.requireNonNull(results.get(home)) : BatchTable.UNFINISHED);
+          });
+    }
+  }
+
+  void sendCommand(int partition, BatchCommand command, Consumer<WriteResult> callback) {
+    new LeaderWrite(siteClient, partition, callback).startAttempt(new CommandPayload(command));
+  }
+
+  private void recoverBatches() {
+    int partitionCount = siteClient.environment().cluster().partitionCount();
+    for (int partition = 0; partition < partitionCount; partition++) {
+      Partition replica = partitions.get(partition);
+      BatchLeader leader = replica == null ? null : replica.findBatchLeader();
+      if (leader != null && !leader.isIdle()) {
+        recoverPartition(partition, leader);
+      }
+    }
+  }
+
+  private void recoverPartition(int partition, BatchLeader leader) {
+    for (BatchDecision decision : leader.listUnfinishedDecisions()) {
+      var recovery = new Recovery(partition, decision.attempt());
+      if (!runningAttempts.containsKey(decision.attempt()) && recoveries.add(recovery)) {
+        commitDecision(partition, leader, decision, _ -> recoveries.remove(recovery));
+      }
+    }
+    for (BatchIntent intent : leader.pollOverdueIntents()) {
+      var recovery = new Recovery(partition, intent.attempt());
+      if (recoveries.add(recovery)) {
+        sendCommand(
+            intent.home(),
+            new BatchCommand.Resolve(intent.attempt()),
+            result -> {
+              recoveries.remove(recovery);
+              if (result instanceof Response.Written) {
+                sendCommand(partition, new BatchCommand.Abort(intent.attempt()), _ -> {});
+              }
+            });
+      }
+    }
+  }
+
+  private record CommandPayload(BatchCommand command) implements LeaderWrite.Payload {
+    @Override
+    public ReplicaRequest createRequest(int partition, long maxQueueNanos) {
+      return new ReplicaRequest.RunBatchCommand(partition, command, maxQueueNanos);
+    }
+
+    /** The end of a lock needs no control majority, just like the gets that wait for it. */
+    @Override
+    public boolean failsFast() {
+      return command instanceof BatchCommand.Prepare;
+    }
+  }
+}

@@ -1,0 +1,190 @@
+package io.curie.shard.batch;
+
+import io.curie.control.api.Epoch;
+import io.curie.partition.Partition;
+import io.curie.partition.leader.BatchLeader;
+import io.curie.partition.state.ApplyResult;
+import io.curie.partition.state.BatchCommand;
+import io.curie.partition.state.BatchDecision;
+import io.curie.partition.state.BatchIntent;
+import io.curie.partition.state.BatchTable;
+import io.curie.partition.state.WriteCommand;
+import io.curie.partition.state.WriteId;
+import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Response;
+import io.curie.protocol.Response.Failure;
+import io.curie.shard.replica.RecordExecutor;
+import io.curie.shard.rpc.LeaderWrite;
+import io.curie.shard.rpc.ReplicaReply;
+import io.curie.shard.rpc.ReplicaRequest;
+import io.curie.shard.rpc.SiteClient;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One request for a batch in its home's leader. It makes attempts until one has a result. */
+final class BatchRun {
+  private static final int PRIORITY_RANDOM_BITS = 20;
+  private static final long MIN_BACKOFF_NANOS = Duration.ofMillis(2).toNanos();
+  private static final int MAX_BACKOFF_SHIFT = 5;
+  private static final Failure EPOCH_TIMEOUT =
+      new Failure(ErrorCode.OVERLOADED, "the site did not start an epoch in time for the batch");
+  private static final Failure EPOCHS_STOPPED =
+      new Failure(
+          ErrorCode.NO_QUORUM,
+          "a batch of several partitions needs a majority in every partition of the site");
+
+  private final BatchCoordinator coordinator;
+  private final SiteClient siteClient;
+  private final Partition home;
+  private final ReplicaRequest.WriteBatch request;
+  private final RecordExecutor records;
+  private final Consumer<ReplicaReply> callback;
+  private final SortedMap<Integer, List<BatchIntent.Part>> partsByPartition = new TreeMap<>();
+  private final long deadlineNanos;
+  private final long priority;
+  private int retryCount;
+
+  BatchRun(
+      BatchCoordinator coordinator,
+      SiteClient siteClient,
+      Partition home,
+      ReplicaRequest.WriteBatch request,
+      RecordExecutor records,
+      Consumer<ReplicaReply> callback) {
+    this.coordinator = coordinator;
+    this.siteClient = siteClient;
+    this.home = home;
+    this.request = request;
+    this.records = records;
+    this.callback = callback;
+    deadlineNanos = siteClient.getDeadlineNanos(Duration.ofNanos(request.maxQueueNanos()));
+    priority =
+        (getWallMillis() << PRIORITY_RANDOM_BITS)
+            + siteClient.environment().random().nextInt(1 << PRIORITY_RANDOM_BITS);
+    for (int index = 0; index < request.writes().size(); index++) {
+      WriteCommand write = request.writes().get(index);
+      partsByPartition
+          .computeIfAbsent(
+              siteClient.getPartition(write.key().getTable(), write.key().getKey()),
+              _ -> new ArrayList<>())
+          .add(new BatchIntent.Part(index, write));
+    }
+  }
+
+  void startAttempt() {
+    BatchLeader leader = home.findBatchLeader();
+    if (leader == null) {
+      complete(new ApplyResult.NotLeader());
+    } else if (partsByPartition.size() == 1) {
+      BatchIntent intent =
+          createIntent(home.getId(), coordinator.createAttemptId(), getWallMillis());
+      runInHome(leader, new BatchCommand.Prepare(intent), this::completeOrRetry);
+    } else if (siteClient.selector().lacksAnyMajority()) {
+      complete(EPOCHS_STOPPED);
+    } else {
+      leader.getEpochHolds().acquireHold(deadlineNanos, epoch -> onHold(leader, epoch));
+    }
+  }
+
+  private void onHold(BatchLeader leader, @Nullable Epoch epoch) {
+    if (epoch == null && leader.isClosed()) {
+      complete(new ApplyResult.NotLeader());
+    } else if (epoch == null) {
+      complete(siteClient.selector().lacksAnyMajority() ? EPOCHS_STOPPED : EPOCH_TIMEOUT);
+    } else if (epoch.catalogEpoch() > request.catalogEpoch()) {
+      leader.getEpochHolds().releaseHold();
+      complete(ApplyResult.EPOCH_REFUSED);
+    } else {
+      new BatchAttempt(coordinator, this, leader, getWallMillis()).start();
+    }
+  }
+
+  int getHome() {
+    return home.getId();
+  }
+
+  List<Integer> listOtherPartitions() {
+    return partsByPartition.keySet().stream().filter(each -> each != home.getId()).toList();
+  }
+
+  BatchIntent createIntent(int partition, WriteId attempt, long timestampMillis) {
+    return new BatchIntent(
+        attempt,
+        home.getId(),
+        priority,
+        timestampMillis,
+        Objects.requireNonNull(partsByPartition.get(partition)),
+        partition == home.getId()
+            ? new BatchDecision(attempt, request.batchId(), List.copyOf(partsByPartition.keySet()))
+            : null);
+  }
+
+  void runInHome(BatchLeader leader, BatchCommand command, Consumer<ApplyResult> onResult) {
+    leader.runCommand(command, deadlineNanos, request.catalogEpoch(), onResult);
+  }
+
+  /** Follows an attempt that another partition has refused with {@code failure}. */
+  void handleRefusal(BatchLeader leader, Failure failure) {
+    if (failure.code() == ErrorCode.OUTCOME_UNKNOWN) {
+      // Only the intent is in doubt. Without a decision, it is never applied.
+      retryOrFail(BatchAttempt.VOTE_TIMEOUT);
+    } else if (failure.equals(BatchTable.CONFLICT) || failure.equals(BatchAttempt.VOTE_TIMEOUT)) {
+      retryOrFail(failure);
+    } else if (LeaderWrite.isTransient(failure.code())) {
+      complete(failure);
+    } else {
+      // The check may have failed because an earlier attempt was applied.
+      runInHome(
+          leader,
+          new BatchCommand.Refuse(request.batchId(), failure.toException()),
+          this::completeOrRetry);
+    }
+  }
+
+  /** Handles a result of the home's log that has committed no attempt of several partitions. */
+  void completeOrRetry(ApplyResult result) {
+    Failure failure =
+        result instanceof ApplyResult.Rejected(CurieException error) ? Failure.of(error) : null;
+    if (failure != null
+        && (failure.equals(BatchTable.CONFLICT) || failure.equals(BatchTable.UNFINISHED))) {
+      retryOrFail(failure);
+    } else {
+      complete(result);
+    }
+  }
+
+  private void retryOrFail(Failure failure) {
+    if (siteClient.hasPassed(deadlineNanos)) {
+      complete(failure);
+      return;
+    }
+    long maxDelayNanos = MIN_BACKOFF_NANOS << Math.min(retryCount++, MAX_BACKOFF_SHIFT);
+    siteClient.schedule(
+        Duration.ofNanos(siteClient.environment().random().nextLong(maxDelayNanos)),
+        this::startAttempt);
+  }
+
+  void complete(Response.WriteResult result) {
+    callback.accept(
+        switch (result) {
+          case Response.Written(byte[] version) ->
+              new ReplicaReply.Written(version, /* isInBurst= */ false);
+          case Failure failure -> new ReplicaReply.Failed(failure);
+        });
+  }
+
+  private void complete(ApplyResult result) {
+    callback.accept(records.toReply(home, result));
+  }
+
+  private long getWallMillis() {
+    return siteClient.environment().clock().getWallMillis();
+  }
+}

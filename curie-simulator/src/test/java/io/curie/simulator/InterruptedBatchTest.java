@@ -1,0 +1,152 @@
+package io.curie.simulator;
+
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.partition.state.BatchCommand;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.protocol.Update;
+import io.curie.runtime.Tuning;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Atomic bulks whose two-phase commit a fault interrupts. */
+final class InterruptedBatchTest extends RejoinTestBase {
+  private static final List<Predicate<BatchCommand>> STEPS =
+      List.of(
+          BatchCommand.Prepare.class::isInstance,
+          BatchScript::isDecision,
+          BatchCommand.Commit.class::isInstance,
+          BatchCommand.Forget.class::isInstance);
+
+  private final BatchScript script = new BatchScript(sites, 4);
+
+  InterruptedBatchTest() {
+    super(2);
+  }
+
+  @Test
+  void batchAppliesOnceAfterACrashAtEachStep() {
+    long expectedCount = 0;
+    for (Predicate<BatchCommand> step : STEPS) {
+      for (int victimIndex = 0; victimIndex < 3; victimIndex++) {
+        List<SimulatedNode> victims =
+            victimIndex == 2
+                ? cluster.getNodes(0)
+                : List.of(script.getLeader(0, script.keys.get(victimIndex)));
+        Request batch = script.createIncrements("batch-" + ++expectedCount);
+        script.getLeader(0, script.keys.getFirst()).submit(batch, _ -> {});
+        script.runUntilReplicated(step);
+        victims.forEach(SimulatedNode::crash);
+        for (int index = 0; index < 10; index++) {
+          sites.runSeconds(0.2);
+          assertThat(Set.copyOf(script.readCounts(1))).hasSize(1);
+        }
+        victims.forEach(SimulatedNode::start);
+        sites.runSeconds(4);
+
+        assertThat(Set.copyOf(script.readCounts(0))).hasSize(1);
+        assertThat(sites.call(0, batch)).isInstanceOf(Response.BulkResults.class);
+        assertThat(script.readCounts(0)).containsOnly(expectedCount);
+      }
+    }
+    assertThat(sites.awaitTotalCount()).isEqualTo(4 * expectedCount);
+  }
+
+  /** The surviving node has each entry that was sent, and no later one. */
+  @ParameterizedTest
+  @CsvSource({"0, 0", "1, 1", "2, 1"})
+  void salvageCompletesADecidedBatchAndDropsAnUndecidedOne(int stepIndex, long expectedCount) {
+    assertThat(sites.call(1, script.createIncrements(null)))
+        .isInstanceOf(Response.BulkResults.class);
+    sites.awaitQuiescence();
+    SimulatedNode survivor = script.getLeader(1, script.keys.getFirst());
+    survivor.submit(script.createIncrements(null), _ -> {});
+    script.runUntilReplicated(STEPS.get(stepIndex));
+    cluster.getNodes(1).stream()
+        .filter(node -> !node.equals(survivor))
+        .forEach(SimulatedNode::wipe);
+    sites.runSeconds(5);
+
+    salvageAndRejoin(1);
+    sites.awaitConvergence();
+    assertThat(script.readCounts(0)).containsOnly(1 + expectedCount);
+  }
+
+  @Test
+  @ExpectedToFail("both branches commit the intents of the image, with dots of their own")
+  void batchThatRunsInTheImageOfARollbackAppliesOnce() {
+    script.getLeader(1, script.keys.getFirst()).submit(script.createIncrements(null), _ -> {});
+    script.runUntilReplicated(BatchCommand.Commit.class::isInstance);
+    var image = cluster.copySite(1);
+    sites.awaitQuiescence();
+    cluster.restoreSite(1, image);
+    cluster.getNodes(1).forEach(SimulatedNode::start);
+    sites.runSeconds(5);
+
+    salvageAndRejoin(1);
+    sites.awaitConvergence();
+    assertThat(script.readCounts(0)).containsOnly(1L);
+  }
+
+  @Test
+  void backupHasEachBatchWholeOrNotAtAll() {
+    List<Response> responses = new ArrayList<>();
+    sites.isolate(1);
+    for (int index = 0; index < 400; index++) {
+      cluster
+          .getEvents()
+          .schedule(
+              Duration.ofMillis(7L * index),
+              () -> cluster.submit(1, script.createIncrements(null), responses::add));
+    }
+    sites.runSeconds(0.5);
+    Backups.Image backup = backups.createBackup(1);
+    sites.runSeconds(3);
+    cluster.awaitResponses();
+    cluster.wipeSite(1);
+    cluster.getNodes(1).forEach(SimulatedNode::start);
+    backups.restore(1, backup);
+
+    assertThat(responses).hasSize(400).noneMatch(Response.Failure.class::isInstance);
+    assertThat(Set.copyOf(script.readCounts(1)))
+        .singleElement()
+        .satisfies(count -> assertThat(count).isBetween(1L, 399L));
+  }
+
+  @Test
+  void partitionWithoutAMajorityRefusesBatchesAndLeavesOtherKeysAvailable() {
+    var large = new ScriptedCluster(1, ClusterSettings.of(1, 5, 8, 1, Tuning.DEFAULT));
+    List<SimulatedNode> stoppedNodes = large.cluster.getNodes(0).subList(3, 5);
+    stoppedNodes.forEach(SimulatedNode::crash);
+    large.runSeconds(4);
+    List<String> availableKeys =
+        IntStream.range(0, 8)
+            .mapToObj(large::findKey)
+            .filter(
+                key ->
+                    large.call(0, BatchScript.createUpdate(key, Update.builder().set("n", 1)))
+                        instanceof Response.Written)
+            .toList();
+    assertThat(availableKeys).hasSizeBetween(2, 7);
+
+    Request batch = BatchScript.createIncrements(null, availableKeys);
+    assertThat(((Response.Failure) large.call(0, batch)).code()).isEqualTo(ErrorCode.NO_QUORUM);
+    assertThat(large.call(0, BatchScript.createIncrements(null, availableKeys.subList(0, 1))))
+        .isInstanceOf(Response.BulkResults.class);
+    assertThat(large.get(0, availableKeys.getLast()).fields().get("count")).isNull();
+    stoppedNodes.forEach(SimulatedNode::start);
+    large.runSeconds(5);
+    assertThat(large.call(0, batch)).isInstanceOf(Response.BulkResults.class);
+  }
+}
