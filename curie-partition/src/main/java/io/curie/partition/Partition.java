@@ -2,7 +2,6 @@ package io.curie.partition;
 
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
-import io.curie.crdt.VersionVector;
 import io.curie.partition.leader.BatchLeader;
 import io.curie.partition.leader.LockWaiters;
 import io.curie.partition.leader.WriteHolds;

@@ -12,7 +12,6 @@ import io.curie.partition.catchup.BackupChanges;
 import io.curie.partition.catchup.BackupPage;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.catchup.CatchUpSource;
-import io.curie.partition.catchup.PinnedState;
 import io.curie.partition.leader.BatchLeader;
 import io.curie.partition.leader.BranchIndex;
 import io.curie.partition.leader.LockWaiters;

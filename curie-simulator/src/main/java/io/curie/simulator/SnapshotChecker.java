@@ -127,6 +127,7 @@ final class SnapshotChecker {
                     .toList();
             List<@Nullable RecordData> records = new ArrayList<>();
             checkedKeys.forEach(key -> records.add(scanned.get(key)));
+            history.checkBatches(read, checkedKeys, records);
             history.checkRecords(read, checkedKeys, records);
             scheduleRead();
           });

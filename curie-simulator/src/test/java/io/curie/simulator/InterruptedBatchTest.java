@@ -1,7 +1,5 @@
 package io.curie.simulator;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.partition.state.BatchCommand;
@@ -19,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Atomic bulks whose two-phase commit a fault interrupts. */
 final class InterruptedBatchTest extends RejoinTestBase {

@@ -1,7 +1,5 @@
 package io.curie.shard.batch;
 
-import io.curie.multiraft.Group;
-
 import io.curie.partition.Partition;
 import io.curie.partition.Partitions;
 import io.curie.partition.leader.BatchLeader;
