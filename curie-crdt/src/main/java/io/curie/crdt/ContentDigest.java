@@ -1,6 +1,7 @@
 package io.curie.crdt;
 
-import com.google.common.hash.Hashing;
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.List;
 
 /**
@@ -11,6 +12,9 @@ import java.util.List;
  */
 final class ContentDigest {
   private static final long UNKNOWN = 0;
+
+  /** FarmHash's Fingerprint64. Logged contexts hold its results, so they must never change. */
+  private static final Hasher64 FARM_HASH = Hashing.farmHashNa();
 
   private volatile long cachedSum = UNKNOWN;
 
@@ -51,6 +55,6 @@ final class ContentDigest {
   }
 
   static long hashBytes(byte[] bytes, int offset, int length) {
-    return Hashing.farmHashFingerprint64().hashBytes(bytes, offset, length).asLong();
+    return FARM_HASH.hashBytesToLong(bytes, offset, length);
   }
 }

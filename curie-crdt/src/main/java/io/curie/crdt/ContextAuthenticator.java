@@ -45,10 +45,11 @@ public final class ContextAuthenticator {
 
   private static final int MAX_REUSED_BYTES = 16 << 10;
 
-  private final HashFunction sipHash;
+  private final SipHash sipHash;
   private final SecretKeySpec cipherKey;
   private final Cipher cipher;
   private final @Nullable ContextAuthenticator alternate;
+  private final SlotTablePool tables = new SlotTablePool();
   private ByteWriter messageBuffer = new ByteWriter();
 
   public ContextAuthenticator(byte[] clusterSecret) {
@@ -60,7 +61,7 @@ public final class ContextAuthenticator {
     alternate = alternateSecret == null ? null : new ContextAuthenticator(alternateSecret);
     var derivedKey =
         new ByteReader(Hashing.hmacSha256(clusterSecret).hashString("context", UTF_8).asBytes());
-    sipHash = Hashing.sipHash24(derivedKey.readLong(), derivedKey.readLong());
+    sipHash = new SipHash(derivedKey.readLong(), derivedKey.readLong());
     cipherKey = new SecretKeySpec(derivedKey.readRaw(derivedKey.remaining()), "AES");
     try {
       cipher = Cipher.getInstance("AES/CTR/NoPadding");
@@ -75,14 +76,13 @@ public final class ContextAuthenticator {
     header.writeLong(context.getStateTag() ^ hashKey(key)).writeByte(0);
     ByteWriter message = startMessage(key, header.array());
     int contextOffset = message.size();
-    context.encode(message);
+    context.encode(message, tables);
     int contextLength = message.size() - contextOffset;
     var token = new byte[header.size() + contextLength + Long.BYTES];
     ByteBuffer.wrap(token)
         .put(header.array(), 0, header.size())
-        .put(message.array(), contextOffset, contextLength)
-        .putLong(computeMac(message));
-    applyKeystream(token);
+        .putLong(token.length - Long.BYTES, computeMac(message));
+    applyKeystream(token, message.array(), contextOffset, token);
     return token;
   }
 
@@ -120,9 +120,9 @@ public final class ContextAuthenticator {
     if (token.length > CONTEXT_OFFSET
         && token[0] == TOKEN_VERSION
         && token.length > getHeaderLength(token) + Long.BYTES) {
-      byte[] plaintext = token.clone();
-      applyKeystream(plaintext);
+      var plaintext = new byte[token.length];
       int offset = getHeaderLength(token);
+      applyKeystream(token, token, offset, plaintext);
       int length = token.length - offset - Long.BYTES;
       ByteWriter message = startMessage(key, token);
       message.writeRaw(plaintext, offset, length);
@@ -183,27 +183,30 @@ public final class ContextAuthenticator {
             : ReadScope.ofPathHashes(pathHashes));
   }
 
-  /** Encrypts or decrypts the context in {@code token}, in place. */
-  private void applyKeystream(byte[] token) {
+  /**
+   * Encrypts or decrypts the context of {@code token} from {@code input} to its position in {@code
+   * output}. The cipher would copy an input that is also its output.
+   */
+  private void applyKeystream(byte[] token, byte[] input, int inputOffset, byte[] output) {
     int macOffset = token.length - Long.BYTES;
     var iv = new ByteWriter(2 * Long.BYTES);
     iv.writeRaw(token, macOffset, Long.BYTES).writeRaw(token, 1, STATE_TAG_BYTES);
     try {
       cipher.init(Cipher.ENCRYPT_MODE, cipherKey, new IvParameterSpec(iv.array(), 0, iv.size()));
       int offset = getHeaderLength(token);
-      cipher.doFinal(token, offset, macOffset - offset, token, offset);
+      cipher.doFinal(input, inputOffset, macOffset - offset, output, offset);
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("AES-CTR rejected its key or IV", e);
     }
   }
 
   private long computeMac(ByteWriter message) {
-    return sipHash.hashBytes(message.array(), 0, message.size()).asLong();
+    return sipHash.computeMac(message.array(), message.size());
   }
 
   /** Dots are unique only within a partition, so two records can have the same state digest. */
   private static long hashKey(RecordKey key) {
-    return Hashing.farmHashFingerprint64().hashBytes(key.toBytes()).asLong();
+    return ContentDigest.hashBytes(key.toBytes(), 0, key.getSizeBytes());
   }
 
   private static long readLong(byte[] bytes, int offset) {

@@ -183,6 +183,33 @@ final class Counters {
         && bytes[keyEnd - 1] == EntryKey.TOTAL;
   }
 
+  /** Like {@link #isIncrement}, if it is not idempotent and 64 such amounts cannot overflow a long. */
+  static boolean isSmallTotal(byte[] bytes, int kindOffset, int keyEnd, int valueEnd) {
+    int sequenceEnd = kindOffset + 1 + Integer.BYTES;
+    while (sequenceEnd < keyEnd && bytes[sequenceEnd] < 0) {
+      sequenceEnd++;
+    }
+    return sequenceEnd + 2 == keyEnd
+        && isIncrement(bytes, kindOffset, keyEnd)
+        && valueEnd > keyEnd
+        && valueEnd - keyEnd < Long.BYTES;
+  }
+
+  /** Like {@link #getValue}, for the {@link #isSmallTotal} entries in [start, end) of {@code segment}. */
+  static long sumSmallTotals(Segment segment, int start, int end) {
+    byte[] bytes = segment.getBytes();
+    long sum = 0;
+    for (int index = start; index < end; index++) {
+      int offset = segment.getValueOffset(index);
+      long amount = bytes[offset];
+      while (++offset < segment.getEndOffset(index)) {
+        amount = amount << Byte.SIZE | (bytes[offset] & 0xFF);
+      }
+      sum += amount;
+    }
+    return sum;
+  }
+
   static boolean isConditionalFloor(Entry entry) {
     return entry.getKind() == EntryKey.COUNTER
         && entry.bytes()[entry.offset() + entry.pathLength() + 1] == CONDITIONAL;

@@ -213,13 +213,9 @@ public final class CrdtRecord {
    * @param fields the fields that the read returns, or null for all
    */
   public ReadContext getContext(VersionVector sequences, @Nullable Projection fields) {
-    Summary summary = getSummary();
-    List<Entry> counterEntries =
-        summary.totalCount() == 0
-            ? List.of()
-            : Entries.filter(
-                openReader().listOutline(), entry -> entry.getKind() == EntryKey.COUNTER);
-    long stateDigest = getStateDigest(summary);
+    boolean mayHaveTotals = segmentList == null || segmentList.summary().totalCount() > 0;
+    List<Entry> counterEntries = mayHaveTotals ? openReader().listCounterEntries() : List.of();
+    long stateDigest = getStateDigest();
     return new ReadContext(
         getFrontier(),
         sequences,
@@ -229,7 +225,7 @@ public final class CrdtRecord {
         removeOrphanFloors(counterEntries),
         ObservedValues.ofRead(this, fields),
         ReadScope.ofRead(this, fields),
-        List.of());
+        ReadContext.NO_BRANCH_IDS);
   }
 
   /**
@@ -495,13 +491,10 @@ public final class CrdtRecord {
    * Returns a hash of the visible entries' ids, keys and values. It is equal in converged sites.
    */
   long getStateDigest() {
-    return getStateDigest(getSummary());
-  }
-
-  private long getStateDigest(Summary summary) {
+    
     EntryReader entries = openReader();
-    long digest =
-        summary.idDigest()
+    boolean isOneSegment = segmentList == null && entries.getSegmentCount() == 1;
+    long digest = (isOneSegment && !hasOrphanFloors() ? Summary.sumIdHashes(entries.getSegment(0)) : getSummary().idDigest())
             + (segmentList == null
                 ? ContentDigest.compute(entries)
                 : segmentList.contentDigest().getSum(entries));

@@ -154,16 +154,48 @@ final class EntryReader {
   /** Like {@link #listAll}, but omits most plain entries and most elements of large sets. */
   List<Entry> listOutline() {
     List<Entry> entries = new ArrayList<>();
-    int index = 0;
-    while (index < segments.size()) {
+    for (int index = 0; index < segments.size(); index = skipElements(index)) {
       entries.addAll(getSegment(index).selectNonPlain(getPlainEntries(index)));
-      if (++index < segments.size() && entries.getLast().getKind() == EntryKey.ELEMENT) {
-        Entry last = entries.getLast();
-        byte[] setEnd = EntryKey.getSuccessor(last.copyPrefix(last.pathLength() + 1));
-        index = Math.max(index, getSegmentIndex(findPosition(setEnd, 0, setEnd.length)));
+    }
+    return entries;
+  }
+
+  /** Returns the totals and floors of all counters. */
+  List<Entry> listCounterEntries() {
+    List<Entry> entries = List.of();
+    for (int index = 0; index < segments.size(); index = skipElements(index)) {
+      Segment segment = getSegment(index);
+      List<Entry> selected = segment.select(segment.getShape().increments() | segment.getShape().others());
+      if (segment.getShape().others() != 0) {
+        selected.removeIf(entry -> entry.getKind() != EntryKey.COUNTER);
+      }
+      if (entries.isEmpty()) {
+        entries = selected;
+      } else {
+        entries.addAll(selected);
       }
     }
     return entries;
+  }
+
+  /** Returns the next segment after {@code index} that may not lie inside the set that ends that one. */
+  private int skipElements(int index) {
+    Entry last = index + 1 < segments.size() ? getSegment(index).getLast() : null;
+    if (last == null || last.getKind() != EntryKey.ELEMENT) {
+      return index + 1;
+    }
+    byte[] setEnd = EntryKey.getSuccessor(last.copyPrefix(last.pathLength() + 1));
+    return Math.max(index + 1, getSegmentIndex(findPosition(setEnd, 0, setEnd.length)));
+  }
+
+  /** Returns whether the last top-level field of a segment has entries in the next one. */
+  boolean isLastFieldContinued(int segmentIndex) {
+    if (segmentIndex + 1 == segments.size()) {
+      return false;
+    }
+    Segment segment = getSegment(segmentIndex);
+    Segment next = getSegment(segmentIndex + 1);
+    return EntryKey.shareTopLevelField(segment.getBytes(), segment.getKeyOffset(segment.size() - 1), next.getBytes(), next.getKeyOffset(0));
   }
 
   /** Returns the entries whose key starts with {@code prefix}, without orphan floors. */

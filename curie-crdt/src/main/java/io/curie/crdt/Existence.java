@@ -43,7 +43,11 @@ enum Existence {
 
   static Set<Existence> listKinds(EntryReader entries) {
     Set<Existence> kinds = EnumSet.noneOf(Existence.class);
-    entries.list(EntryKey.EXISTENCE_KEY).forEach(entry -> kinds.add(of(entry)));
+    byte[] key = EntryKey.EXISTENCE_KEY;
+    // It is the lowest of all keys.
+    for (int position = 0; entries.startsWith(position, key, 0, key.length); position = entries.getNextPosition(position)) {
+      kinds.add(of(entries.getEntry(position)));
+    }
     return kinds;
   }
 

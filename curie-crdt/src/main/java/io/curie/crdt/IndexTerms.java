@@ -1,5 +1,6 @@
 package io.curie.crdt;
 
+import io.curie.protocol.ByteWriter;
 import io.curie.crdt.FieldTerms.Versions;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.CurieException;
@@ -163,6 +164,10 @@ public final class IndexTerms {
   /** Returns the product of the fields' values. */
   private static List<byte[]> combineValues(
       Versions[] values, boolean includesHidden, int maxTermCount) {
+    byte[] onlyTerm = tryConcatenate(values, includesHidden);
+    if (onlyTerm != null && maxTermCount > 0) {
+      return List.of(onlyTerm);
+    }
     byte[][] terms = null;
     for (Versions versions : values) {
       byte[][] suffixes = includesHidden ? versions.concurrent() : versions.displayed();
@@ -175,6 +180,23 @@ public final class IndexTerms {
       }
     }
     return terms == null ? List.of() : Arrays.asList(terms);
+  }
+
+  /** Returns the product if each field has one value and the term is short enough, or else null. */
+  private static byte @Nullable [] tryConcatenate(Versions[] values, boolean includesHidden) {
+    int length = 0;
+    for (Versions versions : values) {
+      byte[][] terms = includesHidden ? versions.concurrent() : versions.displayed();
+      if (terms.length != 1 || length + terms[0].length > MAX_TERM_BYTES) {
+        return null;
+      }
+      length += terms[0].length;
+    }
+    var term = new ByteWriter(length);
+    for (Versions versions : values) {
+      term.writeRaw((includesHidden ? versions.concurrent() : versions.displayed())[0]);
+    }
+    return length == 0 ? null : term.array();
   }
 
   /** Returns null if the result overflows. The first field has no {@code prefixes}. */

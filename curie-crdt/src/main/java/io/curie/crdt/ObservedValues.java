@@ -34,12 +34,17 @@ final class ObservedValues {
   private static final int REGISTER_PATH = EntryKey.RESOLUTION + 1;
 
   private final boolean hasAllElements;
+  
+  /** Holds the fingerprints in its first {@link #length} bytes. */
   private final byte[] encoded;
+
+  private final int length;
 
   /** Built on first use, because most contexts are never used for a write. */
   private long @Nullable [] sorted;
 
-  private ObservedValues(boolean hasAllElements, byte[] encoded) {
+  private ObservedValues(boolean hasAllElements, byte[] encoded, int length) {
+ this.length = length;
     this.hasAllElements = hasAllElements;
     this.encoded = encoded;
   }
@@ -54,7 +59,7 @@ final class ObservedValues {
     if (fields != null) {
       collector.addMembers(new Field(fields.selectEntries(reader), 0));
     } else {
-      collector.addAllFields(reader, record.hasOrphanFloors());
+      collector.visitFields(reader, record.hasOrphanFloors());
     }
     if (!record.getSuppressedEntries().isEmpty()) {
       collector.addResolvedFields(record.getSuppressedEntries(), reader, fields);
@@ -70,11 +75,13 @@ final class ObservedValues {
   }
 
   void encode(ByteWriter writer) {
-    writer.writeBoolean(hasAllElements).writeBytes(encoded);
+    writer.writeBoolean(hasAllElements).writeVarInt(length).writeRaw(encoded, 0, length);
   }
 
   static ObservedValues decode(ByteReader reader) {
-    return new ObservedValues(reader.readBoolean(), reader.readBytes());
+    boolean hasAllElements = reader.readBoolean();
+    byte[] encoded = reader.readBytes();
+    return new ObservedValues(hasAllElements, encoded, encoded.length);
   }
 
   /** Returns whether {@link #containsElement} is exact; otherwise it is always false. */
@@ -83,7 +90,7 @@ final class ObservedValues {
   }
 
   boolean containsRegister(Entry register) {
-    return encoded.length > 0 && contains(hashRegister(register));
+    return length > 0 && contains(hashRegister(register));
   }
 
   /** Like {@link #containsRegister}, but it compares numbers by value, also inside an array. */
@@ -130,7 +137,7 @@ final class ObservedValues {
 
   /** Like {@link #displaysType}, but true for a register only if its field was resolved. */
   boolean containsType(byte[] path, int kind) {
-    return encoded.length > 0 && contains(hashType(path, kind));
+    return length > 0 && contains(hashType(path, kind));
   }
 
   /** Returns whether the read selected the field, and found only suppressed values. */
@@ -164,8 +171,8 @@ final class ObservedValues {
 
   private boolean contains(long fingerprint) {
     if (sorted == null) {
-      sorted = new long[encoded.length / Long.BYTES];
-      ByteBuffer.wrap(encoded).asLongBuffer().get(sorted);
+      sorted = new long[length / Long.BYTES];
+      ByteBuffer.wrap(encoded, 0, length).asLongBuffer().get(sorted);
       Arrays.sort(sorted);
     }
     return Arrays.binarySearch(sorted, fingerprint) >= 0;
@@ -179,12 +186,16 @@ final class ObservedValues {
     return hashBytes(element.bytes(), element.offset(), element.keyLength());
   }
 
-  /** Concurrent adds give an element several adjacent entries, which count once. */
   private static long[] hashElements(List<Entry> elements) {
     long[] hashes = new long[elements.size()];
+    Arrays.setAll(hashes, index -> hashElement(elements.get(index)));
+    return removeRepeats(hashes);
+  }
+
+  /** Concurrent adds give an element several adjacent entries, which count once. */
+  private static long[] removeRepeats(long[] hashes) {
     int count = 0;
-    for (Entry element : elements) {
-      long hash = hashElement(element);
+    for (long hash : hashes) {
       if (count == 0 || hashes[count - 1] != hash) {
         hashes[count++] = hash;
       }
@@ -209,52 +220,88 @@ final class ObservedValues {
   }
 
   /** Visits the displayed values of fields. */
-  private static final class Collector {
-    private static final int EXPECTED_BYTES = 32 * Long.BYTES;
+  private static final class Collector extends FieldVisitor {
+    private static final int EXPECTED_BYTES = 64 * Long.BYTES;
 
-    private final long maxBytes;
+    private final int maxCount;
     private final boolean hasConflicts;
-    private final ByteWriter fields = new ByteWriter(EXPECTED_BYTES);
-    private final List<long[]> sets = new ArrayList<>();
     private final Mutation.Rules rules;
-    private long elementCount;
 
-    /**
-     * The further fingerprints of registers and conflicts, which do not count toward {@link
-     * #maxBytes}.
-     */
-    private final ByteWriter details = new ByteWriter(EXPECTED_BYTES);
+    /** All fingerprints but those of {@link #sets}. */
+    private final ByteWriter output = new ByteWriter(EXPECTED_BYTES);
+
+    private final List<long[]> sets = new ArrayList<>(1);
+
+    /** The fingerprints that count toward {@link #maxCount}, unlike the details of registers and objects. */
+    private int fieldCount;
+
+    private long elementCount;
 
     Collector(int maxCount, boolean hasConflicts, Mutation.Rules rules) {
       this.rules = rules;
-      maxBytes = (long) maxCount * Long.BYTES;
+      this.maxCount = maxCount;
       this.hasConflicts = hasConflicts;
     }
 
+    @Override
     boolean isFull() {
-      return fields.size() > maxBytes;
+      return fieldCount > maxCount;
     }
 
-    /** Hashes the plain entries in place, and decodes only the others. */
-    void addAllFields(EntryReader reader, boolean hasOrphanFloors) {
-      List<Entry> others = new ArrayList<>();
-      for (int segmentIndex = 0; segmentIndex < reader.getSegmentCount(); segmentIndex++) {
-        Segment segment = reader.getSegment(segmentIndex);
-        long plain = reader.getPlainEntries(segmentIndex);
-        others.addAll(segment.selectNonPlain(plain));
-        long[] hashes = segment.getContentHashes();
-        for (; plain != 0; plain &= plain - 1) {
-          int index = Long.numberOfTrailingZeros(plain);
-          int offset = segment.getKeyOffset(index);
-          fields.writeLong(hashes[index]);
-          addRegisterDetails(
-              segment.getBytes(), offset, segment.getKeyLength(index), segment.getEndOffset(index));
-        }
-        if (isFull()) {
-          return;
-        }
+    @Override
+    void visitRegisters(Segment segment, int start, int end) {
+      int differing = start + 1;
+      while (differing < end && segment.hasSameValue(start, differing)) {
+        differing++;
       }
-      addMembers(new Field(hasOrphanFloors ? Entries.removeOrphanFloors(others) : others, 0));
+      if (differing < end && hasConflicts) {
+        addCounted(hashContent(hashPath(segment, start), CONFLICT));
+      }
+      int index = segment.findLatest(start, end);
+      addCounted(segment.getContentHashes()[index]);
+      addRegisterDetails(segment.getBytes(), segment.getKeyOffset(index), segment.getKeyLength(index), segment.getEndOffset(index));
+    }
+
+    @Override
+    void visitElements(Segment segment, int start, int end) {
+      var hashes = new long[end - start];
+      for (int index = start; index < end; index++) {
+        int keyLength = segment.getKeyLength(index);
+        hashes[index - start] = segment.getValueOffset(index) == segment.getEndOffset(index) ? segment.getContentHashes()[index] : hashBytes(segment.getBytes(), segment.getKeyOffset(index), keyLength);
+      }
+      addSet(addType(hashPath(segment, start), EntryKey.ELEMENT), removeRepeats(hashes));
+    }
+
+    @Override
+    void visitIncrements(Segment segment, int start, int end) {
+      addType(hashPath(segment, start), EntryKey.COUNTER);
+    }
+
+    @Override
+    void visitMembers(Field root) {
+      addMembers(root);
+    }
+
+    private static long hashPath(Segment segment, int index) {
+      return hashBytes(segment.getBytes(), segment.getKeyOffset(index), segment.getShortPathLength(index));
+    }
+
+    private void addCounted(long fingerprint) {
+      output.writeLong(fingerprint);
+      fieldCount++;
+    }
+
+    /** Returns the added fingerprint. */
+    private long addType(long pathHash, int kind) {
+      long typeHash = hashContent(pathHash, kind);
+      addCounted(typeHash);
+      return typeHash;
+    }
+
+    private void addSet(long typeHash, long[] elements) {
+      addCounted(hashContent(typeHash, sumHashes(elements)));
+      sets.add(elements);
+      elementCount += elements.length;
     }
 
     /**
@@ -265,15 +312,15 @@ final class ObservedValues {
     void addResolvedFields(
         SuppressedEntries suppressed, EntryReader reader, @Nullable Projection projection) {
 
-      var displayed = new ObservedValues(false, fields.toByteArray());
+      var displayed = new ObservedValues(false, output.toByteArray(), output.size());
       for (Entry resolution : Entries.filter(suppressed.entries(), Entry::isResolution)) {
         byte[] path = resolution.copyPrefix(resolution.pathLength());
         if (reader.list(EntryKey.appendKind(path, EntryKey.REGISTER)).stream()
             .anyMatch(displayed::containsRegister)) {
-          fields.writeLong(hashType(path, EntryKey.REGISTER));
+          addCounted(hashType(path, EntryKey.REGISTER));
         } else if (reader.findFirst(path) == null
             && (projection == null || projection.findSelectingPath(path) != null)) {
-          fields.writeLong(hashType(path, EntryKey.RESOLUTION));
+          addCounted(hashType(path, EntryKey.RESOLUTION));
         }
       }
     }
@@ -293,31 +340,27 @@ final class ObservedValues {
       long pathHash = hashBytes(first.bytes(), first.offset(), field.pathLength());
       if (hasConflicts
           && (rules.isLegacy() ? field.groupValues(rules).size() > 1 : field.hasConflict())) {
-        fields.writeLong(hashContent(pathHash, CONFLICT));
+        addCounted(hashContent(pathHash, CONFLICT));
         if (field.getKind() == EntryKey.MARKER) {
-          details.writeLong(hashObjects(field));
+          output.writeLong(hashObjects(field));
         } else if (field.getKind() == EntryKey.COUNTER) {
           for (Entry register : field.selectKind(EntryKey.REGISTER)) {
-            fields.writeLong(hashContent(hashCanonicalRegister(register), CONFLICT));
+            addCounted(hashContent(hashCanonicalRegister(register), CONFLICT));
           }
         }
       }
       if (value.getKind() == EntryKey.REGISTER) {
-        fields.writeLong(hashRegister(first));
+        addCounted(hashRegister(first));
         addRegisterDetails(
             first.bytes(), first.offset(), first.keyLength(), first.offset() + first.getLength());
         return;
       }
-      long typeHash = hashContent(pathHash, value.isMap() ? EntryKey.MARKER : value.getKind());
-      fields.writeLong(typeHash);
+      long typeHash = addType(pathHash, value.isMap() ? EntryKey.MARKER : value.getKind());
       if (value.isMap()) {
         int memberCount = addMembers(value);
-        fields.writeLong(hashContent(typeHash, memberCount));
+        addCounted(hashContent(typeHash, memberCount));
       } else if (value.getKind() == EntryKey.ELEMENT) {
-        long[] elements = hashElements(value.entries());
-        fields.writeLong(hashContent(typeHash, sumHashes(elements)));
-        sets.add(elements);
-        elementCount += elements.length;
+        addSet(typeHash, hashElements(value.entries()));
       }
     }
 
@@ -325,28 +368,22 @@ final class ObservedValues {
       if (rules.isLegacy()) {
         return;
       }
-      details.writeLong(hashContent(hashBytes(bytes, offset, keyLength - 1), REGISTER_PATH));
+      output.writeLong(hashContent(hashBytes(bytes, offset, keyLength - 1), REGISTER_PATH));
       byte[] canonical =
           CanonicalNumbers.rewriteRegister(bytes, offset, offset + keyLength, endOffset);
       if (canonical != null) {
-        details.writeLong(Summary.mixBits(hashBytes(canonical, 0, canonical.length)));
+        output.writeLong(Summary.mixBits(hashBytes(canonical, 0, canonical.length)));
       }
     }
 
     ObservedValues finish() {
-      boolean hasAllElements = fields.size() + elementCount * Long.BYTES <= maxBytes;
-      int elementBytes = hasAllElements ? (int) elementCount * Long.BYTES : 0;
-      var encoded = ByteBuffer.allocate(fields.size() + elementBytes + details.size());
-      encoded.put(fields.array(), 0, fields.size());
-      if (hasAllElements) {
-        for (long[] elements : sets) {
-          for (long element : elements) {
-            encoded.putLong(element);
-          }
+      boolean hasAllElements = fieldCount + elementCount <= maxCount;
+      for (int index = 0; hasAllElements && index < sets.size(); index++) {
+        for (long element : sets.get(index)) {
+          output.writeLong(element);
         }
       }
-      encoded.put(details.array(), 0, details.size());
-      return new ObservedValues(hasAllElements, encoded.array());
+      return new ObservedValues(hasAllElements, output.array(), output.size());
     }
   }
 }

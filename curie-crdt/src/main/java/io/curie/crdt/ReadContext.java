@@ -1,5 +1,6 @@
 package io.curie.crdt;
 
+import com.google.common.primitives.Longs;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import java.util.ArrayList;
@@ -37,6 +38,7 @@ public final class ReadContext {
   public record ObservedBranch(Dot dot, long id) {}
 
   static final int VERSION = 3;
+  static final long[] NO_BRANCH_IDS = {};
 
   private final VersionVector frontier;
   private final VersionVector sequences;
@@ -48,7 +50,7 @@ public final class ReadContext {
   private final ReadScope scope;
 
   /** In the order of {@link #frontier}, or empty. */
-  private final List<Long> branchIds;
+  private final long[] branchIds;
 
   ReadContext(
       VersionVector frontier,
@@ -59,7 +61,7 @@ public final class ReadContext {
       List<Entry> counterEntries,
       @Nullable ObservedValues values,
       ReadScope scope,
-      List<Long> branchIds) {
+      long[] branchIds) {
     this.scope = scope;
     this.frontier = frontier;
     this.sequences = sequences;
@@ -82,8 +84,7 @@ public final class ReadContext {
         /* stateTag= */ stateDigest,
         List.of(),
         null,
-        scope,
-        List.of());
+        scope, NO_BRANCH_IDS);
   }
 
   boolean isEntityTag() {
@@ -146,9 +147,9 @@ public final class ReadContext {
   }
 
   public ReadContext withBranches(ToLongFunction<Dot> branchFinder) {
-    List<Long> ids = new ArrayList<>(frontier.size());
+    var ids = new long[frontier.size()];
     for (int index = 0; index < frontier.size(); index++) {
-      ids.add(branchFinder.applyAsLong(getFrontierDot(index)));
+      ids[index] = branchFinder.applyAsLong(getFrontierDot(index));
     }
     return new ReadContext(
         frontier,
@@ -163,8 +164,8 @@ public final class ReadContext {
   }
 
   public List<ObservedBranch> listBranches() {
-    return IntStream.range(0, branchIds.size())
-        .mapToObj(index -> new ObservedBranch(getFrontierDot(index), branchIds.get(index)))
+    return IntStream.range(0, branchIds.length)
+        .mapToObj(index -> new ObservedBranch(getFrontierDot(index), branchIds[index]))
         .toList();
   }
 
@@ -173,12 +174,19 @@ public final class ReadContext {
   }
 
   public void encode(ByteWriter writer) {
+    encode(writer, new SlotTablePool());
+  }
+
+  void encode(ByteWriter writer, SlotTablePool tables) {
     frontier.encode(writer.writeByte(VERSION));
     sequences.encode(writer);
     oldestSequences.encode(writer);
-    Segments.encodeList(counterEntries, frontier, writer.writeLong(stateDigest));
+    Segments.encodeList(counterEntries, frontier, writer.writeLong(stateDigest), tables);
     writer.writeNullable(values, ObservedValues::encode);
-    writer.writeList(branchIds, (id, output) -> output.writeLong(id));
+    writer.writeVarInt(branchIds.length);
+    for (long id : branchIds) {
+      writer.writeLong(id);
+    }
     scope.encode(writer);
   }
 
@@ -191,7 +199,7 @@ public final class ReadContext {
     long stateDigest = reader.readLong();
     List<Entry> counterEntries = Segments.decodeList(reader, frontier);
     ObservedValues values = version >= 2 ? reader.readNullable(ObservedValues::decode) : null;
-    List<Long> branchIds = version >= 2 ? reader.readList(ByteReader::readLong) : List.of();
+    long[] branchIds = version >= 2 ? Longs.toArray(reader.readList(ByteReader::readLong)) : NO_BRANCH_IDS;
     ReadScope scope = version >= 3 ? ReadScope.decode(reader) : ReadScope.UNKNOWN;
     return new ReadContext(
         frontier,

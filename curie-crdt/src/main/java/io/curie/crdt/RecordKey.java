@@ -14,12 +14,14 @@ import java.util.Arrays;
 public final class RecordKey implements Comparable<RecordKey> {
   private final byte[] bytes;
   private final int tableLength;
-  private final int hash;
+  
+  /** Computed on access; 0 before. Most keys of a page need none. */
+  private int hash;
 
   private RecordKey(byte[] bytes, int tableLength) {
     this.bytes = bytes;
     this.tableLength = tableLength;
-    this.hash = Arrays.hashCode(bytes);
+    
   }
 
   /** Returns the name of {@code key} in {@code table}. An empty key precedes all of the table's. */
@@ -35,6 +37,11 @@ public final class RecordKey implements Comparable<RecordKey> {
       }
     }
     throw new MalformedDataException("record key has no table separator");
+  }
+
+  /** Like {@link #fromBytes}, for {@code otherBytes} that start with this key's table and separator. */
+  public RecordKey wrapInTable(byte[] otherBytes) {
+    return new RecordKey(otherBytes, tableLength);
   }
 
   /** Returns the backing array, which must not be modified. */
@@ -69,17 +76,20 @@ public final class RecordKey implements Comparable<RecordKey> {
 
   @Override
   public boolean equals(Object other) {
-    return other instanceof RecordKey key && hash == key.hash && Arrays.equals(bytes, key.bytes);
+    return other instanceof RecordKey key &&  Arrays.equals(bytes, key.bytes);
   }
 
   @Override
   public int hashCode() {
-    return hash;
+    if (hash == 0) {
+ hash = Arrays.hashCode(bytes);
+}
+ return hash;
   }
 
   /** Omits the key, which is patient data. */
   @Override
   public String toString() {
-    return getTable() + "/#" + Integer.toHexString(hash);
+    return getTable() + "/#" + Integer.toHexString(hashCode());
   }
 }

@@ -1,5 +1,6 @@
 package io.curie.crdt;
 
+import java.util.Arrays;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.FieldPath;
@@ -11,13 +12,18 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Converts a record's entries to one encoded {@link io.curie.protocol.RecordBody}. */
-final class Renderer {
+final class Renderer extends FieldVisitor {
+  private sealed interface Conflict {}
+
+  /** The top-level registers of a conflict, one for each distinct value, from the latest. */
+  private record RegisterConflict(Segment segment, int[] indexes) implements Conflict {}
+
   /**
    * A displayed field with several distinct values.
    *
    * @param isNested whether it is inside the displayed value of another conflict
    */
-  private record Conflict(Field field, List<Field> values, boolean isNested) {}
+  private record FieldConflict(Field field, List<Field> values, boolean isNested) implements Conflict {}
 
   private final CrdtRecord record;
   private final RecordBodyWriter writer;
@@ -35,6 +41,7 @@ final class Renderer {
   /** The last abbreviated conflict that is not inside another one. */
   private @Nullable FieldPath abbreviatedPath;
 
+  private @Nullable ByteWriter elementBuffer;
   private int conflictDepth;
 
   private boolean collectsConflicts;
@@ -55,7 +62,7 @@ final class Renderer {
   /** See {@link CrdtRecord#render}. It may be called once. */
   byte[] render(@Nullable Projection fields, List<String> siteNames) {
     if (fields == null) {
-      writeAllFields(record.openReader(), record.hasOrphanFloors());
+      visitFields(record.openReader(), record.hasOrphanFloors());
     } else {
       writeMembers(new Field(fields.selectEntries(record.openReader()), 0));
     }
@@ -67,23 +74,63 @@ final class Renderer {
     repeatableBytes = Long.MAX_VALUE;
   }
 
-  /** Copies the plain entries, and decodes only the runs between them. */
-  private void writeAllFields(EntryReader reader, boolean hasOrphanFloors) {
-    List<Entry> run = new ArrayList<>();
-    for (int segmentIndex = 0; segmentIndex < reader.getSegmentCount(); segmentIndex++) {
-      Segment segment = reader.getSegment(segmentIndex);
-      long plain = reader.getPlainEntries(segmentIndex);
-      List<Entry> others = segment.selectNonPlain(plain);
-      for (int index = 0, otherIndex = 0; index < segment.size(); index++) {
-        if ((plain >>> index & 1) == 0) {
-          run.add(others.get(otherIndex++));
-        } else {
-          run = writeRun(run, hasOrphanFloors);
-          writePlainEntry(segment, index);
-        }
+  @Override
+  void visitRegisters(Segment segment, int start, int end) {
+    writeName(segment, start);
+    writeStoredValue(segment, segment.findLatest(start, end));
+    if (end - start > 1 && collectsConflicts) {
+      int[] indexes = listDistinctRegisters(segment, start, end);
+      if (indexes.length > 1) {
+        conflicts.add(new RegisterConflict(segment, indexes));
       }
     }
-    writeRun(run, hasOrphanFloors);
+  }
+
+  @Override
+  void visitElements(Segment segment, int start, int end) {
+    writeName(segment, start);
+    writer.beginSet();
+    int termOffset = segment.getShortPathLength(start) + 1;
+    for (int index = start; index < end; index++) {
+      if (index + 1 == end || !segment.hasSameKey(index, index + 1)) {
+        writeElement(segment.getBytes(), segment.getKeyOffset(index) + termOffset, segment.getValueOffset(index), segment.getEndOffset(index));
+      }
+    }
+    writer.end();
+  }
+
+  @Override
+  void visitIncrements(Segment segment, int start, int end) {
+    writeName(segment, start);
+    writer.writeCounter(Counters.sumSmallTotals(segment, start, end));
+  }
+
+  @Override
+  void visitMembers(Field root) {
+    writeMembers(root);
+  }
+
+  /** Like {@link Field#listDistinctValues}, for the registers in [start, end). */
+  private static int[] listDistinctRegisters(Segment segment, int start, int end) {
+    var indexes = new int[end - start];
+    for (int index = start; index < end; index++) {
+      int position = index - start;
+      for (; position > 0 && segment.compareStamps(indexes[position - 1], index) < 0; position--) {
+        indexes[position] = indexes[position - 1];
+      }
+      indexes[position] = index;
+    }
+    int count = 0;
+    for (int index : indexes) {
+      int equalPosition = 0;
+      while (equalPosition < count && !segment.hasSameValue(indexes[equalPosition], index)) {
+        equalPosition++;
+      }
+      if (equalPosition == count) {
+        indexes[count++] = index;
+      }
+    }
+    return count == indexes.length ? indexes : Arrays.copyOf(indexes, count);
   }
 
   /** The {@code survivingEdit} is null unless the record was deleted concurrently. */
@@ -92,13 +139,21 @@ final class Renderer {
     collectsConflicts = false;
     List<String> candidateIds = new ArrayList<>();
     for (Conflict conflict : conflicts) {
-      writer.beginConflict(conflict.field.getPath());
-      for (Field value : listCandidates(conflict)) {
-        candidateIds.add(ValueIds.formatId(value));
-        Stamp stamp = value.getStamp();
-        writer.beginCandidate(
-            getSiteName(siteNames, Actor.getSite(stamp.dot().actor())), stamp.getTimeMillis());
-        writeValue(value);
+      if (conflict instanceof RegisterConflict(Segment segment, int[] indexes)) {
+        writer.beginConflict(segment.getBytes(), segment.getKeyOffset(indexes[0]) + EntryKey.SHORT_NAME_OFFSET, segment.getShortPathLength(indexes[0]) - EntryKey.SHORT_NAME_OFFSET);
+        for (int index : indexes) {
+          Stamp stamp = segment.getStamp(index);
+          candidateIds.add(ValueIds.formatId(segment, index, stamp));
+          beginCandidate(stamp, siteNames);
+          writeStoredValue(segment, index);
+        }
+      } else if (conflict instanceof FieldConflict fieldConflict) {
+        writer.beginConflict(fieldConflict.field.getPath());
+        for (Field value : listCandidates(fieldConflict)) {
+          candidateIds.add(ValueIds.formatId(value));
+          beginCandidate(value.getStamp(), siteNames);
+          writeValue(value);
+        }
       }
       writer.endConflict();
     }
@@ -111,7 +166,11 @@ final class Renderer {
     return writer.finish(edit != null, candidateIds, edit, sharedPaths);
   }
 
-  private List<Field> listCandidates(Conflict conflict) {
+  private void beginCandidate(Stamp stamp, List<String> siteNames) {
+    writer.beginCandidate(getSiteName(siteNames, Actor.getSite(stamp.dot().actor())), stamp.getTimeMillis());
+  }
+
+  private List<Field> listCandidates(FieldConflict conflict) {
     if (conflict.field.getKind() != EntryKey.MARKER) {
       return conflict.values;
     }
@@ -159,29 +218,20 @@ final class Renderer {
     }
   }
 
-  /** Writes the fields of {@code run}, and returns an empty list for the next run. */
-  private List<Entry> writeRun(List<Entry> run, boolean hasOrphanFloors) {
-    if (run.isEmpty()) {
-      return run;
-    }
-    writeMembers(new Field(hasOrphanFloors ? Entries.removeOrphanFloors(run) : run, 0));
-    return new ArrayList<>();
+
+
+  private void writeName(Segment segment, int index) {
+    writer.writeName(segment.getBytes(), segment.getKeyOffset(index) + EntryKey.SHORT_NAME_OFFSET, segment.getShortPathLength(index) - EntryKey.SHORT_NAME_OFFSET);
   }
 
-  private void writePlainEntry(Segment segment, int index) {
-    int nameOffset = segment.getKeyOffset(index) + EntryKey.SHORT_NAME_OFFSET;
-    int valueOffset = segment.getKeyOffset(index) + segment.getKeyLength(index);
-    writer.writeName(segment.getBytes(), nameOffset, valueOffset - 1 - nameOffset);
-    writer.writeEncodedValue(
-        segment.getBytes(), valueOffset, segment.getEndOffset(index) - valueOffset);
-  }
+
 
   private void writeDisplayedValue(Field field) {
     int outerDepth = conflictDepth;
     if (collectsConflicts && !field.isSingleValued()) {
       List<Field> values = field.listDistinctValues();
       if (values.size() > 1) {
-        conflicts.add(new Conflict(field, values, conflictDepth > 0));
+        conflicts.add(new FieldConflict(field, values, conflictDepth > 0));
         conflictDepth++;
       }
     }
@@ -214,29 +264,41 @@ final class Renderer {
     }
   }
 
+  /** Of concurrent adds of one element, the highest dot supplies a number's text. */
   private void writeElements(List<Entry> entries) {
     writer.beginSet();
-    var string = new ByteWriter();
     for (int index = 0; index < entries.size(); index++) {
       Entry entry = entries.get(index);
-      // Of concurrent adds of one element, the highest dot supplies a number's text.
-      if (index + 1 < entries.size() && entries.get(index + 1).compareKey(entry) == 0) {
-        continue;
-      }
-      if (entry.valueLength() > 0) {
-        writeStoredValue(entry);
-      } else {
-        string.truncate(0);
-        TermCodec.transcodeString(entry.readKeySuffix(), string);
-        writer.writeEncodedValue(string.array(), 0, string.size());
+      if (index + 1 == entries.size() || entries.get(index + 1).compareKey(entry) != 0) {
+        int offset = entry.offset();
+        writeElement(entry.bytes(), offset + entry.pathLength() + 1, offset + entry.keyLength(), offset + entry.getLength());
       }
     }
     writer.end();
   }
 
+  /** A string has no stored value, because the term that ends its key holds it. */
+  private void writeElement(byte[] bytes, int termOffset, int valueOffset, int endOffset) {
+    if (endOffset > valueOffset) {
+      writer.writeEncodedValue(bytes, valueOffset, endOffset - valueOffset);
+      return;
+    }
+    if (elementBuffer == null) {
+      elementBuffer = new ByteWriter();
+    }
+    elementBuffer.truncate(0);
+    TermCodec.transcodeString(bytes, termOffset, valueOffset - termOffset, elementBuffer);
+    writer.writeEncodedValue(elementBuffer.array(), 0, elementBuffer.size());
+  }
+
   private void writeStoredValue(Entry entry) {
     writer.writeEncodedValue(
         entry.bytes(), entry.offset() + entry.keyLength(), entry.valueLength());
+  }
+
+  private void writeStoredValue(Segment segment, int index) {
+    int offset = segment.getValueOffset(index);
+    writer.writeEncodedValue(segment.getBytes(), offset, segment.getEndOffset(index) - offset);
   }
 
   /** While a site is being added, its writes can be relayed to a node that lacks its name. */

@@ -70,8 +70,8 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
   private final int entryCount;
   private final int[] layout;
 
-  /** Computed on access; all bits are set before that. */
-  private volatile long plainEntries = -1;
+  /** Computed on access. It is immutable, so threads may race. */
+  private @Nullable SegmentShape shape;
 
   /** Computed on access. */
   private volatile @Nullable List<Entry> nonPlainEntries;
@@ -206,22 +206,13 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
     return new ByteReader(bytes, position, bytes.length - position);
   }
 
-  private long findPlainEntries() {
-    long plain = 0;
-    for (int index = 0; index < size(); index++) {
-      int start = getKeyOffset(index);
-      int pathLength = getKeyLength(index) - 1;
-      if (!EntryKey.isTopLevelRegister(bytes, start, pathLength + 1)) {
-        continue;
-      }
-      // A register is the last kind of its field, so any other entry of the field is adjacent.
-      if (index > 0 && EntryKey.shareTopLevelField(bytes, getKeyOffset(index - 1), bytes, start)) {
-        plain &= ~(1L << (index - 1));
-      } else {
-        plain |= 1L << index;
-      }
+  SegmentShape getShape() {
+    SegmentShape computed = shape;
+    if (computed == null) {
+      computed = SegmentShape.of(this);
+      shape = computed;
     }
-    return plain;
+    return computed;
   }
 
   /**
@@ -229,17 +220,11 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
    * are the only entry of their field. Most entries are plain, and no merge rule concerns them.
    */
   long getPlainEntries() {
-    long plain = plainEntries;
-    if (plain == -1) {
-      plain = findPlainEntries();
-      plainEntries = plain;
-    }
-    return plain;
+    return getShape().getPlainEntries(size());
   }
 
   /**
-   * Returns the entries outside the bit set {@code plain}, in a list that must not be modified. A
-   * read needs them several times.
+   * Returns the entries outside the bit set {@code plain}, in a list that must not be modified.
    */
   List<Entry> selectNonPlain(long plain) {
     if (plain != getPlainEntries()) {
@@ -254,7 +239,7 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
   }
 
   /** Returns the entries whose indexes are in the bit set {@code indexes}. */
-  private List<Entry> select(long indexes) {
+  List<Entry> select(long indexes) {
     long existing = indexes & (-1L >>> (Long.SIZE - size()));
     List<Entry> selected = new ArrayList<>(Long.bitCount(existing));
     for (long remaining = existing; remaining != 0; remaining &= remaining - 1) {
@@ -337,6 +322,42 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
 
   int getKeyOffset(int index) {
     return getCell(index, KEY_OFFSET);
+  }
+
+  int getValueOffset(int index) {
+    return getCell(index, VALUE_OFFSET);
+  }
+
+  /** Compares the stamps of two entries as {@link Stamp#compareTo} does. */
+  int compareStamps(int leftIndex, int rightIndex) {
+    int order = Long.compare(getTimeMillis(leftIndex), getTimeMillis(rightIndex));
+    return order != 0 ? order : getStamp(leftIndex).compareTo(getStamp(rightIndex));
+  }
+
+  private long getTimeMillis(int index) {
+    return getTimestamp(getStampIndex(index)) & ~Stamp.EVENT_TIME_BIT;
+  }
+
+  /** Returns the entry in [start, end) that has the highest stamp. */
+  int findLatest(int start, int end) {
+    int latest = start;
+    for (int index = start + 1; index < end; index++) {
+      latest = compareStamps(index, latest) > 0 ? index : latest;
+    }
+    return latest;
+  }
+
+  boolean hasSameKey(int leftIndex, int rightIndex) {
+    return EntryKey.compare(bytes, getKeyOffset(leftIndex), getKeyLength(leftIndex), bytes, getKeyOffset(rightIndex), getKeyLength(rightIndex)) == 0;
+  }
+
+  boolean hasSameValue(int leftIndex, int rightIndex) {
+    return Arrays.equals(bytes, getValueOffset(leftIndex), getEndOffset(leftIndex), bytes, getValueOffset(rightIndex), getEndOffset(rightIndex));
+  }
+
+  /** Returns the length of the path of an entry that has a kind of the {@link #getShape}. */
+  int getShortPathLength(int index) {
+    return EntryKey.SHORT_NAME_OFFSET + bytes[getKeyOffset(index) + 1];
   }
 
   int getKeyLength(int index) {

@@ -47,15 +47,19 @@ final class SlotTable extends EntryEditor {
       table.loadSegment(segment, /* tracksFlags= */ false);
       return table;
     }
-    table.reserveSlots(entries.size());
     table.heap = new ByteWriter(Segments.getLength(entries));
-    table.mayChangeFlags = true;
+    return table.appendEntries(entries);
+  }
+
+  /** Fills an empty table with the sorted {@code entries}, and returns it. */
+  SlotTable appendEntries(List<Entry> entries) {
+    reserveSlots(entries.size());
+    mayChangeFlags = true;
     for (Entry entry : entries) {
-      int id = Segment.packId(table.stamps.findOrAdd(entry.stamp()), entry.ordinal());
-      table.setSlot(
-          table.size++, entry.bytes(), entry.offset(), entry.keyLength(), entry.valueLength(), id);
+      int id = Segment.packId(stamps.findOrAdd(entry.stamp()), entry.ordinal());
+      setSlot(size++, entry.bytes(), entry.offset(), entry.keyLength(), entry.valueLength(), id);
     }
-    return table;
+    return this;
   }
 
   /** Replaces the content; see {@link SlotTablePool#openTable}. */
@@ -196,7 +200,7 @@ final class SlotTable extends EntryEditor {
 
   /**
    * Appends a table that {@link #fitsInSegment} to {@code writer}, and returns that. An empty table
-   * has no bytes. Entries that followed their predecessor without an id are copied with it.
+   * has no bytes. Consecutive entries of the source are copied together, with their headers.
    */
   ByteWriter writeSegment(VersionVector actors, ByteWriter writer) {
     if (size == 0) {
@@ -210,9 +214,10 @@ final class SlotTable extends EntryEditor {
     int runEnd = 0;
     for (int row = 0; row < size * COLUMN_COUNT; row += COLUMN_COUNT) {
       int id = slots[row + ID];
-      if (id != nextId || slots[row + KEY_OFFSET] != runEnd + Segment.SHORT_ENTRY_HEADER_BYTES) {
+      boolean needsId = (id & ~Segment.HAS_ID) != nextId;
+      if (!tryReuseHeader(row, needsId, runEnd)) {
         writer.writeRaw(getBytes(), runStart, runEnd - runStart);
-        writeEntryHeader(row, (id & ~Segment.HAS_ID) != nextId, writer);
+        writeEntryHeader(row, needsId, writer);
         runStart = slots[row + KEY_OFFSET];
       }
       runEnd = slots[row + END_OFFSET];
@@ -223,14 +228,37 @@ final class SlotTable extends EntryEditor {
     return writer;
   }
 
+  /**
+   * Returns true if the entry's header in the source starts at {@code headerOffset}, has only fields
+   * of one byte, and is valid once this call has renumbered its stamp.
+   */
+  private boolean tryReuseHeader(int row, boolean needsId, int headerOffset) {
+    int id = slots[row + ID];
+    int ordinal = Segment.unpackOrdinal(id);
+    int idLength = !needsId ? 0 : ordinal < Segment.EXTENDED_ORDINAL ? 1 : 2;
+    int idOffset = headerOffset + Segment.SHORT_ENTRY_HEADER_BYTES;
+    int keyOffset = slots[row + KEY_OFFSET];
+    if (keyOffset != idOffset + idLength || keyOffset >= sourceEnd || needsId != ((id & Segment.HAS_ID) != 0) ) {
+      return false;
+    }
+    if (needsId) {
+      getBytes()[idOffset] = (byte) encodeId(id);
+    }
+    return true;
+  }
+
+  /** Returns the first byte of an entry's stored id. */
+  private int encodeId(int id) {
+    return 4 * stamps.assignNumber(Segment.unpackStampIndex(id)) + Math.min(Segment.unpackOrdinal(id), Segment.EXTENDED_ORDINAL);
+  }
+
   private void writeEntryHeader(int row, boolean needsId, ByteWriter writer) {
     int valueOffset = slots[row + VALUE_OFFSET];
     writer.writeVarInt(2 * (valueOffset - slots[row + KEY_OFFSET]) + (needsId ? 1 : 0));
     writer.writeVarInt(slots[row + END_OFFSET] - valueOffset);
     if (needsId) {
       int ordinal = Segment.unpackOrdinal(slots[row + ID]);
-      int number = stamps.assignNumber(Segment.unpackStampIndex(slots[row + ID]));
-      writer.writeByte(4 * number + Math.min(ordinal, Segment.EXTENDED_ORDINAL));
+      writer.writeByte(encodeId(slots[row + ID]));
       if (ordinal >= Segment.EXTENDED_ORDINAL) {
         writer.writeVarInt(ordinal - Segment.EXTENDED_ORDINAL);
       }

@@ -66,6 +66,21 @@ record Summary(
         dataSize, visibleCount, totalCount, orphanCount, overlapCount, conflictCount, idDigest);
   }
 
+  /** Returns the {@link #idDigest} of a {@code segment} that has no orphan floor. */
+  static long sumIdHashes(Segment segment) {
+    long idDigest = 0;
+    int stamp = -1;
+    long dotHash = 0;
+    for (int index = 0; index < segment.size(); index++) {
+      if (stamp != segment.getStampIndex(index)) {
+        stamp = segment.getStampIndex(index);
+        dotHash = hashDot(segment.getActor(stamp), segment.getSequence(stamp));
+      }
+      idDigest += mixBits(dotHash + segment.getOrdinal(index));
+    }
+    return idDigest;
+  }
+
   /** Returns the summary after a range changed; both ranges include the unchanged neighbors. */
   Summary replace(Summary before, Summary after) {
     return new Summary(

@@ -115,12 +115,15 @@ final class TermCodec {
     } while (next != terminator);
   }
 
-  /** Converts an encoded string that fills {@code reader} to {@link ValueCodec}'s encoding. */
-  static void transcodeString(ByteReader reader, ByteWriter writer) {
-    reader.skip(1);
-    writer.writeByte(ValueCodec.STRING).writeVarInt(reader.remaining() - 1);
-    while (reader.remaining() > 1) {
-      writer.writeByte(reader.readByte() - 1);
+  /** Converts the encoded string at {@code offset} to {@link ValueCodec}'s encoding. */
+  static void transcodeString(byte[] bytes, int offset, int length, ByteWriter writer) {
+    if (length < 2) {
+      throw new MalformedDataException("string term has length=" + length);
+    }
+    int start = writer.writeByte(ValueCodec.STRING).writeVarInt(length - 2).size();
+    byte[] output = writer.writeRaw(bytes, offset + 1, length - 2).array();
+    for (int index = start; index < writer.size(); index++) {
+      output[index]--;
     }
   }
 
@@ -136,7 +139,7 @@ final class TermCodec {
       case POSITIVE -> formatNumber(decodeMagnitude(reader, 0));
       case STRING -> {
         var writer = new ByteWriter();
-        transcodeString(new ByteReader(term), writer);
+        transcodeString(term, 0, term.length, writer);
         yield Value.fromBytes(writer.toByteArray());
       }
       default -> throw MalformedDataException.unknownTag("term", tag);

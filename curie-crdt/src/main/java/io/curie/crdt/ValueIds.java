@@ -38,6 +38,14 @@ final class ValueIds {
     return isWrittenWhole(value) ? getWriteId(value) + hashContent(value) : getStableId(value);
   }
 
+  /** Like {@link #formatId(Field)}, for the register at {@code index}, which has {@code stamp}. */
+  static String formatId(Segment segment, int index, Stamp stamp) {
+    var checksum = new CRC32C();
+    int offset = segment.getKeyOffset(index);
+    checksum.update(segment.getBytes(), offset, segment.getEndOffset(index) - offset);
+    return formatWriteId(stamp).concat(formatChecksum(checksum));
+  }
+
   /** Returns whether {@code value} is a register or an object. */
   static boolean isWrittenWhole(Field value) {
     return value.getKind() == EntryKey.MARKER || value.getKind() == EntryKey.REGISTER;
@@ -86,9 +94,12 @@ final class ValueIds {
     return contains(value) || (isWrittenWhole(value) && contentIds.contains(hashContent(value)));
   }
 
-  /** The timestamp distinguishes the writes to which two branches of a rollback gave one dot. */
   private static String getWriteId(Field value) {
-    Stamp stamp = value.getStamp();
+    return formatWriteId(value.getStamp());
+  }
+
+  /** The timestamp distinguishes the writes to which two branches of a rollback gave one dot. */
+  private static String formatWriteId(Stamp stamp) {
     long dotHash =
         Summary.hashId(Actor.getSalvageActor(stamp.dot().actor()), stamp.dot().sequence(), 0);
     return HexFormat.of().toHexDigits(Summary.mixBits(dotHash + stamp.timestampMillis()));
@@ -103,7 +114,11 @@ final class ValueIds {
         checksum.update(entry.bytes(), entry.offset(), entry.getLength());
       }
     }
-    // Released ids have the lowest byte first.
+    return formatChecksum(checksum);
+  }
+
+  /** Released ids have the lowest byte first. */
+  private static String formatChecksum(CRC32C checksum) {
     return HexFormat.of().toHexDigits(Integer.reverseBytes((int) checksum.getValue()));
   }
 }

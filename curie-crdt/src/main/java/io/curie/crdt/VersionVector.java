@@ -67,10 +67,10 @@ public final class VersionVector {
 
   /** Returns the index of {@code actor}, which is negative if it is absent. */
   int indexOf(int actor) {
-    // A vector has about one actor per site, so a binary search would be slower.
+    // A vector has about one actor per site. Any search would mispredict a branch, unlike this count.
     int index = 0;
-    while (index < actors.length && actors[index] < actor) {
-      index++;
+    for (int other : actors) {
+      index += (int) (((long) other - actor) >>> (Long.SIZE - 1));
     }
     return index < actors.length && actors[index] == actor ? index : ~index;
   }

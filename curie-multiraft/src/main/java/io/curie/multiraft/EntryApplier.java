@@ -31,6 +31,9 @@ final class EntryApplier<R> {
 
   private boolean isContinuationWaiting;
 
+  /** The entry whose load is being started, until that has ended. */
+  private @Nullable Entry startingEntry;
+
   /** The last entry that had to wait for {@link StateMachine#prepareCommand}. */
   private long preparingIndex;
 
@@ -58,8 +61,13 @@ final class EntryApplier<R> {
   void loadEntries(List<Entry> entries) {
     for (Entry entry : entries) {
       if (entry.type() == Entry.Type.COMMAND) {
-        loadingEntries.add(entry);
+        // Most loads end during the call, and a first identity hash takes a call into the JVM.
+        startingEntry = entry;
         replica.getStateMachine().load(entry.data(), () -> finishLoad(entry));
+        if (startingEntry != null) {
+          loadingEntries.add(entry);
+          startingEntry = null;
+        }
       }
     }
   }
@@ -185,7 +193,12 @@ final class EntryApplier<R> {
     onApplicable.run();
   }
 
+  @SuppressWarnings("ReferenceEquality") // Like loadingEntries.
   private void finishLoad(Entry entry) {
+    if (entry == startingEntry) {
+      startingEntry = null;
+      return;
+    }
     boolean wasWaiting = !canApplyEntry();
     loadingEntries.remove(entry);
     if (wasWaiting && canApplyEntry()) {

@@ -19,6 +19,8 @@ public final class ByteWriter {
   private static final VarHandle LONG_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
+  private static final int MAX_SHORT_STRING_LENGTH = 32;
+
   private byte[] buffer;
   private int size;
 
@@ -115,7 +117,24 @@ public final class ByteWriter {
   }
 
   public ByteWriter writeString(String value) {
-    return writeBytes(value.getBytes(UTF_8));
+    return value.length() <= MAX_SHORT_STRING_LENGTH && tryWriteAscii(value) ? this : writeBytes(value.getBytes(UTF_8));
+  }
+
+  /** Spares a short string its copy. */
+  private boolean tryWriteAscii(String value) {
+    int length = value.length();
+    reserve(length + 1);
+    int bits = 0;
+    for (int index = 0; index < length; index++) {
+      char next = value.charAt(index);
+      bits |= next;
+      buffer[size + 1 + index] = (byte) next;
+    }
+    if (bits < 0x80) {
+      buffer[size] = (byte) length;
+      size += length + 1;
+    }
+    return bits < 0x80;
   }
 
   public ByteWriter writeBitSet(BitSet bits) {

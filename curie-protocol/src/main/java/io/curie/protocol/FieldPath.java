@@ -77,9 +77,9 @@ public record FieldPath(List<String> segments) implements Comparable<FieldPath> 
   public int compareTo(FieldPath other) {
     int commonLength = Math.min(segments.size(), other.segments.size());
     for (int index = 0; index < commonLength; index++) {
-      int order = Utf8.compare(segments.get(index), other.segments.get(index));
-      if (order != 0) {
-        return order;
+      String segment = segments.get(index);
+      if (!segment.equals(other.segments.get(index))) {
+        return Utf8.compare(segment, other.segments.get(index));
       }
     }
     return Integer.compare(segments.size(), other.segments.size());

@@ -58,9 +58,11 @@ public final class RecordBodyWriter {
   }
 
   public void writeCounter(BigInteger value) {
-    String text =
-        value.bitLength() < Long.SIZE ? Long.toString(value.longValue()) : value.toString();
-    writer.writeByte(ValueCodec.COUNTER).writeString(text);
+    writer.writeByte(ValueCodec.COUNTER).writeString(value.toString());
+  }
+
+  public void writeCounter(long value) {
+    writer.writeByte(ValueCodec.COUNTER).writeString(Long.toString(value));
   }
 
   /** Ends the innermost object or set. */
@@ -74,6 +76,11 @@ public final class RecordBodyWriter {
 
   public void beginConflict(FieldPath path) {
     FieldPathCodec.encode(path, writer.writeBoolean(true));
+  }
+
+  /** Like {@link #beginConflict(FieldPath)}, for a top-level field whose name is given as UTF-8. */
+  public void beginConflict(byte[] bytes, int offset, int length) {
+    writer.writeBoolean(true).writeVarInt(1).writeVarInt(length).writeRaw(bytes, offset, length);
   }
 
   public void beginCandidate(String site, long timeMillis) {

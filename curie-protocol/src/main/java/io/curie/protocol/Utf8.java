@@ -12,8 +12,6 @@ public final class Utf8 {
   public static final Comparator<String> CODE_POINT_ORDER = Utf8::compare;
 
   private static final char REPLACEMENT_CHARACTER = '\uFFFD';
-  private static final int MIN_COPIED_LENGTH = 16;
-  private static final int MAX_COPIED_LENGTH = 64 << 10;
 
   private Utf8() {}
 
@@ -50,14 +48,19 @@ public final class Utf8 {
 
   /** Throws as {@link #getEncodedLength} does. */
   static void checkEncodable(String parameter, String text) {
-    if (text.length() < MIN_COPIED_LENGTH || text.length() > MAX_COPIED_LENGTH || !isLatin1(text)) {
+    if (hasSurrogate(text)) {
       getEncodedLength(parameter, text);
     }
   }
 
-  /** Its intrinsics are several times faster than a loop over the characters. */
-  private static boolean isLatin1(String text) {
-    return new String(text.getBytes(ISO_8859_1), ISO_8859_1).equals(text);
+  /** For a string that is stored as Latin-1, the compiler can remove this loop. */
+  private static boolean hasSurrogate(String text) {
+    for (int index = 0; index < text.length(); index++) {
+      if (Character.isSurrogate(text.charAt(index))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   static String readRaw(ByteReader reader, int length) {

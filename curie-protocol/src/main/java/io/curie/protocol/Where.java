@@ -169,11 +169,17 @@ public record Where(
   }
 
   private static Where readConditions(int conditionCount, ByteReader reader) {
-    Where where = ALL;
+    Map<FieldPath, Condition> conditions = new TreeMap<>();
     for (int index = 0; index < conditionCount; index++) {
-      where = where.and(FieldPathCodec.decode(reader), ConditionCodec.decode(reader));
+      if (conditions.put(FieldPathCodec.decode(reader), ConditionCodec.decode(reader)) != null) {
+        throw createRepeatedFieldError();
+      }
     }
-    return where;
+    return new Where(conditions);
+  }
+
+  private static CurieException createRepeatedFieldError() {
+    return CurieException.invalidRequest("where names the same field twice");
   }
 
   private static Map<FieldPath, Condition> copyConditions(
@@ -199,7 +205,7 @@ public record Where(
     Map<FieldPath, Condition> merged = new TreeMap<>(first);
     merged.putAll(second);
     if (merged.size() < first.size() + second.size()) {
-      throw CurieException.invalidRequest("where names the same field twice");
+ throw createRepeatedFieldError();
     }
     return merged;
   }

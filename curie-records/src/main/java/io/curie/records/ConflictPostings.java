@@ -28,9 +28,7 @@ final class ConflictPostings {
 
   private ConflictPostings() {}
 
-  static Posting create(byte[] key, int termLength) {
-    return new Posting(addPrefix(key), PREFIX.length + termLength, 0);
-  }
+
 
   static boolean isConflictPosting(Posting posting) {
     return posting.key()[0] == PREFIX[0];

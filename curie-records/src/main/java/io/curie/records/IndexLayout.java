@@ -24,6 +24,7 @@ final class IndexLayout {
   private final IndexDefinition definition;
   private final int id;
   private final long fingerprint;
+  private final RecordKey tableStart;
   private final byte[] tablePrefix;
   private final IndexTerms terms;
   private final int maxRepeatedKeyBytes;
@@ -39,7 +40,8 @@ final class IndexLayout {
     var encoded = new ByteWriter();
     IndexDefinitionCodec.encode(definition, encoded);
     fingerprint = Hashing.farmHashFingerprint64().hashBytes(encoded.toByteArray()).asLong();
-    tablePrefix = RecordKey.of(definition.table(), "").toBytes();
+    tableStart = RecordKey.of(definition.table(), "");
+ tablePrefix = tableStart.toBytes();
     terms = new IndexTerms(definition.fields());
   }
 
@@ -99,14 +101,35 @@ final class IndexLayout {
     return postings;
   }
 
+  /** Adds a posting with {@code flags} for each of {@code recordTerms} that {@code others} lacks. */
+  void addMissingPostings(byte[] storeKey, IndexTerms.RecordTerms recordTerms, IndexTerms.RecordTerms others, int flags, List<Posting> postings) {
+    addMissingPostings(NO_TERM, storeKey, recordTerms.displayed(), others.displayed(), flags, postings);
+    addMissingPostings(ConflictPostings.PREFIX, storeKey, recordTerms.conflicting(), others.conflicting(), flags, postings);
+  }
+
+  private void addMissingPostings(byte[] prefix, byte[] storeKey, List<byte[]> ownTerms, List<byte[]> others, int flags, List<Posting> postings) {
+    for (int index = 0, otherIndex = 0; index < ownTerms.size(); index++) {
+      byte[] term = ownTerms.get(index);
+      int order = -1;
+      while (order < 0 && otherIndex < others.size()) {
+        order = Arrays.compareUnsigned(others.get(otherIndex), term);
+        otherIndex += order <= 0 ? 1 : 0;
+      }
+      if (order != 0) {
+        postings.add(new Posting(encodeKey(prefix, term, storeKey), prefix.length + term.length, flags));
+      }
+    }
+  }
+
   /** Returns the key of the posting of the record with {@code storeKey} under {@code term}. */
   byte[] encodeKey(byte[] term, byte[] storeKey) {
+    return encodeKey(NO_TERM, term, storeKey);
+  }
+
+  private byte[] encodeKey(byte[] prefix, byte[] term, byte[] storeKey) {
     int keyOffset = Short.BYTES + tablePrefix.length;
-    byte[] key = Arrays.copyOf(term, term.length + storeKey.length - tablePrefix.length);
-    System.arraycopy(storeKey, 0, key, term.length, Short.BYTES);
-    System.arraycopy(
-        storeKey, keyOffset, key, term.length + Short.BYTES, storeKey.length - keyOffset);
-    return key;
+    return new ByteWriter(prefix.length + term.length + storeKey.length - tablePrefix.length)
+        .writeRaw(prefix).writeRaw(term).writeByte(storeKey[0]).writeByte(storeKey[1]).writeRaw(storeKey, keyOffset, storeKey.length - keyOffset).array();
   }
 
   /** Returns what follows the term in each {@link #encodeKey} of {@code storeKey}. */
@@ -131,11 +154,11 @@ final class IndexLayout {
     int keyLength = posting.key().length - keyOffset;
     byte[] key = Arrays.copyOf(tablePrefix, tablePrefix.length + keyLength);
     System.arraycopy(posting.key(), keyOffset, key, tablePrefix.length, keyLength);
-    return RecordKey.fromBytes(key);
+    return tableStart.wrapInTable(key);
   }
 
   RecordKey decodeRecordKey(BlockReader posting) {
-    return RecordKey.fromBytes(posting.copyRecordKey(tablePrefix));
+    return tableStart.wrapInTable(posting.copyRecordKey(tablePrefix));
   }
 
   CrdtRecord readRecord(StoreReader store, Posting posting, StepBudget budget) {
@@ -149,7 +172,7 @@ final class IndexLayout {
   }
 
   private Posting createConflictPosting(byte[] term, byte[] storeKey) {
-    return ConflictPostings.create(encodeKey(term, storeKey), term.length);
+    return new Posting(encodeKey(ConflictPostings.PREFIX, term, storeKey), ConflictPostings.PREFIX.length + term.length, 0);
   }
 
   /**

@@ -46,7 +46,8 @@ public final class IndexQuery {
   private final IntFunction<@Nullable TermHistory> histories;
   private final SortedRunCache sortedRuns;
   private final List<TermBaseline> baselines = new ArrayList<>();
-  private long maxFilterBytes = Long.MAX_VALUE;
+  private @Nullable NonBlockingReader firstStepReader;
+ private long maxFilterBytes = Long.MAX_VALUE;
 
   IndexQuery(
       IndexLayout layout,
@@ -66,15 +67,22 @@ public final class IndexQuery {
     return reader.getQuery();
   }
 
-  /** Makes the first step use {@code store}. The blocks at the ranges' ends load together. */
+  /** Makes the first step use {@code store}. */
   public void setReader(NonBlockingReader store) {
-    List<byte[]> blockKeys = new ArrayList<>();
-    List<TermRange> ranges = reader.getMatchingRanges();
-    for (int index = 0; index < Math.min(ranges.size(), MAX_PRELOADED_RANGE_COUNT); index++) {
-      tree.collectUncachedBlocks(ranges.get(index), blockKeys);
-    }
-    store.requireLoaded(StoreTable.POSTING_BLOCKS, blockKeys);
+    firstStepReader = store;
     reader.setView(tree.getView().withStore(store));
+  }
+
+  /** Makes the blocks at the ranges' ends load together, if the task has a reader. */
+  private void requireEndBlocks() {
+    if (firstStepReader != null) {
+      List<byte[]> blockKeys = new ArrayList<>();
+      List<TermRange> ranges = reader.getMatchingRanges();
+      for (int index = 0; index < Math.min(ranges.size(), MAX_PRELOADED_RANGE_COUNT); index++) {
+        tree.collectUncachedBlocks(ranges.get(index), blockKeys);
+      }
+      firstStepReader.requireLoaded(StoreTable.POSTING_BLOCKS, blockKeys);
+    }
   }
 
   /** Keeps a page's {@link PlacementFilter}s to a third of {@code maxHeldBytes}. */
@@ -126,7 +134,11 @@ public final class IndexQuery {
     if (after != null && !reader.getLayout().isInTable(RecordKeys.encode(0, after.key()))) {
       throw CurieException.invalidRequest("cursor belongs to another table");
     }
-    MovedKeys movedKeys = cursorBaselines == null ? null : openMovedKeys(order, cursorBaselines);
+    // A page of one range rarely needs more than one block.
+if (reader.getMatchingRanges().size() > 1) {
+requireEndBlocks();
+}
+MovedKeys movedKeys = cursorBaselines == null ? null : openMovedKeys(order, cursorBaselines);
     if (movedKeys != null && movedKeys.readsStore() && !hasSnapshot()) {
       switchToSnapshot();
     }
@@ -170,7 +182,8 @@ public final class IndexQuery {
       @Nullable RecordAccess access,
       long maxFilteredCount) {
     var termGroups = new TermGroups(reader.getLayout().getDefinition().fields(), groupings);
-    return start(new IndexCount(reader, termGroups, aggregatedField, access, maxFilteredCount));
+    requireEndBlocks();
+return start(new IndexCount(reader, termGroups, aggregatedField, access, maxFilteredCount));
   }
 
   private MovedKeys openMovedKeys(HitOrder order, List<TermBaseline> cursorBaselines) {

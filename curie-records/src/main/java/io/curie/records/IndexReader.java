@@ -169,7 +169,7 @@ final class IndexReader implements AutoCloseable {
 
   private RangeQueue createRangeQueue(boolean reverse, boolean includesOverflow) {
     return new RangeQueue(
-        reverse ? query.getRanges().reversed() : query.getRanges(), includesOverflow);
+        reverse ? matches.reversed() : matches, includesOverflow);
   }
 
   /** A task has one direction, so {@code reverse} is the same in all calls. */

@@ -1,5 +1,6 @@
 package io.curie.records;
 
+import io.curie.crdt.IndexTerms.RecordTerms;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.IndexTerms;
 import io.curie.protocol.ByteReader;
@@ -43,11 +44,7 @@ record PostingChanges(
         return NONE;
       }
       if (!change.before().overflows() && !change.after().overflows()) {
-        return change.before().hasSameTerms(change.after())
-            ? NONE
-            : between(
-                layout.listPostings(storeKey, change.before()),
-                layout.listPostings(storeKey, change.after()));
+        return compareTerms(layout, storeKey, change.before(), change.after());
       }
     }
     var currentBefore = new Version(base, layout.listPostings(storeKey, base));
@@ -63,6 +60,30 @@ record PostingChanges(
                 || mayChangeValues(layout, currentAfter, preparedAfter)
             ? listValueChanges(layout, currentAfter, preparedAfter)
             : null);
+  }
+
+  /** Neither version overflows. With one displayed term, no flag depends on the other terms. */
+  private static PostingChanges compareTerms(IndexLayout layout, byte[] storeKey, RecordTerms before, RecordTerms after) {
+    if (before.hasSameTerms(after)) {
+      return NONE;
+    }
+    if (before.displayed().size() > 1 || after.displayed().size() > 1) {
+      return between(layout.listPostings(storeKey, before), layout.listPostings(storeKey, after));
+    }
+    List<Posting> changes = new ArrayList<>(2);
+    layout.addMissingPostings(storeKey, before, after, Posting.REMOVAL, changes);
+    layout.addMissingPostings(storeKey, after, before, 0, changes);
+    return new PostingChanges(changes);
+  }
+
+  /** Returns whether a posting of {@link #changes} has a tag. */
+  boolean hasTag() {
+    for (int index = 0; index < changes.size(); index++) {
+      if (changes.get(index).hasTag()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   boolean isEmpty() {

@@ -1,5 +1,6 @@
 package io.curie.records;
 
+import io.curie.protocol.ByteWriter;
 import static io.curie.storage.StoreKeys.concatenate;
 
 import io.curie.crdt.RecordKey;
@@ -13,7 +14,7 @@ final class RecordKeys {
   private RecordKeys() {}
 
   static byte[] encode(int partition, RecordKey key) {
-    return concatenate(StoreKeys.getPartitionPrefix(partition), key.toBytes());
+    return new ByteWriter(Short.BYTES + key.getSizeBytes()).writeShort(partition).writeRaw(key.toBytes()).array();
   }
 
   /** Decodes the store key that occupies {@code bytes} from {@code offset} on. */

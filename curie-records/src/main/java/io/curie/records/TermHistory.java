@@ -144,8 +144,11 @@ public final class TermHistory {
     if (index == null) {
       return;
     }
-    List<Posting> postings = selectPostings(changes, /* hasTag= */ false);
-    postings.addAll(changes.valueChanges());
+    List<Posting> postings = changes.changes();
+    if (changes.hasTag() || !changes.valueChanges().isEmpty()) {
+      postings = selectPostings(changes, /* hasTag= */ false);
+      postings.addAll(changes.valueChanges());
+    }
     if (!postings.isEmpty()) {
       long position = isMerging ? admissionPosition : feedPosition.getAsLong() + 1;
       index.appendVisible(position, layout.encodeKeySuffix(storeKey), postings);
@@ -155,10 +158,8 @@ public final class TermHistory {
 
   /** Records the tagged {@code changes}, and the pending ones of {@link OverflowValues}. */
   void recordPreparedChanges(IndexLayout layout, byte[] storeKey, PostingChanges changes) {
-    List<Posting> tagged =
-        changes.isEmpty() ? List.of() : selectPostings(changes, /* hasTag= */ true);
-    if (!tagged.isEmpty()) {
-      appendPrepared(layout, storeKey, tagged);
+    if (changes.hasTag()) {
+      appendPrepared(layout, storeKey, selectPostings(changes, /* hasTag= */ true));
     }
     List<Posting> entries = changes.pendingValueChanges();
     if (entries != null) {

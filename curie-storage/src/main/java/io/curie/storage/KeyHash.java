@@ -1,15 +1,15 @@
 package io.curie.storage;
 
-import com.google.common.hash.HashFunction;
-import com.google.common.hash.Hashing;
+import com.dynatrace.hash4j.hashing.Hashing;
+import com.dynatrace.hash4j.hashing.Hasher64;
 
 /** The hash of the in-memory tables. It is never stored. */
 final class KeyHash {
-  private static final HashFunction FUNCTION = Hashing.farmHashFingerprint64();
+  private static final Hasher64 FUNCTION = Hashing.wyhashFinal4();
 
   private KeyHash() {}
 
   static long compute(byte[] key) {
-    return FUNCTION.hashBytes(key).asLong();
+    return FUNCTION.hashBytesToLong(key);
   }
 }

@@ -59,6 +59,13 @@ final class AppliedBranches {
     return history.findBranchId(dot.sequence());
   }
 
+  /** Reports an admitted delta. Only a write to an internal table can start a branch. */
+  void recordAdmitted(RecordKey key, Dot dot) {
+    if (key.toBytes()[0] != '_') {
+      extendBranch(dot);
+    }
+  }
+
   /** Reports the applied delta of a client's write, which starts no branch. */
   void extendBranch(Dot dot) {
     int row = findRow(dot.actor());

@@ -1,5 +1,6 @@
 package io.curie.server.audit;
 
+import com.fasterxml.jackson.core.io.SerializedString;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.curie.protocol.ErrorCode;
 import java.io.IOException;
@@ -32,6 +33,17 @@ public record AuditEvent(
     List<String> keys,
     int omittedKeyCount,
     boolean isTransfer) {
+// A generator copies these names instead of encoding them.
+private static final SerializedString TIME = new SerializedString("time");
+private static final SerializedString CREDENTIAL = new SerializedString("credential");
+private static final SerializedString USER = new SerializedString("user");
+private static final SerializedString CLIENT = new SerializedString("client");
+private static final SerializedString OPERATION = new SerializedString("operation");
+private static final SerializedString TABLE = new SerializedString("table");
+private static final SerializedString TARGET = new SerializedString("target");
+private static final SerializedString RESULT = new SerializedString("result");
+private static final SerializedString KEYS = new SerializedString("keys");
+
   /** Returns this event with only {@code keptKeys} of its keys. */
   AuditEvent retainKeys(List<String> keptKeys) {
     return new AuditEvent(
@@ -55,21 +67,22 @@ public record AuditEvent(
   /** Writes one line. The caller formats the time, which consecutive events mostly share. */
   void writeTo(JsonGenerator json, String time) throws IOException {
     json.writeStartObject();
-    json.writeStringField("time", time);
-    json.writeStringField("credential", credential);
+    writeMember(json, TIME, time);
+    writeMember(json, CREDENTIAL, credential);
     if (user != null) {
-      json.writeStringField("user", user);
+      writeMember(json, USER, user);
     }
-    json.writeStringField("client", client);
-    json.writeStringField("operation", operation);
+    writeMember(json, CLIENT, client);
+    writeMember(json, OPERATION, operation);
     if (table != null) {
-      json.writeStringField("table", table);
+      writeMember(json, TABLE, table);
     }
     if (target != null) {
-      json.writeStringField("target", target);
+      writeMember(json, TARGET, target);
     }
-    json.writeStringField("result", result);
-    json.writeArrayFieldStart("keys");
+    writeMember(json, RESULT, result);
+    json.writeFieldName(KEYS);
+json.writeStartArray();
     for (String key : keys) {
       json.writeString(key);
     }
@@ -79,5 +92,10 @@ public record AuditEvent(
     }
     json.writeEndObject();
     json.writeRaw('\n');
+  }
+
+  private static void writeMember(JsonGenerator json, SerializedString name, String value) throws IOException {
+    json.writeFieldName(name);
+    json.writeString(value);
   }
 }

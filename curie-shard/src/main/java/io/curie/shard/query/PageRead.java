@@ -96,13 +96,16 @@ final class PageRead {
   private static final int SPARE_DEVIATION_COUNT = 3;
   private static final byte[] NO_TERM = {};
 
+  /** A longer term is dropped from its row, because the reservation does not cover it. */
+  private static final int MAX_KEPT_TERM_BYTES = 64;
+
   private final SiteClient siteClient;
   private final Reservation reservation;
   private final Parameters parameters;
   private final HitOrder order;
   private final Consumer<Result> onSuccess;
   private final Consumer<? super Failure> onFailure;
-  private final List<Row> rows = new ArrayList<>();
+  private final ArrayList<Row> rows = new ArrayList<>();
   private final BitSet unvisited;
   private BitSet current;
   private @Nullable IndexHit position;
@@ -223,7 +226,7 @@ final class PageRead {
       return;
     }
     while (rows.size() > groupStartRowCount) {
-      sizeBytes -= rows.removeLast().getSizeBytes();
+      sizeBytes -= getResponseBytes(rows.removeLast());
     }
     position = null;
     baselines = GroupBaselines.PENDING;
@@ -317,33 +320,35 @@ final class PageRead {
 
   private void mergeParts(List<Part<ReplicaReply.Page>> parts) {
     IndexHit end = null;
-    List<Row> candidates = new ArrayList<>();
+    List<Row> candidates = parts.size() == 1 ? parts.getFirst().reply().rows() : new ArrayList<>();
     for (Part<ReplicaReply.Page> part : parts) {
       IndexHit partEnd = part.reply().end();
       if (partEnd != null && (end == null || order.compare(partEnd, end) < 0)) {
         end = partEnd;
       }
-      candidates.addAll(part.reply().rows());
+      if (parts.size() > 1) {
+candidates.addAll(part.reply().rows());
+}
     }
     receivedRowCount += candidates.size();
     if (parts.size() > 1) {
       candidates.sort(Comparator.comparing(Row::hit, order));
     }
     long maxBytes = siteClient.replies().getLimits().maxResponseBytes();
-    for (Row row : candidates) {
+    rows.ensureCapacity(Math.min(parameters.limit(), rows.size() + candidates.size()));
+for (Row row : candidates) {
       if (end != null && order.compare(row.hit(), end) > 0) {
         break; // Another shard may have rows before this one.
       }
-      // A response has no terms, so they do not count toward its size.
-      var keptRow =
-          new Row(new IndexHit(NO_TERM, row.hit().partition(), row.hit().key()), row.record());
+      long rowBytes = getResponseBytes(row);
       if (rows.size() == parameters.limit()
-          || (!rows.isEmpty() && sizeBytes + keptRow.getSizeBytes() > maxBytes)) {
+          || (!rows.isEmpty() && sizeBytes + rowBytes > maxBytes)) {
         finishPage(new PageCursor(unvisited, current, position));
         return;
       }
-      rows.add(keptRow);
-      sizeBytes += keptRow.getSizeBytes();
+      IndexHit hit = row.hit();
+rows.add(hit.term().length <= MAX_KEPT_TERM_BYTES ? row : new Row(new IndexHit(NO_TERM, hit.partition(), hit.key()), row.record()));
+      sizeBytes += rowBytes;
       position = row.hit();
     }
     boolean isSkipping = end != null && (parameters.source().hasFilter() || isTombstone(end));
@@ -359,5 +364,10 @@ final class PageRead {
       current = new BitSet();
       startRound();
     }
+  }
+
+  /** A response has no terms, so they do not count toward its size. */
+  private static long getResponseBytes(Row row) {
+    return row.getSizeBytes() - row.hit().term().length;
   }
 }

@@ -122,7 +122,11 @@ public interface ReplicaReply {
   record Records(List<StampedRecord> records, VersionVector version) implements ReplicaReply {
     @Override
     public long getSizeBytes() {
-      return records.stream().mapToLong(each -> estimateRowBytes(each.record())).sum();
+      long sizeBytes = 0;
+for (StampedRecord each : records) {
+sizeBytes += estimateRowBytes(each.record());
+}
+return sizeBytes;
     }
   }
 
