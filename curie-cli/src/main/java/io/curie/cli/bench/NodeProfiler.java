@@ -122,10 +122,20 @@ final class NodeProfiler {
     var stack = new StringJoiner(";").add("[" + (thread == null ? "" : thread.getOSName()) + "]");
     if (event.getStackTrace() != null) {
       for (RecordedFrame frame : event.getStackTrace().getFrames().reversed()) {
-        stack.add(frameNames.computeIfAbsent(frame.getMethod(), NodeProfiler::formatMethod));
+        stack.add(frameNames.computeIfAbsent(frame.getMethod(), NodeProfiler::formatMethod) + getTierSuffix(frame));
       }
     }
     return stack.toString();
+  }
+
+  /** Marks the frames that are not inlined by their tier, as the flame graphs of async-profiler do. */
+  private static String getTierSuffix(RecordedFrame frame) {
+    return switch (frame.getType()) {
+      case "Interpreted" -> "_[0]";
+      case "C1 compiled" -> "_[1]";
+      case "JIT compiled" -> "_[j]";
+      default -> "";
+    };
   }
 
   /** The type of a native function is its library, which has no package. */
