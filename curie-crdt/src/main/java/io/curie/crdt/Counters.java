@@ -183,7 +183,9 @@ final class Counters {
         && bytes[keyEnd - 1] == EntryKey.TOTAL;
   }
 
-  /** Like {@link #isIncrement}, if it is not idempotent and 64 such amounts cannot overflow a long. */
+  /**
+   * Like {@link #isIncrement}, if it is not idempotent and 64 such amounts cannot overflow a long.
+   */
   static boolean isSmallTotal(byte[] bytes, int kindOffset, int keyEnd, int valueEnd) {
     int sequenceEnd = kindOffset + 1 + Integer.BYTES;
     while (sequenceEnd < keyEnd && bytes[sequenceEnd] < 0) {
@@ -195,7 +197,10 @@ final class Counters {
         && valueEnd - keyEnd < Long.BYTES;
   }
 
-  /** Like {@link #getValue}, for the {@link #isSmallTotal} entries in [start, end) of {@code segment}. */
+  /**
+   * Like {@link #getValue}, for the {@link #isSmallTotal} entries in [start, end) of {@code
+   * segment}.
+   */
   static long sumSmallTotals(Segment segment, int start, int end) {
     byte[] bytes = segment.getBytes();
     long sum = 0;

@@ -491,10 +491,13 @@ public final class CrdtRecord {
    * Returns a hash of the visible entries' ids, keys and values. It is equal in converged sites.
    */
   long getStateDigest() {
-    
+
     EntryReader entries = openReader();
     boolean isOneSegment = segmentList == null && entries.getSegmentCount() == 1;
-    long digest = (isOneSegment && !hasOrphanFloors() ? Summary.sumIdHashes(entries.getSegment(0)) : getSummary().idDigest())
+    long digest =
+        (isOneSegment && !hasOrphanFloors()
+                ? Summary.sumIdHashes(entries.getSegment(0))
+                : getSummary().idDigest())
             + (segmentList == null
                 ? ContentDigest.compute(entries)
                 : segmentList.contentDigest().getSum(entries));

@@ -165,7 +165,8 @@ final class EntryReader {
     List<Entry> entries = List.of();
     for (int index = 0; index < segments.size(); index = skipElements(index)) {
       Segment segment = getSegment(index);
-      List<Entry> selected = segment.select(segment.getShape().increments() | segment.getShape().others());
+      List<Entry> selected =
+          segment.select(segment.getShape().increments() | segment.getShape().others());
       if (segment.getShape().others() != 0) {
         selected.removeIf(entry -> entry.getKind() != EntryKey.COUNTER);
       }
@@ -178,7 +179,10 @@ final class EntryReader {
     return entries;
   }
 
-  /** Returns the next segment after {@code index} that may not lie inside the set that ends that one. */
+  /**
+   * Returns the next segment after {@code index} that may not lie inside the set that ends that
+   * one.
+   */
   private int skipElements(int index) {
     Entry last = index + 1 < segments.size() ? getSegment(index).getLast() : null;
     if (last == null || last.getKind() != EntryKey.ELEMENT) {
@@ -195,7 +199,11 @@ final class EntryReader {
     }
     Segment segment = getSegment(segmentIndex);
     Segment next = getSegment(segmentIndex + 1);
-    return EntryKey.shareTopLevelField(segment.getBytes(), segment.getKeyOffset(segment.size() - 1), next.getBytes(), next.getKeyOffset(0));
+    return EntryKey.shareTopLevelField(
+        segment.getBytes(),
+        segment.getKeyOffset(segment.size() - 1),
+        next.getBytes(),
+        next.getKeyOffset(0));
   }
 
   /** Returns the entries whose key starts with {@code prefix}, without orphan floors. */

@@ -45,7 +45,9 @@ enum Existence {
     Set<Existence> kinds = EnumSet.noneOf(Existence.class);
     byte[] key = EntryKey.EXISTENCE_KEY;
     // It is the lowest of all keys.
-    for (int position = 0; entries.startsWith(position, key, 0, key.length); position = entries.getNextPosition(position)) {
+    for (int position = 0;
+        entries.startsWith(position, key, 0, key.length);
+        position = entries.getNextPosition(position)) {
       kinds.add(of(entries.getEntry(position)));
     }
     return kinds;

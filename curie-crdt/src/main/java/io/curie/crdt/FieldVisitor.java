@@ -4,9 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Visits all top-level fields of a record in order. A field that lies in one segment and has a single
- * kind of its {@link SegmentShape} is passed as the range [start, end) of that segment, so that no
- * {@link Entry} is decoded. That covers nearly all fields of ordinary records.
+ * Visits all top-level fields of a record in order. A field that lies in one segment and has a
+ * single kind of its {@link SegmentShape} is passed as the range [start, end) of that segment, so
+ * that no {@link Entry} is decoded. That covers nearly all fields of ordinary records.
  */
 abstract class FieldVisitor {
   abstract void visitRegisters(Segment segment, int start, int end);
@@ -26,14 +26,17 @@ abstract class FieldVisitor {
   final void visitFields(EntryReader reader, boolean hasOrphanFloors) {
     List<Entry> others = null;
     boolean continuesField = false;
-    for (int segmentIndex = 0; segmentIndex < reader.getSegmentCount() && !isFull(); segmentIndex++) {
+    for (int segmentIndex = 0;
+        segmentIndex < reader.getSegmentCount() && !isFull();
+        segmentIndex++) {
       Segment segment = reader.getSegment(segmentIndex);
       SegmentShape shape = segment.getShape();
       boolean isFieldContinued = reader.isLastFieldContinued(segmentIndex);
       for (int start = 0, end; start < segment.size(); start = end) {
         end = shape.findFieldEnd(start, segment.size());
         long field = (-1L >>> (Long.SIZE - (end - start))) << start;
-        boolean isWhole = !(continuesField && start == 0) && !(isFieldContinued && end == segment.size());
+        boolean isWhole =
+            !(continuesField && start == 0) && !(isFieldContinued && end == segment.size());
         long kind = selectKind(shape, field);
         if (isWhole && kind != 0) {
           if (others != null) {

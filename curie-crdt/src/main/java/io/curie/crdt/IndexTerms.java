@@ -1,8 +1,8 @@
 package io.curie.crdt;
 
-import io.curie.protocol.ByteWriter;
 import io.curie.crdt.FieldTerms.Versions;
 import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Value;

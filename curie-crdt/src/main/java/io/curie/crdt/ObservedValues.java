@@ -34,7 +34,7 @@ final class ObservedValues {
   private static final int REGISTER_PATH = EntryKey.RESOLUTION + 1;
 
   private final boolean hasAllElements;
-  
+
   /** Holds the fingerprints in its first {@link #length} bytes. */
   private final byte[] encoded;
 
@@ -44,7 +44,7 @@ final class ObservedValues {
   private long @Nullable [] sorted;
 
   private ObservedValues(boolean hasAllElements, byte[] encoded, int length) {
- this.length = length;
+    this.length = length;
     this.hasAllElements = hasAllElements;
     this.encoded = encoded;
   }
@@ -232,7 +232,10 @@ final class ObservedValues {
 
     private final List<long[]> sets = new ArrayList<>(1);
 
-    /** The fingerprints that count toward {@link #maxCount}, unlike the details of registers and objects. */
+    /**
+     * The fingerprints that count toward {@link #maxCount}, unlike the details of registers and
+     * objects.
+     */
     private int fieldCount;
 
     private long elementCount;
@@ -259,7 +262,11 @@ final class ObservedValues {
       }
       int index = segment.findLatest(start, end);
       addCounted(segment.getContentHashes()[index]);
-      addRegisterDetails(segment.getBytes(), segment.getKeyOffset(index), segment.getKeyLength(index), segment.getEndOffset(index));
+      addRegisterDetails(
+          segment.getBytes(),
+          segment.getKeyOffset(index),
+          segment.getKeyLength(index),
+          segment.getEndOffset(index));
     }
 
     @Override
@@ -267,7 +274,10 @@ final class ObservedValues {
       var hashes = new long[end - start];
       for (int index = start; index < end; index++) {
         int keyLength = segment.getKeyLength(index);
-        hashes[index - start] = segment.getValueOffset(index) == segment.getEndOffset(index) ? segment.getContentHashes()[index] : hashBytes(segment.getBytes(), segment.getKeyOffset(index), keyLength);
+        hashes[index - start] =
+            segment.getValueOffset(index) == segment.getEndOffset(index)
+                ? segment.getContentHashes()[index]
+                : hashBytes(segment.getBytes(), segment.getKeyOffset(index), keyLength);
       }
       addSet(addType(hashPath(segment, start), EntryKey.ELEMENT), removeRepeats(hashes));
     }
@@ -283,7 +293,8 @@ final class ObservedValues {
     }
 
     private static long hashPath(Segment segment, int index) {
-      return hashBytes(segment.getBytes(), segment.getKeyOffset(index), segment.getShortPathLength(index));
+      return hashBytes(
+          segment.getBytes(), segment.getKeyOffset(index), segment.getShortPathLength(index));
     }
 
     private void addCounted(long fingerprint) {

@@ -3,7 +3,6 @@ package io.curie.crdt;
 import com.google.common.primitives.Longs;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
@@ -84,7 +83,8 @@ public final class ReadContext {
         /* stateTag= */ stateDigest,
         List.of(),
         null,
-        scope, NO_BRANCH_IDS);
+        scope,
+        NO_BRANCH_IDS);
   }
 
   boolean isEntityTag() {
@@ -199,7 +199,8 @@ public final class ReadContext {
     long stateDigest = reader.readLong();
     List<Entry> counterEntries = Segments.decodeList(reader, frontier);
     ObservedValues values = version >= 2 ? reader.readNullable(ObservedValues::decode) : null;
-    long[] branchIds = version >= 2 ? Longs.toArray(reader.readList(ByteReader::readLong)) : NO_BRANCH_IDS;
+    long[] branchIds =
+        version >= 2 ? Longs.toArray(reader.readList(ByteReader::readLong)) : NO_BRANCH_IDS;
     ReadScope scope = version >= 3 ? ReadScope.decode(reader) : ReadScope.UNKNOWN;
     return new ReadContext(
         frontier,

@@ -14,14 +14,13 @@ import java.util.Arrays;
 public final class RecordKey implements Comparable<RecordKey> {
   private final byte[] bytes;
   private final int tableLength;
-  
+
   /** Computed on access; 0 before. Most keys of a page need none. */
   private int hash;
 
   private RecordKey(byte[] bytes, int tableLength) {
     this.bytes = bytes;
     this.tableLength = tableLength;
-    
   }
 
   /** Returns the name of {@code key} in {@code table}. An empty key precedes all of the table's. */
@@ -39,7 +38,9 @@ public final class RecordKey implements Comparable<RecordKey> {
     throw new MalformedDataException("record key has no table separator");
   }
 
-  /** Like {@link #fromBytes}, for {@code otherBytes} that start with this key's table and separator. */
+  /**
+   * Like {@link #fromBytes}, for {@code otherBytes} that start with this key's table and separator.
+   */
   public RecordKey wrapInTable(byte[] otherBytes) {
     return new RecordKey(otherBytes, tableLength);
   }
@@ -76,15 +77,15 @@ public final class RecordKey implements Comparable<RecordKey> {
 
   @Override
   public boolean equals(Object other) {
-    return other instanceof RecordKey key &&  Arrays.equals(bytes, key.bytes);
+    return other instanceof RecordKey key && Arrays.equals(bytes, key.bytes);
   }
 
   @Override
   public int hashCode() {
     if (hash == 0) {
- hash = Arrays.hashCode(bytes);
-}
- return hash;
+      hash = Arrays.hashCode(bytes);
+    }
+    return hash;
   }
 
   /** Omits the key, which is patient data. */

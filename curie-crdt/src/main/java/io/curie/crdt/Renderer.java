@@ -1,6 +1,5 @@
 package io.curie.crdt;
 
-import java.util.Arrays;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.FieldPath;
@@ -8,6 +7,7 @@ import io.curie.protocol.Limits;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.RecordBodyWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +23,8 @@ final class Renderer extends FieldVisitor {
    *
    * @param isNested whether it is inside the displayed value of another conflict
    */
-  private record FieldConflict(Field field, List<Field> values, boolean isNested) implements Conflict {}
+  private record FieldConflict(Field field, List<Field> values, boolean isNested)
+      implements Conflict {}
 
   private final CrdtRecord record;
   private final RecordBodyWriter writer;
@@ -93,7 +94,11 @@ final class Renderer extends FieldVisitor {
     int termOffset = segment.getShortPathLength(start) + 1;
     for (int index = start; index < end; index++) {
       if (index + 1 == end || !segment.hasSameKey(index, index + 1)) {
-        writeElement(segment.getBytes(), segment.getKeyOffset(index) + termOffset, segment.getValueOffset(index), segment.getEndOffset(index));
+        writeElement(
+            segment.getBytes(),
+            segment.getKeyOffset(index) + termOffset,
+            segment.getValueOffset(index),
+            segment.getEndOffset(index));
       }
     }
     writer.end();
@@ -140,7 +145,10 @@ final class Renderer extends FieldVisitor {
     List<String> candidateIds = new ArrayList<>();
     for (Conflict conflict : conflicts) {
       if (conflict instanceof RegisterConflict(Segment segment, int[] indexes)) {
-        writer.beginConflict(segment.getBytes(), segment.getKeyOffset(indexes[0]) + EntryKey.SHORT_NAME_OFFSET, segment.getShortPathLength(indexes[0]) - EntryKey.SHORT_NAME_OFFSET);
+        writer.beginConflict(
+            segment.getBytes(),
+            segment.getKeyOffset(indexes[0]) + EntryKey.SHORT_NAME_OFFSET,
+            segment.getShortPathLength(indexes[0]) - EntryKey.SHORT_NAME_OFFSET);
         for (int index : indexes) {
           Stamp stamp = segment.getStamp(index);
           candidateIds.add(ValueIds.formatId(segment, index, stamp));
@@ -167,7 +175,8 @@ final class Renderer extends FieldVisitor {
   }
 
   private void beginCandidate(Stamp stamp, List<String> siteNames) {
-    writer.beginCandidate(getSiteName(siteNames, Actor.getSite(stamp.dot().actor())), stamp.getTimeMillis());
+    writer.beginCandidate(
+        getSiteName(siteNames, Actor.getSite(stamp.dot().actor())), stamp.getTimeMillis());
   }
 
   private List<Field> listCandidates(FieldConflict conflict) {
@@ -218,13 +227,12 @@ final class Renderer extends FieldVisitor {
     }
   }
 
-
-
   private void writeName(Segment segment, int index) {
-    writer.writeName(segment.getBytes(), segment.getKeyOffset(index) + EntryKey.SHORT_NAME_OFFSET, segment.getShortPathLength(index) - EntryKey.SHORT_NAME_OFFSET);
+    writer.writeName(
+        segment.getBytes(),
+        segment.getKeyOffset(index) + EntryKey.SHORT_NAME_OFFSET,
+        segment.getShortPathLength(index) - EntryKey.SHORT_NAME_OFFSET);
   }
-
-
 
   private void writeDisplayedValue(Field field) {
     int outerDepth = conflictDepth;
@@ -271,7 +279,11 @@ final class Renderer extends FieldVisitor {
       Entry entry = entries.get(index);
       if (index + 1 == entries.size() || entries.get(index + 1).compareKey(entry) != 0) {
         int offset = entry.offset();
-        writeElement(entry.bytes(), offset + entry.pathLength() + 1, offset + entry.keyLength(), offset + entry.getLength());
+        writeElement(
+            entry.bytes(),
+            offset + entry.pathLength() + 1,
+            offset + entry.keyLength(),
+            offset + entry.getLength());
       }
     }
     writer.end();

@@ -223,9 +223,7 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
     return getShape().getPlainEntries(size());
   }
 
-  /**
-   * Returns the entries outside the bit set {@code plain}, in a list that must not be modified.
-   */
+  /** Returns the entries outside the bit set {@code plain}, in a list that must not be modified. */
   List<Entry> selectNonPlain(long plain) {
     if (plain != getPlainEntries()) {
       return select(~plain);
@@ -348,11 +346,24 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
   }
 
   boolean hasSameKey(int leftIndex, int rightIndex) {
-    return EntryKey.compare(bytes, getKeyOffset(leftIndex), getKeyLength(leftIndex), bytes, getKeyOffset(rightIndex), getKeyLength(rightIndex)) == 0;
+    return EntryKey.compare(
+            bytes,
+            getKeyOffset(leftIndex),
+            getKeyLength(leftIndex),
+            bytes,
+            getKeyOffset(rightIndex),
+            getKeyLength(rightIndex))
+        == 0;
   }
 
   boolean hasSameValue(int leftIndex, int rightIndex) {
-    return Arrays.equals(bytes, getValueOffset(leftIndex), getEndOffset(leftIndex), bytes, getValueOffset(rightIndex), getEndOffset(rightIndex));
+    return Arrays.equals(
+        bytes,
+        getValueOffset(leftIndex),
+        getEndOffset(leftIndex),
+        bytes,
+        getValueOffset(rightIndex),
+        getEndOffset(rightIndex));
   }
 
   /** Returns the length of the path of an entry that has a kind of the {@link #getShape}. */

@@ -2,7 +2,8 @@ package io.curie.crdt;
 
 /**
  * Classifies the entries of a {@link Segment} by their keys. Each component is a bit set of their
- * indexes. The three kinds include only entries of a top-level field whose name has under 128 bytes.
+ * indexes. The three kinds include only entries of a top-level field whose name has under 128
+ * bytes.
  *
  * @param fieldStarts the entries that do not continue their predecessor's top-level field, and all
  *     with a longer name or an empty path
@@ -27,7 +28,8 @@ record SegmentShape(long fieldStarts, long registers, long elements, long increm
         fieldStarts |= bit;
         continue;
       }
-      if (index == 0 || !EntryKey.shareTopLevelField(bytes, segment.getKeyOffset(index - 1), bytes, offset)) {
+      if (index == 0
+          || !EntryKey.shareTopLevelField(bytes, segment.getKeyOffset(index - 1), bytes, offset)) {
         fieldStarts |= bit;
       }
       if (kindOffset + 1 == keyEnd) {
@@ -38,10 +40,17 @@ record SegmentShape(long fieldStarts, long registers, long elements, long increm
         increments |= bit;
       }
     }
-    return new SegmentShape(fieldStarts, registers, elements, increments, fields & ~(registers | elements | increments));
+    return new SegmentShape(
+        fieldStarts,
+        registers,
+        elements,
+        increments,
+        fields & ~(registers | elements | increments));
   }
 
-  /** Returns the index after the field that starts at {@code index}, in a segment of {@code size}. */
+  /**
+   * Returns the index after the field that starts at {@code index}, in a segment of {@code size}.
+   */
   int findFieldEnd(int index, int size) {
     return Math.min(size, index + 1 + Long.numberOfTrailingZeros(fieldStarts >>> index >>> 1));
   }

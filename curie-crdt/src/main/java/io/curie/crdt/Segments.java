@@ -55,12 +55,14 @@ final class Segments {
   }
 
   /** As above, with a table from {@code tables} if the entries fit in one segment. */
-  static void encodeList(List<Entry> entries, VersionVector actors, ByteWriter writer, SlotTablePool tables) {
+  static void encodeList(
+      List<Entry> entries, VersionVector actors, ByteWriter writer, SlotTablePool tables) {
     if (entries.isEmpty() || !fitsInSegment(entries)) {
       encodeList(entries, actors, writer);
       return;
     }
-    SlotTable table = tables.openTable(Segment.EMPTY, /* tracksFlags= */ false).appendEntries(entries);
+    SlotTable table =
+        tables.openTable(Segment.EMPTY, /* tracksFlags= */ false).appendEntries(entries);
     ByteWriter segment = table.writeSegment(actors, table.openOutput());
     writer.writeVarInt(1).writeVarInt(segment.size()).writeRaw(segment.array(), 0, segment.size());
     tables.releaseTable(table);

@@ -9,7 +9,8 @@ import java.nio.ByteOrder;
  * the state in fields and is several times slower; see journal/flat-profile.md.
  */
 final class SipHash {
-  private static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private final long firstKey;
   private final long secondKey;
@@ -32,7 +33,10 @@ final class SipHash {
     }
     // The four final rounds are those of two words of zeros.
     for (int index = 0; index <= wordCount + 2; index++) {
-      long word = index < wordCount ? (long) LONG_VIEW.get(bytes, index * Long.BYTES) : index == wordCount ? lastWord : 0;
+      long word =
+          index < wordCount
+              ? (long) LONG_VIEW.get(bytes, index * Long.BYTES)
+              : index == wordCount ? lastWord : 0;
       v2 ^= index == wordCount + 1 ? 0xFF : 0;
       v3 ^= word;
       for (int round = 0; round < 2; round++) {

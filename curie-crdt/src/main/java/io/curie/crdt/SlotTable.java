@@ -229,8 +229,8 @@ final class SlotTable extends EntryEditor {
   }
 
   /**
-   * Returns true if the entry's header in the source starts at {@code headerOffset}, has only fields
-   * of one byte, and is valid once this call has renumbered its stamp.
+   * Returns true if the entry's header in the source starts at {@code headerOffset}, has only
+   * fields of one byte, and is valid once this call has renumbered its stamp.
    */
   private boolean tryReuseHeader(int row, boolean needsId, int headerOffset) {
     int id = slots[row + ID];
@@ -238,7 +238,9 @@ final class SlotTable extends EntryEditor {
     int idLength = !needsId ? 0 : ordinal < Segment.EXTENDED_ORDINAL ? 1 : 2;
     int idOffset = headerOffset + Segment.SHORT_ENTRY_HEADER_BYTES;
     int keyOffset = slots[row + KEY_OFFSET];
-    if (keyOffset != idOffset + idLength || keyOffset >= sourceEnd || needsId != ((id & Segment.HAS_ID) != 0) ) {
+    if (keyOffset != idOffset + idLength
+        || keyOffset >= sourceEnd
+        || needsId != ((id & Segment.HAS_ID) != 0)) {
       return false;
     }
     if (needsId) {
@@ -249,7 +251,8 @@ final class SlotTable extends EntryEditor {
 
   /** Returns the first byte of an entry's stored id. */
   private int encodeId(int id) {
-    return 4 * stamps.assignNumber(Segment.unpackStampIndex(id)) + Math.min(Segment.unpackOrdinal(id), Segment.EXTENDED_ORDINAL);
+    return 4 * stamps.assignNumber(Segment.unpackStampIndex(id))
+        + Math.min(Segment.unpackOrdinal(id), Segment.EXTENDED_ORDINAL);
   }
 
   private void writeEntryHeader(int row, boolean needsId, ByteWriter writer) {

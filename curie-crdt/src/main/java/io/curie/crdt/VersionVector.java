@@ -67,7 +67,8 @@ public final class VersionVector {
 
   /** Returns the index of {@code actor}, which is negative if it is absent. */
   int indexOf(int actor) {
-    // A vector has about one actor per site. Any search would mispredict a branch, unlike this count.
+    // A vector has about one actor per site. Any search would mispredict a branch, unlike this
+    // count.
     int index = 0;
     for (int other : actors) {
       index += (int) (((long) other - actor) >>> (Long.SIZE - 1));

@@ -46,16 +46,21 @@ final class FieldVisitorTest {
     var entries = new ArrayList<>(record.openReader().listAll());
     var visible = Entries.removeOrphanFloors(entries);
     assertThat(record.openReader().listCounterEntries())
-        .containsExactlyElementsOf(entries.stream().filter(entry -> entry.getKind() == EntryKey.COUNTER).toList());
-    assertThat(record.getStateDigest()).isEqualTo(Summary.of(entries).idDigest() + ContentDigest.sumHashes(visible));
-    List<FieldPath> paths = new Field(visible, 0).listChildren().stream().map(Field::getPath).toList();
+        .containsExactlyElementsOf(
+            entries.stream().filter(entry -> entry.getKind() == EntryKey.COUNTER).toList());
+    assertThat(record.getStateDigest())
+        .isEqualTo(Summary.of(entries).idDigest() + ContentDigest.sumHashes(visible));
+    List<FieldPath> paths =
+        new Field(visible, 0).listChildren().stream().map(Field::getPath).toList();
     if (paths.isEmpty()) {
       return;
     }
-    assertThat(record.render(null, Replica.SITE_NAMES)).isEqualTo(record.render(new Projection(paths), Replica.SITE_NAMES));
+    assertThat(record.render(null, Replica.SITE_NAMES))
+        .isEqualTo(record.render(new Projection(paths), Replica.SITE_NAMES));
     var observed = ObservedValues.ofRead(record, null);
     if (observed != null && observed.hasAllElements() && record.getSuppressedEntries().isEmpty()) {
-      assertThat(listFingerprints(observed)).isEqualTo(listFingerprints(ObservedValues.ofEntries(visible, Mutation.Rules.CURRENT)));
+      assertThat(listFingerprints(observed))
+          .isEqualTo(listFingerprints(ObservedValues.ofEntries(visible, Mutation.Rules.CURRENT)));
     }
   }
 

@@ -117,7 +117,9 @@ public final class ByteWriter {
   }
 
   public ByteWriter writeString(String value) {
-    return value.length() <= MAX_SHORT_STRING_LENGTH && tryWriteAscii(value) ? this : writeBytes(value.getBytes(UTF_8));
+    return value.length() <= MAX_SHORT_STRING_LENGTH && tryWriteAscii(value)
+        ? this
+        : writeBytes(value.getBytes(UTF_8));
   }
 
   /** Spares a short string its copy. */

@@ -205,7 +205,7 @@ public record Where(
     Map<FieldPath, Condition> merged = new TreeMap<>(first);
     merged.putAll(second);
     if (merged.size() < first.size() + second.size()) {
- throw createRepeatedFieldError();
+      throw createRepeatedFieldError();
     }
     return merged;
   }

@@ -28,8 +28,6 @@ final class ConflictPostings {
 
   private ConflictPostings() {}
 
-
-
   static boolean isConflictPosting(Posting posting) {
     return posting.key()[0] == PREFIX[0];
   }

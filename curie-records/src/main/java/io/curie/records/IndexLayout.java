@@ -41,7 +41,7 @@ final class IndexLayout {
     IndexDefinitionCodec.encode(definition, encoded);
     fingerprint = Hashing.farmHashFingerprint64().hashBytes(encoded.toByteArray()).asLong();
     tableStart = RecordKey.of(definition.table(), "");
- tablePrefix = tableStart.toBytes();
+    tablePrefix = tableStart.toBytes();
     terms = new IndexTerms(definition.fields());
   }
 
@@ -101,13 +101,33 @@ final class IndexLayout {
     return postings;
   }
 
-  /** Adds a posting with {@code flags} for each of {@code recordTerms} that {@code others} lacks. */
-  void addMissingPostings(byte[] storeKey, IndexTerms.RecordTerms recordTerms, IndexTerms.RecordTerms others, int flags, List<Posting> postings) {
-    addMissingPostings(NO_TERM, storeKey, recordTerms.displayed(), others.displayed(), flags, postings);
-    addMissingPostings(ConflictPostings.PREFIX, storeKey, recordTerms.conflicting(), others.conflicting(), flags, postings);
+  /**
+   * Adds a posting with {@code flags} for each of {@code recordTerms} that {@code others} lacks.
+   */
+  void addMissingPostings(
+      byte[] storeKey,
+      IndexTerms.RecordTerms recordTerms,
+      IndexTerms.RecordTerms others,
+      int flags,
+      List<Posting> postings) {
+    addMissingPostings(
+        NO_TERM, storeKey, recordTerms.displayed(), others.displayed(), flags, postings);
+    addMissingPostings(
+        ConflictPostings.PREFIX,
+        storeKey,
+        recordTerms.conflicting(),
+        others.conflicting(),
+        flags,
+        postings);
   }
 
-  private void addMissingPostings(byte[] prefix, byte[] storeKey, List<byte[]> ownTerms, List<byte[]> others, int flags, List<Posting> postings) {
+  private void addMissingPostings(
+      byte[] prefix,
+      byte[] storeKey,
+      List<byte[]> ownTerms,
+      List<byte[]> others,
+      int flags,
+      List<Posting> postings) {
     for (int index = 0, otherIndex = 0; index < ownTerms.size(); index++) {
       byte[] term = ownTerms.get(index);
       int order = -1;
@@ -116,7 +136,8 @@ final class IndexLayout {
         otherIndex += order <= 0 ? 1 : 0;
       }
       if (order != 0) {
-        postings.add(new Posting(encodeKey(prefix, term, storeKey), prefix.length + term.length, flags));
+        postings.add(
+            new Posting(encodeKey(prefix, term, storeKey), prefix.length + term.length, flags));
       }
     }
   }
@@ -129,7 +150,12 @@ final class IndexLayout {
   private byte[] encodeKey(byte[] prefix, byte[] term, byte[] storeKey) {
     int keyOffset = Short.BYTES + tablePrefix.length;
     return new ByteWriter(prefix.length + term.length + storeKey.length - tablePrefix.length)
-        .writeRaw(prefix).writeRaw(term).writeByte(storeKey[0]).writeByte(storeKey[1]).writeRaw(storeKey, keyOffset, storeKey.length - keyOffset).array();
+        .writeRaw(prefix)
+        .writeRaw(term)
+        .writeByte(storeKey[0])
+        .writeByte(storeKey[1])
+        .writeRaw(storeKey, keyOffset, storeKey.length - keyOffset)
+        .array();
   }
 
   /** Returns what follows the term in each {@link #encodeKey} of {@code storeKey}. */
@@ -172,7 +198,10 @@ final class IndexLayout {
   }
 
   private Posting createConflictPosting(byte[] term, byte[] storeKey) {
-    return new Posting(encodeKey(ConflictPostings.PREFIX, term, storeKey), ConflictPostings.PREFIX.length + term.length, 0);
+    return new Posting(
+        encodeKey(ConflictPostings.PREFIX, term, storeKey),
+        ConflictPostings.PREFIX.length + term.length,
+        0);
   }
 
   /**

@@ -47,7 +47,7 @@ public final class IndexQuery {
   private final SortedRunCache sortedRuns;
   private final List<TermBaseline> baselines = new ArrayList<>();
   private @Nullable NonBlockingReader firstStepReader;
- private long maxFilterBytes = Long.MAX_VALUE;
+  private long maxFilterBytes = Long.MAX_VALUE;
 
   IndexQuery(
       IndexLayout layout,
@@ -135,10 +135,10 @@ public final class IndexQuery {
       throw CurieException.invalidRequest("cursor belongs to another table");
     }
     // A page of one range rarely needs more than one block.
-if (reader.getMatchingRanges().size() > 1) {
-requireEndBlocks();
-}
-MovedKeys movedKeys = cursorBaselines == null ? null : openMovedKeys(order, cursorBaselines);
+    if (reader.getMatchingRanges().size() > 1) {
+      requireEndBlocks();
+    }
+    MovedKeys movedKeys = cursorBaselines == null ? null : openMovedKeys(order, cursorBaselines);
     if (movedKeys != null && movedKeys.readsStore() && !hasSnapshot()) {
       switchToSnapshot();
     }
@@ -183,7 +183,7 @@ MovedKeys movedKeys = cursorBaselines == null ? null : openMovedKeys(order, curs
       long maxFilteredCount) {
     var termGroups = new TermGroups(reader.getLayout().getDefinition().fields(), groupings);
     requireEndBlocks();
-return start(new IndexCount(reader, termGroups, aggregatedField, access, maxFilteredCount));
+    return start(new IndexCount(reader, termGroups, aggregatedField, access, maxFilteredCount));
   }
 
   private MovedKeys openMovedKeys(HitOrder order, List<TermBaseline> cursorBaselines) {

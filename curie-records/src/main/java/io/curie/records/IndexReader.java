@@ -168,8 +168,7 @@ final class IndexReader implements AutoCloseable {
   }
 
   private RangeQueue createRangeQueue(boolean reverse, boolean includesOverflow) {
-    return new RangeQueue(
-        reverse ? matches.reversed() : matches, includesOverflow);
+    return new RangeQueue(reverse ? matches.reversed() : matches, includesOverflow);
   }
 
   /** A task has one direction, so {@code reverse} is the same in all calls. */

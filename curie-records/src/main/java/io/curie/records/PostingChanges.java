@@ -1,8 +1,8 @@
 package io.curie.records;
 
-import io.curie.crdt.IndexTerms.RecordTerms;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.IndexTerms;
+import io.curie.crdt.IndexTerms.RecordTerms;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.records.OverflowValues.Version;
@@ -63,7 +63,8 @@ record PostingChanges(
   }
 
   /** Neither version overflows. With one displayed term, no flag depends on the other terms. */
-  private static PostingChanges compareTerms(IndexLayout layout, byte[] storeKey, RecordTerms before, RecordTerms after) {
+  private static PostingChanges compareTerms(
+      IndexLayout layout, byte[] storeKey, RecordTerms before, RecordTerms after) {
     if (before.hasSameTerms(after)) {
       return NONE;
     }

@@ -1,9 +1,9 @@
 package io.curie.records;
 
-import io.curie.protocol.ByteWriter;
 import static io.curie.storage.StoreKeys.concatenate;
 
 import io.curie.crdt.RecordKey;
+import io.curie.protocol.ByteWriter;
 import io.curie.storage.KeyRange;
 import io.curie.storage.StoreKeys;
 import java.util.Arrays;
@@ -14,7 +14,10 @@ final class RecordKeys {
   private RecordKeys() {}
 
   static byte[] encode(int partition, RecordKey key) {
-    return new ByteWriter(Short.BYTES + key.getSizeBytes()).writeShort(partition).writeRaw(key.toBytes()).array();
+    return new ByteWriter(Short.BYTES + key.getSizeBytes())
+        .writeShort(partition)
+        .writeRaw(key.toBytes())
+        .array();
   }
 
   /** Decodes the store key that occupies {@code bytes} from {@code offset} on. */

@@ -1,7 +1,7 @@
 package io.curie.storage;
 
-import com.dynatrace.hash4j.hashing.Hashing;
 import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
 
 /** The hash of the in-memory tables. It is never stored. */
 final class KeyHash {

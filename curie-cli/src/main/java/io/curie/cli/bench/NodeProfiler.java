@@ -122,13 +122,17 @@ final class NodeProfiler {
     var stack = new StringJoiner(";").add("[" + (thread == null ? "" : thread.getOSName()) + "]");
     if (event.getStackTrace() != null) {
       for (RecordedFrame frame : event.getStackTrace().getFrames().reversed()) {
-        stack.add(frameNames.computeIfAbsent(frame.getMethod(), NodeProfiler::formatMethod) + getTierSuffix(frame));
+        stack.add(
+            frameNames.computeIfAbsent(frame.getMethod(), NodeProfiler::formatMethod)
+                + getTierSuffix(frame));
       }
     }
     return stack.toString();
   }
 
-  /** Marks the frames that are not inlined by their tier, as the flame graphs of async-profiler do. */
+  /**
+   * Marks the frames that are not inlined by their tier, as the flame graphs of async-profiler do.
+   */
   private static String getTierSuffix(RecordedFrame frame) {
     return switch (frame.getType()) {
       case "Interpreted" -> "_[0]";

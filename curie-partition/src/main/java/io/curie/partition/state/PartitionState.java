@@ -662,7 +662,7 @@ public final class PartitionState implements PartitionView {
     @Override
     public void onAdmitted(StreamEntry.Header header, boolean isFirstOfKey) {
       deltas.releaseKey(header);
-branches.recordAdmitted(header.key(), header.dot());
+      branches.recordAdmitted(header.key(), header.dot());
       rows.recordDelta(header.key(), header.dot());
       if (isFirstOfKey && !isVersion1Admission) {
         feed.append(header.key());

@@ -1,7 +1,7 @@
 package io.curie.server.audit;
 
-import com.fasterxml.jackson.core.io.SerializedString;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.io.SerializedString;
 import io.curie.protocol.ErrorCode;
 import java.io.IOException;
 import java.util.List;
@@ -33,16 +33,16 @@ public record AuditEvent(
     List<String> keys,
     int omittedKeyCount,
     boolean isTransfer) {
-// A generator copies these names instead of encoding them.
-private static final SerializedString TIME = new SerializedString("time");
-private static final SerializedString CREDENTIAL = new SerializedString("credential");
-private static final SerializedString USER = new SerializedString("user");
-private static final SerializedString CLIENT = new SerializedString("client");
-private static final SerializedString OPERATION = new SerializedString("operation");
-private static final SerializedString TABLE = new SerializedString("table");
-private static final SerializedString TARGET = new SerializedString("target");
-private static final SerializedString RESULT = new SerializedString("result");
-private static final SerializedString KEYS = new SerializedString("keys");
+  // A generator copies these names instead of encoding them.
+  private static final SerializedString TIME = new SerializedString("time");
+  private static final SerializedString CREDENTIAL = new SerializedString("credential");
+  private static final SerializedString USER = new SerializedString("user");
+  private static final SerializedString CLIENT = new SerializedString("client");
+  private static final SerializedString OPERATION = new SerializedString("operation");
+  private static final SerializedString TABLE = new SerializedString("table");
+  private static final SerializedString TARGET = new SerializedString("target");
+  private static final SerializedString RESULT = new SerializedString("result");
+  private static final SerializedString KEYS = new SerializedString("keys");
 
   /** Returns this event with only {@code keptKeys} of its keys. */
   AuditEvent retainKeys(List<String> keptKeys) {
@@ -82,7 +82,7 @@ private static final SerializedString KEYS = new SerializedString("keys");
     }
     writeMember(json, RESULT, result);
     json.writeFieldName(KEYS);
-json.writeStartArray();
+    json.writeStartArray();
     for (String key : keys) {
       json.writeString(key);
     }
@@ -94,7 +94,8 @@ json.writeStartArray();
     json.writeRaw('\n');
   }
 
-  private static void writeMember(JsonGenerator json, SerializedString name, String value) throws IOException {
+  private static void writeMember(JsonGenerator json, SerializedString name, String value)
+      throws IOException {
     json.writeFieldName(name);
     json.writeString(value);
   }

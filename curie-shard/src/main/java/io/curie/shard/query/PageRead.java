@@ -327,8 +327,8 @@ final class PageRead {
         end = partEnd;
       }
       if (parts.size() > 1) {
-candidates.addAll(part.reply().rows());
-}
+        candidates.addAll(part.reply().rows());
+      }
     }
     receivedRowCount += candidates.size();
     if (parts.size() > 1) {
@@ -336,7 +336,7 @@ candidates.addAll(part.reply().rows());
     }
     long maxBytes = siteClient.replies().getLimits().maxResponseBytes();
     rows.ensureCapacity(Math.min(parameters.limit(), rows.size() + candidates.size()));
-for (Row row : candidates) {
+    for (Row row : candidates) {
       if (end != null && order.compare(row.hit(), end) > 0) {
         break; // Another shard may have rows before this one.
       }
@@ -347,7 +347,10 @@ for (Row row : candidates) {
         return;
       }
       IndexHit hit = row.hit();
-rows.add(hit.term().length <= MAX_KEPT_TERM_BYTES ? row : new Row(new IndexHit(NO_TERM, hit.partition(), hit.key()), row.record()));
+      rows.add(
+          hit.term().length <= MAX_KEPT_TERM_BYTES
+              ? row
+              : new Row(new IndexHit(NO_TERM, hit.partition(), hit.key()), row.record()));
       sizeBytes += rowBytes;
       position = row.hit();
     }

@@ -123,10 +123,10 @@ public interface ReplicaReply {
     @Override
     public long getSizeBytes() {
       long sizeBytes = 0;
-for (StampedRecord each : records) {
-sizeBytes += estimateRowBytes(each.record());
-}
-return sizeBytes;
+      for (StampedRecord each : records) {
+        sizeBytes += estimateRowBytes(each.record());
+      }
+      return sizeBytes;
     }
   }
 
