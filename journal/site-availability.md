@@ -42,6 +42,12 @@ Of the 6.1 s gained in the last row, 3 s are the shorter default delay, and 3 s 
 - **The check of a version's tip** needs no majority, so it is exempt.
 - **An optional last byte in `Topology`** would let a new client read an old server. Two tests require that every truncated message is refused, so the byte is mandatory, and servers are upgraded first.
 
+## A coordinator that outlives its majority
+
+With two of three nodes killed, the Java client was served after 3.5 and 3.6 s, against a target of 3 s. The survivor had been the coordinator, and repeated its unreleased epoch for the second before it stepped down.
+Each repetition restarted the probes' timer. Now only a new epoch or an announced outage does. In seven simulations of a busy site, the survivor's verdict came after 1.05 to 1.95 s instead of 1.05 to 2.9 s.
+The first version of the test passed without the change, because an idle coordinator has nothing to repeat.
+
 ## Leads of the fault test
 
 All were only read, not reproduced.
@@ -52,15 +58,13 @@ All were only read, not reproduced.
 | `StallDetector` closes client connections for 4,098 iterations | True, for about 5 s after a pause of over 60 s. It keeps a write in the listener's backlog from outliving its idempotency key, and clients use other nodes. Kept. |
 | Small requests wait behind a large one on a connection | True. It keeps their order. Comparing partitions would need the large one decoded first. Kept. |
 | A false `already runs at` | A node that restarts within 2 s, while its old connection's close is delayed by a cut, is refused until those 2 s end. Kept. |
-| `TermHistory` omits a delete and recreation | Not examined |
+| `TermHistory` omits a delete and recreation | True. Such a key was absent at its origin for a moment, so the promise for keys that match throughout does not cover it. Kept. |
 
 ## What remains
 
 - **Other partitions' p99 in a failover or refill** was neither changed nor measured again; [failover.md](failover.md#waiting-for-the-election) has the last figures. Half a second of queries runs at once after the election.
   An untried idea is to let a replica answer for its readable partitions at once, so that only the elected ones are read then.
 - The outage of 200 s after a restart on saturated cores was not traced. It did not recur in the restarts above.
-- **With two of three nodes killed, the Java client was served after 3.5 and 3.6 s**, against a target of 3 s. This was not traced. Probably a surviving coordinator announces for another second,
-  which delays the probes, and the client's one held write counts for only half of its delay. A coordinator that steps down could start the probes at once. `OutageScenarioTest` lacks that case.
 - A site without a control majority sends nothing, so other sites cannot name its nodes to start. Its surviving shards could send their probes' results.
 - `catching_up` reports the progress of the current round of a catch-up, so its percentage can fall.
 - A client's write with its own idempotency key fails while its first site is stopped. Replicating idempotency records would end that.

@@ -293,7 +293,7 @@ public final class ControlPlane implements EpochService {
     if (latest == null || epoch.number() + 1 >= latest.number()) {
       coordinatorClient.setCoordinatorNode(source.node());
       directory.setHints(announcement.leaderHints(), announcement.downMillisByNode());
-      healthMonitor.recordAnnouncement(announcement.health());
+      healthMonitor.recordAnnouncement(epoch.number(), announcement.health());
       applyWeights(announcement.reducedWeights());
     }
     announcementDeadlineNanos =

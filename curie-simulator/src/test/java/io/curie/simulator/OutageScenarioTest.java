@@ -35,6 +35,8 @@ final class OutageScenarioTest {
           two followers are paused,    7, false, true
           the coordinator is killed,   7, true,  false
           the coordinator is paused,   7, true,  true
+          the coordinator is left,     3, false, false
+          it is left by a pause,       3, false, true
           the control group is killed, 3, true,  false
           the control group is paused, 3, true,  true
           """)
@@ -45,11 +47,16 @@ final class OutageScenarioTest {
     List<SimulatedNode> failed = selectNodesWithCommonPartition(site, hasCoordinator);
     List<SimulatedNode> gateways = new ArrayList<>(sites.cluster.getNodes(0));
     gateways.removeAll(failed);
+    int writtenCount = 0;
+    // A busy coordinator's last epoch is not yet released, so it repeats that.
+    for (; writtenCount < 10; writtenCount++) {
+      sites.update(0, "busy", Update.builder().increment("count", 1));
+      sites.runSeconds(0.05);
+    }
     failed.forEach(isPause ? node -> node.setPaused(true) : SimulatedNode::kill);
     sites.runSeconds(2);
 
     List<Integer> refusedPartitions = new ArrayList<>();
-    int writtenCount = 0;
     for (int partition = 0; partition < PARTITION_COUNT; partition++) {
       String key = sites.findKey(partition);
       for (SimulatedNode gateway : gateways) {
@@ -203,11 +210,11 @@ final class OutageScenarioTest {
                 Integer.parseUnsignedInt(site.getStatus("incarnation").asString(), 16))
             .replicas()
             .stream()
-            .filter(nodeIds -> nodeIds.contains(coordinatorId) == hasCoordinator)
+            .filter(nodeIds -> nodeIds.contains(coordinatorId) == hasCoordinator || sites.cluster.getNodes(0).size() == 3)
             .findFirst()
             .orElseThrow();
     return replicas.stream()
-        .sorted(Comparator.comparing(id -> id != coordinatorId))
+        .sorted(Comparator.comparing(id -> (id == coordinatorId) != hasCoordinator))
         .limit(2)
         .map(site::getNode)
         .toList();

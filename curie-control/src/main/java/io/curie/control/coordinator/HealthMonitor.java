@@ -24,6 +24,9 @@ public final class HealthMonitor {
 
   private static final int MAX_UNANSWERED_PROBE_COUNT = 3;
 
+  /** A coordinator repeats a stalled epoch more often, and its verdict then takes precedence. */
+  private static final int MIN_SILENT_TICK_COUNT = 2;
+
   /** Spans several elections of a coordinator. */
   private static final int NO_COORDINATOR_TICK_COUNT = 20;
 
@@ -32,14 +35,23 @@ public final class HealthMonitor {
   private final Map<Integer, Integer> unansweredProbeCounts = new HashMap<>();
   private long ticksSinceAnnouncement;
 
+  /** A coordinator that has lost its majority repeats its last epoch until it steps down. */
+  private long ticksSinceNews;
+
+  private long announcedEpoch;
+
   public HealthMonitor(Environment environment, LocalDirectory directory) {
     this.environment = environment;
     this.directory = directory;
   }
 
-  public void recordAnnouncement(SiteHealth health) {
+  public void recordAnnouncement(long epochNumber, SiteHealth health) {
     ticksSinceAnnouncement = 0;
-    unansweredProbeCounts.clear();
+    if (epochNumber != announcedEpoch || !health.unavailablePartitions().isEmpty()) {
+      announcedEpoch = epochNumber;
+      ticksSinceNews = 0;
+      unansweredProbeCounts.clear();
+    }
     var unavailable = new BitSet(0);
     health.unavailablePartitions().forEach(unavailable::set);
     directory.setHealth(health.availability(), unavailable, /* lacksControlMajority= */ false);
@@ -59,7 +71,8 @@ public final class HealthMonitor {
 
   /** Requires a layout. */
   public void tick() {
-    if (++ticksSinceAnnouncement < PROBE_START_TICK_COUNT) {
+    ticksSinceAnnouncement++;
+    if (++ticksSinceNews < PROBE_START_TICK_COUNT) {
       return;
     }
     for (Node node : directory.getLayout().nodes()) {
@@ -70,12 +83,15 @@ public final class HealthMonitor {
             .send(environment.address().withNode(node.id()), new NodeProbe(/* isReply= */ false));
       }
     }
-    if (ticksSinceAnnouncement >= PROBE_START_TICK_COUNT + MAX_UNANSWERED_PROBE_COUNT) {
+    if (ticksSinceNews >= PROBE_START_TICK_COUNT + MAX_UNANSWERED_PROBE_COUNT) {
       assessProbes();
     }
   }
 
   private void assessProbes() {
+    if (ticksSinceAnnouncement < MIN_SILENT_TICK_COUNT) {
+      return;
+    }
     SiteLayout layout = directory.getLayout();
     var unavailable = new BitSet();
     for (int partition = 0; partition < layout.replicas().size(); partition++) {
