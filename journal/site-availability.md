@@ -46,6 +46,7 @@ Of the 6.1 s gained in the last row, 3 s are the shorter default delay, and 3 s 
 
 With two of three nodes killed, the Java client was served after 3.5 and 3.6 s, against a target of 3 s. The survivor had been the coordinator, and repeated its unreleased epoch for the second before it stepped down.
 Each repetition restarted the probes' timer. Now only a new epoch or an announced outage does. In seven simulations of a busy site, the survivor's verdict came after 1.05 to 1.95 s instead of 1.05 to 2.9 s.
+One case still took 2.07 s, because an epoch in flight arrived after the failure, so a repetition now also starts the probes one tick earlier.
 The first version of the test passed without the change, because an idle coordinator has nothing to repeat.
 
 ## Leads of the fault test

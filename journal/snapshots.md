@@ -41,7 +41,8 @@ Scans go on without the record, because one erasure should not end an export of 
 Each read passes a barrier although its data is fixed, so that it knows every acknowledged erasure. The rows of a catch-up are erased when it is admitted, long after they were staged,
 so a replica remembers those keys. One that restarted in between lacks them, and gives its snapshots up at the admission.
 
-The purge waits for open snapshots, as it does for a backup. The age limit of six hours bounds that, and each shard enforces it without the coordinator.
+The purge waits for open snapshots, as it does for a backup. Each shard enforces the age limit of six hours without the coordinator. We took that for the bound of the delay,
+but an independent reading found a second wait, for the snapshots that read the replaced value files, and an erasure can queue behind a running purge. So the bound is a day.
 
 ## Tests
 

@@ -2,29 +2,42 @@ package io.curie.records;
 
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
+import io.curie.crdt.NumberSummary;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Counts whole leaves whose many terms fall into few {@linkplain CountCells cells}, as timestamps
  * fall into weeks. It leaves a {@link Summary} in each leaf that it has read, so that a later count
- * with the same cells decodes at most that leaf's changes.
+ * with the same cells decodes at most that leaf's changes. A minimum cannot be subtracted, so an
+ * aggregate decodes a changed leaf whole.
  */
 final class CellCounter {
   private static final int MAX_SUMMARY_BYTES = 512;
 
+  /** Receives a part of a group's records, whose count is not negative. */
+  interface GroupConsumer {
+    void accept(byte[] group, long recordCount, NumberSummary numbers);
+  }
+
+  private record GroupPart(long recordCount, NumberSummary numbers) {
+    GroupPart add(GroupPart other) {
+      return new GroupPart(recordCount + other.recordCount, numbers.add(other.numbers));
+    }
+  }
+
   /**
-   * The cells of a leaf under the mapping with {@code digest}. Counts are {@code bytes(cell)
-   * varint(count)} for each cell.
+   * The cells of a leaf under the mapping with {@code digest}.
    *
-   * @param blockCounts null if a cursor is no slower
-   * @param leafCounts those of the block with the changes that have {@code changesHash}, or null
+   * @param blockCounts {@code bytes(cell) varint(count)} for each cell of the block; empty for an
+   *     aggregate, and null if a cursor is no slower
+   * @param leafCounts {@code bytes(group) varlong(count) NumberSummary} for each group of the block
+   *     with the changes that have {@code changesHash}, or null
    * @param other that of another mapping, so that two alternating counts both keep theirs
    */
   record Summary(
@@ -41,10 +54,9 @@ final class CellCounter {
   private final CountCells cells;
   private final HashCode digest;
   private final int stopFlags;
-  private final ObjLongConsumer<byte[]> consumer;
+  private final GroupConsumer consumer;
 
-  /** {@code consumer} gets each cell's count in parts, none of which is negative. */
-  CellCounter(CountCells cells, int stopFlags, ObjLongConsumer<byte[]> consumer) {
+  CellCounter(CountCells cells, int stopFlags, GroupConsumer consumer) {
     this.cells = cells;
     this.stopFlags = stopFlags | Posting.TAGS;
     this.consumer = consumer;
@@ -60,15 +72,21 @@ final class CellCounter {
     if (encoded == null) {
       return false;
     }
-    Map<byte[], Integer> counts = decodeCounts(encoded);
-    budget.chargePostings(counts.size());
-    if (!view.leaves().isCoveredBy(partitions)) {
-      if (counts.size() > 1) {
-        return false;
-      }
-      counts.replaceAll((_, _) -> view.countPostings(leafIndex, partitions));
+    boolean isCovered = view.leaves().isCoveredBy(partitions);
+    if (!isCovered && cells.isAggregated()) {
+      return false;
     }
-    counts.forEach(consumer::accept);
+    for (var reader = new ByteReader(encoded); reader.hasRemaining(); ) {
+      byte[] group = reader.readBytes();
+      long recordCount = reader.readVarLong();
+      NumberSummary numbers = NumberSummary.decode(reader);
+      if (!isCovered && reader.hasRemaining()) {
+        return false; // The partitions' shares of several groups are unknown.
+      }
+      budget.chargePostings(1);
+      consumer.accept(
+          group, isCovered ? recordCount : view.countPostings(leafIndex, partitions), numbers);
+    }
     return true;
   }
 
@@ -85,7 +103,10 @@ final class CellCounter {
     }
     Summary summary =
         addChanges(
-            own == null ? summarizeBlock(view.readBlock(leafIndex), budget) : own, leaf, budget);
+            own == null ? summarizeBlock(view.readBlock(leafIndex), budget) : own,
+            view,
+            leafIndex,
+            budget);
     if (!summary.equals(own)) {
       leaf.setCellSummary(summary.withOther(other));
     }
@@ -94,40 +115,68 @@ final class CellCounter {
 
   private Summary summarizeBlock(byte[] block, StepBudget budget) {
     budget.chargeRow(block.length);
-    Map<byte[], Integer> counts = new TreeMap<>(Arrays::compareUnsigned);
     // A single run may span many leaves, which a cursor sums without reading their blocks.
-    boolean hasSeveralRuns = addPostings(block, counts, budget) > 1;
-    return new Summary(digest, hasSeveralRuns ? encodeCounts(counts) : null, null, null, null);
+    byte[] blockCounts = hasSeveralRuns(block) ? new byte[0] : null;
+    if (blockCounts != null && !cells.isAggregated()) {
+      Map<byte[], Integer> counts = new TreeMap<>(Arrays::compareUnsigned);
+      addPostings(block, counts, budget);
+      blockCounts = encodeCounts(counts);
+    }
+    return new Summary(digest, blockCounts, null, null, null);
   }
 
-  private Summary addChanges(Summary summary, Leaf leaf, StepBudget budget) {
+  private boolean hasSeveralRuns(byte[] block) {
+    var postings = new BlockReader(block);
+    if (postings.isValid()) {
+      postings.skipTo(cells.getRunEnd(postings.toPosting().key()));
+    }
+    return postings.isValid();
+  }
+
+  private Summary addChanges(Summary summary, PostingView view, int leafIndex, StepBudget budget) {
     if (summary.blockCounts() == null) {
       return summary;
     }
-    byte[] changes = leaf.sortChanges();
+    byte[] changes = view.leaves().get(leafIndex).sortChanges();
     budget.chargeValueTest();
     HashCode changesHash = Hashing.murmur3_128().hashBytes(changes);
     if (changesHash.equals(summary.changesHash())) {
       return summary;
     }
     Map<byte[], Integer> counts = decodeCounts(summary.blockCounts());
-    var _ = addPostings(changes, counts, budget);
-    return new Summary(digest, summary.blockCounts(), changesHash, encodeCounts(counts), null);
+    if (cells.isAggregated()) {
+      byte[] block = view.readBlock(leafIndex);
+      budget.chargeRow(block.length);
+      addPostings(block, counts, budget);
+    }
+    addPostings(changes, counts, budget);
+    return new Summary(digest, summary.blockCounts(), changesHash, encodeGroups(counts), null);
   }
 
-  /**
-   * Adds the postings and removals of {@code block} to {@code counts}; returns its number of runs.
-   */
-  private int addPostings(byte[] block, Map<byte[], Integer> counts, StepBudget budget) {
-    int runCount = 0;
-    for (var postings = new BlockReader(block); postings.isValid(); runCount++) {
+  private byte @Nullable [] encodeGroups(Map<byte[], Integer> counts) {
+    Map<byte[], GroupPart> parts = new TreeMap<>(Arrays::compareUnsigned);
+    counts.forEach(
+        (cell, count) ->
+            parts.merge(
+                cells.getGroup(cell),
+                new GroupPart(count, cells.getNumbers(cell, count)),
+                GroupPart::add));
+    var encoded = new ByteWriter();
+    parts.forEach(
+        (group, part) ->
+            part.numbers().encode(encoded.writeBytes(group).writeVarLong(part.recordCount())));
+    return encoded.size() <= MAX_SUMMARY_BYTES ? encoded.toByteArray() : null;
+  }
+
+  /** Adds the postings and removals of {@code block} to {@code counts}. */
+  private void addPostings(byte[] block, Map<byte[], Integer> counts, StepBudget budget) {
+    for (var postings = new BlockReader(block); postings.isValid(); ) {
       byte[] key = postings.toPosting().key();
       counts.merge(
           cells.getCell(key), postings.countBelow(cells.getRunEnd(key), null), Integer::sum);
       budget.chargeValueTest();
     }
     counts.values().removeIf(count -> count == 0);
-    return runCount;
   }
 
   private static byte @Nullable [] encodeCounts(Map<byte[], Integer> counts) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import io.curie.crdt.IndexTerms;
+import io.curie.crdt.NumberSummary;
 import io.curie.crdt.TermGroups;
 import io.curie.protocol.ByteWriter;
 import io.curie.storage.StoreKeys;
@@ -28,10 +29,24 @@ record CountCells(TermGroups groups, int aggregatedIndex) {
         : StoreKeys.concatenate(group, IndexTerms.getGroup(term, aggregatedIndex));
   }
 
-  int getGroupLength(byte[] cell) {
-    return aggregatedIndex < 0
-        ? cell.length
-        : IndexTerms.getPrefixLength(cell, groups.getDimensions().size());
+  boolean isAggregated() {
+    return aggregatedIndex >= 0;
+  }
+
+  byte[] getGroup(byte[] cell) {
+    return isAggregated() ? Arrays.copyOf(cell, getGroupLength(cell)) : cell;
+  }
+
+  /** Summarizes the aggregated field of {@code recordCount} records with {@code cell}. */
+  NumberSummary getNumbers(byte[] cell, long recordCount) {
+    int groupLength = isAggregated() ? getGroupLength(cell) : cell.length;
+    return groupLength < cell.length
+        ? NumberSummary.ofTerm(cell, groupLength, recordCount)
+        : NumberSummary.EMPTY;
+  }
+
+  private int getGroupLength(byte[] cell) {
+    return IndexTerms.getPrefixLength(cell, groups.getDimensions().size());
   }
 
   /** Returns a key up to which the terms that follow {@code term} have its cell. */
@@ -46,7 +61,7 @@ record CountCells(TermGroups groups, int aggregatedIndex) {
   }
 
   /**
-   * Returns whether a cell can have many runs if the first {@code fixedFieldCount} fields are
+   * Returns whether a group can have many runs if the first {@code fixedFieldCount} fields are
    * fixed.
    */
   boolean hasScatteredCells(int fixedFieldCount) {
@@ -57,8 +72,8 @@ record CountCells(TermGroups groups, int aggregatedIndex) {
       }
       fieldMask |= 1 << dimension.fieldIndex();
     }
-    fieldMask |= aggregatedIndex < 0 ? 0 : 1 << aggregatedIndex;
-    return Integer.bitCount(fieldMask + 1) > 1; // An ignored field precedes one of these.
+    boolean skipsField = Integer.bitCount(fieldMask + 1) > 1;
+    return skipsField || (isAggregated() && (fieldMask & (1 << aggregatedIndex)) == 0);
   }
 
   /** Identifies the mapping among those of one index. */

@@ -91,7 +91,7 @@ public final class IndexCount implements IndexTask {
     examinedFlags = reader.getRepetitionFlags(false) | recordFlags;
     cellCounter =
         !hasFilter && cells.hasScatteredCells(reader.getFixedFieldCount())
-            ? new CellCounter(cells, examinedFlags, this::addCell)
+            ? new CellCounter(cells, examinedFlags, this::addGroup)
             : null;
     remainingRanges = reader.listRanges(false);
     remainingConflictRanges = reader.listConflictRanges(false);
@@ -338,19 +338,15 @@ public final class IndexCount implements IndexTask {
 
   private void addRecords(byte[] term, long recordCount) {
     if (recordCount != 0) {
-      addCell(cells.getCell(term), recordCount);
+      byte[] cell = cells.getCell(term);
+      addGroup(cells.getGroup(cell), recordCount, cells.getNumbers(cell, recordCount));
     }
   }
 
-  private void addCell(byte[] cell, long recordCount) {
-    int groupLength = cells.getGroupLength(cell);
-    boolean hasValue = groupLength < cell.length;
-    NumberSummary added =
-        hasValue ? NumberSummary.ofTerm(cell, groupLength, recordCount) : NumberSummary.EMPTY;
+  private void addGroup(byte[] group, long recordCount, NumberSummary added) {
     total += recordCount;
     numbers = numbers.add(added);
     if (isGrouped && recordCount != 0) {
-      byte[] group = hasValue ? Arrays.copyOf(cell, groupLength) : cell;
       groups.add(group, recordCount);
       groups.addNumbers(group, added);
     }

@@ -55,6 +55,33 @@ final class CellCounterTest {
     }
   }
 
+  @Test
+  void repeatedSumOfDistinctNumbersReadsOnlyTheChangedLeaves() {
+    RecordWriter.buildIndexes(records, INDEX);
+    IntStream.range(0, RECORD_COUNT).forEach(id -> writeCase(id, random.nextLong(1L << 40)));
+    RecordWriter.flushIndexes(records);
+    int firstStepCount = countSumSteps();
+    random.ints(3, 0, RECORD_COUNT).forEach(id -> writeCase(id, -id));
+
+    assertThat(countSumSteps()).isLessThanOrEqualTo(firstStepCount / 4);
+    verifyCount(writer.getAllPartitions(), "", FieldPath.of("dose"));
+  }
+
+  private int countSumSteps() {
+    IndexQuery query =
+        records.getIndexes().createQuery(INDEX, Where.ALL, writer.getAllPartitions());
+    query.switchToSnapshot();
+    int stepCount = 1;
+    try (IndexCount count = query.startCount(List.of(), FieldPath.of("dose"), null, random)) {
+      while (!count.step()) {
+        stepCount++;
+      }
+      assertThat(count.getNumbers().sum().longValueExact())
+          .isEqualTo(cases.values().stream().mapToLong(Case::dose).sum());
+    }
+    return stepCount;
+  }
+
   private void verifyCount(BitSet partitions, String start, FieldPath aggregatedField) {
     Map<Value, LongSummaryStatistics> expected = new HashMap<>();
     cases.forEach(

@@ -210,7 +210,10 @@ final class OutageScenarioTest {
                 Integer.parseUnsignedInt(site.getStatus("incarnation").asString(), 16))
             .replicas()
             .stream()
-            .filter(nodeIds -> nodeIds.contains(coordinatorId) == hasCoordinator || sites.cluster.getNodes(0).size() == 3)
+            .filter(
+                nodeIds ->
+                    nodeIds.contains(coordinatorId) == hasCoordinator
+                        || sites.cluster.getNodes(0).size() == 3)
             .findFirst()
             .orElseThrow();
     return replicas.stream()

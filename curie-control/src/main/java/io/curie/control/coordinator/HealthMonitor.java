@@ -51,6 +51,9 @@ public final class HealthMonitor {
       announcedEpoch = epochNumber;
       ticksSinceNews = 0;
       unansweredProbeCounts.clear();
+    } else {
+      // The epoch is late, so the probes need not allow for an idle coordinator.
+      ticksSinceNews += ticksSinceNews == PROBE_START_TICK_COUNT - 2 ? 1 : 0;
     }
     var unavailable = new BitSet(0);
     health.unavailablePartitions().forEach(unavailable::set);
