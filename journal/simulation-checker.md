@@ -161,6 +161,7 @@ In half of the seeds, messages, store writes and disk reads occupy a shard for s
 | `rejected write`, `atomicity`, `erasure` | A refused write or a part of a write is visible; a write follows an erasure |
 | `divergence`, `replicas` | The same updates give different fields; replicas of a partition differ; a link is `diverged` without a rollback |
 | `index`, `scan` | A hit does not match; a stable key is missed, repeated or miscounted |
+| `history` | A complete [record history](record-history.md) lacks a write, or repeats one, or lists it before a cause or with other edits; an erased record has one; a restricted token sees too much |
 | `revocation` | A shard accepts a token for a record that was written after the token's revocation |
 | `availability` | A request fails in a site that has had no local fault for 8 s, whatever the other sites do. `site_behind` needs a context or version from another site, or a site that has not served yet. If a node exits meanwhile, a write with such a context may get `outcome_unknown`. |
 | `liveness` | 90 s after the faults, sites, indexes or change feeds differ; a replica lags; backlog, staged rows, change index or orphan floors remain; or epochs start without work |

@@ -5,6 +5,7 @@ from .errors import CurieError
 from .failover import FailoverEvent
 from .feed import Change, ChangePage
 from .frames import to_data_frame
+from .history import History, HistoryEntry, RevertResult
 from .index import Counts, Group, Index
 from .record import Candidate, Record
 from .snapshot import Snapshot
@@ -21,8 +22,11 @@ __all__ = [
     "Delete",
     "FailoverEvent",
     "Group",
+    "History",
+    "HistoryEntry",
     "Index",
     "Record",
+    "RevertResult",
     "Snapshot",
     "Table",
     "Update",

@@ -3,7 +3,8 @@
 import random
 import time
 import uuid
-from dataclasses import dataclass
+from collections.abc import Mapping
+from dataclasses import dataclass, field
 
 from .encoding import Json, check_header_value, encode_json
 from .errors import TRANSIENT_CODES, CurieError, combine_with_unknown_attempt
@@ -37,6 +38,7 @@ class Call:
     snapshot: str | None = None
     # If set, the only site to ask. After a success, the site that has answered.
     site_index: int | None = None
+    headers: Mapping[str, str] = field(default_factory=dict)
 
     def check_response(self, response: Json) -> None:
         """May raise a transient error to get another attempt."""
@@ -53,7 +55,7 @@ class Dispatcher:
         self._request_timeout_seconds = request_timeout_seconds
 
     def execute(self, call: Call) -> Json:
-        headers = {}
+        headers = dict(call.headers)
         if call.is_write:
             key = (
                 uuid.uuid4().hex

@@ -1,5 +1,7 @@
 """The operations on one table."""
 
+import copy
+import urllib.parse
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
@@ -7,11 +9,19 @@ from .dispatcher import RECORD_TIMEOUT_SECONDS, Call, Dispatcher
 from .encoding import Json, escape_segment, format_query, list_names
 from .errors import CurieError
 from .feed import Change, ChangePage
+from .history import (
+    History,
+    HistoryEntry,
+    RevertResult,
+    decode_entry,
+    decode_revert_result,
+)
 from .index import Index
 from .record import Record
 from .writes import BulkCall, Delete, Requirement, Update, WriteResult, encode_write
 
 FOLLOW_WAIT_SECONDS = 5
+HISTORY_PAGE_SIZE = 1000
 
 
 class Table:
@@ -21,6 +31,18 @@ class Table:
         self.name = name
         self._dispatcher = dispatcher
         self._path = f"/v1/tables/{escape_segment(name)}"
+        self._attribution: dict[str, str] = {}
+
+    def with_attribution(
+        self, *, user: str | None = None, job: str | None = None
+    ) -> "Table":
+        """Returns a handle whose writes name an end user and a job in the history."""
+        table = copy.copy(self)
+        table._attribution = dict(self._attribution)
+        for header, value in (("Curie-User", user), ("Curie-Job", job)):
+            if value is not None:
+                table._attribution[header] = urllib.parse.quote(value, safe="")
+        return table
 
     def create(self, **definition: Any) -> None:
         """Declares the table for all sites, with the HTTP API's members."""
@@ -116,6 +138,7 @@ class Table:
         """Applies each write on its own. It raises an error that all of them share."""
         operations = [{"key": key, **encode_write(write)} for key, write in writes]
         call = BulkCall(self._path + "/bulk", operations, idempotency_key)
+        call.headers = self._attribution
         try:
             self._dispatcher.execute(call)
         except CurieError as error:
@@ -141,6 +164,7 @@ class Table:
             RECORD_TIMEOUT_SECONDS,
             is_write=True,
             idempotency_key=idempotency_key,
+            headers=self._attribution,
         )
         return str(self._dispatcher.execute(call)["results"][0]["version"])
 
@@ -209,6 +233,38 @@ class Table:
             if not (follow or page["changes"]):
                 return
 
+    def read_history(self, key: str, *, limit: int | None = None) -> History:
+        """Returns the newest `limit` writes to the record, or all of them."""
+        entries: list[HistoryEntry] = []
+        pending_sites: set[str] = set()
+        cursor = None
+        while True:
+            page_size = HISTORY_PAGE_SIZE if limit is None else limit - len(entries)
+            body = {
+                "key": key,
+                "limit": min(page_size, HISTORY_PAGE_SIZE),
+                "cursor": cursor,
+            }
+            page = self._dispatcher.execute(Call("POST", self._path + "/history", body))
+            entries.extend(decode_entry(entry) for entry in page["entries"])
+            pending_sites.update(page["pending_sites"])
+            if (cursor := page["cursor"]) is None or len(entries) == limit:
+                return History(entries, sorted(pending_sites))
+
+    def revert_job(self, job: str, *, dry_run: bool = False) -> list[RevertResult]:
+        """Undoes the job's writes. Repeat it if a result has an `error`."""
+        target = f"{self._path}/jobs/{escape_segment(job)}/revert"
+        headers = dict(self._attribution)
+        headers.pop("Curie-Job", None)
+        results: list[RevertResult] = []
+        cursor = None
+        while True:
+            body = {"dry_run": dry_run, "limit": HISTORY_PAGE_SIZE, "cursor": cursor}
+            page = self._dispatcher.execute(Call("POST", target, body, headers=headers))
+            results.extend(decode_revert_result(each) for each in page["results"])
+            if (cursor := page["cursor"]) is None:
+                return results
+
     def _read_pages(
         self, suffix: str, fields: Sequence[str], **parameters: object
     ) -> Iterator[Json]:
@@ -232,6 +288,7 @@ class Table:
             RECORD_TIMEOUT_SECONDS,
             is_write=True,
             idempotency_key=idempotency_key,
+            headers=self._attribution,
         )
         return str(self._dispatcher.execute(call)["version"])
 

@@ -472,6 +472,28 @@ test("an erased record leaves the page", async () => {
   await waitForText("This record does not exist.");
 });
 
+test("a deleted record shows its history in pages, until it is erased", async () => {
+  await cluster.send(0, "PUT", TABLE, '{"history_days": 1}');
+  const operations = Array.from({ length: 50 }, () => ({ key: "..", increment: { visits: 1 } }));
+  await cluster.send(0, "POST", `${TABLE}/bulk`, JSON.stringify({ operations }));
+  await cluster.run("update cases .. --set note=<b>x</b> --user <i>Zoë</i> --job recode");
+  await cluster.run("delete cases .. --overwrite");
+  await searchKey("..");
+  await clickButton("Show the history");
+  await page.getByRole("heading", { name: "Updated by <i>Zoë</i>" }).waitFor();
+  await waitForText(/in site0, token \S+, job recode$/);
+  await waitForRow(/^note "<b>x<\/b>" –$/);
+  await waitForRow(/^visits 49 50$/);
+  await assertAccessible();
+  await clickButton("Show older writes");
+  await waitForRow(/^visits – 1$/);
+  assert.equal(await page.locator(".history li").count(), 52);
+  await cluster.run("erase cases .. --yes --allow-absent --wait 0");
+  await waitForText("This record has no history.");
+  assert.equal(await page.locator(".history li").count(), 0);
+  await cluster.send(0, "PUT", TABLE, '{"history_days": 0}');
+});
+
 test("keys with control characters are shown and found as themselves", async () => {
   for (const [number, key] of ["a b", "a\nb", "\u202eba"].entries()) {
     await updateRecord(0, key, JSON.stringify({ set: { number } }));

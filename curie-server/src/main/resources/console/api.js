@@ -25,6 +25,11 @@ import { parseExactJson } from "./exact-json.js";
  * @typedef {{key: string, fields: Record<string, unknown>,
  *   conflicts: Record<string, ConflictValue[]>, deleted_concurrently: boolean,
  *   surviving_edit?: {site: string, time: string}, context: string}} CurieRecord
+ * @typedef {{field: string, before?: unknown, after?: unknown, before_conflicts?: unknown[],
+ *   after_conflicts?: unknown[], added?: unknown[], removed?: unknown[]}} FieldChange
+ * @typedef {{time: string, site: string, token: string, user: string | null, job: string | null,
+ *   operation: string, changes: FieldChange[], values_omitted?: boolean}} HistoryEntry
+ * @typedef {{entries: HistoryEntry[], cursor: string | null, pending_sites: string[]}} HistoryPage
  * @typedef {{name: string, fields: string[], state: string}} Index
  * @typedef {{keys: string[], cursor: string | null, records?: CurieRecord[]}} KeyPage
  * @typedef {{groups: {value: unknown, count: unknown}[], suppressed?: boolean}} Counts
@@ -171,6 +176,13 @@ export const countMatches = async (table, index, where) =>
 /** @type {(table: string, key: string) => Promise<CurieRecord | null>} */
 export const fetchRecord = async (table, key) =>
   (await callTable(table, "/multi-get", { keys: [key] })).records[0];
+
+/** @type {(table: string) => Promise<boolean>} */
+export const hasHistory = async (table) => "history_days" in (await callTable(table, ""));
+
+/** @type {(table: string, key: string, cursor: string | null, limit?: number) => Promise<HistoryPage>} */
+export const fetchHistory = (table, key, cursor, limit = PAGE_SIZE) =>
+  callTable(table, "/history", { key, cursor, limit });
 
 /**
  * Applies `operation` with the context of `record`, so it replaces only what that read saw.

@@ -1,6 +1,6 @@
 /** Shows one record, and lets the user resolve its conflicts. */
 
-import { ApiError, canWrite, fetchRecord, writeRecord } from "./api.js";
+import { ApiError, canWrite, fetchRecord, hasHistory, writeRecord } from "./api.js";
 import {
   confirmAction,
   createButton,
@@ -9,6 +9,7 @@ import {
   createTable,
   ignoreRepeatedClicks,
 } from "./dom.js";
+import { HistoryView } from "./history-view.js";
 import { createKey } from "./key-text.js";
 import { createValue } from "./value-view.js";
 
@@ -29,6 +30,8 @@ export class RecordView {
   #requestCount = 0;
   /** @type {CurieRecord | null} */
   #shownRecord = null;
+  /** @type {HistoryView | null} */
+  #history = null;
   #notice = createElement("p", { class: "controls", role: "status" });
 
   /**
@@ -49,6 +52,7 @@ export class RecordView {
   async show(key, disabledMillis = 0) {
     const requestCount = ++this.#requestCount;
     this.#shownRecord = null;
+    this.#history = null;
     this.#notice.replaceChildren();
     const heading = createElement("h2", { tabindex: -1 }, createKey(key));
     const content = createElement("fieldset", { disabled: "" }, "Loading…");
@@ -56,13 +60,21 @@ export class RecordView {
     this.element.replaceChildren(heading, content, this.#notice);
     heading.focus();
     try {
-      const [record, isWritable] = await Promise.all([fetchRecord(this.#table, key), canWrite()]);
+      const [record, isWritable, showsHistory] = await Promise.all([
+        fetchRecord(this.#table, key),
+        canWrite(),
+        hasHistory(this.#table),
+      ]);
       content.replaceChildren(
         ...(record ? this.#createSections(record, isWritable) : [ABSENT_MESSAGE]),
       );
       setTimeout(() => content.removeAttribute("disabled"), disabledMillis);
       if (requestCount === this.#requestCount) {
         this.#shownRecord = record;
+        if (showsHistory) {
+          this.#history = new HistoryView(this.#table, key);
+          content.after(this.#history.element);
+        }
       }
     } catch (error) {
       content.replaceChildren("This record could not be read.");
@@ -72,6 +84,7 @@ export class RecordView {
 
   /** Removes the record from the page if it is gone, and otherwise says whether it has changed. */
   async checkForChanges() {
+    await this.#history?.checkForErasure();
     const shown = this.#shownRecord;
     const current = shown && (await fetchRecord(this.#table, shown.key));
     if (!shown || shown !== this.#shownRecord) {

@@ -23,6 +23,7 @@ final class BatchCommand extends TableScopedCommand {
   private String operations;
 
   @Mixin private IdempotencyOption idempotency;
+  @Mixin private AttributionOptions attribution;
 
   @Override
   void run() throws IOException {
@@ -32,6 +33,7 @@ final class BatchCommand extends TableScopedCommand {
     ApiRequest request =
         ApiRequest.writeBulk(table, array.valueStream().toList())
             .withParameter("atomic", true)
+            .withAttribution(attribution.toAttribution())
             .withAfter(after);
     JsonNode version = send(idempotency.applyTo(request, target)).at("/results/0/version");
     printResult(Json.createObject().set("version", version));

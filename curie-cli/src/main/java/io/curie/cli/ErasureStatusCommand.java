@@ -52,7 +52,9 @@ final class ErasureStatusCommand extends BaseCommand {
     var table = new TextTable("SITE", "STATE", "DETAIL");
     report.sites().forEach((name, site) -> table.addRow(name, site.state(), site.detail()));
     command.printResult(table);
-    if (!report.isComplete()) {
+    if (report.needsErasureInCopy()) {
+      throw new IOException("a copy of the table still holds the record; erase the key there too");
+    } else if (!report.isComplete()) {
       throw new IOException("not every site has purged the record yet");
     }
   }

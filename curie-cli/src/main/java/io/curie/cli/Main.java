@@ -39,6 +39,8 @@ public final class Main {
           RecordCommands.Delete.class,
           RecordCommands.Erase.class,
           ErasureStatusCommand.class,
+          HistoryCommands.History.class,
+          HistoryCommands.Revert.class,
           QueryCommands.Query.class,
           QueryCommands.Count.class,
           ListCommands.Scan.class,

@@ -4,6 +4,7 @@ import io.curie.cli.api.ApiException;
 import io.curie.cli.api.ApiRequest;
 import io.curie.cli.api.ErasureReport;
 import io.curie.protocol.AdminOperation;
+import io.curie.protocol.Attribution;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -27,9 +28,26 @@ final class RecordCommands {
 
     abstract ApiRequest createRequest() throws IOException;
 
+    Attribution getAttribution() {
+      return Attribution.NONE;
+    }
+
     @Override
     void run() throws IOException {
-      printResponse(idempotency.applyTo(createRequest(), target).withAfter(after));
+      printResponse(
+          idempotency
+              .applyTo(createRequest().withAttribution(getAttribution()), target)
+              .withAfter(after));
+    }
+  }
+
+  /** A write that the record's history lists. */
+  abstract static class AttributedCommand extends WriteCommand {
+    @Mixin private AttributionOptions attribution;
+
+    @Override
+    final Attribution getAttribution() {
+      return attribution.toAttribution();
     }
   }
 
@@ -55,7 +73,7 @@ final class RecordCommands {
   }
 
   @Command(name = "delete", description = "Delete a record. Concurrent edits survive.")
-  static final class Delete extends WriteCommand {
+  static final class Delete extends AttributedCommand {
     @Option(
         names = "--context",
         paramLabel = "CONTEXT",

@@ -10,7 +10,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "resolve", description = "Resolve a field's conflict by discarding values.")
-final class ResolveCommand extends RecordCommands.WriteCommand {
+final class ResolveCommand extends RecordCommands.AttributedCommand {
   @Parameters(index = "2", paramLabel = "FIELD")
   private String field;
 

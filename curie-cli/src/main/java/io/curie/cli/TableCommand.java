@@ -41,10 +41,17 @@ final class TableCommand {
         })
     private @Nullable String fieldTypes;
 
+    @Option(
+        names = "--history-days",
+        paramLabel = "DAYS",
+        description = "Keep the history of each later write this long; 0 keeps none.")
+    private @Nullable Integer historyDays;
+
     @Override
     void run() throws IOException {
       printResponse(
           ApiRequest.createTable(table, requireContext)
+              .withParameter("history_days", historyDays)
               .withParameter(
                   "field_types",
                   fieldTypes == null

@@ -9,8 +9,11 @@ import io.curie.cli.transfer.Importer;
 import io.curie.cli.transfer.Progress;
 import io.curie.cli.transfer.WritePolicy;
 import io.curie.client.CurieClient;
+import io.curie.protocol.Attribution;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordImport;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.FileAlreadyExistsException;
@@ -77,6 +80,7 @@ final class TransferCommands {
     private static final int MAX_PARALLELISM = 64;
 
     @Mixin private ImportColumns columns;
+    @Mixin private AttributionOptions attributionOptions;
 
     @Option(
         names = "--encoding",
@@ -133,8 +137,15 @@ final class TransferCommands {
       var options =
           new ImportOptions(
               table, fileFormat, encoding, columns.toOptions(), choosePolicy(), isDryRun);
+      Attribution attribution = attributionOptions.toAttribution();
+      if (attribution.job() != null
+          && client.execute(new Request.GetTable(table)) instanceof Response.TableInfo info
+          && info.historyDays() == 0) {
+        throw new IllegalArgumentException("--job needs a table with --history-days");
+      }
       Importer.Paths paths = choosePaths(fileFormat);
       var importer = new Importer(client, options, paths, progress);
+      importer.setAttribution(attribution);
       Map<Status, Long> counts;
       try (var _ = isDryRun ? null : new InterruptOnShutdown(importer::requestStop)) {
         counts = importer.importRows(parallelism);

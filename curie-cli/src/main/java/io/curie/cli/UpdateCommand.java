@@ -16,7 +16,7 @@ import picocli.CommandLine.Parameters;
     name = "update",
     description = "Create or update a record atomically.",
     footer = "%nFIELD=VALUE gives a string. FIELD:=VALUE gives JSON, as in age:=42.")
-final class UpdateCommand extends RecordCommands.WriteCommand {
+final class UpdateCommand extends RecordCommands.AttributedCommand {
   @Parameters(
       index = "2",
       paramLabel = "JSON",

@@ -187,7 +187,8 @@ final class QueryFormsTest {
             .build()) {
       assertThat(client.listTables())
           .contains(
-              new Response.TableInfo("labs", true, Map.of(FieldPath.of("taken"), FieldType.DATE)));
+              new Response.TableInfo(
+                  "labs", true, Map.of(FieldPath.of("taken"), FieldType.DATE), 0));
       client.getTable("labs").setFieldTypes(Map.of());
     }
     execute("import labs " + file).assertSuccess();

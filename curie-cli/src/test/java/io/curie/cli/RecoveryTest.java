@@ -1,6 +1,5 @@
 package io.curie.cli;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -27,13 +26,9 @@ import io.curie.support.Parallel;
 import io.curie.support.Polling;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.SimpleFileVisitor;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -474,7 +469,7 @@ final class RecoveryTest {
     cluster.cutGroups(List.of(List.of(2)));
     update(0, "patient", "{'set':{'note':'" + marker + "'}}");
     update(2, "patient", "{'set':{'note':'" + concurrentMarker + "'}}");
-    assertThat(findFiles(marker))
+    assertThat(ClusterFiles.findText(cluster, marker))
         .anyMatch(name -> name.endsWith(".sst"))
         .anyMatch(name -> name.endsWith(".wal"));
 
@@ -486,7 +481,9 @@ final class RecoveryTest {
             execute("erasure-status cases patient")
                 .output()
                 .matches("(?s).*site0 +purged.*site1 +purged.*site2 +not_erased.*"));
-    assertThat(findFiles(marker)).isNotEmpty().allMatch(name -> name.startsWith("site2"));
+    assertThat(ClusterFiles.findText(cluster, marker))
+        .isNotEmpty()
+        .allMatch(name -> name.startsWith("site2"));
 
     cluster.kill(List.of(new NodeId(2, 1)));
     cluster.heal();
@@ -499,8 +496,8 @@ final class RecoveryTest {
                 .matches("(?s).*site2 +purging +pending on nodes \\[1].*"));
     cluster.restart(List.of(new NodeId(2, 1)));
     execute("erasure-status cases patient --wait 120").assertSuccess();
-    assertThat(findFiles(marker)).isEmpty();
-    assertThat(findFiles(concurrentMarker)).isEmpty();
+    assertThat(ClusterFiles.findText(cluster, marker)).isEmpty();
+    assertThat(ClusterFiles.findText(cluster, concurrentMarker)).isEmpty();
 
     cluster.close();
     cluster.start(RunOptions.SMALL);
@@ -590,44 +587,5 @@ final class RecoveryTest {
 
   private void assertConvergence() {
     execute("verify --scan --wait 120").assertSuccess();
-  }
-
-  /** Returns the cluster's files that contain {@code text}, relative to its directory. */
-  private List<String> findFiles(String text) throws IOException {
-    List<String> names = new ArrayList<>();
-    Files.walkFileTree(
-        cluster.getDirectory(),
-        new SimpleFileVisitor<>() {
-          @Override
-          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes)
-              throws IOException {
-            try {
-              String content = Files.readString(file, ISO_8859_1);
-              if (content.contains(text) || content.contains(toTermText(text))) {
-                names.add(cluster.getDirectory().relativize(file).toString());
-              }
-            } catch (NoSuchFileException _) {
-              // A running node deleted it.
-            }
-            return FileVisitResult.CONTINUE;
-          }
-
-          @Override
-          public FileVisitResult visitFileFailed(Path file, IOException failure)
-              throws IOException {
-            if (failure instanceof NoSuchFileException) {
-              return FileVisitResult.CONTINUE;
-            }
-            throw failure;
-          }
-        });
-    return names;
-  }
-
-  /** An index term stores each byte of a string plus one. */
-  private static String toTermText(String text) {
-    var term = new StringBuilder();
-    text.chars().forEach(character -> term.append((char) (character + 1)));
-    return term.toString();
   }
 }

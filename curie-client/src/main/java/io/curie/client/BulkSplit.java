@@ -1,5 +1,6 @@
 package io.curie.client;
 
+import io.curie.protocol.AttributedWrite;
 import io.curie.protocol.IdempotencyKey;
 import io.curie.protocol.Partitioner;
 import io.curie.protocol.Request;
@@ -65,11 +66,12 @@ final class BulkSplit {
   }
 
   Request createPart(int partIndex) {
-    var part =
+    Request part =
         new Request.Bulk(
             bulk.table(),
             indexesByPart.get(partIndex).stream().map(bulk.operations()::get).toList(),
             bulk.idempotencyKey());
+    part = AttributedWrite.getAttribution(request).applyTo(part);
     return request instanceof Request.After after
         ? new Request.After(after.versions(), part)
         : part;

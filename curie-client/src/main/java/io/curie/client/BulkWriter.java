@@ -1,5 +1,6 @@
 package io.curie.client;
 
+import io.curie.protocol.Attribution;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.IdempotencyKey;
 import io.curie.protocol.Request;
@@ -17,11 +18,13 @@ import org.jspecify.annotations.Nullable;
 public final class BulkWriter {
   private final CurieClient client;
   private final String table;
+  private final Attribution attribution;
   private final List<Request.RecordWrite> operations = new ArrayList<>();
 
-  BulkWriter(CurieClient client, String table) {
+  BulkWriter(CurieClient client, String table, Attribution attribution) {
     this.client = client;
     this.table = table;
+    this.attribution = attribution;
   }
 
   public BulkWriter update(String key, Update update) {
@@ -74,7 +77,9 @@ public final class BulkWriter {
 
   public CompletableFuture<Response.BulkResults> executeAsync() {
     return client.submit(
-        new Request.Bulk(table, operations, null), Response.BulkResults.class, results -> results);
+        attribution.applyTo(new Request.Bulk(table, operations, null)),
+        Response.BulkResults.class,
+        results -> results);
   }
 
   /**
@@ -97,8 +102,9 @@ public final class BulkWriter {
       throw CurieException.invalidRequest("the bulk has no operation");
     }
     return client.submit(
-        new Request.Bulk(
-            table, operations, IdempotencyKey.of(idempotencyKey), /* isAtomic= */ true),
+        attribution.applyTo(
+            new Request.Bulk(
+                table, operations, IdempotencyKey.of(idempotencyKey), /* isAtomic= */ true)),
         Response.BulkResults.class,
         bulk -> ((Response.Written) bulk.results().get(0)).version());
   }

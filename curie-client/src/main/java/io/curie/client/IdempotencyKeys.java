@@ -1,5 +1,6 @@
 package io.curie.client;
 
+import io.curie.protocol.AttributedWrite;
 import io.curie.protocol.IdempotencyKey;
 import io.curie.protocol.Request;
 import java.util.UUID;
@@ -14,6 +15,8 @@ final class IdempotencyKeys {
   Request assignKey(Request request) {
     if (request instanceof Request.After after) {
       return new Request.After(after.versions(), assignKey(after.request()));
+    } else if (request instanceof AttributedWrite write) {
+      return write.attribution().applyTo(assignKey(write.request()));
     } else if (request instanceof Request.UpdateRecord write) {
       return new Request.UpdateRecord(write.table(), write.key(), write.update(), createKey(1));
     } else if (request instanceof Request.DeleteRecord write) {

@@ -3,6 +3,7 @@ package io.curie.client;
 import io.curie.protocol.ReadOnlyOperations;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
+import io.curie.protocol.RevertJob;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -18,6 +19,7 @@ final class RetryPolicy {
 
   static boolean hasSideEffects(Request request) {
     return request instanceof Request.Write
+        || (request instanceof RevertJob revert && !revert.isDryRun())
         || request instanceof Request.PutTable
         || request instanceof Request.PutIndex
         || request instanceof Request.DropIndex

@@ -1,6 +1,7 @@
 package io.curie.client;
 
 import io.curie.protocol.AdminOperation;
+import io.curie.protocol.Attribution;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FeedOptions;
 import io.curie.protocol.FieldPath;
@@ -30,13 +31,24 @@ public final class Table {
   private final String name;
   private final boolean omitsContext;
   private final @Nullable Snapshot snapshot;
+  private final Attribution attribution;
 
   Table(CurieClient client, String name, boolean omitsContext, @Nullable Snapshot snapshot) {
+    this(client, name, omitsContext, snapshot, Attribution.NONE);
+  }
+
+  private Table(
+      CurieClient client,
+      String name,
+      boolean omitsContext,
+      @Nullable Snapshot snapshot,
+      Attribution attribution) {
     Limits.checkTableName(name);
     this.client = client;
     this.name = name;
     this.omitsContext = omitsContext;
     this.snapshot = snapshot;
+    this.attribution = attribution;
   }
 
   public String getName() {
@@ -48,7 +60,23 @@ public final class Table {
    * have an empty context. An edit or delete of such a record fails with {@code invalid_request}.
    */
   public Table withoutContext() {
-    return new Table(client, name, /* omitsContext= */ true, snapshot);
+    return new Table(client, name, /* omitsContext= */ true, snapshot, attribution);
+  }
+
+  /** Returns a handle whose writes, and those of its records, name the end user in the history. */
+  public Table withUser(String user) {
+    return new Table(
+        client, name, omitsContext, snapshot, new Attribution(user, attribution.job()));
+  }
+
+  /** Like {@link #withUser}, for a job that {@link TableHistory#revertJob} can undo. */
+  public Table withJob(String job) {
+    return new Table(
+        client, name, omitsContext, snapshot, new Attribution(attribution.user(), job));
+  }
+
+  public TableHistory getHistory() {
+    return new TableHistory(client, name, attribution.user());
   }
 
   /** Declares the table for all sites, and keeps the settings of an existing one. */
@@ -79,7 +107,7 @@ public final class Table {
     return client.await(
         () ->
             client.submit(
-                new Request.PutTable(name, null, types), Response.Done.class, done -> done));
+                new Request.PutTable(name, null, types, null), Response.Done.class, done -> done));
   }
 
   /** Drops the table, which must be empty. A write that this site has not seen undoes the drop. */
@@ -194,7 +222,7 @@ public final class Table {
   }
 
   public BulkWriter createBulk() {
-    return new BulkWriter(client, name);
+    return new BulkWriter(client, name, attribution);
   }
 
   /**
@@ -309,7 +337,8 @@ public final class Table {
   }
 
   private CompletableFuture<byte[]> submitWrite(Request.RecordWrite write) {
-    return client.submit(write, Response.Written.class, Response.Written::version);
+    return client.submit(
+        attribution.applyTo(write), Response.Written.class, Response.Written::version);
   }
 
   static @Nullable List<FieldPath> parseFields(@Nullable List<String> fields) {

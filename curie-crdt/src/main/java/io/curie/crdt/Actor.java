@@ -91,6 +91,12 @@ public final class Actor {
     return actor == getSalvageActor(actor);
   }
 
+  /** While a site is being added, its writes can be relayed to a node that lacks its name. */
+  public static String getSiteName(List<String> siteNames, int actor) {
+    int site = getSite(actor);
+    return site < siteNames.size() ? siteNames.get(site) : "#" + site;
+  }
+
   public static int getSite(int actor) {
     return actor >>> INCARNATION_BITS;
   }

@@ -16,7 +16,7 @@ public final class ChangeCost {
   public static long estimateBytes(CrdtRecord record, Mutation mutation, int actor) {
     if (!record.isSegmented()
         || mayRewrite(record, actor)
-        || !(mutation instanceof Mutation.Edit edit)
+        || !(Mutation.withoutHistory(mutation) instanceof Mutation.Edit edit)
         || edit.keep()
         || edit.edits().stream().anyMatch(FieldEdit.Discard.class::isInstance)) {
       return record.getSizeBytes();
@@ -31,9 +31,11 @@ public final class ChangeCost {
 
   /** Estimates the deltas of {@code mutation}, each of which may decode the whole record. */
   public static long estimateDeltaCount(Mutation mutation) {
-    return Mutation.unwrap(mutation) instanceof Mutation.Import imported
-        ? imported.row().content().estimateStepCount()
-        : 1;
+    return switch (Mutation.unwrap(mutation)) {
+      case Mutation.Import imported -> imported.row().content().estimateStepCount();
+      case Mutation.Revert revert -> revert.deltaCount();
+      default -> 1;
+    };
   }
 
   /** Estimates applying {@code delta}, whose own size is included. */

@@ -299,6 +299,15 @@ public final class CrdtRecord {
       long timestampMillis,
       long restartSequence,
       VersionVector sequences) {
+    if (mutation instanceof Mutation.Recorded recorded) {
+      List<Delta> deltas =
+          evaluateAll(
+              recorded.mutation(), context, firstDot, timestampMillis, restartSequence, sequences);
+      return RecordedWrite.appendDelta(recorded, this, deltas, timestampMillis, sequences);
+    }
+    if (mutation instanceof Mutation.Revert revert) {
+      return RevertPlan.fromBytes(revert.plan()).listDeltas(this, firstDot, timestampMillis);
+    }
     if (mutation instanceof Mutation.Restricted(Restriction restriction, Mutation write)) {
       return new RecordAccess(restriction)
           .evaluateWrite(

@@ -135,6 +135,18 @@ public final class Delta {
     return hasKind(EntryKey.ERASURE);
   }
 
+  /** Returns whether the delta changes no record, but holds a {@link RecordedWrite}. */
+  public boolean isHistory() {
+    return hasKind(EntryKey.HISTORY);
+  }
+
+  /** Returns the {@code deltas} of one write without the last one, if that {@link #isHistory}. */
+  public static List<Delta> withoutHistory(List<Delta> deltas) {
+    return !deltas.isEmpty() && deltas.getLast().isHistory()
+        ? deltas.subList(0, deltas.size() - 1)
+        : deltas;
+  }
+
   public byte[] toBytes() {
     return Arrays.copyOfRange(bytes, offset, offset + length);
   }

@@ -15,7 +15,7 @@ import java.util.List;
  *
  * <pre>
  * key  = path (MARKER | ELEMENT term | COUNTER run (TOTAL | FLOOR) | REGISTER | RESOLUTION)
- *      | ERASURE | TOMBSTONE
+ *      | ERASURE | TOMBSTONE | HISTORY
  * path = (CHILD varint(length) name)*
  * </pre>
  *
@@ -32,6 +32,9 @@ final class EntryKey {
   static final int ERASURE = 5;
   static final int RESOLUTION = 6;
   static final int TOMBSTONE = 7;
+
+  /** The only entry of a delta or row that holds a {@link RecordedWrite}. */
+  static final int HISTORY = 8;
 
   static final int TOTAL = 0;
   static final int FLOOR = 1;
@@ -116,7 +119,7 @@ final class EntryKey {
     return minimal;
   }
 
-  private static boolean startsWith(byte[] key, byte[] prefix) {
+  static boolean startsWith(byte[] key, byte[] prefix) {
     return Arrays.equals(key, 0, Math.min(key.length, prefix.length), prefix, 0, prefix.length);
   }
 
@@ -192,7 +195,7 @@ final class EntryKey {
       case ELEMENT -> !isRoot && suffixLength > 0;
       case COUNTER -> suffixLength > 0;
       case REGISTER, RESOLUTION -> !isRoot && suffixLength == 0;
-      case ERASURE, TOMBSTONE -> isRoot && suffixLength == 0;
+      case ERASURE, TOMBSTONE, HISTORY -> isRoot && suffixLength == 0;
       default -> false;
     };
   }

@@ -148,10 +148,37 @@ public sealed interface Mutation {
     }
   }
 
-  /** Returns {@code mutation} without its {@link Restricted} and {@link Timed} wrappers. */
+  /** A write to a table with history. Its last delta holds a {@link RecordedWrite}. */
+  @Tag(120)
+  record Recorded(Author author, int retentionDays, Mutation mutation) implements Mutation {
+    void encodeFields(ByteWriter writer) {
+      AuthorCodec.encode(author, writer);
+      MutationCodec.encode(mutation, writer.writeVarInt(retentionDays));
+    }
+
+    static Recorded decodeFields(ByteReader reader) {
+      return new Recorded(
+          AuthorCodec.decode(reader), reader.readVarInt(), MutationCodec.decode(reader));
+    }
+  }
+
+  /** Applies an encoded {@link RevertPlan}, which gives up to {@code deltaCount} deltas. */
+  @Encoded
+  @Tag(121)
+  record Revert(byte[] plan, int deltaCount) implements Mutation {}
+
+  static Mutation withoutHistory(Mutation mutation) {
+    return mutation instanceof Recorded recorded ? recorded.mutation() : mutation;
+  }
+
+  /** Returns {@code mutation} without its wrappers. */
   static Mutation unwrap(Mutation mutation) {
-    Mutation inner = mutation instanceof Restricted restricted ? restricted.mutation() : mutation;
-    return inner instanceof Timed timed ? timed.edit() : inner;
+    return switch (mutation) {
+      case Recorded recorded -> unwrap(recorded.mutation());
+      case Restricted restricted -> unwrap(restricted.mutation());
+      case Timed timed -> timed.edit();
+      default -> mutation;
+    };
   }
 
   /** Returns {@code update} without protection. */

@@ -91,8 +91,8 @@ final class MutationEvaluator {
               restartSequence,
               sequences);
       case Mutation.Refuse refuse -> throw refuse.error();
-      case Mutation.Import _, Mutation.Restricted _ ->
-          throw new IllegalArgumentException("an import or restricted write needs evaluateAll");
+      case Mutation.Import _, Mutation.Restricted _, Mutation.Recorded _, Mutation.Revert _ ->
+          throw new IllegalArgumentException("a mutation with several deltas needs evaluateAll");
       case Mutation.Erase _ -> {
         var erasure =
             new DeltaBuilder(record, null, true, Mutation.Rules.CURRENT, stamp, restartSequence);

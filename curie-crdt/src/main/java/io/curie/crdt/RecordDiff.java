@@ -48,7 +48,8 @@ public final class RecordDiff {
     if (!isUnseenSegment(entries, seen)) {
       newEntries = new ArrayList<>();
       for (Entry entry : entries) {
-        if (entry.getDot().isCoveredBy(seen)) {
+        // A receiver may lack the history of a write that it has seen.
+        if (entry.getDot().isCoveredBy(seen) && entry.getKind() != EntryKey.HISTORY) {
           addId(oldOrdinals, entry);
         } else {
           newEntries.add(entry);
@@ -79,11 +80,14 @@ public final class RecordDiff {
 
   /**
    * The dot store join: an entry stays if both sides have it, or if the side that lacks it has not
-   * seen its dot. An erasure always stays.
+   * seen its dot. An erasure always stays, and so does a history row that was sent.
    */
   List<Entry> join(List<Entry> local, VersionVector localSequences, VersionVector remoteSequences) {
     if (local.isEmpty() && isUnseenSegment(newEntries, localSequences)) {
       return newEntries;
+    }
+    if (newEntries.size() == 1 && newEntries.getFirst().getKind() == EntryKey.HISTORY) {
+      return local.isEmpty() ? newEntries : local;
     }
     Map<Dot, BitSet> newOrdinals = new HashMap<>();
     List<Entry> added = new ArrayList<>(newEntries.size());

@@ -29,7 +29,7 @@ final class RecordEdit {
   }
 
   void applyDelta(Delta delta) {
-    if (delta.isEmpty() || (record.isErased() && !delta.isErasure())) {
+    if (delta.isEmpty() || delta.isHistory() || (record.isErased() && !delta.isErasure())) {
       return;
     }
     if (needsRewrite(delta)) {

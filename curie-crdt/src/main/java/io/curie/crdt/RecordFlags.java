@@ -43,6 +43,9 @@ final class RecordFlags {
         if (bytes[offset] == EntryKey.ERASURE) {
           return UNKNOWN;
         }
+        if (bytes[offset] == EntryKey.HISTORY) {
+          return IS_PRESENT;
+        }
         boolean isMarker = bytes[offset] == EntryKey.MARKER;
         hasCreation |= isMarker && table.getEndOffset(index) == offset + 1;
         orphanCount += !isMarker && table.getEntry(index).isFloor() ? 1 : 0;

@@ -169,14 +169,13 @@ final class Renderer extends FieldVisitor {
         survivingEdit == null
             ? null
             : new RecordBody.SurvivingEdit(
-                getSiteName(siteNames, Actor.getSite(survivingEdit.dot().actor())),
+                Actor.getSiteName(siteNames, survivingEdit.dot().actor()),
                 survivingEdit.getTimeMillis());
     return writer.finish(edit != null, candidateIds, edit, sharedPaths);
   }
 
   private void beginCandidate(Stamp stamp, List<String> siteNames) {
-    writer.beginCandidate(
-        getSiteName(siteNames, Actor.getSite(stamp.dot().actor())), stamp.getTimeMillis());
+    writer.beginCandidate(Actor.getSiteName(siteNames, stamp.dot().actor()), stamp.getTimeMillis());
   }
 
   private List<Field> listCandidates(FieldConflict conflict) {
@@ -311,10 +310,5 @@ final class Renderer extends FieldVisitor {
   private void writeStoredValue(Segment segment, int index) {
     int offset = segment.getValueOffset(index);
     writer.writeEncodedValue(segment.getBytes(), offset, segment.getEndOffset(index) - offset);
-  }
-
-  /** While a site is being added, its writes can be relayed to a node that lacks its name. */
-  private static String getSiteName(List<String> siteNames, int site) {
-    return site < siteNames.size() ? siteNames.get(site) : "#" + site;
   }
 }

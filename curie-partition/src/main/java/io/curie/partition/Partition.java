@@ -2,6 +2,7 @@ package io.curie.partition;
 
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
+import io.curie.partition.history.HistoryView;
 import io.curie.partition.leader.BatchLeader;
 import io.curie.partition.leader.LockWaiters;
 import io.curie.partition.leader.WriteHolds;
@@ -117,6 +118,8 @@ public interface Partition extends RecordSource {
 
   /** Like the other overload, through a {@code reader} of the live store. */
   RecordBatch scanRecords(StoreReader reader, String table, @Nullable RecordKey after, int limit);
+
+  HistoryView getHistory();
 
   /** Returns the position of the last change, which is the same on all replicas. */
   long getChangePosition();

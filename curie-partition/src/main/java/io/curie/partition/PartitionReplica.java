@@ -12,6 +12,7 @@ import io.curie.partition.catchup.BackupChanges;
 import io.curie.partition.catchup.BackupPage;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.catchup.CatchUpSource;
+import io.curie.partition.history.HistoryView;
 import io.curie.partition.leader.BatchLeader;
 import io.curie.partition.leader.BranchIndex;
 import io.curie.partition.leader.LockWaiters;
@@ -511,6 +512,11 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
   public RecordBatch scanRecords(
       StoreReader reader, String table, @Nullable RecordKey after, int limit) {
     return state.scanRecords(reader, table, after, limit);
+  }
+
+  @Override
+  public HistoryView getHistory() {
+    return state.getHistory();
   }
 
   @Override

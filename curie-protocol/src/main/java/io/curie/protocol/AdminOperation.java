@@ -46,6 +46,7 @@ public enum AdminOperation {
   CREDENTIAL_SUSPEND(Service.CREDENTIALS),
   CREDENTIAL_ENABLE(Service.CREDENTIALS),
   CREDENTIAL_LIST(Service.CREDENTIALS),
+  TABLE_MARK_COPY(Service.TABLE_DROPS),
   TABLE_DROP(Service.TABLE_DROPS);
 
   /** The part of a site that executes an operation. */

@@ -1,5 +1,6 @@
 package io.curie.protocol;
 
+import java.util.HashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +68,8 @@ public final class Limits {
   public static final int MAX_NAME_LENGTH = 64;
   public static final int MAX_INDEX_FIELD_COUNT = 8;
   public static final int MAX_IDEMPOTENCY_KEY_BYTES = 256;
+  public static final int MAX_USER_BYTES = 256;
+  public static final int MAX_HISTORY_DAYS = 36_500;
   public static final int MAX_NUMBER_LENGTH = 1000;
   public static final int MAX_NUMBER_EXPONENT = 10_000;
   public static final int MAX_WAIT_MILLIS = 300_000;
@@ -122,13 +125,19 @@ public final class Limits {
     checkItemCount("limit", limit);
   }
 
+  public static void checkHistoryDays(long dayCount) {
+    if (dayCount < 0 || dayCount > MAX_HISTORY_DAYS) {
+      throw CurieException.invalidRequest("history_days must be from 0 to " + MAX_HISTORY_DAYS);
+    }
+  }
+
   public static void checkNestingDepth(int depth) {
     if (depth > MAX_NESTING_DEPTH) {
       throw CurieException.tooLarge("nesting depth exceeds " + MAX_NESTING_DEPTH);
     }
   }
 
-  private static void checkText(String parameter, String text, int maxBytes) {
+  static void checkText(String parameter, String text, int maxBytes) {
     if (text.isEmpty()) {
       throw CurieException.invalidRequest(parameter + " is empty");
     }
@@ -147,6 +156,16 @@ public final class Limits {
   static void checkIndex(String table, String index) {
     checkTableName(table);
     checkName("index", index);
+  }
+
+  static void checkIndexFields(List<FieldPath> fields) {
+    fields.forEach(TextFunction::checkVersion);
+    if (fields.isEmpty()
+        || fields.size() > MAX_INDEX_FIELD_COUNT
+        || new HashSet<>(fields).size() < fields.size()) {
+      throw CurieException.invalidRequest(
+          "fields must name 1 to " + MAX_INDEX_FIELD_COUNT + " distinct fields");
+    }
   }
 
   static void checkProjection(@Nullable List<FieldPath> fields) {

@@ -6,7 +6,6 @@ import io.curie.protocol.Encoded.With;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +21,7 @@ public sealed interface Request
     permits Request.TableRequest,
         Request.After,
         Request.Keyed,
+        AttributedWrite,
         Request.ListTables,
         Request.GetTopology,
         Request.Admin,
@@ -53,6 +53,8 @@ public sealed interface Request
           MultiGet,
           Scan,
           ListConflicts,
+          ReadHistory,
+          RevertJob,
           ReadChanges,
           Query,
           Count,
@@ -565,24 +567,28 @@ public sealed interface Request
    *
    * @param requireContext null keeps the setting of an existing table; a new one has true
    * @param fieldTypes replaces the types that writes must meet; null keeps them
+   * @param historyDays how long to keep the history of each later write; 0 keeps none, and null
+   *     keeps the setting
    */
-  @Tag({12, 62})
+  @Tag({12, 62, 122})
   record PutTable(
       String table,
       @Nullable Boolean requireContext,
-      @Nullable Map<FieldPath, FieldType> fieldTypes)
+      @Nullable Map<FieldPath, FieldType> fieldTypes,
+      @Nullable Integer historyDays)
       implements TableRequest {
     public PutTable {
       Limits.checkName("table", table);
       fieldTypes = fieldTypes == null ? null : FieldType.copyTypes(fieldTypes);
+      Limits.checkHistoryDays(historyDays == null ? 0 : historyDays);
     }
 
     public PutTable(String table, @Nullable Boolean requireContext) {
-      this(table, requireContext, null);
+      this(table, requireContext, null, null);
     }
 
     int getTag() {
-      return fieldTypes == null ? 12 : 62;
+      return historyDays != null ? 122 : fieldTypes == null ? 12 : 62;
     }
 
     void encodeFields(ByteWriter writer) {
@@ -590,7 +596,7 @@ public sealed interface Request
     }
 
     static PutTable decodeFields(ByteReader reader, int tag) {
-      return RequestLayouts.decodePutTable(reader, /* hasTypes= */ tag != 12);
+      return RequestLayouts.decodePutTable(reader, tag);
     }
   }
 
@@ -612,13 +618,7 @@ public sealed interface Request
     public PutIndex {
       Limits.checkIndex(table, index);
       fields = List.copyOf(fields);
-      fields.forEach(TextFunction::checkVersion);
-      if (fields.isEmpty()
-          || fields.size() > Limits.MAX_INDEX_FIELD_COUNT
-          || new HashSet<>(fields).size() < fields.size()) {
-        throw CurieException.invalidRequest(
-            "fields must name 1 to " + Limits.MAX_INDEX_FIELD_COUNT + " distinct fields");
-      }
+      Limits.checkIndexFields(fields);
     }
   }
 

@@ -114,16 +114,23 @@ final class RequestLayouts {
     writer
         .writeString(request.table())
         .writeNullable(request.requireContext(), (flag, output) -> output.writeBoolean(flag));
+    if (request.historyDays() != null) {
+      writer.writeBoolean(request.fieldTypes() != null);
+    }
     if (request.fieldTypes() != null) {
       FieldType.encodeTypes(request.fieldTypes(), writer);
     }
+    if (request.historyDays() != null) {
+      writer.writeVarInt(request.historyDays());
+    }
   }
 
-  static Request.PutTable decodePutTable(ByteReader reader, boolean hasTypes) {
+  static Request.PutTable decodePutTable(ByteReader reader, int tag) {
     return new Request.PutTable(
         reader.readString(),
         reader.readNullable(ByteReader::readBoolean),
-        hasTypes ? FieldType.decodeTypes(reader) : null);
+        tag == 62 || (tag == 122 && reader.readBoolean()) ? FieldType.decodeTypes(reader) : null,
+        tag == 122 ? reader.readVarInt() : null);
   }
 
   static Request.After decodeAfter(ByteReader reader) {
@@ -164,6 +171,7 @@ final class RequestLayouts {
     int tag = reader.hasRemaining() ? reader.array()[reader.position()] : 0;
     if (tag == RequestCodec.AFTER_TAG
         || tag == RequestCodec.KEYED_TAG
+        || tag == RequestCodec.ATTRIBUTED_WRITE_TAG
         || tag == RequestCodec.READ_TAG) {
       throw new MalformedDataException(wrapperName + " holds another wrapper");
     }

@@ -33,6 +33,8 @@ public sealed interface Response
         Response.Admin,
         Response.Binary,
         Response.SnapshotInfo,
+        HistoryPage,
+        RevertPage,
         Topology {
   default void encode(ByteWriter writer) {
     ResponseCodec.encode(this, writer);
@@ -212,25 +214,29 @@ public sealed interface Response
   }
 
   /** A table's definition. */
-  @Tag({12, 62})
-  record TableInfo(String name, boolean requireContext, Map<FieldPath, FieldType> fieldTypes)
+  @Tag({12, 62, 122})
+  record TableInfo(
+      String name, boolean requireContext, Map<FieldPath, FieldType> fieldTypes, int historyDays)
       implements Response {
     public TableInfo(String name, boolean requireContext) {
-      this(name, requireContext, Map.of());
+      this(name, requireContext, Map.of(), 0);
     }
 
     int getTag() {
-      return fieldTypes.isEmpty() ? 12 : 62;
+      return historyDays > 0 ? 122 : fieldTypes.isEmpty() ? 12 : 62;
     }
 
     void encodeFields(ByteWriter writer) {
-      encodeMembers(writer, !fieldTypes.isEmpty());
+      encodeMembers(writer, getTag());
     }
 
-    private void encodeMembers(ByteWriter writer, boolean hasTypes) {
+    private void encodeMembers(ByteWriter writer, int tag) {
       writer.writeString(name).writeBoolean(requireContext);
-      if (hasTypes) {
+      if (tag != 12) {
         FieldType.encodeTypes(fieldTypes, writer);
+      }
+      if (tag == 122) {
+        writer.writeVarInt(historyDays);
       }
     }
 
@@ -238,25 +244,26 @@ public sealed interface Response
       return new TableInfo(
           reader.readString(),
           reader.readBoolean(),
-          tag == 12 ? Map.of() : FieldType.decodeTypes(reader));
+          tag == 12 ? Map.of() : FieldType.decodeTypes(reader),
+          tag == 122 ? reader.readVarInt() : 0);
     }
   }
 
   /** All tables, sorted by name. */
-  @Tag({13, 63})
+  @Tag({13, 63, 123})
   record Tables(List<TableInfo> tables) implements Response {
     int getTag() {
-      return tables.stream().allMatch(table -> table.fieldTypes().isEmpty()) ? 13 : 63;
+      // Each tag follows that of the layout of its tables.
+      return tables.stream().mapToInt(TableInfo::getTag).max().orElse(12) + 1;
     }
 
     void encodeFields(ByteWriter writer) {
-      boolean hasTypes = getTag() != 13;
-      writer.writeList(tables, (table, output) -> table.encodeMembers(output, hasTypes));
+      int tableTag = getTag() - 1;
+      writer.writeList(tables, (table, output) -> table.encodeMembers(output, tableTag));
     }
 
     static Tables decodeFields(ByteReader reader, int tag) {
-      return new Tables(
-          reader.readList(input -> TableInfo.decodeFields(input, tag == 13 ? 12 : 62)));
+      return new Tables(reader.readList(input -> TableInfo.decodeFields(input, tag - 1)));
     }
   }
 

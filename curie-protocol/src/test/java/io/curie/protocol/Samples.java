@@ -45,6 +45,10 @@ final class Samples {
         new Request.After(List.of(OPAQUE, OPAQUE), bulk),
         new Request.Keyed("retried", new Request.DropIndex("cases", "by_status")),
         new Request.Get("cases", "a", null),
+        new AttributedWrite(new Attribution("Zoë", "import-7"), createImport()),
+        new ReadHistory("cases", "a", 10, OPAQUE),
+        new RevertJob("cases", "import-7", true, "Zoë", 10, OPAQUE),
+        new Request.PutTable("cases", null, null, 30),
         new Request.MultiGet("cases", List.of("a", "b"), FIELDS),
         createImport(),
         new Request.PreviewImports("cases", List.of(createImport())),
@@ -95,12 +99,36 @@ final class Samples {
     var table = new Response.TableInfo("cases", true);
     var index = new Response.IndexInfo("by_status", FIELDS, true);
     Map<String, Long> asOfMillis = Map.of("site1", 1_800_000_000_000L);
+    var change =
+        new FieldChange(
+            FIELDS.get(0), List.of(Value.of(1)), List.of(Value.NULL), List.of(), List.of());
     return List.of(
         new Response.Done(),
         failure,
         new Response.Written(OPAQUE),
         new Response.BulkResults(List.of(new Response.Written(OPAQUE), failure)),
         new Response.Found(record),
+        new HistoryPage(
+            List.of(
+                new HistoryEntry(
+                    "id",
+                    1,
+                    "east",
+                    "app",
+                    "Zoë",
+                    null,
+                    HistoryEntry.Operation.UPDATE,
+                    List.of(change),
+                    false)),
+            OPAQUE,
+            List.of("west"),
+            Map.of("west", 5L)),
+        new RevertPage(
+            List.of(new RevertResult("a", List.of(change), false, FIELDS, failure)), null),
+        new Response.Tables(
+            List.of(
+                new Response.TableInfo("a", true),
+                new Response.TableInfo("b", true, Map.of(), 30))),
         new Response.Records(Arrays.asList(record, null)),
         new Response.ImportPreviews(
             List.of(

@@ -15,13 +15,17 @@ import org.jspecify.annotations.Nullable;
  * bypasses the record cache and follows the rules of {@link StoreCursor}.
  */
 public final class RecordCursor implements AutoCloseable {
-  private final StoreCursor cursor;
+  private final StoreReader reader;
+  private final int partition;
   private final Generation generation;
+  private StoreCursor cursor;
 
   /** A null {@code table} means all tables, and a null {@code after} starts at the first key. */
   public RecordCursor(
       StoreReader reader, int partition, @Nullable String table, @Nullable RecordKey after) {
     KeyRange range = RecordKeys.getRange(new byte[0], partition, table, after);
+    this.reader = reader;
+    this.partition = partition;
     generation = Generation.read(reader, partition);
     cursor = range.openCursor(reader, StoreTable.RECORDS, false);
   }
@@ -37,6 +41,19 @@ public final class RecordCursor implements AutoCloseable {
 
   public boolean next() {
     return cursor.next();
+  }
+
+  /** Like {@link #next} over all tables, but it skips the {@link HistoryRows} in one seek. */
+  public boolean nextOutsideHistory() {
+    boolean hasRow = next();
+    if (!hasRow || !HistoryRows.isRowKey(getKey())) {
+      return hasRow;
+    }
+    cursor.close();
+    cursor =
+        RecordKeys.getRange(new byte[0], partition, null, HistoryRows.END_KEY)
+            .openCursor(reader, StoreTable.RECORDS, false);
+    return next();
   }
 
   public RecordKey getKey() {

@@ -116,7 +116,7 @@ final class HttpApiTest {
       DELETE | T/records/erase               |                                  | DeleteRecord[table=cases, key=erase, context=null, require=NONE, overwrite=false, idempotencyKey=null]
       POST   | T/records/k/erase             | {}                               | EraseRecord[table=cases, key=k, idempotencyKey=null]
       POST   | T/multi-get                   | {"keys":["a"],"fields":null}     | MultiGet[table=cases, keys=[a], fields=null, omitsContext=false]
-      PUT    | /v1/tables/t                  | {"require_context":true}         | PutTable[table=t, requireContext=true, fieldTypes=null]
+      PUT    | /v1/tables/t                  | {"require_context":true}         | PutTable[table=t, requireContext=true, fieldTypes=null, historyDays=null]
       PUT    | T/indexes/i                   | {"fields":["a","b"]}             | PutIndex[table=cases, index=i, fields=[a, b]]
       DELETE | T/indexes/i                   |                                  | DropIndex[table=cases, index=i]
       POST   | T/indexes/i/query             | {"order":"desc","cursor":null}   | order=DESCENDING, limit=100, cursor=null, fields=null, omitsContext=false]

@@ -6,6 +6,8 @@ import io.curie.multiraft.GroupMessage;
 import io.curie.multiraft.GroupMessageCodec;
 import io.curie.partition.catchup.CatchUpMessage;
 import io.curie.partition.catchup.CatchUpMessageCodec;
+import io.curie.partition.history.HistoryMessage;
+import io.curie.partition.history.HistoryMessageCodec;
 import io.curie.partition.scrub.ScrubDigest;
 import io.curie.partition.scrub.ScrubDigestCodec;
 import io.curie.partition.stream.StreamMessage;
@@ -33,6 +35,7 @@ public final class MessageCodec {
   private static final int PING = 8;
   private static final int PONG = 9;
   private static final int REFILL = 20;
+  private static final int HISTORY = 30;
 
   private MessageCodec() {}
 
@@ -46,6 +49,7 @@ public final class MessageCodec {
       case RequestMessage request -> RequestMessageCodec.encode(request, writer.writeByte(REQUEST));
       case ScrubDigest digest -> ScrubDigestCodec.encode(digest, writer.writeByte(SCRUB));
       case RefillMessage refill -> RefillMessageCodec.encode(refill, writer.writeByte(REFILL));
+      case HistoryMessage history -> HistoryMessageCodec.encode(history, writer.writeByte(HISTORY));
       case LocalMessage(int actor, Message content) ->
           encode(content, writer.writeByte(LOCAL).writeInt(actor));
       case RelayMessage(List<Address> route, long processId, Message content) ->
@@ -90,6 +94,7 @@ public final class MessageCodec {
       case CATCH_UP -> CatchUpMessageCodec.decode(reader);
       case REQUEST -> RequestMessageCodec.decode(reader);
       case SCRUB -> ScrubDigestCodec.decode(reader);
+      case HISTORY -> HistoryMessageCodec.decode(reader);
       case REFILL -> RefillMessageCodec.decode(reader);
       default -> throw MalformedDataException.unknownTag("message", tag);
     };

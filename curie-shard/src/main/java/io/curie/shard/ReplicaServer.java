@@ -1,6 +1,7 @@
 package io.curie.shard;
 
 import io.curie.crdt.RecordAccess;
+import io.curie.crdt.Restriction;
 import io.curie.shard.access.AccessPolicy;
 import io.curie.shard.admin.MaintenanceExecutor;
 import io.curie.shard.admin.ShardVerifier;
@@ -8,6 +9,7 @@ import io.curie.shard.batch.BatchCoordinator;
 import io.curie.shard.query.SiteCounter;
 import io.curie.shard.replica.CatalogExecutor;
 import io.curie.shard.replica.ChangeExecutor;
+import io.curie.shard.replica.HistoryExecutor;
 import io.curie.shard.replica.QueryExecutor;
 import io.curie.shard.replica.RecordExecutor;
 import io.curie.shard.replica.RefusalClassifier;
@@ -33,6 +35,7 @@ record ReplicaServer(
     TermDirectory termDirectory,
     TermExecutor terms,
     ChangeExecutor changes,
+    HistoryExecutor history,
     CatalogExecutor catalog,
     ShardVerifier verifier,
     MaintenanceExecutor maintenance,
@@ -66,6 +69,9 @@ record ReplicaServer(
       case ReplicaRequest.FindRoute find -> callback.accept(termDirectory.findRoute(find));
       case ReplicaRequest.ReadTerms read -> terms.readTerms(read, callback);
       case ReplicaRequest.ReadChanges read -> changes.readChanges(read, callback);
+      case ReplicaRequest.ReadHistoryRows read ->
+          history.readRows(read, Restriction.NONE, callback);
+      case ReplicaRequest.PlanReverts plan -> history.planReverts(plan, callback);
       case ReplicaRequest.ReadCatalog read -> catalog.readCatalog(read, callback);
       case ReplicaRequest.ListStoredTables list -> catalog.listStoredTables(list, callback);
       case ReplicaRequest.SyncCatalog sync -> catalog.syncCatalog(sync, callback);
@@ -106,6 +112,8 @@ record ReplicaServer(
           changes.withAccess(access).readChanges(read, callback);
       case ReplicaRequest.PreviewImports preview when !restricted.restriction().hidesFields() ->
           records.withAccess(access).previewImports(preview, callback);
+      case ReplicaRequest.ReadHistoryRows read ->
+          history.readRows(read, restricted.restriction(), callback);
       case ReplicaRequest.HoldWrites _, ReplicaRequest.CheckRecords _ ->
           dispatch(restricted.request(), isCancelled, callback);
       default -> callback.accept(new ReplicaReply.Failed(AccessPolicy.UNSUPPORTED));

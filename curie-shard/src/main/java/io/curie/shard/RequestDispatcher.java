@@ -5,11 +5,14 @@ import io.curie.control.api.EpochService;
 import io.curie.control.api.SiteDirectory;
 import io.curie.crdt.Restriction;
 import io.curie.protocol.AdminOperation;
+import io.curie.protocol.AttributedWrite;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Limits;
+import io.curie.protocol.ReadHistory;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
+import io.curie.protocol.RevertJob;
 import io.curie.protocol.SnapshotRequest;
 import io.curie.protocol.Value;
 import io.curie.records.IndexDefinition;
@@ -31,6 +34,8 @@ import io.curie.shard.query.IndexSelection;
 import io.curie.shard.query.QueryService;
 import io.curie.shard.query.SnapshotService;
 import io.curie.shard.record.GetService;
+import io.curie.shard.record.HistoryService;
+import io.curie.shard.record.JobRevert;
 import io.curie.shard.record.MultiGet;
 import io.curie.shard.record.WriteService;
 import io.curie.shard.replica.RecordRenderer;
@@ -88,7 +93,7 @@ final class RequestDispatcher {
     drops = new TableDropService(siteClient, catalogService, queries, barrier);
     credentials =
         new CredentialService(catalogService, directory, siteClient.environment().clock());
-    maintenance = new MaintenanceService(siteClient, directory);
+    maintenance = new MaintenanceService(siteClient, directory, catalogs);
   }
 
   /** Creates the dispatcher of one request, whose changes of the catalog go to {@code writer}. */
@@ -161,6 +166,7 @@ final class RequestDispatcher {
             drops.withResolvedDrops(
                 _ -> true, callback, catalog -> callback.accept(describeTables(catalog)));
         case Request.Admin admin -> executeAdmin(admin, callback);
+        case AttributedWrite write -> startOperation(write.request(), origin, callback);
         case Request.Keyed keyed -> dispatchKeyed(keyed, origin, callback);
         case SnapshotRequest.Open open -> snapshots.openSnapshot(open, callback);
         case SnapshotRequest.Close close -> snapshots.closeSnapshot(close, callback);
@@ -220,7 +226,13 @@ final class RequestDispatcher {
       case CREDENTIALS -> credentials.execute(operation, arguments, callback);
       case VERIFICATION ->
           SiteVerification.execute(siteClient.forClient(callback), operation, arguments, callback);
-      case TABLE_DROPS -> drops.dropTable(catalogService, arguments, callback);
+      case TABLE_DROPS -> {
+        if (operation == AdminOperation.TABLE_DROP) {
+          drops.dropTable(catalogService, arguments, callback);
+        } else {
+          catalogService.markCopy(arguments, callback);
+        }
+      }
       case COORDINATOR -> throw new IllegalArgumentException("the router serves " + operation);
     }
   }
@@ -333,6 +345,10 @@ final class RequestDispatcher {
       case Request.Bulk bulk -> writes.writeBulk(table, bulk, origin.size(), callback);
       case Request.PreviewImports preview -> writes.previewImports(table, preview, callback);
       case Request.MultiGet get -> new MultiGet(siteClient, epochs, get, callback).startAttempt();
+      case ReadHistory read ->
+          new HistoryService(siteClient, epochs, tokens).readHistory(table, read, callback);
+      case RevertJob revert ->
+          new JobRevert(siteClient, catalogs, tokens, table, revert, callback).planNextRecords();
       case Request.Scan scan -> queries.scan(scan, callback);
       case Request.ListConflicts list -> queries.listConflicts(list, callback);
       case Request.ReadChanges read ->
@@ -385,7 +401,8 @@ final class RequestDispatcher {
   }
 
   private static Response.TableInfo describeTable(Catalog.Table table) {
-    return new Response.TableInfo(table.name(), table.requiresContext(), table.fieldTypes());
+    return new Response.TableInfo(
+        table.name(), table.requiresContext(), table.fieldTypes(), table.historyDays());
   }
 
   private static Response describeTables(Catalog catalog) {

@@ -32,6 +32,7 @@ import io.curie.shard.catalog.cache.IndexBuilder;
 import io.curie.shard.query.SiteCounter;
 import io.curie.shard.replica.CatalogExecutor;
 import io.curie.shard.replica.ChangeExecutor;
+import io.curie.shard.replica.HistoryExecutor;
 import io.curie.shard.replica.QueryExecutor;
 import io.curie.shard.replica.ReadBatcher;
 import io.curie.shard.replica.RecordExecutor;
@@ -146,6 +147,7 @@ public final class RequestRouter {
             new TermDirectory(siteClient, epochs),
             new TermExecutor(environment, epochs, readBatcher, records.getIndexes()),
             new ChangeExecutor(readBatcher, records, renderer, limits, environment),
+            new HistoryExecutor(environment, work, monitor, readBatcher, store, siteNames),
             new CatalogExecutor(readBatcher, store, siteNames, catalogs, indexBuilder),
             new ShardVerifier(environment, work, readBatcher, records.getIndexes(), catalogs),
             new MaintenanceExecutor(

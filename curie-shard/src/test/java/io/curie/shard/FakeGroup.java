@@ -6,6 +6,7 @@ import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.Freshness;
 import io.curie.partition.Partition;
+import io.curie.partition.history.HistoryView;
 import io.curie.partition.leader.WriteHolds;
 import io.curie.partition.state.ApplyResult;
 import io.curie.partition.state.Command;
@@ -97,6 +98,11 @@ final class FakeGroup {
             .getIndexes()
             .openHistory(id, new TermHistory.Bounds(1 << 20, 4 << 10), changes::size, () -> false);
       }
+    }
+
+    @Override
+    public HistoryView getHistory() {
+      throw new UnsupportedOperationException("no test of this group reads a history");
     }
 
     @Override

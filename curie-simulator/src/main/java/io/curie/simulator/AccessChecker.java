@@ -24,8 +24,8 @@ final class AccessChecker {
   /** Permits every update of the workload, but makes the logs and salvages hold a restriction. */
   static final Restriction WRITER = new Restriction(List.of(), List.of(FieldPath.of("unwritten")));
 
-  private static final Value OPEN = Value.of("open");
-  private static final Restriction READER =
+  static final Value OPEN = Value.of("open");
+  static final Restriction READER =
       new Restriction(
           List.of(new Restriction.Limit(Schema.STATUS, List.of(OPEN))), List.of(Schema.ADDRESS));
 

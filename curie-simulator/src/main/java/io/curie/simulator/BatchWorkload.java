@@ -71,7 +71,12 @@ final class BatchWorkload {
             parts.stream().map(part -> part.toRequest(null)).toList(),
             isIdempotent ? Workload.createKey(parts.getFirst()) : null,
             /* isAtomic= */ true);
-    startAttempt(client, parts, request, isIdempotent ? MAX_ATTEMPT_COUNT - 1 : 0, false);
+    startAttempt(
+        client,
+        parts,
+        workload.addAttribution(parts, request),
+        isIdempotent ? MAX_ATTEMPT_COUNT - 1 : 0,
+        false);
     List<String> keys = parts.stream().map(part -> part.key).toList();
     for (int index = 0; index < RACING_READ_COUNT; index++) {
       client.schedule(random.nextMillis(1, 100), () -> workload.startMultiGet(client, keys));

@@ -69,6 +69,14 @@ final class History {
     return writes.size();
   }
 
+  Write getWrite(int id) {
+    return writes.get(id);
+  }
+
+  List<Write> listUpdates(String key) {
+    return getKey(key).updates;
+  }
+
   /** Forgets what {@code site} has shown. What no other site has shown may be lost. */
   void recordWipe(int site) {
     siteFacts.set(site, new Facts());

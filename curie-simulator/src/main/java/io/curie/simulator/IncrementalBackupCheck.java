@@ -3,6 +3,7 @@ package io.curie.simulator;
 import io.curie.control.api.AdminArguments;
 import io.curie.crdt.RecordKey;
 import io.curie.protocol.Value;
+import io.curie.records.HistoryRows;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -56,6 +57,9 @@ record IncrementalBackupCheck(Backups backups, int site) {
         key ->
             first.get(key).getDigest() == second.get(key).getDigest()
                 && first.get(key).getFrontier().covers(second.get(key).getFrontier()));
+    // The erasure is named, and a restore of it removes the record's history.
+    missedKeys.removeIf(
+        key -> HistoryRows.isRowKey(key) && second.get(HistoryRows.getRecordKey(key)).isErased());
     for (Value position = start; !missedKeys.isEmpty(); ) {
       Map<String, Value> page = listChanges(pin, partition, Map.of("after", position));
       if (page == null || Value.NULL.equals(page.get("next"))) {

@@ -57,14 +57,17 @@ final class Schema {
   /** Starts the nodes, and waits until every site has the table and its indexes. */
   static void createTable(
       SimulatedCluster cluster, boolean hasSafeWrites, Request.PutIndex... otherIndexes) {
+    createTable(cluster, new Request.PutTable(TABLE, hasSafeWrites), otherIndexes);
+  }
+
+  static void createTable(
+      SimulatedCluster cluster, Request.PutTable definition, Request.PutIndex... otherIndexes) {
     if (!cluster.startNodes()) {
       throw new Violation("liveness", "the nodes did not become ready");
     }
     for (Request request :
         Lists.asList(
-            new Request.PutTable(TABLE, hasSafeWrites),
-            new Request.PutIndex(TABLE, INDEX, List.of(STATUS)),
-            otherIndexes)) {
+            definition, new Request.PutIndex(TABLE, INDEX, List.of(STATUS)), otherIndexes)) {
       if (cluster.call(0, request) instanceof Response.Failure failure) {
         throw new Violation("availability", request + " failed with " + failure);
       }

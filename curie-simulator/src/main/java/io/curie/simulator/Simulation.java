@@ -38,10 +38,15 @@ final class Simulation {
   private final SiteOperations operations;
   private final Map<Integer, FeedConsumer> feeds = new TreeMap<>();
   private @Nullable FeedConsumer movingFeed;
+  private @Nullable RecordHistoryChecker recordHistory;
 
   /** Creates the simulation that {@code seed} determines, settings included. */
   Simulation(long seed) {
     this(new SimulatedCluster(seed, ClusterSettings.draw(new RandomSource(~seed))));
+    if (seed % 2 == 1 || Boolean.getBoolean("recordHistory")) {
+      recordHistory = new RecordHistoryChecker(cluster, history);
+      workload.enableHistory(recordHistory);
+    }
   }
 
   Simulation(SimulatedCluster cluster) {
@@ -85,7 +90,9 @@ final class Simulation {
     cluster.log(() -> cluster.getSettings().toString());
     Schema.createTable(
         cluster,
-        workload.hasSafeWrites(),
+        recordHistory == null
+            ? new Request.PutTable(Schema.TABLE, workload.hasSafeWrites())
+            : RecordHistoryChecker.createDefinition(workload.hasSafeWrites()),
         new Request.PutIndex(Schema.TABLE, Schema.NOTE_INDEX, List.of(Schema.NOTE)));
     for (int site = 0; site < cluster.getSiteCount(); site++) {
       startFeed(site);
@@ -128,9 +135,10 @@ final class Simulation {
         return "the change feed differs from the scan in site=" + feed.getKey();
       }
     }
-    return movingFeed == null || movingFeed.getRecords().equals(records)
-        ? null
-        : "the change feed that moves between sites differs from the scan";
+    if (movingFeed != null && !movingFeed.getRecords().equals(records)) {
+      return "the change feed that moves between sites differs from the scan";
+    }
+    return recordHistory == null ? null : recordHistory.findDifference(workload.getKeys());
   }
 
   private void checkDurability(int site) {

@@ -44,6 +44,7 @@ final class Workload {
   private final double deleteProbability;
   private final double contextProbability;
   private final boolean hasSafeWrites;
+  private @Nullable RecordHistoryChecker recordHistory;
   private long endNanos;
 
   Workload(SimulatedCluster cluster, History history, FaultInjector faults) {
@@ -68,6 +69,15 @@ final class Workload {
 
   boolean isRunning() {
     return cluster.getEvents().getNowNanos() < endNanos;
+  }
+
+  /** Makes the later writes name a user, and some of the gets also read the history. */
+  void enableHistory(RecordHistoryChecker checker) {
+    recordHistory = checker;
+  }
+
+  Request addAttribution(List<Write> writes, Request request) {
+    return recordHistory == null ? request : RecordHistoryChecker.addAttribution(writes, request);
   }
 
   boolean hasSafeWrites() {
@@ -148,6 +158,9 @@ final class Workload {
   }
 
   private void startGet(SiteClient client, String key) {
+    if (recordHistory != null && random.nextBoolean(0.2)) {
+      recordHistory.startRead(client, key, random);
+    }
     Acknowledgment after = drawAcknowledgment();
     History.Read read = history.startRead(client.getSite(), after == null ? null : after.write());
     boolean omitsContext = random.nextBoolean(0.1);
@@ -200,8 +213,10 @@ final class Workload {
             client.getSite(), content, drawSafety(content), after == null ? null : after.write());
     cluster.log(() -> "site" + write.site + " starts " + write + " " + content);
     boolean isIdempotent = random.nextBoolean(0.7);
-    Request request = addVersion(write.toRequest(isIdempotent ? createKey(write) : null), after);
-    startAttempt(client, write, request, isIdempotent ? MAX_ATTEMPT_COUNT - 1 : 0, false);
+    Request request =
+        addAttribution(List.of(write), write.toRequest(isIdempotent ? createKey(write) : null));
+    startAttempt(
+        client, write, addVersion(request, after), isIdempotent ? MAX_ATTEMPT_COUNT - 1 : 0, false);
   }
 
   static IdempotencyKey createKey(Write write) {

@@ -146,7 +146,7 @@ final class AtomicBatchTest {
   @Test
   void fieldTypesAndRestrictionsApplyToEachOperation() {
     sites.call(
-        0, new Request.PutTable(TABLE, null, Map.of(FieldPath.of("age"), FieldType.INTEGER)));
+        0, new Request.PutTable(TABLE, null, Map.of(FieldPath.of("age"), FieldType.INTEGER), null));
     Request.RecordWrite valid = createUpdate(keys.get(0), Update.builder().set("status", "open"));
     assertFails(
         createBatch(

@@ -87,7 +87,7 @@ final class SourceFeedTest {
   @Test
   void typesRefuseLocalWritesButNoMerge() {
     sites.isolate(0);
-    sites.call(0, new Request.PutTable(TABLE, null, TYPES));
+    sites.call(0, new Request.PutTable(TABLE, null, TYPES, null));
     sites.call(1, new Request.PutTable(TABLE, true));
     sites.update(1, "merged", Update.builder().set("onset", "31/12/2026"));
     sites.heal();
@@ -95,7 +95,7 @@ final class SourceFeedTest {
     sites.runSeconds(3);
 
     assertThat(sites.call(1, new Request.GetTable(TABLE)))
-        .isEqualTo(new Response.TableInfo(TABLE, true, TYPES));
+        .isEqualTo(new Response.TableInfo(TABLE, true, TYPES, 0));
     assertThat(
             List.of(
                 Update.builder().set("onset", "2026-02-29"),
@@ -114,7 +114,7 @@ final class SourceFeedTest {
 
   @Test
   void recreatedTableHasNoTypes() {
-    sites.call(0, new Request.PutTable("other", null, TYPES));
+    sites.call(0, new Request.PutTable("other", null, TYPES, null));
     sites.call(
         0, new Request.Admin(AdminOperation.TABLE_DROP, Value.from(Map.of("table", "other"))));
     sites.runSeconds(3);

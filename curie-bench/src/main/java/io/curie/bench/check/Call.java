@@ -27,6 +27,7 @@ record Call(Kind kind, Table table, String target, ObjectNode body, @Nullable St
     COUNT("POST", "/indexes/%s/count"),
     // Only the setup and the final reads use the rest, and only through HTTP.
     CONFLICTS("GET", "/conflicts"),
+    HISTORY("GET", "/records/%s/history"),
     PUT_TABLE("PUT", ""),
     PUT_INDEX("PUT", "/indexes/%s");
 

@@ -55,6 +55,9 @@ public enum Guarantee {
    * A snapshot has the writes that preceded it, and its scans, multi-gets and counts always agree.
    */
   SNAPSHOTS,
+  /** A history lists each acknowledged write once, alike in all sites, and none once erased. */
+  HISTORY,
+
   /** A site that starts with empty disks serves nothing until its first sync. */
   FIRST_SYNC,
   /** Within 5 minutes of the last fault, all replicas of all sites hold identical records. */

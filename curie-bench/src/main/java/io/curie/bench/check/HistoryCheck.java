@@ -122,6 +122,8 @@ public final class HistoryCheck {
     var snapshots = new SnapshotWorkload(http, recorder, findings);
     var sources = new SourceWorkload(findings);
     SourceWorkload.declareTypes(finalSessions);
+    var audits = new AuditWorkload();
+    AuditWorkload.enableHistory(finalSessions);
     var access = new AccessWorkload(http, recorder, findings);
     access.createToken(finalSessions.getFirst(), options.duration());
     FaultScheduler faultScheduler =
@@ -132,6 +134,7 @@ public final class HistoryCheck {
       tasks.add(repeatStep(createSession(site, 0), access::runStep));
       tasks.add(repeatStep(createSession(site, 1), sources::runStep));
       tasks.add(repeatStep(createSession(site, 1), snapshots::runStep));
+      tasks.add(repeatStep(createSession(site, 1), audits::runStep));
       tasks.add(repeatStep(createSession(site, 1), SearchWorkload::runStep));
     }
     tasks.add(() -> injectFaults(faultScheduler));
@@ -176,6 +179,7 @@ public final class HistoryCheck {
     }
 
     History history = recorder.toHistory();
+    audits.checkHistories(finalSessions, history.faults(), findings);
     recorder.printProgress("checking " + history.operations().size() + " operations");
     if (options.historyFile() != null) {
       history.write(options.historyFile());

@@ -18,6 +18,7 @@ enum Table {
   RESULTS,
   REPORTS,
   BATCHES,
+  AUDITS,
   BACKLOG;
 
   boolean hasSafeWrites() {

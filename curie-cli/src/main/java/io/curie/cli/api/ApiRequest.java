@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.BinaryNode;
 import io.curie.protocol.AdminOperation;
+import io.curie.protocol.Attribution;
 import io.curie.protocol.IdempotencyKey;
 import io.curie.protocol.ReadOnlyOperations;
 import java.net.URLEncoder;
@@ -90,6 +91,15 @@ public record ApiRequest(
     return createWrite("POST", getPath(table, "records", key, "erase"), null);
   }
 
+  public static ApiRequest readHistory(String table, String key) {
+    return create("GET", getPath(table, "records", key, "history"), null);
+  }
+
+  public static ApiRequest revertJob(String table, String job, boolean isDryRun) {
+    JsonNode body = Json.createObject().put("dry_run", isDryRun);
+    return create("POST", getPath(table, "jobs", job, "revert"), body);
+  }
+
   public static ApiRequest writeBulk(String table, List<? extends JsonNode> operations) {
     JsonNode body = Json.toTree(Map.of("operations", operations));
     return createWrite("POST", getPath(table, "bulk"), body);
@@ -159,14 +169,21 @@ public record ApiRequest(
     return withHeader("Curie-Snapshot", snapshot);
   }
 
+  public ApiRequest withAttribution(Attribution attribution) {
+    return withHeader("Curie-User", attribution.user() == null ? null : encode(attribution.user()))
+        .withHeader("Curie-Job", attribution.job());
+  }
+
   /** Replaces the random idempotency key of a write, unless {@code key} is null. */
   public ApiRequest withIdempotencyKey(@Nullable String key) {
     return withHeader(IDEMPOTENCY_KEY, key);
   }
 
   boolean hasSideEffects() {
+    // A revert has no effect beyond that of its repetition.
     return !method.equals("GET")
         && !target.startsWith(SNAPSHOTS)
+        && !target.matches("/v1/tables/[^/]+/jobs/[^/]+/revert")
         && !(method.equals("POST") && target.matches(".*/indexes/[^/]+/(query|count)"))
         && !ReadOnlyOperations.containsName(target.replace("/v1/admin/", ""));
   }

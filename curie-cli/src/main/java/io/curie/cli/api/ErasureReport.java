@@ -5,17 +5,23 @@ import io.curie.protocol.AdminOperation;
 import io.curie.support.Polling;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /** The progress of one erasure in each site, by site name. */
 public record ErasureReport(Map<String, SiteState> sites) {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+  private static final String COPIED = "copied";
+  private static final String ABSENT = "has no such record";
+  private static final String HOLDS_RECORD = "holds the record";
 
   /**
    * The progress in one site.
    *
-   * @param state {@code not_erased}, {@code purging}, {@code purged} or {@code unreachable}
+   * @param state {@code not_erased}, {@code purging}, {@code purged}, {@code unreachable}, or
+   *     {@code copied} if only a copy by {@code restore-table} is not purged
    * @param detail the nodes that have not confirmed the purge, or why the site is unreachable
    */
   public record SiteState(String state, String detail) {}
@@ -23,18 +29,28 @@ public record ErasureReport(Map<String, SiteState> sites) {
   /** Asks every site, except unreachable ones that all others list as retired. */
   public static ErasureReport read(Map<String, ApiClient> clients, String table, String key)
       throws IOException {
-    ApiRequest request =
-        ApiRequest.administer(AdminOperation.ERASURE_STATUS, Map.of("table", table, "key", key));
+    ApiRequest request = createRequest(table, key);
     Map<String, SiteState> sites = new LinkedHashMap<>();
     var retiredSites = new RetiredSites();
     for (Map.Entry<String, ApiClient> site : clients.entrySet()) {
       try {
         JsonNode result = site.getValue().send(request);
         JsonNode nodes = result.path("pending_nodes");
+        List<String> details = new ArrayList<>();
+        if (!nodes.isEmpty()) {
+          details.add("pending on nodes " + nodes);
+        }
+        boolean isCopied = false;
+        for (JsonNode copy : result.path("copies")) {
+          String copyState = readCopyState(site.getValue(), copy.asText(), key);
+          details.add("copy " + copy.asText() + ": " + copyState);
+          isCopied |= !copyState.equals("purged") && !copyState.equals(ABSENT);
+        }
+        String state = result.path("state").asText();
         sites.put(
             site.getKey(),
             new SiteState(
-                result.path("state").asText(), nodes.isEmpty() ? "" : "pending on nodes " + nodes));
+                isCopied && state.equals("purged") ? COPIED : state, String.join("; ", details)));
         retiredSites.readStatus(site.getValue());
       } catch (ApiException e) {
         retiredSites.recordFailure(site.getKey(), e);
@@ -43,6 +59,32 @@ public record ErasureReport(Map<String, SiteState> sites) {
     }
     sites.keySet().removeAll(retiredSites.getSkippedNames());
     return new ErasureReport(sites);
+  }
+
+  private static String readCopyState(ApiClient site, String copy, String key) throws IOException {
+    try {
+      // The field is arbitrary: the selection only keeps the record's data out of the response.
+      site.send(ApiRequest.getRecord(copy, key).withParameter("fields", "_"));
+      return HOLDS_RECORD;
+    } catch (ApiException e) {
+      if (e.getCode().equals("forbidden")) {
+        return "not checked, because the token may not read it";
+      } else if (!e.getCode().equals("not_found")) {
+        throw e;
+      }
+    }
+    String state = site.send(createRequest(copy, key)).path("state").asText();
+    return state.equals("not_erased") ? ABSENT : state;
+  }
+
+  private static ApiRequest createRequest(String table, String key) {
+    return ApiRequest.administer(AdminOperation.ERASURE_STATUS, Map.of("table", table, "key", key));
+  }
+
+  /** Returns whether the purge is complete, except in a copy in which the key is not erased. */
+  public boolean needsErasureInCopy() {
+    return sites.values().stream().allMatch(site -> site.state().equals(COPIED))
+        && sites.values().stream().allMatch(site -> site.detail().contains(HOLDS_RECORD));
   }
 
   /**
@@ -56,7 +98,8 @@ public record ErasureReport(Map<String, SiteState> sites) {
     boolean wasComplete = false;
     while (true) {
       ErasureReport report = read(clients, table, key);
-      if (report.isComplete() ? wasComplete : System.nanoTime() - deadlineNanos >= 0) {
+      boolean isFinal = report.needsErasureInCopy() || System.nanoTime() - deadlineNanos >= 0;
+      if (report.isComplete() ? wasComplete : isFinal) {
         return report;
       }
       wasComplete = report.isComplete();

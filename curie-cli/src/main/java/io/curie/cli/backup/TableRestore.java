@@ -154,6 +154,10 @@ public final class TableRestore {
 
     if (!isTableDeclared) {
       site.send(ApiRequest.createTable(targetTable, /* requireContext= */ null));
+      String sourceTable = batch.getFirst().key().getTable();
+      site.send(
+          ApiRequest.administer(
+              AdminOperation.TABLE_MARK_COPY, Map.of("table", targetTable, "source", sourceTable)));
       isTableDeclared = true;
     }
     Set<String> erasedKeys = findErasedKeys(batch);

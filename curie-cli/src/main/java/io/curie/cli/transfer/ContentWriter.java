@@ -3,6 +3,7 @@ package io.curie.cli.transfer;
 import static java.util.Objects.requireNonNull;
 
 import io.curie.client.CurieClient;
+import io.curie.protocol.Attribution;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.ImportPreview;
@@ -98,6 +99,7 @@ public final class ContentWriter {
   }
 
   private final CurieClient client;
+  private final Attribution attribution;
   private final ImportRequests requests;
   private final boolean isDryRun;
   private final DryRunHistory history = new DryRunHistory();
@@ -105,6 +107,17 @@ public final class ContentWriter {
 
   public ContentWriter(CurieClient client, String table, WritePolicy policy, boolean isDryRun)
       throws IOException {
+    this(client, table, policy, isDryRun, Attribution.NONE);
+  }
+
+  ContentWriter(
+      CurieClient client,
+      String table,
+      WritePolicy policy,
+      boolean isDryRun,
+      Attribution attribution)
+      throws IOException {
+    this.attribution = attribution;
     this.client = client;
     this.isDryRun = isDryRun;
     requests = new ImportRequests(table, Responses.fetchOrigin(client, table), policy);
@@ -189,8 +202,11 @@ public final class ContentWriter {
   }
 
   private Request createBulk(List<Task> tasks) {
-    return new Request.Bulk(
-        requests.table(), tasks.stream().<Request.RecordWrite>map(Task::getRequest).toList(), null);
+    return attribution.applyTo(
+        new Request.Bulk(
+            requests.table(),
+            tasks.stream().<Request.RecordWrite>map(Task::getRequest).toList(),
+            null));
   }
 
   private Request createPreview(List<Task> tasks) {

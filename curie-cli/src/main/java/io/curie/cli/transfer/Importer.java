@@ -6,6 +6,7 @@ import io.curie.cli.api.ApiException;
 import io.curie.cli.transfer.ContentWriter.Outcome;
 import io.curie.cli.transfer.ContentWriter.Status;
 import io.curie.client.CurieClient;
+import io.curie.protocol.Attribution;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Response;
 import java.io.IOException;
@@ -58,12 +59,18 @@ public final class Importer {
   private final Paths paths;
   private final Progress progress;
   private volatile boolean isStopRequested;
+  private Attribution attribution = Attribution.NONE;
 
   public Importer(CurieClient client, ImportOptions options, Paths paths, Progress progress) {
     this.client = client;
     this.options = options;
     this.paths = paths;
     this.progress = progress;
+  }
+
+  /** Must precede {@link #importRows}. */
+  public void setAttribution(Attribution attribution) {
+    this.attribution = attribution;
   }
 
   /** Makes {@link #importRows} finish the rows in flight, save their checkpoint, and fail. */
@@ -171,7 +178,9 @@ public final class Importer {
       this.reader = reader;
       this.rejects = rejects;
       this.checkpoints = checkpoints;
-      writer = new ContentWriter(client, options.table(), options.policy(), options.isDryRun());
+      writer =
+          new ContentWriter(
+              client, options.table(), options.policy(), options.isDryRun(), attribution);
       keySpace =
           options.columns().keyPrefix() == null
               ? null

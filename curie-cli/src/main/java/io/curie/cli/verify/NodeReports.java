@@ -5,6 +5,7 @@ import io.curie.cli.api.ApiException;
 import io.curie.cli.api.ApiRequest;
 import io.curie.cli.verify.Verifier.Site;
 import io.curie.protocol.ScanSegment;
+import io.curie.records.HistoryRows;
 import io.curie.support.Parallel;
 import java.io.IOException;
 import java.util.Collection;
@@ -15,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,14 +93,7 @@ record NodeReports(Map<Site, JsonNode> resultsBySite) {
   /** A scan shows neither types, nor erased keys, nor discarded values. */
   private void compareDigests(
       String table, int partition, List<Site> sites, Consumer<Difference> differenceListener) {
-    long digestCount =
-        sites.stream()
-            .map(site -> getResult(site).path("partition_digests").path(partition))
-            .filter(JsonNode::isObject)
-            .map(tables -> tables.path(table))
-            .distinct()
-            .count();
-    if (digestCount > 1) {
+    if (hasDifferentDigests(table, partition, sites)) {
       differenceListener.accept(
           new Difference(
               table,
@@ -106,6 +101,31 @@ record NodeReports(Map<Site, JsonNode> resultsBySite) {
               "the sites' hashes of partition %d differ, as for another type or an erasure"
                   .formatted(partition)));
     }
+  }
+
+  /** Compares the histories of the records of {@code table}, which follow those after a heal. */
+  void compareHistory(String table, List<Site> sites, Consumer<Difference> differenceListener) {
+    long differingCount =
+        IntStream.range(0, getResult(sites.getFirst()).path("partition_digests").size())
+            .filter(partition -> hasDifferentDigests(HistoryRows.getTable(table), partition, sites))
+            .count();
+    if (differingCount > 0) {
+      differenceListener.accept(
+          new Difference(
+              table,
+              null,
+              "the sites' histories differ in %d partitions".formatted(differingCount)));
+    }
+  }
+
+  private boolean hasDifferentDigests(String table, int partition, List<Site> sites) {
+    return sites.stream()
+            .map(site -> getResult(site).path("partition_digests").path(partition))
+            .filter(JsonNode::isObject)
+            .map(tables -> tables.path(table))
+            .distinct()
+            .count()
+        > 1;
   }
 
   /** Adds the faults that {@code site} found in itself, and what it could not check. */

@@ -41,7 +41,8 @@ public final class Verifier {
     CLIENT_SCAN
   }
 
-  private record TableDefinition(boolean requireContext, Map<String, List<String>> fieldsByIndex) {}
+  private record TableDefinition(
+      boolean requireContext, int historyDays, Map<String, List<String>> fieldsByIndex) {}
 
   private final List<Site> sites;
   private final List<String> selectedTables;
@@ -138,6 +139,9 @@ public final class Verifier {
           nodeReports.compareDigests(table, agreeingSites, differences::add);
         }
       }
+      if (nodeReports != null) {
+        nodeReports.compareHistory(table, agreeingSites, differences::add);
+      }
       indexCount += definition.fieldsByIndex().size();
     }
     return new Report(
@@ -192,7 +196,11 @@ public final class Verifier {
         fieldsByIndex.put(index.path("name").asText(), fields);
       }
       catalog.put(
-          name, new TableDefinition(table.path("require_context").asBoolean(), fieldsByIndex));
+          name,
+          new TableDefinition(
+              table.path("require_context").asBoolean(),
+              table.path("history_days").asInt(),
+              fieldsByIndex));
     }
     return catalog;
   }

@@ -80,7 +80,7 @@ final class FullSyncSweep {
     List<RecordKey> absentKeys = new ArrayList<>();
     long sequence = Math.max(1, receivedKeys.getFirstSequence());
     try (var cursor = new RecordCursor(store, partition, null, lastKey)) {
-      boolean hasStoredKey = cursor.next();
+      boolean hasStoredKey = cursor.nextOutsideHistory();
       for (int passedCount = 0; hasStoredKey && passedCount < keyCount; passedCount++) {
         RecordKey key = cursor.getKey();
         int order =
@@ -94,7 +94,7 @@ final class FullSyncSweep {
         }
         if (order <= 0) {
           lastKey = key;
-          hasStoredKey = cursor.next();
+          hasStoredKey = cursor.nextOutsideHistory();
         }
       }
       if (hasStoredKey) {

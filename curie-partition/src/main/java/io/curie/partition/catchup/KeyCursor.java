@@ -35,6 +35,12 @@ final class KeyCursor implements AutoCloseable {
     return new KeyCursor(() -> cursor.next() ? cursor.getKey() : null, cursor::close);
   }
 
+  /** Like {@link #openStored}, without the history, which no catch-up transfers. */
+  static KeyCursor openRecords(StoreReader reader, int partition, @Nullable RecordKey after) {
+    var cursor = new RecordCursor(reader, partition, null, after);
+    return new KeyCursor(() -> cursor.nextOutsideHistory() ? cursor.getKey() : null, cursor::close);
+  }
+
   /** Returns the union of {@code cursors}. Closing it closes them. */
   static KeyCursor merge(List<KeyCursor> cursors) {
     if (cursors.size() == 1) {

@@ -110,7 +110,7 @@ public final class PinnedState {
     parts.add(selectChangedKeys(applied.max(coverage.getBaseSequences()), start));
     if (coverage.fullSync() != null) {
       RecordKey lastSentKey = Comparators.max(after, coverage.fullSync().lastKey(), KEY_ORDER);
-      parts.add(() -> KeyCursor.openStored(snapshot, partition, lastSentKey));
+      parts.add(() -> KeyCursor.openRecords(snapshot, partition, lastSentKey));
     }
     return () -> KeyCursor.merge(parts.stream().map(Supplier::get).toList());
   }

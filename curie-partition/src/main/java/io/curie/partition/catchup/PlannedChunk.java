@@ -3,6 +3,7 @@ package io.curie.partition.catchup;
 import io.curie.crdt.RecordKey;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.protocol.Encoded;
+import io.curie.records.HistoryRows;
 import io.curie.records.JoinPlans;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -24,7 +25,7 @@ public record PlannedChunk(RowChunk chunk, long planTime, JoinPlans plans) {
     List<RecordKey> keys = Row.decodeKeys(chunk.rows());
     return IntStream.range(0, keys.size())
         .filter(index -> !plans.hasPlan(index))
-        .mapToObj(keys::get)
+        .mapToObj(index -> HistoryRows.getRecordKey(keys.get(index)))
         .toList();
   }
 }

@@ -34,7 +34,7 @@ public record Row(RecordKey key, RecordDiff diff) {
   }
 
   /** Visits each key of encoded rows, with its diff still encoded. */
-  static void forEachEncoded(byte[] bytes, BiConsumer<RecordKey, byte[]> visitor) {
+  public static void forEachEncoded(byte[] bytes, BiConsumer<RecordKey, byte[]> visitor) {
     var reader = new ByteReader(bytes);
     for (RecordKey key : reader.readList(RecordKey::decode)) {
       visitor.accept(key, reader.readBytes());

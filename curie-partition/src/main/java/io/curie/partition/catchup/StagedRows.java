@@ -12,6 +12,7 @@ import io.curie.partition.migration.Version1Rows;
 import io.curie.partition.stream.DeltaLog;
 import io.curie.protocol.Encoded;
 import io.curie.protocol.Encoded.Fixed;
+import io.curie.records.HistoryRows;
 import io.curie.records.JoinBatch;
 import io.curie.records.JoinPlans;
 import io.curie.records.KeyedJoin;
@@ -546,6 +547,7 @@ public final class StagedRows implements StagedRowsView {
     List<KeyedJoin> joins = new ArrayList<>();
     Row.forEachEncoded(
         chunk.rows(), (key, diff) -> joins.add(createJoin(key, diff, sourceSequences)));
+    joins.removeIf(join -> HistoryRows.isRowKey(join.key())); // A restore adds them directly.
     return joins;
   }
 

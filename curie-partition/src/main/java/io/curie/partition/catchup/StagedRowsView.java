@@ -1,5 +1,7 @@
 package io.curie.partition.catchup;
 
+import io.curie.control.api.CatchUp;
+import io.curie.control.api.Epoch;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
@@ -53,4 +55,15 @@ public interface StagedRowsView {
    * Returns the next {@code limit} keys after {@code after} for which {@link #read} may have data.
    */
   List<RecordKey> listKeys(@Nullable RecordKey after, int limit);
+
+  /**
+   * A catch-up is no longer listed once the leaders have applied it, while a follower may still
+   * hold it as staged. So only an epoch that lists it as transferring proves that it is not
+   * admitted.
+   */
+  default boolean mayBeAdmittedBy(Epoch next) {
+    CatchUp listed = next.catchUp();
+    return getPhase() == StagedRows.Phase.STAGED
+        && (listed == null || listed.id() != getCatchUpId() || listed.isAdmitted());
+  }
 }

@@ -18,6 +18,7 @@ import io.curie.partition.catchup.PlannedChunk;
 import io.curie.partition.catchup.StagedRows;
 import io.curie.partition.catchup.StagedRowsView;
 import io.curie.partition.catchup.StepProposer;
+import io.curie.partition.history.HistoryMessage;
 import io.curie.partition.state.ApplyResult;
 import io.curie.partition.state.Command;
 import io.curie.partition.state.EncodedWrite;
@@ -57,6 +58,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
   private final CatalogChangeTracker catalogChanges;
   private final EpochGrant grant;
   private final FloorPruner floorPruner;
+  private final HistoryLeader history;
   private final StepProposer stepProposer;
   private final Runnable update;
   private final WriteHolds writeHolds;
@@ -147,6 +149,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
             state::getRestartSequence,
             this::proposeDeltas,
             branchMatcher);
+    history = new HistoryLeader(services, group, state, streams, () -> this.latestEpoch);
     services.statusPacer().addLeader(group.getId(), streams);
   }
 
@@ -156,6 +159,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
     catchUpSource.closeSenders();
     streams.close();
     batches.close();
+    history.close();
     proposals.close();
     writeHolds.releaseAll();
   }
@@ -244,6 +248,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
           needsUpdate = streams.receiveAcknowledgment(sender, acknowledgment);
       case StreamMessage.Status status -> streams.receiveStatus(status);
       case StreamMessage.Unavailable unavailable -> streams.receiveUnavailable(sender, unavailable);
+      case HistoryMessage pull -> history.receive(sender, pull);
       case RowRequest request -> catchUpSource.receive(sender, request);
       case RowChunk chunk when catchUp != null && group.hasDiskSpace() -> catchUp.receive(chunk);
       case RowProbe probe when catchUp != null && group.hasDiskSpace() -> catchUp.receive(probe);
@@ -285,6 +290,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
       delayedCommands.proposeAll(); // The next epoch may not come.
     }
     floorPruner.poll(latestEpoch.actor(), streams);
+    history.poll();
     reportedProgress = null;
     update.run();
   }

@@ -7,7 +7,7 @@ import io.curie.storage.StoreReader;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,22 +25,21 @@ public record RangeDigest(
   public static RangeDigest compute(
       StoreReader reader, int partition, @Nullable RecordKey after, int maxBytes) {
     try (var cursor = new RecordCursor(reader, partition, null, after)) {
-      return compute(cursor, maxBytes, (_, _) -> {});
+      return compute(cursor, maxBytes, (_, _) -> true);
     }
   }
 
-  /** Hashes about {@code maxBytes} of the next records, and passes each to {@code visitor}. */
+  /** Hashes about {@code maxBytes} of the next records, but none that {@code visitor} refuses. */
   public static RangeDigest compute(
-      RecordCursor cursor, int maxBytes, BiConsumer<RecordKey, CrdtRecord> visitor) {
+      RecordCursor cursor, int maxBytes, BiPredicate<RecordKey, CrdtRecord> visitor) {
     Map<String, TableDigest> tables = new TreeMap<>();
     int tombstoneCount = 0;
     long sizeBytes = 0;
     while (cursor.next()) {
       RecordKey key = cursor.getKey();
       CrdtRecord record = cursor.getRecord();
-      visitor.accept(key, record);
       long digest = record.getDigestWithFlags() * (2L * key.hashCode() + 1);
-      if (digest != 0) {
+      if (visitor.test(key, record) && digest != 0) {
         String table = key.getTable();
         tables.merge(
             table, new TableDigest(table, digest, record.isPresent() ? 1 : 0), TableDigest::add);

@@ -5,6 +5,7 @@ import com.google.common.collect.Lists;
 import io.curie.crdt.Delta;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
+import io.curie.partition.history.HistoryLog;
 import io.curie.partition.migration.Version3Admission;
 import io.curie.partition.stream.DeltaLog;
 import io.curie.partition.stream.StreamEntry.Header;
@@ -44,6 +45,7 @@ final class AdmittedDeltas {
 
   private final SequencedMap<RecordKey, List<Delta>> deltasByKey = new LinkedHashMap<>();
   private final DeltaLog log;
+  private final HistoryLog history;
   private final Listener listener;
 
   private final UnloadedDeltas unloaded;
@@ -51,12 +53,14 @@ final class AdmittedDeltas {
   private final long maxKeyBytes;
 
   /** {@code maxShardBytes} bounds the loaded deltas of all partitions, and those of one key. */
-  AdmittedDeltas(DeltaLog log, long maxShardBytes, int partitionCount, Listener listener) {
+  AdmittedDeltas(
+      DeltaLog log, HistoryLog history, long maxShardBytes, int partitionCount, Listener listener) {
     unloaded = new UnloadedDeltas(log);
     maxLoadedBytes = maxShardBytes / partitionCount;
     maxKeyBytes = maxShardBytes;
     log.setTruncationLimit(unloaded::limitTruncation);
     this.log = log;
+    this.history = history;
     this.listener = listener;
   }
 
@@ -77,10 +81,14 @@ final class AdmittedDeltas {
     long byteCount = 0;
     for (long index = 0; headers.hasNext(); index++) {
       Header header = headers.next();
+      Delta delta = log.readDelta(header.dot());
       byteCount += header.sizeBytes();
-      boolean isFirstOfKey;
-      if (byteCount <= maxLoadedBytes) {
-        isFirstOfKey = loadDelta(header).size() == 1;
+      boolean isFirstOfKey = false;
+      if (delta.isHistory()) {
+        // It enters the change feed, so it needs the same order on all replicas.
+        history.addDelta(header.key(), delta);
+      } else if (byteCount <= maxLoadedBytes) {
+        isFirstOfKey = addDelta(header.key(), delta).size() == 1;
       } else {
         isFirstOfKey = !contains(header.key());
         unloaded.addDelta(header, through);
@@ -93,9 +101,9 @@ final class AdmittedDeltas {
   }
 
   /** Returns the loaded deltas of its key. */
-  private List<Delta> loadDelta(Header header) {
-    List<Delta> deltas = deltasByKey.computeIfAbsent(header.key(), _ -> new ArrayList<>(1));
-    deltas.add(log.readDelta(header.dot()));
+  private List<Delta> addDelta(RecordKey key, Delta delta) {
+    List<Delta> deltas = deltasByKey.computeIfAbsent(key, _ -> new ArrayList<>(1));
+    deltas.add(delta);
     return deltas;
   }
 
@@ -108,7 +116,7 @@ final class AdmittedDeltas {
     long byteCount = 0;
     for (Iterator<Header> headers = unloaded.removeKey(key); headers.hasNext(); ) {
       Header header = headers.next();
-      loadDelta(header);
+      addDelta(key, log.readDelta(header.dot()));
       byteCount += header.sizeBytes();
       if (byteCount > maxKeyBytes || (mergedCount > 0 && !headers.hasNext())) {
         mergedCount += mergeLoaded(key);

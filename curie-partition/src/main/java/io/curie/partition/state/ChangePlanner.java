@@ -28,15 +28,16 @@ final class ChangePlanner {
   private static final int EXPANSION_FACTOR = 8;
 
   /** The deltas and the effect of a write, or its rejection, or neither if it was not evaluated. */
-  record Evaluation(@Nullable PlannedChange change, @Nullable CurieException rejection) {
-    static final Evaluation NONE = new Evaluation(null, null);
+  record Evaluation(
+      List<Delta> deltas, @Nullable PlannedChange change, @Nullable CurieException rejection) {
+    static final Evaluation NONE = new Evaluation(List.of(), null, null);
 
     /** Returns or throws what {@code evaluation} would, and calls it only if that is unknown. */
     List<Delta> getDeltas(Supplier<List<Delta>> evaluation) {
       if (rejection != null) {
         throw rejection;
       }
-      return change == null ? evaluation.get() : change.getDeltas();
+      return change == null ? evaluation.get() : deltas;
     }
   }
 
@@ -204,9 +205,9 @@ final class ChangePlanner {
         List<Delta> deltas =
             evaluator.evaluateMutation(
                 before, write.mutation(), write.context(), command.timestampMillis());
-        evaluation = new Evaluation(planner.apply(deltas), null);
+        evaluation = new Evaluation(deltas, planner.apply(Delta.withoutHistory(deltas)), null);
       } catch (CurieException rejection) {
-        evaluation = new Evaluation(null, rejection);
+        evaluation = new Evaluation(List.of(), null, rejection);
       } catch (RuntimeException _) {
         // The context has not been checked yet. If it passes, the evaluation fails again.
         evaluation = Evaluation.NONE;

@@ -10,6 +10,8 @@ import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.catchup.ChangeIndex;
 import io.curie.partition.catchup.PlannedChunk;
 import io.curie.partition.catchup.StagedRows;
+import io.curie.partition.history.HistoryGap;
+import io.curie.partition.history.HistoryMessage;
 import io.curie.partition.stream.BranchTip;
 import io.curie.partition.stream.DeltaRun;
 import io.curie.partition.stream.DeltaRunCodec;
@@ -186,6 +188,19 @@ public sealed interface Command {
   @Tag(50)
   record Batch(BatchCommand command) implements Command {}
 
+  /** Runs {@link HistoryLog#addItems}. */
+  @Tag(120)
+  record AddHistory(List<HistoryMessage.Item> items, @Nullable HistoryGap filledGap)
+      implements Command {
+    List<RecordKey> listKeys() {
+      return items.stream().map(HistoryMessage.Item::key).distinct().toList();
+    }
+  }
+
+  /** Runs {@link HistoryLog#removeExpired}. */
+  @Tag(121)
+  record ExpireHistory(int day) implements Command {}
+
   default byte[] toBytes() {
     var writer =
         new ByteWriter(
@@ -206,8 +221,8 @@ public sealed interface Command {
           CommandCodec.STAGE_ROWS_TAG,
           ApplyRows.URGENT_TAG ->
           WorkClass.CATCH_UP_RECEIVE;
-      case CommandCodec.APPLY_ROWS_TAG -> WorkClass.WRITE_BACK;
-      case CommandCodec.PRUNE_FLOORS_TAG -> WorkClass.CLEANUP;
+      case CommandCodec.APPLY_ROWS_TAG, CommandCodec.ADD_HISTORY_TAG -> WorkClass.WRITE_BACK;
+      case CommandCodec.PRUNE_FLOORS_TAG, CommandCodec.EXPIRE_HISTORY_TAG -> WorkClass.CLEANUP;
       case CommandCodec.SCRUB_TAG -> WorkClass.SCRUB;
       default -> WorkClass.LOG_APPLY;
     };

@@ -53,6 +53,7 @@ final class CommandLoader {
       case Command.PruneFloors prune -> records.loadForUpdate(partition, prune.keys(), onLoaded);
       case Command.StageRows stage ->
           records.loadForUpdate(partition, stage.chunk().listUnplannedKeys(), onLoaded);
+      case Command.AddHistory add -> records.load(partition, add.listKeys(), onLoaded);
       default -> onLoaded.run();
     }
   }

@@ -5,6 +5,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import io.curie.crdt.ChangeCost;
 import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.Mutation;
 import io.curie.crdt.RecordEstimate;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
@@ -77,6 +78,7 @@ public final class DetachedWrites {
     boolean isNew = !state.hasOutcome(id) && writeIds.add(id);
     for (WriteCommand write : writes) {
       entryCount += ChangeCost.estimateDeltaCount(write.mutation());
+      entryCount += write.mutation() instanceof Mutation.Recorded ? 1 : 0;
       var bounds =
           new RecordEstimate.SequenceBounds(
               state.getLocalSequence() + entryCount, state.getLocalSequence() + gapEndCount);

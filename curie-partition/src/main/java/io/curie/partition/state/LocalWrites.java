@@ -241,8 +241,11 @@ final class LocalWrites {
     }
     if (!written.isEmpty()) {
       written.forEach(delta -> rows.recordDelta(key, delta.getDot()));
-      if (state.applyDeltas(key, before, written, planned.change())) {
+      if (state.applyDeltas(key, before, Delta.withoutHistory(written), planned.change())) {
         feed.append(key);
+      }
+      if (written.getLast().isHistory()) {
+        state.getHistory().addDelta(key, written.getLast());
       }
       // Other sites admit whole epochs, so they show all of these deltas or none.
       for (Delta delta : written) {

@@ -13,8 +13,10 @@ import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.ChangeIndex;
 import io.curie.partition.catchup.PinnedState;
+import io.curie.partition.catchup.PlannedChunk;
 import io.curie.partition.catchup.StagedRows;
 import io.curie.partition.catchup.StagedRowsView;
+import io.curie.partition.history.HistoryLog;
 import io.curie.partition.state.ChangePlanner.MergePlan;
 import io.curie.partition.state.ChangePlanner.WritePlan;
 import io.curie.partition.state.PendingAdvance.Stage;
@@ -68,6 +70,7 @@ public final class PartitionState implements PartitionView {
   private final LocalWrites writes;
   private final BatchTable batches;
   private final ChangeFeed feed;
+  private final HistoryLog history;
   private final TermHistory termHistory;
   private final AppliedBranches branches;
   private final AdmittedDeltas admittedDeltas;
@@ -98,8 +101,6 @@ public final class PartitionState implements PartitionView {
     SavedParts parts = SavedParts.read(store, partition);
     deltas = new DeltaLog(store, partition, tuning.chunkBytes(), parts.find(SavedParts.DELTAS));
     long maxAdmittedBytes = tuning.getMemory().getAdmittedDeltaBytes();
-    admittedDeltas =
-        new AdmittedDeltas(deltas, maxAdmittedBytes, partitionCount, new AdmissionEffects());
     long maxDeferredBytes =
         Math.min(
             maxAdmittedBytes / partitionCount,
@@ -107,6 +108,11 @@ public final class PartitionState implements PartitionView {
     changes = new ChangeIndex(store, partition, tuning, deltas, parts.find(SavedParts.CHANGES));
     var feedMarks = new FeedMarks(store, partition, parts.find(SavedParts.FEED_MARKS));
     feed = new ChangeFeed(store, partition, tuning, feedMarks, parts.find(SavedParts.FEED));
+    var historyEffects = new HistoryEffects(feed, listener);
+    history = new HistoryLog(records, partition, historyEffects, parts.find(SavedParts.HISTORY));
+    admittedDeltas =
+        new AdmittedDeltas(
+            deltas, history, maxAdmittedBytes, partitionCount, new AdmissionEffects());
     rows =
         new StagedRows(
             records,
@@ -115,7 +121,7 @@ public final class PartitionState implements PartitionView {
             maxDeferredBytes,
             deltas,
             changes,
-            new RowEffects(feed, listener),
+            new RowEffects(feed, history, listener),
             parts.find(SavedParts.CATCH_UP));
     idempotency = new IdempotencyTable(store, partition, parts.find(SavedParts.IDEMPOTENCY));
     loader = new CommandLoader(records, partition, deltas, idempotency);
@@ -157,6 +163,7 @@ public final class PartitionState implements PartitionView {
     parts.put(SavedParts.IDEMPOTENCY, idempotency.save());
     parts.put(SavedParts.FEED, feed.save());
     parts.put(SavedParts.FEED_MARKS, feed.getMarks().save());
+    parts.put(SavedParts.HISTORY, history.save());
     termHistory.save();
     parts.write(store, partition);
   }
@@ -305,6 +312,11 @@ public final class PartitionState implements PartitionView {
   }
 
   @Override
+  public HistoryLog getHistory() {
+    return history;
+  }
+
+  @Override
   public FullSyncStatus getFullSyncStatus() {
     return new FullSyncStatus(
         rows.getTransfer().isFullSync() ? 1 : 0,
@@ -430,7 +442,7 @@ public final class PartitionState implements PartitionView {
   @Override
   public boolean isChangedBy(Epoch next) {
     return next.number() > getEpochNumber()
-        && (deltas.hasStagedWithin(next.vector()) || mayAdmitStagedRows(next));
+        && (deltas.hasStagedWithin(next.vector()) || rows.mayBeAdmittedBy(next));
   }
 
   @Override
@@ -496,7 +508,13 @@ public final class PartitionState implements PartitionView {
         }
         purges.discardDeltasOutside(run, receivedSequence, deltas.getReceivedSequence(run.actor()));
       }
-      case Command.StageRows stage -> rows.stage(stage.chunk());
+      case Command.StageRows(PlannedChunk planned) -> {
+        HistoryEffects.addRestoredRows(
+            history, epoch, planned.chunk(), deltas.getAppliedSequences());
+        rows.stage(planned);
+      }
+      case Command.AddHistory add -> history.addItems(add.items(), add.filledGap());
+      case Command.ExpireHistory(int day) -> history.removeExpired(day);
       case Command.StageVersion1Rows stage -> rows.stageVersion1(stage.chunk());
       case Command.ApplyRows step -> rows.runStep(step.keyCount());
       case Command.PruneBacklog prune -> pruneBacklog(prune);
@@ -555,7 +573,9 @@ public final class PartitionState implements PartitionView {
 
   private void admitCatchUp(CatchUp admitted) {
     listener.onCatchUpAdmitting();
+    VersionVector sequences = deltas.getAppliedSequences();
     rows.admit(admitted.id());
+    history.recordCatchUp(sequences, deltas.getAppliedSequences());
     // A pin has every delta of its epochs, so any others are of a rolled-back site's other branch.
     dropUnapplied(deltas.listActorsStagedWithin(admitted.vectorAfter()));
     feed.publish();
@@ -592,17 +612,6 @@ public final class PartitionState implements PartitionView {
       listener.onPinReached(
           pin.catchUpId(), new PinnedState(store, partition, deltas, changes, feed.getPosition()));
     }
-  }
-
-  /**
-   * A catch-up is no longer listed once the leaders have applied it, while a follower may still
-   * hold it as staged. So only an epoch that lists it as transferring proves that it is not
-   * admitted.
-   */
-  private boolean mayAdmitStagedRows(Epoch next) {
-    CatchUp listed = next.catchUp();
-    return rows.getPhase() == StagedRows.Phase.STAGED
-        && (listed == null || listed.id() != rows.getCatchUpId() || listed.isAdmitted());
   }
 
   private @Nullable CatchUp findAdmittedCatchUp(Epoch next) {
@@ -654,6 +663,9 @@ public final class PartitionState implements PartitionView {
       RecordKey key, CrdtRecord before, List<Delta> keyDeltas, @Nullable PlannedChange plan) {
     MergeResult result = rows.applyDeltas(key, before, keyDeltas, plan);
     purges.purgeIfErased(key, result);
+    if (result.isErased()) {
+      history.removeRecord(key);
+    }
     return result.isChanged();
   }
 

@@ -7,6 +7,7 @@ import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.StagedRows;
 import io.curie.partition.catchup.StagedRowsView;
+import io.curie.partition.history.HistoryView;
 import io.curie.partition.stream.DeltaLogView;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,8 @@ public interface PartitionView {
   StagedRowsView getRows();
 
   BatchTable getBatches();
+
+  HistoryView getHistory();
 
   FullSyncStatus getFullSyncStatus();
 

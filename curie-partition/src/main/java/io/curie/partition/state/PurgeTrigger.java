@@ -36,6 +36,7 @@ record PurgeTrigger(RecordStore records, int partition, ReplicaListener listener
           intent.listKeys().forEach(this::purgeIfErased);
       case Command.StageDeltas(DeltaRun run, _) -> discardDeltasOutside(run, 0, 0);
       case Command.StageRows _, Command.StageVersion1Rows _ -> listener.onErasedData();
+      case Command.AddHistory add -> add.listKeys().forEach(this::purgeIfErased);
       default -> {}
     }
   }

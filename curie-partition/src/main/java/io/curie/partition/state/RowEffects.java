@@ -2,9 +2,11 @@ package io.curie.partition.state;
 
 import io.curie.crdt.RecordKey;
 import io.curie.partition.catchup.StagedRows;
+import io.curie.partition.history.HistoryLog;
 
-/** Passes the effects of a catch-up to the change feed and to the replica. */
-record RowEffects(ChangeFeed feed, ReplicaListener listener) implements StagedRows.Listener {
+/** Passes the effects of a catch-up to the change feed, the history and to the replica. */
+record RowEffects(ChangeFeed feed, HistoryLog history, ReplicaListener listener)
+    implements StagedRows.Listener {
   @Override
   public void onChanged(RecordKey key) {
     feed.append(key);
@@ -22,6 +24,7 @@ record RowEffects(ChangeFeed feed, ReplicaListener listener) implements StagedRo
 
   @Override
   public void onErasedRecord(RecordKey key) {
+    history.markErased(key);
     listener.onErasureStaged(key);
   }
 }

@@ -15,6 +15,7 @@ import io.curie.crdt.ReplacedSuffix;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.Row;
 import io.curie.protocol.CurieException;
+import io.curie.records.HistoryRows;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -255,6 +256,7 @@ public record SalvageMerge(
   private boolean dependsOnUnknownFork(RecordKey key, CrdtRecord salvaged, CrdtRecord existing) {
     return !BranchHistory.RECORDS.contains(key)
         && !SalvagedRemovals.RECORDS.contains(key)
+        && !HistoryRows.isRowKey(key)
         && !salvaged.isErased()
         && !existing.isErased()
         && forkRanges.stream()

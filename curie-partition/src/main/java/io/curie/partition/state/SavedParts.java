@@ -4,6 +4,8 @@ import io.curie.partition.catchup.ChangeIndex;
 import io.curie.partition.catchup.ChangeIndexSavedCodec;
 import io.curie.partition.catchup.StagedRows;
 import io.curie.partition.catchup.StagedRowsSavedCodec;
+import io.curie.partition.history.HistoryLog;
+import io.curie.partition.history.HistoryLogSavedCodec;
 import io.curie.partition.migration.PartitionMigration;
 import io.curie.partition.stream.DeltaLog;
 import io.curie.partition.stream.DeltaLogSavedCodec;
@@ -62,6 +64,9 @@ record SavedParts(Map<String, byte[]> partsByName) {
 
   static final StoredFormat<BatchTable.Saved> BATCHES =
       new StoredFormat<>("batches", 4, BatchTableSavedCodec::encode, BatchTableSavedCodec::decode);
+
+  static final StoredFormat<HistoryLog.Saved> HISTORY =
+      new StoredFormat<>("history", 4, HistoryLogSavedCodec::encode, HistoryLogSavedCodec::decode);
 
   SavedParts() {
     this(new LinkedHashMap<>());

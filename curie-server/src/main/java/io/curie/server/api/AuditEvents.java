@@ -8,9 +8,13 @@ import io.curie.partition.catchup.Row;
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.Limits;
+import io.curie.protocol.ReadHistory;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
+import io.curie.protocol.RevertJob;
+import io.curie.protocol.RevertPage;
+import io.curie.protocol.RevertResult;
 import io.curie.protocol.Value;
 import io.curie.server.audit.AuditEvent;
 import java.util.ArrayList;
@@ -141,6 +145,7 @@ final class AuditEvents {
   private static @Nullable String getTarget(Request request) {
     return switch (request) {
       case Request.RecordRequest _ -> null;
+      case RevertJob revert -> revert.job();
       case Request.Query query -> query.index();
       case Request.Count count -> count.index();
       case Request.PutIndex definition -> definition.index();
@@ -169,6 +174,7 @@ final class AuditEvents {
   private static List<String> getKeys(Request request, @Nullable Response response) {
     return switch (request) {
       case Request.RecordRequest recordRequest -> List.of(recordRequest.key());
+      case ReadHistory read -> List.of(read.key());
       case Request.MultiGet multiGet -> multiGet.keys();
       case Request.PreviewImports preview ->
           preview.imports().stream().map(Request.ImportRecord::key).toList();
@@ -193,6 +199,7 @@ final class AuditEvents {
     return switch (response) {
       case Response.QueryPage page -> page.keys();
       case Response.KeyPage page -> page.keys();
+      case RevertPage page -> page.results().stream().map(RevertResult::key).toList();
       case Response.RecordPage page -> page.records().stream().map(RecordData::key).toList();
       case Response.ChangePage page -> page.changes().stream().map(Response.Change::key).toList();
       case null, default -> List.of();

@@ -1,5 +1,6 @@
 package io.curie.server.api;
 
+import io.curie.crdt.Author;
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Limits;
@@ -233,7 +234,11 @@ public final class Gateway {
       }
       var client =
           new ClientCallback(
-              call, session::isClosed, call::recheckToken, credential.getRestriction());
+              call,
+              session::isClosed,
+              call::recheckToken,
+              credential.getRestriction(),
+              new Author(credential.name(), session.getUser(), null));
       loop.runGuarded(() -> backend.submit(request, client));
     }
   }

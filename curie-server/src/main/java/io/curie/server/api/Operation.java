@@ -1,7 +1,10 @@
 package io.curie.server.api;
 
 import io.curie.protocol.AdminOperation;
+import io.curie.protocol.AttributedWrite;
+import io.curie.protocol.ReadHistory;
 import io.curie.protocol.Request;
+import io.curie.protocol.RevertJob;
 import io.curie.protocol.SnapshotRequest;
 import io.curie.protocol.Update;
 import io.curie.shard.catalog.Credential;
@@ -16,6 +19,7 @@ enum Operation {
   SCAN(Role.READ),
   CONFLICTS(Role.READ),
   CHANGES(Role.READ),
+  HISTORY(Role.READ),
   QUERY(Role.READ),
   COUNT(Role.COUNT),
   /** Opens or closes a snapshot. Its reads are checked like others. */
@@ -26,6 +30,8 @@ enum Operation {
   IMPORT(Role.WRITE),
   /** Writes nothing, but can test a guess of a value that a context read, as a write can. */
   PREVIEW_IMPORTS(Role.WRITE),
+  REVERT(Role.WRITE),
+  PREVIEW_REVERT(Role.WRITE),
   RESTORE(Role.ADMIN),
   ERASE(Role.ADMIN),
   PUT_TABLE(Role.ADMIN),
@@ -57,6 +63,9 @@ enum Operation {
       case Request.Bulk bulk when bulk.isErasure() -> ERASE;
       case Request.Bulk bulk ->
           bulk.operations().stream().anyMatch(Update::isRestoreWrite) ? RESTORE : BULK;
+      case ReadHistory _ -> HISTORY;
+      case RevertJob revert -> revert.isDryRun() ? PREVIEW_REVERT : REVERT;
+      case AttributedWrite write -> of(write.request());
       case Request.Scan _ -> SCAN;
       case Request.ListConflicts _ -> CONFLICTS;
       case Request.ReadChanges _ -> CHANGES;

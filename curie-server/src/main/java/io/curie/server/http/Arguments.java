@@ -1,6 +1,7 @@
 package io.curie.server.http;
 
 import io.curie.protocol.AdminOperation;
+import io.curie.protocol.Attribution;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.FeedOptions;
 import io.curie.protocol.FieldPath;
@@ -71,6 +72,7 @@ final class Arguments {
           new SnapshotRequest.Read(
               JsonValues.parseOpaque("Curie-Snapshot", snapshots.getFirst()), request);
     }
+    request = getAttribution().applyTo(request);
     List<byte[]> versions = new ArrayList<>();
     for (String header : headers.getAll("Curie-After")) {
       for (String version : header.split(",", -1)) {
@@ -169,11 +171,25 @@ final class Arguments {
   }
 
   @Nullable IdempotencyKey findIdempotencyKey() {
-    List<String> values = headers.getAll("Idempotency-Key");
-    if (values.size() > 1) {
-      throw CurieException.invalidRequest("Idempotency-Key is given twice");
+    String key = findHeader("Idempotency-Key");
+    return key == null ? null : new IdempotencyKey.Named(key);
+  }
+
+  /** A header cannot hold all text, so that of the user is percent-encoded. */
+  Attribution getAttribution() {
+    String user = findHeader("Curie-User");
+    return new Attribution(
+        user == null ? null : RequestTarget.decode("Curie-User", user), findHeader("Curie-Job"));
+  }
+
+  private @Nullable String findHeader(String name) {
+    if (!headers.contains(name)) {
+      return null;
     }
-    return values.isEmpty() ? null : new IdempotencyKey.Named(values.getFirst());
+    if (headers.getAll(name).size() > 1) {
+      throw CurieException.invalidRequest(name + " is given twice");
+    }
+    return headers.get(name);
   }
 
   /** An empty context is an error, because a delete without one removes more. */

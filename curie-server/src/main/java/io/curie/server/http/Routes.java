@@ -7,9 +7,11 @@ import static io.netty.handler.codec.http.HttpMethod.POST;
 import static io.netty.handler.codec.http.HttpMethod.PUT;
 
 import io.curie.protocol.AdminOperation;
+import io.curie.protocol.ReadHistory;
 import io.curie.protocol.Request;
 import io.curie.protocol.SnapshotRequest;
 import io.curie.protocol.Value;
+import io.curie.server.json.JsonHistory;
 import io.curie.server.json.JsonRequests;
 import io.curie.server.json.JsonValues;
 import io.netty.handler.codec.http.HttpMethod;
@@ -47,6 +49,23 @@ final class Routes {
               POST,
               RECORD + "/erase",
               in -> new Request.EraseRecord(in.getTable(), in.getKey(), in.findIdempotencyKey())),
+          new Route(
+              GET,
+              RECORD + "/history",
+              in -> new ReadHistory(in.getTable(), in.getKey(), in.getLimit(), in.findCursor()),
+              "limit",
+              "cursor"),
+          new Route(
+              POST, TABLE + "/history", in -> JsonHistory.parseRead(in.getTable(), in.parseBody())),
+          new Route(
+              POST,
+              TABLE + "/jobs/{job}/revert",
+              in ->
+                  JsonHistory.parseRevert(
+                      in.getTable(),
+                      in.getPathVariable("job"),
+                      in.getAttribution(),
+                      in.parseOptionalBody())),
           new Route(
               POST,
               TABLE + "/multi-get",

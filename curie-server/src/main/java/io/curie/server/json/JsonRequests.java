@@ -74,7 +74,9 @@ public final class JsonRequests {
   }
 
   public static Request.PutTable parseTableDefinition(String table, Value body) {
-    var object = new JsonObject("body", body, List.of("require_context", "field_types"));
+    var object =
+        new JsonObject("body", body, List.of("require_context", "field_types", "history_days"));
+    Value historyDays = object.find("history_days");
     Map<FieldPath, FieldType> types = new HashMap<>();
     object
         .getMap("field_types")
@@ -86,7 +88,10 @@ public final class JsonRequests {
     return new Request.PutTable(
         table,
         object.findFlag("require_context"),
-        object.find("field_types") == null ? null : types);
+        object.find("field_types") == null ? null : types,
+        historyDays == null
+            ? null
+            : Ints.saturatedCast(JsonObject.toLong("history_days", historyDays)));
   }
 
   public static Request.PutIndex parseIndexDefinition(String table, String index, Value body) {

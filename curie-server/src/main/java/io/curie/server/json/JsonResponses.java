@@ -6,10 +6,12 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.FieldType;
+import io.curie.protocol.HistoryPage;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.RecordContent;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Response;
+import io.curie.protocol.RevertPage;
 import io.curie.protocol.Topology;
 import io.curie.protocol.TypedValue;
 import io.curie.protocol.Value;
@@ -41,6 +43,8 @@ public final class JsonResponses {
     return switch (response) {
       case Response.Failure failure -> failure.code().getHttpStatus();
       case Response.BulkResults bulk when bulk.countFailures() > 0 -> MULTI_STATUS;
+      case RevertPage page when page.results().stream().anyMatch(each -> each.failure() != null) ->
+          MULTI_STATUS;
       default -> OK;
     };
   }
@@ -102,6 +106,8 @@ public final class JsonResponses {
             });
         writeOpaque("cursor", page.cursor());
       }
+      case HistoryPage page -> writeHistoryMembers(page);
+      case RevertPage page -> writeRevertMembers(page);
       case Response.QueryPage page -> writeQueryMembers(page);
       case Response.Counts counts -> writeCountMembers(counts);
       case Response.SnapshotInfo info -> {
@@ -113,6 +119,9 @@ public final class JsonResponses {
         json.writeStringField("name", table.name());
         json.writeBooleanField("require_context", table.requireContext());
         writeFieldTypes(table.fieldTypes());
+        if (table.historyDays() > 0) {
+          json.writeNumberField("history_days", table.historyDays());
+        }
       }
       case Response.Tables tables -> writeArray("tables", tables.tables(), this::writeObject);
       case Response.IndexInfo index -> {
@@ -141,6 +150,27 @@ public final class JsonResponses {
       }
       json.writeEndObject();
     }
+  }
+
+  private void writeHistoryMembers(HistoryPage page) throws IOException {
+    writeArray("entries", page.entries(), entry -> JsonHistory.writeEntry(entry, json));
+    writeOpaque("cursor", page.cursor());
+    json.writeBooleanField("complete", page.isComplete());
+    writeArray("pending_sites", page.pendingSites(), json::writeString);
+    writeAsOf(page.asOfMillis());
+  }
+
+  private void writeRevertMembers(RevertPage page) throws IOException {
+    writeObjects(
+        "results",
+        page.results(),
+        result -> {
+          JsonHistory.writeResultMembers(result, json);
+          if (result.failure() != null) {
+            writeMembers(result.failure());
+          }
+        });
+    writeOpaque("cursor", page.cursor());
   }
 
   private void writeQueryMembers(Response.QueryPage page) throws IOException {

@@ -5,6 +5,7 @@ import io.curie.protocol.AdminOperation;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldEdit;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.ReadHistory;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response.Failure;
 import io.curie.protocol.SnapshotRequest;
@@ -39,6 +40,7 @@ public final class AccessPolicy {
     }
     return switch (request) {
       case Request.Get _, Request.MultiGet _, Request.Scan _, Request.ReadChanges _ -> null;
+      case ReadHistory _ -> null;
       case Request.Query(_, _, Where where, _, _, _, _, _) ->
           findHiddenField(restriction, listFields(where));
       // The pattern names each component, so that a new one is not overlooked. Groupings are fields

@@ -10,6 +10,7 @@ import io.curie.protocol.TypedValue;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.shard.catalog.Catalog;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -44,12 +45,19 @@ record CatalogChange(
     return new CatalogChange(key, definition, Requirement.NONE);
   }
 
-  /** Returns the change of a table's field types, or none if {@code types} is null. */
-  static List<CatalogChange> listTypeChanges(
-      String table, @Nullable Map<FieldPath, FieldType> types) {
-    return types == null
-        ? List.of()
-        : List.of(put(Catalog.getTypesKey(table), Catalog.toDefinition(types)));
+  /** Returns the changes of the options in {@code request} that differ from {@code existing}. */
+  static List<CatalogChange> listOptionChanges(
+      Request.PutTable request, Catalog.@Nullable Table existing) {
+    List<CatalogChange> changes = new ArrayList<>();
+    Map<FieldPath, FieldType> types = request.fieldTypes();
+    if (types != null && (existing == null || !existing.fieldTypes().equals(types))) {
+      changes.add(put(Catalog.getTypesKey(request.table()), Catalog.toDefinition(types)));
+    }
+    Integer days = request.historyDays();
+    if (days != null && (existing == null || existing.historyDays() != days)) {
+      changes.add(put(Catalog.getHistoryKey(request.table()), Value.from(List.of(days))));
+    }
+    return changes;
   }
 
   static CatalogChange delete(String key) {

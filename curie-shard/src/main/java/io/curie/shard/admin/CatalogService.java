@@ -1,5 +1,6 @@
 package io.curie.shard.admin;
 
+import io.curie.control.api.AdminArguments;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Limits;
@@ -77,23 +78,22 @@ public final class CatalogService {
     var table = new Catalog.Table(request.table(), !Boolean.FALSE.equals(request.requireContext()));
     boolean isDefault = request.requireContext() == null;
     Catalog.Table existing = catalog.findTable(table.name());
-    boolean keepsTypes = existing != null && existing.fieldTypes().equals(request.fieldTypes());
-    List<CatalogChange> typeChanges =
-        CatalogChange.listTypeChanges(table.name(), keepsTypes ? null : request.fieldTypes());
-    if (existing != null && (isDefault || (existing.equals(table) && !table.requiresContext()))) {
-      applyChanges(typeChanges, callback);
+    List<CatalogChange> optionChanges = CatalogChange.listOptionChanges(request, existing);
+    if (existing != null
+        && (isDefault || (!existing.requiresContext() && !table.requiresContext()))) {
+      applyChanges(optionChanges, callback);
     } else if (catalog.getDroppedTables().contains(table.name())) {
       new TableRecreation(
               this,
               drops,
               table,
               isDefault,
-              typeChanges,
+              optionChanges,
               current -> putTable(current, request, drops, callback),
               callback)
           .start(catalog);
     } else {
-      declareTable(table, isDefault, typeChanges, callback);
+      declareTable(table, isDefault, optionChanges, callback);
     }
   }
 
@@ -103,12 +103,12 @@ public final class CatalogService {
   private void declareTable(
       Catalog.Table table,
       boolean isDefault,
-      List<CatalogChange> typeChanges,
+      List<CatalogChange> optionChanges,
       Consumer<Response> callback) {
     Requirement require = isDefault ? Requirement.ABSENT : Requirement.NONE;
     String key = Catalog.getTableKey(table.name());
-    // The types come first, so that no write finds the table without them.
-    List<CatalogChange> changes = new ArrayList<>(typeChanges);
+    // The options come first, so that no write finds the table without them.
+    List<CatalogChange> changes = new ArrayList<>(optionChanges);
     changes.add(CatalogChange.putIf(require, key, Catalog.toDefinition(table)));
     applyChanges(changes, callback);
   }
@@ -157,6 +157,21 @@ public final class CatalogService {
                 response -> callback.accept(response instanceof Failure ? response : success)),
         refusal,
         callback);
+  }
+
+  /** Records that a table holds records of another one, so that erasures' statuses name it. */
+  public void markCopy(AdminArguments arguments, Consumer<Response> callback) {
+    arguments.checkNames("table", "source");
+    String table = arguments.getString("table");
+    String source = arguments.getString("source");
+    Limits.checkName("source", source);
+    var change = CatalogChange.put(Catalog.getCopyKey(table, source), Value.from(List.of()));
+    withCurrentCatalog(
+        callback,
+        catalog -> {
+          catalog.getTable(table);
+          applyChanges(List.of(change), Map.of(), callback);
+        });
   }
 
   public void putIndex(Request.PutIndex request, Consumer<Response> callback) {

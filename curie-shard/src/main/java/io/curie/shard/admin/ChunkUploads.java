@@ -2,6 +2,7 @@ package io.curie.shard.admin;
 
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
+import io.curie.crdt.RecordedWrite;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.Maintenance;
 import io.curie.partition.Partition;
@@ -14,6 +15,7 @@ import io.curie.protocol.ErrorCode;
 import io.curie.protocol.MalformedDataException;
 import io.curie.protocol.Partitioner;
 import io.curie.protocol.Response;
+import io.curie.records.HistoryRows;
 import io.curie.runtime.Environment;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest.UploadChunkPart;
@@ -117,14 +119,17 @@ public final class ChunkUploads {
             && chunk.partition() < partitionCount
             && (lastKey == null) == (chunk.pinSequences() != null);
     for (Row row : Row.decodeAll(chunk.rows())) {
+      RecordKey key = HistoryRows.getRecordKey(row.key());
+      CrdtRecord record =
+          CrdtRecord.EMPTY.join(VersionVector.EMPTY, row.diff(), VersionVector.EMPTY);
+      if (HistoryRows.isRowKey(row.key()) && !record.isEmpty()) {
+        RecordedWrite.fromRow(record).checkEffect();
+      }
       isValid &=
           (lastKey == null || lastKey.compareTo(row.key()) < 0)
-              && Partitioner.getPartition(row.key().getTable(), row.key().getKey(), partitionCount)
+              && Partitioner.getPartition(key.getTable(), key.getKey(), partitionCount)
                   == chunk.partition()
-              && !(CrdtRecord.EMPTY
-                      .join(VersionVector.EMPTY, row.diff(), VersionVector.EMPTY)
-                      .isEmpty()
-                  && chunk.end().isFullSync());
+              && !(record.isEmpty() && chunk.end().isFullSync());
       lastKey = row.key();
     }
     if (!isValid || !Objects.equals(lastKey, chunk.end().lastKey())) {

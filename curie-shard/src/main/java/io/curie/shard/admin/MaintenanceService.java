@@ -16,6 +16,7 @@ import io.curie.protocol.CurieException;
 import io.curie.protocol.Limits;
 import io.curie.protocol.Response;
 import io.curie.protocol.Value;
+import io.curie.shard.catalog.cache.CatalogCache;
 import io.curie.shard.replica.RecordExecutor;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest;
@@ -33,7 +34,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The administrative operations that move the rows of backups and report on erasures. */
-public record MaintenanceService(SiteClient siteClient, SiteDirectory directory) {
+public record MaintenanceService(
+    SiteClient siteClient, SiteDirectory directory, CatalogCache catalogs) {
   private static final Duration PURGE_CHECK_TIMEOUT = Duration.ofSeconds(2);
 
   public void execute(
@@ -221,7 +223,7 @@ public record MaintenanceService(SiteClient siteClient, SiteDirectory directory)
         callback,
         erasedKeys -> {
           if (erasedKeys.isEmpty()) {
-            respond(Map.of("state", "not_erased", "pending_nodes", List.of()), callback);
+            respondWithStatus("not_erased", Set.of(), keys.getFirst(), callback);
           } else {
             checkPurge(keys.getFirst(), callback);
           }
@@ -244,8 +246,14 @@ public record MaintenanceService(SiteClient siteClient, SiteDirectory directory)
                 }
               });
           String state = pendingNodeIds.isEmpty() ? "purged" : "purging";
-          respond(Map.of("state", state, "pending_nodes", pendingNodeIds), callback);
+          respondWithStatus(state, pendingNodeIds, key, callback);
         });
+  }
+
+  private void respondWithStatus(
+      String state, Set<Integer> pendingNodeIds, PartitionKey key, Consumer<Response> callback) {
+    List<String> copies = catalogs.get().listCopies(key.key().getTable());
+    respond(Map.of("state", state, "pending_nodes", pendingNodeIds, "copies", copies), callback);
   }
 
   private void findErasedKeys(

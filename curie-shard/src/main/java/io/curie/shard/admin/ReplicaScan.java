@@ -2,9 +2,14 @@ package io.curie.shard.admin;
 
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
+import io.curie.crdt.RecordedWrite;
+import io.curie.crdt.VersionVector;
+import io.curie.partition.history.HistoryIndex;
 import io.curie.partition.scrub.RangeDigest;
 import io.curie.partition.scrub.TableDigest;
+import io.curie.records.HistoryRows;
 import io.curie.records.RecordCursor;
+import io.curie.shard.rpc.ReplicaRequest;
 import io.curie.shard.rpc.VerificationReport.ReplicaDigest;
 import io.curie.storage.StoreSnapshot;
 import java.util.ArrayDeque;
@@ -23,6 +28,8 @@ final class ReplicaScan implements AutoCloseable {
 
   private final StoreSnapshot snapshot;
   private final int partition;
+  private final VersionVector sequences;
+  private final int firstHistoryDay;
   private final long changePosition;
   private final BiConsumer<RecordKey, CrdtRecord> visitor;
   private final Map<String, TableDigest> tables = new TreeMap<>();
@@ -38,12 +45,16 @@ final class ReplicaScan implements AutoCloseable {
   ReplicaScan(
       StoreSnapshot snapshot,
       int partition,
-      List<String> selectedTables,
+      ReplicaRequest.VerifyShard request,
+      VersionVector sequences,
       long changePosition,
       BiConsumer<RecordKey, CrdtRecord> visitor) {
     this.snapshot = snapshot;
     this.partition = partition;
-    this.selectedTables = new ArrayDeque<>(selectedTables);
+    this.sequences = sequences;
+    firstHistoryDay = request.firstHistoryDay();
+    selectedTables = new ArrayDeque<>(request.tables());
+    request.tables().forEach(table -> selectedTables.add(HistoryRows.getTable(table)));
     this.changePosition = changePosition;
     this.visitor = visitor;
   }
@@ -53,7 +64,7 @@ final class ReplicaScan implements AutoCloseable {
     if (cursor == null) {
       cursor = new RecordCursor(snapshot, partition, selectedTables.poll(), null);
     }
-    RangeDigest range = RangeDigest.compute(cursor, STEP_BYTES, visitor);
+    RangeDigest range = RangeDigest.compute(cursor, STEP_BYTES, this::visitRecord);
     range.tables().forEach(digest -> tables.merge(digest.table(), digest, TableDigest::add));
     tombstoneCount += range.tombstoneCount();
     if (range.lastKey() != null) {
@@ -61,6 +72,17 @@ final class ReplicaScan implements AutoCloseable {
     }
     close();
     return selectedTables.isEmpty();
+  }
+
+  /** Returns false for history that may have expired, or is of an unfinished restore. */
+  private boolean visitRecord(RecordKey key, CrdtRecord record) {
+    if (HistoryRows.isRowKey(key)) {
+      return RecordedWrite.getDot(record).isCoveredBy(sequences)
+          && HistoryIndex.getDay(RecordedWrite.fromRow(record).getExpiryMillis())
+              >= firstHistoryDay;
+    }
+    visitor.accept(key, record);
+    return true;
   }
 
   ReplicaDigest getDigest() {

@@ -85,7 +85,9 @@ public final class ShardVerifier {
           if (environment.clock().getMonotonicNanos() >= deadlineNanos) {
             partitions.andNot(((ReplicaReply.Unreadable) refusal).partitions());
           }
-          var next = new ReplicaRequest.VerifyShard(partitions, request.tables());
+          var next =
+              new ReplicaRequest.VerifyShard(
+                  partitions, request.tables(), request.firstHistoryDay());
           environment
               .scheduler()
               .schedule(
@@ -146,7 +148,8 @@ public final class ShardVerifier {
             new ReplicaScan(
                 snapshot,
                 partition,
-                request.tables(),
+                request,
+                replicas.get(partition).getSequences(),
                 replicas.get(partition).getChangePosition(),
                 (key, record) -> addToChecksums(partition, key, record)));
       }

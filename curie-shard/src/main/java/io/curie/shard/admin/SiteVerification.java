@@ -2,6 +2,7 @@ package io.curie.shard.admin;
 
 import io.curie.control.api.AdminArguments;
 import io.curie.crdt.RecordKey;
+import io.curie.partition.history.HistoryIndex;
 import io.curie.partition.scrub.TableDigest;
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.ErrorCode;
@@ -34,6 +35,9 @@ import java.util.function.Consumer;
 public final class SiteVerification {
   private static final Duration TIMEOUT = Duration.ofHours(12);
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(2);
+
+  /** History that expires within this time is not compared, since the sites' clocks differ. */
+  private static final Duration EXPIRY_MARGIN = Duration.ofHours(1);
 
   private SiteVerification() {}
 
@@ -74,8 +78,13 @@ public final class SiteVerification {
             ? arguments.getStrings("tables").stream().distinct().toList()
             : List.of();
     tables.forEach(table -> Limits.checkName("element of tables", table));
+    int firstHistoryDay =
+        HistoryIndex.getDay(
+            siteClient.environment().clock().getWallMillis() + EXPIRY_MARGIN.toMillis());
     siteClient.broadcast(
-        shard -> new ReplicaRequest.VerifyShard(siteClient.selector().getPartitions(shard), tables),
+        shard ->
+            new ReplicaRequest.VerifyShard(
+                siteClient.selector().getPartitions(shard), tables, firstHistoryDay),
         TIMEOUT,
         replies -> {
           if (replies.containsValue(new ReplicaReply.Failed(CallClient.CANCELLED))) {

@@ -11,9 +11,9 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * Creates a dropped table again. Its old indexes and field types are deleted, unless a site that is
- * cut off may still be using them. Those deletions have the contexts of reads from while the table
- * was dropped, so they cannot undo what followed another client's recreation.
+ * Creates a dropped table again. Its old indexes and options are deleted, unless a site that is cut
+ * off may still be using them. Those deletions have the contexts of reads from while the table was
+ * dropped, so they cannot undo what followed another client's recreation.
  *
  * @param isDefault whether {@code table} must not replace a concurrent request's setting
  */
@@ -22,7 +22,7 @@ record TableRecreation(
     TableDropService drops,
     Catalog.Table table,
     boolean isDefault,
-    List<CatalogChange> typeChanges,
+    List<CatalogChange> optionChanges,
     Consumer<Catalog> restart,
     Consumer<Response> callback) {
   void start(Catalog catalog) {
@@ -60,11 +60,12 @@ record TableRecreation(
                 : CatalogChange.putFallback(key, Catalog.toDefinition(index.fields())));
       }
     }
-    String typesKey = Catalog.getTypesKey(table.name());
-    if (isUnused && contexts.containsKey(typesKey)) {
-      changes.add(CatalogChange.delete(typesKey).withContext(contexts.get(typesKey)));
+    for (String key : catalog.listOptionKeys(table.name())) {
+      if (isUnused && contexts.containsKey(key)) {
+        changes.add(CatalogChange.delete(key).withContext(contexts.get(key)));
+      }
     }
-    changes.addAll(typeChanges);
+    changes.addAll(optionChanges);
     String tableKey = Catalog.getTableKey(table.name());
     Value definition = Catalog.toDefinition(table);
     if (isDefault && contexts.containsKey(tableKey)) {

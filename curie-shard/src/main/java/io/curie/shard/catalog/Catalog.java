@@ -1,6 +1,8 @@
 package io.curie.shard.catalog;
 
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.TreeMultimap;
 import com.google.common.hash.Hashing;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.CurieException;
@@ -29,6 +31,8 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * table/NAME        [requiresContext]
  * types/TABLE       [[field, ...], [type, ...]]
+ * history/TABLE     [days]
+ * copy/TABLE/SOURCE []
  * drop/TABLE        [], or {@link #RECREATED}
  * index/TABLE/NAME  [field, ...]
  * </pre>
@@ -37,9 +41,15 @@ import org.slf4j.LoggerFactory;
  */
 public final class Catalog {
   /** A table's definition. */
-  public record Table(String name, boolean requiresContext, Map<FieldPath, FieldType> fieldTypes) {
+  public record Table(
+      String name, boolean requiresContext, Map<FieldPath, FieldType> fieldTypes, int historyDays) {
     public Table(String name, boolean requiresContext) {
-      this(name, requiresContext, Map.of());
+      this(name, requiresContext, Map.of(), 0);
+    }
+
+    public CurieException createHistoryError() {
+      return CurieException.invalidRequest(
+          "table " + name + " has no history; set its history_days");
     }
   }
 
@@ -63,6 +73,8 @@ public final class Catalog {
   private final Map<String, Table> tables = new LinkedHashMap<>();
   private final Map<String, Map<String, IndexDefinition>> indexesByTable = new HashMap<>();
   private final List<IndexDefinition> indexes = new ArrayList<>();
+  private final Map<String, Integer> historyDaysByTable = new HashMap<>();
+  private final SetMultimap<String, String> sourcesByCopy = TreeMultimap.create();
   private final List<String> droppedTables = new ArrayList<>();
   private final Credentials credentials = new Credentials();
 
@@ -103,16 +115,27 @@ public final class Catalog {
   private void addDefinition(String recordKey, List<Value> items) {
     String[] key = recordKey.split("/", -1);
     switch (key[0]) {
-      case "table" -> tables.put(key[1], new Table(key[1], items.getFirst().asBoolean()));
-      // In key order, a table precedes its types.
+      // In key order, a table follows its history and precedes its types.
+      case "history" -> historyDaysByTable.put(key[1], Math.toIntExact(items.getFirst().asLong()));
+      case "table" ->
+          tables.put(
+              key[1],
+              new Table(
+                  key[1],
+                  items.getFirst().asBoolean(),
+                  Map.of(),
+                  historyDaysByTable.getOrDefault(key[1], 0)));
       case "types" ->
           tables.computeIfPresent(
-              key[1], (name, table) -> new Table(name, table.requiresContext(), parseTypes(items)));
+              key[1],
+              (name, table) ->
+                  new Table(name, table.requiresContext(), parseTypes(items), table.historyDays()));
       case "drop" -> {
         if (items.isEmpty()) {
           droppedTables.add(key[1]);
         }
       }
+      case "copy" -> sourcesByCopy.put(key[1], key[2]);
       case "index" -> addIndex(key[1], key[2], toStrings(items));
       default -> credentials.addDefinition(recordKey, items);
     }
@@ -162,8 +185,29 @@ public final class Catalog {
   public List<String> listDroppedKeys(String table) {
     List<String> keys = new ArrayList<>();
     listIndexes(table).forEach(index -> keys.add(getIndexKey(table, index.name())));
-    keys.addAll(List.of(getTypesKey(table), getTableKey(table), getDropKey(table)));
+    keys.addAll(listOptionKeys(table));
+    keys.addAll(List.of(getTableKey(table), getDropKey(table)));
     return keys;
+  }
+
+  /** Returns the keys of the records that may hold the options of {@code table}. */
+  public List<String> listOptionKeys(String table) {
+    List<String> keys = new ArrayList<>(List.of(getTypesKey(table), getHistoryKey(table)));
+    sourcesByCopy.get(table).forEach(source -> keys.add(getCopyKey(table, source)));
+    return keys;
+  }
+
+  /** Returns the declared tables that are copies of {@code table}, or of its copies. */
+  public List<String> listCopies(String table) {
+    List<String> found = new ArrayList<>(List.of(table));
+    for (int index = 0; index < found.size(); index++) {
+      for (Map.Entry<String, String> copy : sourcesByCopy.entries()) {
+        if (copy.getValue().equals(found.get(index)) && !found.contains(copy.getKey())) {
+          found.add(copy.getKey());
+        }
+      }
+    }
+    return found.stream().skip(1).filter(tables::containsKey).toList();
   }
 
   public List<IndexDefinition> listIndexes(String table) {
@@ -202,6 +246,14 @@ public final class Catalog {
 
   public static String getTypesKey(String table) {
     return "types/" + table;
+  }
+
+  public static String getHistoryKey(String table) {
+    return "history/" + table;
+  }
+
+  public static String getCopyKey(String table, String source) {
+    return "copy/" + table + "/" + source;
   }
 
   public static String getDropKey(String table) {

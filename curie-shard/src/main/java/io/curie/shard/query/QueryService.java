@@ -14,7 +14,6 @@ import io.curie.protocol.Response;
 import io.curie.protocol.Where;
 import io.curie.records.HitOrder;
 import io.curie.records.IndexDefinition;
-import io.curie.runtime.ClusterConfig;
 import io.curie.shard.query.QueryEpochs.Bound;
 import io.curie.shard.replica.Tokens;
 import io.curie.shard.routing.TermRouter;
@@ -28,9 +27,7 @@ import io.curie.shard.rpc.SiteClient;
 import io.curie.shard.rpc.SnapshotRef;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -345,15 +342,8 @@ public final class QueryService {
   /** Returns the times of the other sites by name. Consecutive calls mostly have equal times. */
   public Map<String, Long> nameSites(List<Long> times) {
     if (!times.equals(namedTimes)) {
-      List<ClusterConfig.Site> sites = siteClient.environment().cluster().sites();
-      Map<String, Long> timesByName = new LinkedHashMap<>();
-      for (int site = 0; site < sites.size(); site++) {
-        if (site != siteClient.environment().address().site()) {
-          timesByName.put(sites.get(site).name(), site < times.size() ? times.get(site) : 0L);
-        }
-      }
       namedTimes = times;
-      timesBySiteName = Collections.unmodifiableMap(timesByName);
+      timesBySiteName = siteClient.nameOtherSites(times);
     }
     return timesBySiteName;
   }

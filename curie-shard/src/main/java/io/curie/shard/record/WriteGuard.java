@@ -1,5 +1,6 @@
 package io.curie.shard.record;
 
+import io.curie.crdt.Author;
 import io.curie.crdt.Mutation;
 import io.curie.crdt.Restriction;
 import io.curie.protocol.Limits;
@@ -40,12 +41,23 @@ final class WriteGuard {
     return table;
   }
 
-  /** Returns {@code mutation} with the restriction of the request's token, if it has one. */
+  /** Returns {@code mutation} with its token's restriction and its table's history, if any. */
   Mutation restrictMutation(Mutation mutation) {
+    if (mutation instanceof Mutation.Refuse) {
+      return mutation;
+    }
     Restriction restriction = ClientCallback.getRestriction(callback);
-    return restriction.isEmpty() || mutation instanceof Mutation.Refuse
-        ? mutation
-        : new Mutation.Restricted(restriction, mutation);
+    Mutation restricted =
+        restriction.isEmpty() ? mutation : new Mutation.Restricted(restriction, mutation);
+    if (mutation instanceof Mutation.Erase) {
+      return restricted;
+    }
+    Author author = ClientCallback.getAuthor(callback);
+    if (table.historyDays() > 0) {
+      return new Mutation.Recorded(author, table.historyDays(), restricted);
+    }
+    // The caller expects that the job can be reverted.
+    return author.job() == null ? restricted : new Mutation.Refuse(table.createHistoryError());
   }
 
   long getCatalogEpoch() {

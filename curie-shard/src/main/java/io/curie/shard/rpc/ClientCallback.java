@@ -1,6 +1,9 @@
 package io.curie.shard.rpc;
 
+import io.curie.crdt.Author;
 import io.curie.crdt.Restriction;
+import io.curie.protocol.AttributedWrite;
+import io.curie.protocol.Attribution;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Response;
 import io.curie.protocol.Response.Failure;
@@ -19,13 +22,16 @@ public record ClientCallback(
     Consumer<Response> callback,
     BooleanSupplier isClosed,
     BooleanSupplier isTokenInvalid,
-    Restriction restriction)
+    Restriction restriction,
+    Author author)
     implements Consumer<Response> {
   /**
    * It is transient, so that it ends the rest of a bulk, whose retry is then refused as a whole.
    */
   public static final Failure TOKEN_INVALIDATED =
       new Failure(ErrorCode.OVERLOADED, "the bearer token became invalid while the request waited");
+
+  private static final Author NO_AUTHOR = new Author("", null, null);
 
   public ClientCallback(Consumer<Response> callback, BooleanSupplier isClosed) {
     this(callback, isClosed, () -> false);
@@ -34,6 +40,26 @@ public record ClientCallback(
   public ClientCallback(
       Consumer<Response> callback, BooleanSupplier isClosed, BooleanSupplier isTokenInvalid) {
     this(callback, isClosed, isTokenInvalid, Restriction.NONE);
+  }
+
+  public ClientCallback(
+      Consumer<Response> callback,
+      BooleanSupplier isClosed,
+      BooleanSupplier isTokenInvalid,
+      Restriction restriction) {
+    this(callback, isClosed, isTokenInvalid, restriction, NO_AUTHOR);
+  }
+
+  /** Returns who makes the request of {@code callback}. A JWT's user cannot name another one. */
+  public static Author getAuthor(Consumer<?> callback) {
+    Author verified =
+        unwrapCallback(callback) instanceof ClientCallback client ? client.author : NO_AUTHOR;
+    Attribution named =
+        callback instanceof ClientRequest origin
+            ? AttributedWrite.getAttribution(origin.request())
+            : Attribution.NONE;
+    return new Author(
+        verified.token(), verified.user() == null ? named.user() : verified.user(), named.job());
   }
 
   /** Any other kind of {@code callback} belongs to the node itself, which has no restriction. */
@@ -60,7 +86,7 @@ public record ClientCallback(
       Consumer<Response> callback, Consumer<Response> replacement) {
     return unwrapCallback(callback) instanceof ClientCallback client
         ? new ClientCallback(
-            replacement, client.isClosed, client.isTokenInvalid, client.restriction)
+            replacement, client.isClosed, client.isTokenInvalid, client.restriction, client.author)
         : replacement;
   }
 

@@ -2,6 +2,7 @@ package io.curie.shard.rpc;
 
 import io.curie.crdt.NumberSummary;
 import io.curie.crdt.RecordKey;
+import io.curie.crdt.RevertPlanner;
 import io.curie.crdt.VersionVector;
 import io.curie.multiraft.StoppedReplica;
 import io.curie.partition.catchup.BackupChanges;
@@ -15,6 +16,7 @@ import io.curie.protocol.Encoded.Fixed;
 import io.curie.protocol.Encoded.Signed;
 import io.curie.protocol.Encoded.Tag;
 import io.curie.protocol.ErrorCode;
+import io.curie.protocol.HistoryEntry;
 import io.curie.protocol.ImportPreview;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Response.Change;
@@ -337,4 +339,28 @@ public interface ReplicaReply {
   /** The reply to {@link ReplicaRequest.ListBackupChanges}. */
   @Tag(100)
   record ChangedKeys(BackupChanges changes) implements ReplicaReply {}
+
+  /** A page of a history. {@code pendingSites} are those whose history the partition may lack. */
+  @Tag(120)
+  record History(
+      List<HistoryEntry> entries,
+      ReplicaRequest.@Nullable HistoryPosition next,
+      List<String> pendingSites,
+      long sizeBytes)
+      implements ReplicaReply {
+    @Override
+    public long getSizeBytes() {
+      return sizeBytes;
+    }
+  }
+
+  /** Plans of a revert, and the record after which the partition has more, or null. */
+  @Tag(121)
+  record Reverts(List<RevertPlanner.Result> results, @Nullable RecordKey lastKey, long sizeBytes)
+      implements ReplicaReply {
+    @Override
+    public long getSizeBytes() {
+      return sizeBytes;
+    }
+  }
 }

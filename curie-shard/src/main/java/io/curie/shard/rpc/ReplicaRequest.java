@@ -2,6 +2,7 @@ package io.curie.shard.rpc;
 
 import io.curie.control.api.SnapshotId;
 import io.curie.control.api.SnapshotIdCodec;
+import io.curie.crdt.HistoryAccess;
 import io.curie.crdt.Mutation;
 import io.curie.crdt.ReadContext;
 import io.curie.crdt.RecordKey;
@@ -219,9 +220,12 @@ public sealed interface ReplicaRequest {
   /**
    * Checks the shard's replicas of {@code partitions}, for {@code tables} or, if that is empty, for
    * all; {@link VerificationReport}.
+   *
+   * @param firstHistoryDay history that expires earlier is skipped, as a site may have removed it
    */
   @Tag(9)
-  record VerifyShard(BitSet partitions, List<String> tables) implements ReplicaRequest {}
+  record VerifyShard(BitSet partitions, List<String> tables, int firstHistoryDay)
+      implements ReplicaRequest {}
 
   /** Asks for a {@link ReplicaReply.VerificationProgress}. */
   @Tag(60)
@@ -303,6 +307,30 @@ public sealed interface ReplicaRequest {
         || this instanceof WriteBatch
         || this instanceof RunBatchCommand;
   }
+
+  /** The last write that a page of a history has passed; see {@link HistoryAccess}. */
+  @Encoded
+  record HistoryPosition(String lastId, List<List<HistoryAccess.Anchor>> anchors) {}
+
+  /** Reads up to {@code limit} writes of a record's history; {@link ReplicaReply.History}. */
+  @Tag(120)
+  record ReadHistoryRows(PartitionKey key, @Nullable HistoryPosition after, int limit)
+      implements ReplicaRequest {}
+
+  /**
+   * Plans the revert of {@code job} in up to {@code limit} records; {@link ReplicaReply.Reverts}.
+   *
+   * @param key the record after which they start, if any, or with {@code isOnlyKey} the only one
+   */
+  @Tag(121)
+  record PlanReverts(
+      int partition,
+      String table,
+      String job,
+      @Nullable RecordKey key,
+      boolean isOnlyKey,
+      int limit)
+      implements ReplicaRequest {}
 
   /** Returns false if a replica without a leader may serve this request. */
   default boolean needsMajority() {

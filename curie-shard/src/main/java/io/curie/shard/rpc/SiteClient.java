@@ -5,13 +5,16 @@ import io.curie.crdt.Restriction;
 import io.curie.protocol.Partitioner;
 import io.curie.protocol.Response;
 import io.curie.runtime.Address;
+import io.curie.runtime.ClusterConfig;
 import io.curie.runtime.Environment;
 import io.curie.shard.admission.AdmissionControl;
 import io.curie.shard.rpc.ReplicaRequest.PartitionKey;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -178,5 +181,17 @@ public record SiteClient(
 
   public BitSet getAllPartitions() {
     return selector.getAllPartitions();
+  }
+
+  /** Returns the other sites' elements of {@code times} by name; a missing one is 0. */
+  public Map<String, Long> nameOtherSites(List<Long> times) {
+    List<ClusterConfig.Site> sites = environment.cluster().sites();
+    Map<String, Long> timesByName = new LinkedHashMap<>();
+    for (int site = 0; site < sites.size(); site++) {
+      if (site != environment.address().site()) {
+        timesByName.put(sites.get(site).name(), site < times.size() ? times.get(site) : 0L);
+      }
+    }
+    return Collections.unmodifiableMap(timesByName);
   }
 }

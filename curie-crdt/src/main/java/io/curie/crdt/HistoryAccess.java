@@ -1,0 +1,120 @@
+package io.curie.crdt;
+
+import io.curie.protocol.Encoded;
+import io.curie.protocol.FieldChange;
+import io.curie.protocol.HistoryEntry;
+import io.curie.protocol.HistoryEntry.Operation;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies a {@link Restriction} to one record's history, from the newest write to the oldest.
+ *
+ * <p>A token with limits sees a write only if the record met them before and after it. A write does
+ * not store the limited fields, so that is proved by an {@link Anchor} for each limit.
+ */
+public final class HistoryAccess {
+  /**
+   * A value within a limit. It was present for each write that observed its {@code dot}, and that a
+   * site had applied while it still had the value.
+   *
+   * @param presentSequences what that site had applied, or null if the record has the value now
+   */
+  @Encoded
+  public record Anchor(Dot dot, @Nullable VersionVector presentSequences) {
+    boolean wasPresentFor(RecordedWrite write) {
+      return dot.isCoveredBy(write.sequences())
+          && (presentSequences == null || presentSequences.covers(write.sequences()));
+    }
+  }
+
+  private final Restriction restriction;
+  private final List<List<Anchor>> anchorsByLimit = new ArrayList<>();
+
+  /**
+   * Starts at the newest write of {@code record}, or else continues with the {@link #getAnchors} of
+   * the previous page.
+   */
+  public HistoryAccess(
+      Restriction restriction, CrdtRecord record, @Nullable List<List<Anchor>> anchors) {
+    this.restriction = restriction;
+    boolean isAllowed = new RecordAccess(restriction).allowsRecord(record);
+    for (Restriction.Limit limit : restriction.limits()) {
+      List<Anchor> found = List.of();
+      if (isAllowed) {
+        found =
+            anchors == null
+                ? listAnchors(
+                    limit, record.openReader().list(EntryKey.encodePath(limit.field())), null)
+                : anchors.get(anchorsByLimit.size());
+      }
+      anchorsByLimit.add(new ArrayList<>(found));
+    }
+  }
+
+  public List<List<Anchor>> getAnchors() {
+    return anchorsByLimit;
+  }
+
+  /** Returns whether no older write can be visible. */
+  public boolean isExhausted() {
+    return anchorsByLimit.stream().anyMatch(List::isEmpty);
+  }
+
+  /** Returns what the token may see of the next older {@code write}, or null if that is nothing. */
+  public @Nullable HistoryEntry render(RecordedWrite write, List<String> siteNames) {
+    WriteEffect effect = write.decodeEffect();
+    boolean isAllowed = true;
+    for (int index = 0; index < anchorsByLimit.size(); index++) {
+      isAllowed &=
+          followAnchors(restriction.limits().get(index), anchorsByLimit.get(index), write, effect);
+    }
+    if (!isAllowed) {
+      return null;
+    }
+    List<FieldChange> changes = effect.listChanges();
+    List<FieldChange> visible =
+        changes.stream().filter(change -> !restriction.hidesField(change.field())).toList();
+    return visible.isEmpty() && !changes.isEmpty() && write.operation() == Operation.UPDATE
+        ? null
+        : write.toEntry(visible, siteNames);
+  }
+
+  /** Moves {@code anchors} to before {@code write}, and returns whether that meets the limit. */
+  private static boolean followAnchors(
+      Restriction.Limit limit, List<Anchor> anchors, RecordedWrite write, WriteEffect effect) {
+    if (anchors.stream().noneMatch(anchor -> anchor.wasPresentFor(write))) {
+      return false;
+    }
+    byte[] path = EntryKey.encodePath(limit.field());
+    for (Slot slot :
+        Slot.groupEntries(
+            Entries.selectPrefix(effect.before(), path),
+            Entries.selectPrefix(effect.after(), path))) {
+      slot.listAdded()
+          .forEach(entry -> anchors.removeIf(anchor -> anchor.dot.equals(entry.getDot())));
+      anchors.addAll(listAnchors(limit, slot.listRemoved(), write.sequences()));
+    }
+    return !write.isEffectOmitted()
+        && (write.operation() == Operation.CREATE
+            || anchors.stream().anyMatch(anchor -> anchor.wasPresentFor(write)));
+  }
+
+  /** Returns the anchors of those {@code entries} that alone would meet {@code limit}. */
+  private static List<Anchor> listAnchors(
+      Restriction.Limit limit, List<Entry> entries, @Nullable VersionVector presentSequences) {
+    var access = new RecordAccess(new Restriction(List.of(limit), List.of()));
+    List<Anchor> found = new ArrayList<>();
+    for (Entry entry : entries) {
+      if (entry.getKind() == EntryKey.REGISTER || entry.getKind() == EntryKey.ELEMENT) {
+        Delta delta =
+            Delta.create(entry.stamp(), VersionVector.EMPTY, List.of(), List.of(entry), List.of());
+        if (access.allowsRecord(CrdtRecord.EMPTY.apply(delta))) {
+          found.add(new Anchor(entry.getDot(), presentSequences));
+        }
+      }
+    }
+    return found;
+  }
+}

@@ -1,0 +1,173 @@
+package io.curie.crdt;
+
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Encoded;
+import io.curie.protocol.Encoded.Fixed;
+import io.curie.protocol.FieldChange;
+import io.curie.protocol.HistoryEntry;
+import io.curie.protocol.HistoryEntry.Operation;
+import io.curie.protocol.Limits;
+import io.curie.protocol.MalformedDataException;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * One immutable entry of a record's history, as the write's site has created it. It travels as the
+ * write's last delta, and is stored as a record of its own, which is called a row.
+ *
+ * @param sequences what the partition had applied, the write included
+ * @param effect an encoded {@link WriteEffect}, or nothing if that was too large
+ */
+@Encoded
+public record RecordedWrite(
+    @Fixed int actor,
+    VersionVector sequences,
+    long timeMillis,
+    int retentionDays,
+    Author author,
+    Operation operation,
+    byte[] effect) {
+  /** Admits the replacement of a whole record of the maximum size. */
+  public static final int MAX_EFFECT_BYTES = 2 * Limits.MAX_RECORD_BYTES + (1 << 20);
+
+  private static final byte[] ENTRY_KEY = {EntryKey.HISTORY};
+  private static final long ORDER_MASK = (1L << 48) - 1;
+
+  /** Returns the {@code deltas} of a write to {@code before}, followed by that of its history. */
+  static List<Delta> appendDelta(
+      Mutation.Recorded mutation,
+      CrdtRecord before,
+      List<Delta> deltas,
+      long timestampMillis,
+      VersionVector appliedSequences) {
+    if (deltas.isEmpty()) {
+      return deltas;
+    }
+    Dot last = deltas.getLast().getDot();
+    var dot = new Dot(last.actor(), last.sequence() + 1);
+    VersionVector sequences = appliedSequences.including(dot);
+    CrdtRecord after = before.applyAll(deltas);
+    WriteEffect effect = WriteEffect.compute(before, after, deltas);
+    Operation operation;
+    if (mutation.mutation() instanceof Mutation.Revert) {
+      operation = Operation.REVERT;
+    } else if (!after.isPresent()) {
+      operation = Operation.DELETE;
+    } else {
+      operation = before.isPresent() ? Operation.UPDATE : Operation.CREATE;
+    }
+    var write =
+        new RecordedWrite(
+            dot.actor(),
+            sequences,
+            Math.clamp(timestampMillis, 0, Stamp.EVENT_TIME_BIT - 1),
+            mutation.retentionDays(),
+            mutation.author(),
+            operation,
+            effect.getSizeBytes() > MAX_EFFECT_BYTES ? new byte[0] : effect.toBytes(sequences));
+    List<Delta> allDeltas = new ArrayList<>(deltas);
+    allDeltas.add(write.toDelta(dot));
+    return allDeltas;
+  }
+
+  /** Returns the delta that carries this write. A rejoin may have renamed its {@code dot}. */
+  Delta toDelta(Dot dot) {
+    var writer = new ByteWriter(effect.length + 128).writeRaw(ENTRY_KEY).writeByte(Formats.VERSION);
+    RecordedWriteCodec.encode(this, writer);
+    var stamp = new Stamp(dot, 0);
+    int valueLength = writer.size() - ENTRY_KEY.length;
+    Entry entry = Entry.wrap(writer.array(), 0, ENTRY_KEY.length, valueLength, stamp, 0);
+    return Delta.create(stamp, VersionVector.EMPTY, List.of(), List.of(entry), List.of());
+  }
+
+  /** Decodes a delta that {@link Delta#isHistory}. */
+  public static RecordedWrite fromDelta(Delta delta) {
+    return decode(delta.getEntry(0));
+  }
+
+  public static RecordedWrite fromRow(CrdtRecord row) {
+    return decode(row.openReader().getEntry(0));
+  }
+
+  private static RecordedWrite decode(Entry entry) {
+    if (entry.getKind() != EntryKey.HISTORY) {
+      throw new MalformedDataException("entry of kind=" + entry.getKind() + " is no history");
+    }
+    ByteReader reader = entry.readValue();
+    Formats.checkVersion("history", reader);
+    return RecordedWriteCodec.decode(reader);
+  }
+
+  /** Returns the row of a delta that {@link Delta#isHistory}. */
+  public static CrdtRecord convertToRow(Delta delta) {
+    return CrdtRecord.EMPTY.rewrite(delta);
+  }
+
+  /** Is the inverse of {@link #convertToRow}. */
+  public static Delta convertToDelta(CrdtRecord row) {
+    return fromRow(row).toDelta(getDot(row));
+  }
+
+  /** Returns the present dot of {@code row}. */
+  public static Dot getDot(CrdtRecord row) {
+    return row.openReader().getStamp(0).dot();
+  }
+
+  /**
+   * Returns an id that sorts before those of all writes that this one has observed. The time tells
+   * apart the writes that a rolled-back site has given the same dot.
+   */
+  public String getId() {
+    HexFormat hex = HexFormat.of();
+    return hex.toHexDigits(~sequences.getSum() & ORDER_MASK, 12)
+        + hex.toHexDigits(actor)
+        + hex.toHexDigits(timeMillis, 6);
+  }
+
+  public long getExpiryMillis() {
+    return timeMillis + TimeUnit.DAYS.toMillis(retentionDays);
+  }
+
+  /** Returns whether this is a write of {@code job}, and not its revert. */
+  public boolean belongsTo(String job) {
+    return operation != Operation.REVERT && job.equals(author.job());
+  }
+
+  /** Returns whether the site had applied {@code other} when it made this write. */
+  boolean hasObserved(RecordedWrite other) {
+    long sequence = other.sequences.get(other.actor);
+    return sequences.get(other.actor) >= sequence
+        || sequences.get(Actor.getSalvageActor(other.actor)) >= sequence;
+  }
+
+  /** Throws {@link MalformedDataException} if a read could not show the write. */
+  public void checkEffect() {
+    decodeEffect().listChanges();
+  }
+
+  boolean isEffectOmitted() {
+    return effect.length == 0;
+  }
+
+  WriteEffect decodeEffect() {
+    return isEffectOmitted()
+        ? new WriteEffect(List.of(), List.of(), List.of(EntryKey.ROOT_PATH))
+        : WriteEffect.fromBytes(effect, sequences);
+  }
+
+  HistoryEntry toEntry(List<FieldChange> changes, List<String> siteNames) {
+    return new HistoryEntry(
+        getId(),
+        timeMillis,
+        Actor.getSiteName(siteNames, actor),
+        author.token(),
+        author.user(),
+        author.job(),
+        operation,
+        changes,
+        isEffectOmitted());
+  }
+}

@@ -1,0 +1,167 @@
+package io.curie.crdt;
+
+import com.google.common.collect.Iterables;
+import io.curie.crdt.RemovedEntries.EntryId;
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import io.curie.protocol.CurieException;
+import io.curie.protocol.Encoded;
+import io.curie.protocol.Encoded.Fixed;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Requirement;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The changes that undo a job's writes to one record, as {@link RevertPlanner} has found them. Logs
+ * are replayed through it, so the result of a logged plan must never change.
+ *
+ * @param guardedKeys the {@link Slot}s on which the plan depends; none means the whole record
+ * @param guard their hash, which must be the same when the plan is applied
+ * @param deletesRecord whether the plan is an ordinary delete
+ * @param removals the visible entries to remove
+ * @param restorations the former entries to add again, each with its former stamp
+ * @param counterEdits the changes of counters that keep the other writers' increments
+ */
+@Encoded
+record RevertPlan(
+    List<byte[]> guardedKeys,
+    @Fixed long guard,
+    boolean deletesRecord,
+    List<Removal> removals,
+    List<Restoration> restorations,
+    List<CounterEdit> counterEdits) {
+
+  private static final Mutation DELETE =
+      new Mutation.Delete(Requirement.NONE, Mutation.Protection.NONE, Mutation.Rules.VERSION_4);
+
+  record Removal(byte[] key, Dot dot, int ordinal) {}
+
+  /** For a counter, {@code key} is that of its slot, and {@code value} the amount to assign. */
+  record Restoration(byte[] key, byte[] value, Dot dot, long timestampMillis) {}
+
+  /**
+   * Adds the floor {@code key}, or if there is an {@code incrementId} the amount {@code value} to
+   * the counter whose path is {@code key}. Increments with one id count once in all sites.
+   */
+  record CounterEdit(byte[] key, byte[] value, @Nullable Long incrementId) {}
+
+  static RevertPlan fromBytes(byte[] bytes) {
+    return RevertPlanCodec.decode(new ByteReader(bytes));
+  }
+
+  byte[] toBytes() {
+    return RevertPlanCodec.encode(this, new ByteWriter()).toByteArray();
+  }
+
+  /** An increment of a counter keeps the hash of its slot, unless it starts a run. */
+  static long computeGuard(CrdtRecord record, List<byte[]> keys) {
+    if (keys.isEmpty()) {
+      return record.computeStateTag(record.getStateDigest());
+    }
+    long hash = 0;
+    for (byte[] key : keys) {
+      for (Entry entry : record.openReader().list(key)) {
+        Dot dot = entry.isTotal() ? Counters.getRun(entry) : entry.getDot();
+        hash = Summary.mixBits(hash + Summary.hashId(dot.actor(), dot.sequence(), 0));
+      }
+    }
+    return hash;
+  }
+
+  List<Delta> listDeltas(CrdtRecord record, Dot firstDot, long timestampMillis) {
+    if (record.isErased()) {
+      throw new CurieException(ErrorCode.ERASED, "record was erased");
+    }
+    if (computeGuard(record, guardedKeys) != guard) {
+      throw new CurieException(
+          ErrorCode.PRECONDITION_FAILED, "the record changed while it was reverted");
+    }
+    if (deletesRecord) {
+      return List.of(record.evaluate(DELETE, null, firstDot, timestampMillis));
+    }
+    var stamp = new Stamp(firstDot, Math.clamp(timestampMillis, 0, Stamp.EVENT_TIME_BIT - 1));
+    List<Entry> added = new ArrayList<>();
+    if (!record.isPresent()) {
+      added.add(Entry.of(EntryKey.EXISTENCE_KEY, Existence.CREATION.toValue(), stamp));
+    }
+    counterEdits.forEach(edit -> added.add(createEntry(edit, stamp)));
+    // With its former time, a restored value is not displayed in place of a concurrent edit.
+    Map<Stamp, List<Restoration>> timedRestorations = new TreeMap<>();
+    for (Restoration restoration : restorations) {
+      if (getKind(restoration) == EntryKey.ELEMENT) {
+        added.add(createEntry(restoration, stamp));
+      } else {
+        var former = new Stamp(restoration.dot(), restoration.timestampMillis());
+        timedRestorations.computeIfAbsent(former, _ -> new ArrayList<>()).add(restoration);
+      }
+    }
+    List<Delta> deltas = new ArrayList<>(List.of(createRemovalDelta(record, added, stamp)));
+    deltas.removeIf(Delta::isEmpty);
+    timedRestorations.forEach(
+        (former, group) -> {
+          var dot = new Dot(firstDot.actor(), firstDot.sequence() + deltas.size());
+          var restored = new Stamp(dot, former.timestampMillis());
+          List<Entry> entries =
+              group.stream().map(each -> createEntry(each, restored)).sorted().toList();
+          deltas.add(Delta.create(restored, VersionVector.EMPTY, List.of(), entries, List.of()));
+        });
+    return deltas;
+  }
+
+  private Delta createRemovalDelta(CrdtRecord record, List<Entry> added, Stamp stamp) {
+    VersionVector clearedDots = VersionVector.EMPTY;
+    List<byte[]> keys = new ArrayList<>();
+    Set<EntryId> removedIds = new HashSet<>();
+    for (Removal removal : removals) {
+      clearedDots = clearedDots.including(removal.dot());
+      keys.add(removal.key());
+      removedIds.add(new EntryId(removal.dot(), removal.ordinal()));
+    }
+    List<byte[]> prefixes = EntryKey.sortPrefixes(keys);
+    List<EntryId> sparedIds = new ArrayList<>();
+    for (byte[] key : prefixes) {
+      for (Entry entry :
+          Iterables.concat(
+              record.openReader().list(key), record.getSuppressedEntries().list(key))) {
+        if (entry.getDot().isCoveredBy(clearedDots) && !removedIds.contains(EntryId.of(entry))) {
+          sparedIds.add(EntryId.of(entry));
+        }
+      }
+    }
+    added.sort(null);
+    return Delta.create(stamp, clearedDots, prefixes, added, sparedIds);
+  }
+
+  private static int getKind(Restoration restoration) {
+    byte[] key = restoration.key();
+    return key[WriteEffect.findPathLength(key)];
+  }
+
+  private static Entry createEntry(Restoration restoration, Stamp stamp) {
+    byte[] key = restoration.key();
+    return getKind(restoration) == EntryKey.COUNTER
+        ? Counters.createAssignment(
+            Arrays.copyOf(key, key.length - 1),
+            new BigInteger(restoration.value()),
+            List.of(),
+            stamp)
+        : Entry.of(key, restoration.value(), stamp);
+  }
+
+  private static Entry createEntry(CounterEdit edit, Stamp stamp) {
+    return Entry.of(
+        edit.incrementId() == null
+            ? edit.key()
+            : Counters.createIdempotentKey(edit.key(), stamp.dot(), edit.incrementId()),
+        edit.value(),
+        stamp);
+  }
+}

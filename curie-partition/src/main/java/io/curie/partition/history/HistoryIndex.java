@@ -1,0 +1,185 @@
+package io.curie.partition.history;
+
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.Dot;
+import io.curie.crdt.RecordKey;
+import io.curie.crdt.RecordedWrite;
+import io.curie.partition.history.HistoryMessage.Item;
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Encoded;
+import io.curie.protocol.HistoryEntry;
+import io.curie.records.HistoryRows;
+import io.curie.records.RecordStore;
+import io.curie.storage.KeyRange;
+import io.curie.storage.Store;
+import io.curie.storage.StoreCursor;
+import io.curie.storage.StoreKeys;
+import io.curie.storage.StoreReader;
+import io.curie.storage.StoreTable;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a partition's {@link HistoryRows} other than by their record. Its rows in {@link
+ * StoreTable#STREAMS} hold no field data, so they may outlive an erasure.
+ *
+ * <pre>
+ * partition 'h' 'd' int(day of expiry) int(actor) long(sequence) -> row key, job or null
+ * partition 'h' 'j' string(job) row key                          -> nothing
+ * </pre>
+ */
+public record HistoryIndex(int partition) {
+  /** Is later than the expiry of any row. */
+  static final int NO_DAY = Integer.MAX_VALUE;
+
+  private static final int MAX_READ_ITEM_COUNT = 1024;
+  private static final int MAX_READ_BYTES = 256 << 10;
+
+  /** A position in the rows of one actor, which is the same in all sites. */
+  @Encoded
+  public record Position(int day, long sequence) {
+    public static final Position START = new Position(0, 0);
+  }
+
+  /** Some items, and the position of the remaining ones, or null if there are none. */
+  public record Batch(List<Item> items, @Nullable Position next) {}
+
+  public static int getDay(long wallMillis) {
+    return Math.clamp(TimeUnit.MILLISECONDS.toDays(wallMillis), 0, NO_DAY - 1);
+  }
+
+  void addRow(Store store, RecordKey rowKey, Dot dot, RecordedWrite write) {
+    String job = write.operation() == HistoryEntry.Operation.REVERT ? null : write.author().job();
+    var value = new ByteWriter(rowKey.getSizeBytes() + 8);
+    rowKey.encode(value);
+    value.writeNullable(job, (name, output) -> output.writeString(name));
+    store.put(
+        StoreTable.STREAMS,
+        encodeDotKey(getDay(write.getExpiryMillis()), dot.actor(), dot.sequence()),
+        value.toByteArray());
+    if (job != null) {
+      store.put(StoreTable.STREAMS, encodeJobKey(job, rowKey), new byte[0]);
+    }
+  }
+
+  /**
+   * Removes up to {@code limit} rows that expire before {@code day}, and passes their keys to
+   * {@code onRemoved}.
+   *
+   * @return the day of the first remaining row, or {@link #NO_DAY}
+   */
+  int removeExpired(Store store, int day, int limit, Consumer<RecordKey> onRemoved) {
+    byte[] prefix = startKey('d').toByteArray();
+    byte[] removedEnd = prefix;
+    int firstDay = NO_DAY;
+    try (StoreCursor cursor = store.openPrefixCursor(StoreTable.STREAMS, prefix)) {
+      for (int count = 0; firstDay == NO_DAY && cursor.next(); count++) {
+        int rowDay = readDotKey(cursor).readInt();
+        if (rowDay >= day || count == limit) {
+          firstDay = rowDay;
+        } else {
+          var value = new ByteReader(cursor.getValue());
+          RecordKey rowKey = RecordKey.decode(value);
+          if (value.readBoolean()) {
+            store.delete(StoreTable.STREAMS, encodeJobKey(value.readString(), rowKey));
+          }
+          onRemoved.accept(rowKey);
+          removedEnd = StoreKeys.getSuccessor(cursor.getKey());
+        }
+      }
+    }
+    store.deleteRange(StoreTable.STREAMS, prefix, removedEnd);
+    store.readAhead(StoreTable.STREAMS, removedEnd);
+    return firstDay;
+  }
+
+  /** Reads the next items of {@code gap}, with one seek for each day on which rows expire. */
+  public Batch readGap(StoreReader reader, HistoryGap gap, Position start) {
+    List<Item> items = new ArrayList<>();
+    long sizeBytes = 0;
+    int rowCount = 0;
+    byte[] end = StoreKeys.getPrefixEnd(startKey('d').toByteArray());
+    for (Position position = start; position.day() < NO_DAY; ) {
+      long firstSequence = Math.max(position.sequence(), gap.afterSequence() + 1);
+      byte[] from = encodeDotKey(position.day(), gap.actor(), firstSequence);
+      int nextDay = NO_DAY;
+      try (StoreCursor cursor = reader.openCursor(StoreTable.STREAMS, from, end, false)) {
+        while (nextDay == NO_DAY && cursor.next()) {
+          ByteReader key = readDotKey(cursor);
+          int day = key.readInt();
+          var dot = new Dot(key.readInt(), key.readLong());
+          if (day != position.day() || !gap.contains(dot)) {
+            nextDay = Math.max(day, position.day() + 1);
+          } else if (rowCount++ == MAX_READ_ITEM_COUNT || sizeBytes >= MAX_READ_BYTES) {
+            return new Batch(items, new Position(day, dot.sequence()));
+          } else {
+            RecordKey rowKey = RecordKey.decode(new ByteReader(cursor.getValue()));
+            CrdtRecord row = RecordStore.read(reader, partition, rowKey);
+            if (!row.isEmpty()) {
+              byte[] delta = RecordedWrite.convertToDelta(row).toBytes();
+              items.add(new Item(HistoryRows.getRecordKey(rowKey), delta));
+              sizeBytes += rowKey.getSizeBytes() + delta.length;
+            }
+          }
+        }
+      }
+      position = new Position(nextDay, 0);
+    }
+    return new Batch(items, null);
+  }
+
+  /** Returns the next record after {@code after} that {@code job} has written, or null. */
+  public @Nullable RecordKey findNextRecord(
+      StoreReader reader, String table, String job, @Nullable RecordKey after) {
+    byte[] prefix = encodeJobKey(job, RecordKey.of(HistoryRows.getTable(table), ""));
+    byte[] from =
+        after == null
+            ? prefix
+            : Objects.requireNonNull(
+                StoreKeys.getPrefixEnd(encodeJobKey(job, HistoryRows.getRowKey(after, ""))));
+    try (StoreCursor cursor =
+        reader.openCursor(StoreTable.STREAMS, from, StoreKeys.getPrefixEnd(prefix), false)) {
+      if (!cursor.next()) {
+        return null;
+      }
+      byte[] key = cursor.getKey();
+      int offset = startKey('j').writeString(job).size();
+      return HistoryRows.getRecordKey(
+          RecordKey.fromBytes(Arrays.copyOfRange(key, offset, key.length)));
+    }
+  }
+
+  /** Returns whether {@code job} has a write to {@code record} that is older than {@code id}. */
+  public boolean hasOlderWrite(StoreReader reader, RecordKey record, String job, String id) {
+    KeyRange range =
+        KeyRange.ofPrefix(encodeJobKey(job, HistoryRows.getRowKey(record, "")))
+            .startAfter(encodeJobKey(job, HistoryRows.getRowKey(record, id)));
+    try (StoreCursor cursor = range.openCursor(reader, StoreTable.STREAMS, false)) {
+      return cursor.next();
+    }
+  }
+
+  ByteWriter startKey(char kind) {
+    return new ByteWriter(20).writeShort(partition).writeByte('h').writeByte(kind);
+  }
+
+  private byte[] encodeDotKey(int day, int actor, long sequence) {
+    return startKey('d').writeInt(day).writeInt(actor).writeLong(sequence).toByteArray();
+  }
+
+  private static ByteReader readDotKey(StoreCursor cursor) {
+    var reader = new ByteReader(cursor.getKey());
+    reader.skip(Short.BYTES + 2);
+    return reader;
+  }
+
+  private byte[] encodeJobKey(String job, RecordKey rowKey) {
+    return startKey('j').writeString(job).writeRaw(rowKey.toBytes()).toByteArray();
+  }
+}

@@ -1,0 +1,199 @@
+package io.curie.partition.history;
+
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.Delta;
+import io.curie.crdt.Dot;
+import io.curie.crdt.RecordDiff;
+import io.curie.crdt.RecordKey;
+import io.curie.crdt.RecordedWrite;
+import io.curie.crdt.VersionVector;
+import io.curie.partition.history.HistoryMessage.Item;
+import io.curie.protocol.Encoded;
+import io.curie.records.HistoryRows;
+import io.curie.records.RecordStore;
+import io.curie.storage.Store;
+import io.curie.storage.StoreCursor;
+import io.curie.storage.StoreTable;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The histories of a partition's records: a set of rows that merges by union, and loses a row only
+ * by expiry or erasure. Part of the replicated state.
+ *
+ * <p>A write and a stream add a row from its delta. A catch-up adds none, and leaves a {@link
+ * HistoryGap} for the leader to fill.
+ */
+public final class HistoryLog implements HistoryView {
+  /** Removing this many rows takes about one slice. */
+  private static final int EXPIRY_STEP_ROW_COUNT = 128;
+
+  /** The stored fields. */
+  @Encoded
+  public record Saved(int firstDay, List<HistoryGap> gaps) {}
+
+  /** Receives the effects on the other parts of the partition. */
+  public interface Listener {
+    /** Reports an added or expired row, in the same order on all replicas. */
+    void onRowChanged(RecordKey rowKey);
+
+    /** Reports that the logs or files hold history of the erased record {@code key}. */
+    void onErasedRows(RecordKey key);
+  }
+
+  private final RecordStore records;
+  private final Store store;
+  private final int partition;
+  private final HistoryIndex index;
+  private final Listener listener;
+  private final Map<Integer, HistoryGap> gapsByActor = new TreeMap<>();
+
+  /** The day on which the first row expires. */
+  private int firstDay = HistoryIndex.NO_DAY;
+
+  /** Opens the state from {@code saved}, or empty if that is null. */
+  public HistoryLog(RecordStore records, int partition, Listener listener, @Nullable Saved saved) {
+    this.records = records;
+    this.partition = partition;
+    this.listener = listener;
+    store = records.getStore();
+    index = new HistoryIndex(partition);
+    if (saved != null) {
+      firstDay = saved.firstDay();
+      saved.gaps().forEach(gap -> gapsByActor.put(gap.actor(), gap));
+    }
+  }
+
+  public Saved save() {
+    return new Saved(firstDay, listGaps());
+  }
+
+  @Override
+  public List<HistoryGap> listGaps() {
+    return gapsByActor.isEmpty() ? List.of() : List.copyOf(gapsByActor.values());
+  }
+
+  @Override
+  public boolean isEmpty() {
+    return firstDay == HistoryIndex.NO_DAY;
+  }
+
+  @Override
+  public boolean hasRowBefore(int day) {
+    return firstDay < day;
+  }
+
+  /**
+   * Adds the row of a delta that {@link Delta#isHistory}. If the record is erased, the merge of the
+   * write's other deltas calls {@link #removeRecord} afterward.
+   */
+  public void addDelta(RecordKey key, Delta delta) {
+    RecordedWrite write = RecordedWrite.fromDelta(delta);
+    RecordKey rowKey = HistoryRows.getRowKey(key, write.getId());
+    HistoryRows.put(store, partition, rowKey, RecordedWrite.convertToRow(delta));
+    index.addRow(store, rowKey, delta.getDot(), write);
+    firstDay = Math.min(firstDay, HistoryIndex.getDay(write.getExpiryMillis()));
+    listener.onRowChanged(rowKey);
+  }
+
+  /** Adds {@code items} from another site, which complete {@code filledGap} unless that is null. */
+  public void addItems(List<Item> items, @Nullable HistoryGap filledGap) {
+    items.forEach(item -> addUnlessErased(item.key(), Delta.fromBytes(item.delta())));
+    if (filledGap != null) {
+      gapsByActor.computeIfPresent(
+          filledGap.actor(),
+          (actor, gap) ->
+              gap.lastSequence() <= filledGap.lastSequence()
+                  ? null
+                  : new HistoryGap(
+                      actor,
+                      Math.max(gap.afterSequence(), filledGap.lastSequence()),
+                      gap.lastSequence()));
+    }
+  }
+
+  /**
+   * Adds a row of a backup or salvage, unless the partition has had it and so has removed it. Other
+   * sites would not receive that one.
+   */
+  public void addRestoredRow(RecordKey rowKey, RecordDiff diff, VersionVector appliedSequences) {
+    CrdtRecord row = CrdtRecord.EMPTY.join(VersionVector.EMPTY, diff, VersionVector.EMPTY);
+    if (row.isEmpty()) {
+      return;
+    }
+    Dot dot = RecordedWrite.getDot(row);
+    HistoryGap gap = gapsByActor.get(dot.actor());
+    RecordKey key = HistoryRows.getRecordKey(rowKey);
+    if (!dot.isCoveredBy(appliedSequences) || (gap != null && gap.contains(dot))) {
+      addUnlessErased(key, RecordedWrite.convertToDelta(row));
+    } else if (records.get(partition, key).isErased()) {
+      listener.onErasedRows(key);
+    }
+  }
+
+  private void addUnlessErased(RecordKey key, Delta delta) {
+    if (records.get(partition, key).isErased()) {
+      listener.onErasedRows(key);
+    } else {
+      addDelta(key, delta);
+    }
+  }
+
+  /** Removes the rows of the erased record {@code key}. */
+  public void removeRecord(RecordKey key) {
+    if (!isEmpty() && HistoryRows.hasRows(store, partition, key)) {
+      HistoryRows.deleteAll(store, partition, key);
+      listener.onErasedRows(key);
+    }
+  }
+
+  /** Notes that the running catch-up may erase {@code key}. Replicas do so at different times. */
+  public void markErased(RecordKey key) {
+    byte[] mark = index.startKey('x').writeRaw(key.toBytes()).toByteArray();
+    store.put(StoreTable.STREAMS, mark, new byte[0]);
+  }
+
+  /** Follows the admission of a catch-up, which has moved the applied sequences. */
+  public void recordCatchUp(VersionVector before, VersionVector after) {
+    for (int position = 0; position < after.size(); position++) {
+      int actor = after.getActor(position);
+      if (after.get(actor) > before.get(actor)) {
+        HistoryGap gap = gapsByActor.get(actor);
+        long afterSequence = gap == null ? before.get(actor) : gap.afterSequence();
+        gapsByActor.put(actor, new HistoryGap(actor, afterSequence, after.get(actor)));
+      }
+    }
+    byte[] prefix = index.startKey('x').toByteArray();
+    boolean hasMarks = false;
+    try (StoreCursor marks = store.openPrefixCursor(StoreTable.STREAMS, prefix)) {
+      while ((!hasMarks || !isEmpty()) && marks.next()) {
+        hasMarks = true;
+        byte[] mark = marks.getKey();
+        var key = RecordKey.fromBytes(Arrays.copyOfRange(mark, prefix.length, mark.length));
+        // The mark may be of an aborted catch-up.
+        if (HistoryRows.hasRows(store, partition, key) && records.get(partition, key).isErased()) {
+          removeRecord(key);
+        }
+      }
+    }
+    if (hasMarks) {
+      store.deletePrefix(StoreTable.STREAMS, prefix);
+    }
+  }
+
+  /** Removes the next rows that expire before {@code day}. */
+  public void removeExpired(int day) {
+    firstDay =
+        index.removeExpired(
+            store,
+            day,
+            EXPIRY_STEP_ROW_COUNT,
+            rowKey -> {
+              HistoryRows.delete(store, partition, rowKey);
+              listener.onRowChanged(rowKey);
+            });
+  }
+}

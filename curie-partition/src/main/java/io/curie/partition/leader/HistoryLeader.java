@@ -1,0 +1,178 @@
+package io.curie.partition.leader;
+
+import io.curie.control.api.Epoch;
+import io.curie.multiraft.Group;
+import io.curie.multiraft.ProposalListener;
+import io.curie.partition.catchup.StagedRows;
+import io.curie.partition.history.HistoryGap;
+import io.curie.partition.history.HistoryIndex;
+import io.curie.partition.history.HistoryMessage;
+import io.curie.partition.state.ApplyResult;
+import io.curie.partition.state.Command;
+import io.curie.partition.state.PartitionView;
+import io.curie.partition.stream.PeerLink;
+import io.curie.partition.stream.StreamExchange;
+import io.curie.runtime.Address;
+import io.curie.runtime.work.WorkClass;
+import io.curie.storage.Store;
+import io.curie.storage.StoreSnapshot;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/** A leader's work on its partition's history: it fills the gaps, serves others', and expires. */
+final class HistoryLeader {
+  private final LeaderServices services;
+  private final Group<Optional<ApplyResult>> group;
+  private final PartitionView state;
+  private final StreamExchange streams;
+  private final Supplier<Epoch> latestEpoch;
+  private final Map<Integer, HistoryPull> pullsByActor = new TreeMap<>();
+
+  /** The requests that are being read, by site. Their repetitions are ignored. */
+  private final Set<Map.Entry<Integer, HistoryMessage.Pull>> runningReads = new HashSet<>();
+
+  private boolean isExpiring;
+  private boolean isClosed;
+
+  HistoryLeader(
+      LeaderServices services,
+      Group<Optional<ApplyResult>> group,
+      PartitionView state,
+      StreamExchange streams,
+      Supplier<Epoch> latestEpoch) {
+    this.services = services;
+    this.group = group;
+    this.state = state;
+    this.streams = streams;
+    this.latestEpoch = latestEpoch;
+  }
+
+  void close() {
+    isClosed = true;
+  }
+
+  /** Starts or repeats the work that is due. */
+  void poll() {
+    if (isClosed || !group.hasDiskSpace()) {
+      return;
+    }
+    // The records of a running catch-up come first.
+    if (state.getRows().getPhase() != StagedRows.Phase.TRANSFERRING) {
+      state.getHistory().listGaps().forEach(gap -> openPull(gap).poll());
+    }
+    if (!isExpiring && !state.getHistory().isEmpty()) {
+      int day = getConfirmedDay();
+      if (state.getHistory().hasRowBefore(day)) {
+        isExpiring = true;
+        propose(
+            new Command.ExpireHistory(day),
+            () -> {
+              isExpiring = false;
+              services.work().submit(WorkClass.CLEANUP, this::poll);
+            });
+      }
+    }
+  }
+
+  private HistoryPull openPull(HistoryGap gap) {
+    HistoryPull pull = pullsByActor.get(gap.actor());
+    if (pull == null || !pull.isFor(gap)) {
+      pull =
+          new HistoryPull(
+              services.environment(), group.getId(), gap, streams.getLinks(), this::propose);
+      pullsByActor.put(gap.actor(), pull);
+    }
+    return pull;
+  }
+
+  /** Another site must have reached the day too, so that one wrong clock removes no history. */
+  private int getConfirmedDay() {
+    long nowMillis = services.environment().clock().getWallMillis();
+    List<Long> asOfMillis = latestEpoch.get().asOfMillis();
+    long otherMillis =
+        streams.getLinks().stream()
+            .filter(link -> !link.isRetired())
+            .mapToLong(
+                link -> link.getSite() < asOfMillis.size() ? asOfMillis.get(link.getSite()) : 0)
+            .max()
+            .orElse(nowMillis);
+    return HistoryIndex.getDay(Math.min(nowMillis, otherMillis));
+  }
+
+  void receive(Address sender, HistoryMessage message) {
+    PeerLink link = streams.getLink(sender.site());
+    // A link is unusable if the sites have diverged, or one of them is fenced.
+    if (!link.isUsable()) {
+      return;
+    }
+    switch (message) {
+      case HistoryMessage.Pull pull -> servePull(link, pull);
+      case HistoryMessage.Refusal refusal -> {
+        HistoryPull pull = pullsByActor.get(refusal.pull().gap().actor());
+        if (pull != null) {
+          pull.receiveRefusal(sender.site(), refusal);
+          poll();
+        }
+      }
+      case HistoryMessage.Items items -> {
+        HistoryPull pull = pullsByActor.get(items.pull().gap().actor());
+        if (pull != null && group.hasDiskSpace()) {
+          pull.receiveItems(sender.site(), items, this::poll);
+        }
+      }
+    }
+  }
+
+  private void servePull(PeerLink link, HistoryMessage.Pull pull) {
+    HistoryGap gap = pull.gap();
+    int actor = latestEpoch.get().actor();
+    var read = Map.entry(link.getSite(), pull);
+    if (state.getDeltas().getAppliedSequences().get(gap.actor()) < gap.lastSequence()) {
+      return; // This leader has not applied all that its predecessor has reported.
+    }
+    if (!pull.acceptsPartial() && state.getHistory().listGaps().stream().anyMatch(gap::overlaps)) {
+      link.send(new HistoryMessage.Refusal(pull));
+    } else if (state.getHistory().isEmpty()) {
+      link.send(new HistoryMessage.Items(pull, actor, List.of(), null));
+    } else if (runningReads.add(read)) {
+      Store store = services.records().getStore();
+      StoreSnapshot snapshot = store.openSnapshot();
+      services
+          .work()
+          .<HistoryIndex.Batch>submitOffThread(
+              WorkClass.CATCH_UP_SEND,
+              store::readInBackground,
+              () -> new HistoryIndex(pull.partition()).readGap(snapshot, gap, pull.position()),
+              batch -> {
+                snapshot.close();
+                runningReads.remove(read);
+                link.send(new HistoryMessage.Items(pull, actor, batch.items(), batch.next()));
+              });
+    }
+  }
+
+  private void propose(Command command, Runnable onApplied) {
+    if (isClosed) {
+      return;
+    }
+    group.propose(
+        command.toBytes(),
+        new ProposalListener<>() {
+          @Override
+          public void onApplied(Optional<ApplyResult> result) {
+            onApplied.run();
+          }
+
+          @Override
+          public void onUnknown() {
+            pullsByActor.clear();
+            isExpiring = false;
+          }
+        });
+  }
+}

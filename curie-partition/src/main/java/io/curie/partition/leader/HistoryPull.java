@@ -1,0 +1,199 @@
+package io.curie.partition.leader;
+
+import io.curie.crdt.Actor;
+import io.curie.partition.history.HistoryGap;
+import io.curie.partition.history.HistoryIndex.Position;
+import io.curie.partition.history.HistoryMessage;
+import io.curie.partition.state.Command;
+import io.curie.partition.stream.PeerLink;
+import io.curie.partition.stream.StreamMessage;
+import io.curie.runtime.Environment;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fills one {@link HistoryGap}, with one request at a time. Any site without an overlapping gap can
+ * send all of it. If there is none, as after the loss of its origin, the union of what all sites
+ * have is all that exists. Nothing here is stored, so the next leader starts the gap again.
+ */
+final class HistoryPull {
+  /** Proposes a command, and runs {@code onApplied} unless the leadership ends first. */
+  interface Proposer {
+    void propose(Command command, Runnable onApplied);
+  }
+
+  private static final long FIRST_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long MAX_TIMEOUT_NANOS = Duration.ofSeconds(32).toNanos();
+
+  /** The interval at which sites that have refused are asked again, while another is cut off. */
+  private static final long REFUSAL_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** The pause after a reply, as a multiple of its queueing delay. Streams so keep the link. */
+  private static final int PAUSE_FACTOR = 8;
+
+  private static final long MAX_PAUSE_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** Adding this many rows takes about one slice. */
+  private static final int COMMAND_ITEM_COUNT = 64;
+
+  private final Environment environment;
+  private final int partition;
+  private final HistoryGap gap;
+  private final List<PeerLink> links;
+  private final Proposer proposer;
+  private final Set<Integer> refusingSites = new HashSet<>();
+
+  /** The incarnations that have sent all of their partial items. */
+  private final Set<Integer> drainedActors = new HashSet<>();
+
+  private Position position = Position.START;
+
+  /** The incarnation that has sent the partial items before {@link #position}, or else null. */
+  private @Nullable Integer partialActor;
+
+  private HistoryMessage.@Nullable Pull request;
+  private int sourceSite;
+  private long sendNanos;
+  private long nextPollNanos = Long.MIN_VALUE;
+  private long timeoutNanos = FIRST_TIMEOUT_NANOS;
+  private long minRoundTripNanos = Long.MAX_VALUE;
+
+  HistoryPull(
+      Environment environment,
+      int partition,
+      HistoryGap gap,
+      List<PeerLink> links,
+      Proposer proposer) {
+    this.environment = environment;
+    this.partition = partition;
+    this.gap = gap;
+    this.proposer = proposer;
+    // The origin, which has no gap of its own, is asked first.
+    this.links =
+        links.stream()
+            .sorted(Comparator.comparing(link -> link.getSite() != Actor.getSite(gap.actor())))
+            .toList();
+  }
+
+  /** Returns whether the first part of {@code current} is still the gap of this pull. */
+  boolean isFor(HistoryGap current) {
+    return current.actor() == gap.actor() && current.afterSequence() == gap.afterSequence();
+  }
+
+  /** Sends the next request, or repeats the last one, if that is due. */
+  void poll() {
+    if (getNowNanos() < nextPollNanos) {
+      return;
+    }
+    if (request != null) {
+      request = null;
+      timeoutNanos = Math.min(2 * timeoutNanos, MAX_TIMEOUT_NANOS);
+    }
+    List<PeerLink> peers = links.stream().filter(link -> !link.isRetired()).toList();
+    List<PeerLink> sources = peers.stream().filter(this::hasAppliedGap).toList();
+    for (PeerLink link : sources) {
+      if (!refusingSites.contains(link.getSite())) {
+        sendRequest(link, null);
+        return;
+      }
+    }
+    if (sources.size() < peers.size()) {
+      nextPollNanos = refusingSites.isEmpty() ? Long.MIN_VALUE : getNowNanos() + REFUSAL_NANOS;
+      refusingSites.clear();
+      return;
+    }
+    for (PeerLink link : sources) {
+      int actor = Objects.requireNonNull(link.getStatus()).actor();
+      if (!drainedActors.contains(actor)) {
+        sendRequest(link, actor);
+        return;
+      }
+    }
+    nextPollNanos = Long.MAX_VALUE;
+    proposer.propose(new Command.AddHistory(List.of(), gap), () -> {});
+  }
+
+  private boolean hasAppliedGap(PeerLink link) {
+    StreamMessage.Status status = link.getStatus();
+    return status != null
+        && link.isUsable()
+        && status.appliedSequences().get(gap.actor()) >= gap.lastSequence();
+  }
+
+  /** Only the complete sources can continue from each other's positions. */
+  private void sendRequest(PeerLink link, @Nullable Integer nextPartialActor) {
+    if (partialActor != null && !partialActor.equals(nextPartialActor)) {
+      position = Position.START;
+    }
+    partialActor = nextPartialActor;
+    request = new HistoryMessage.Pull(partition, gap, position, partialActor != null);
+    sourceSite = link.getSite();
+    sendNanos = getNowNanos();
+    nextPollNanos = sendNanos + timeoutNanos;
+    link.send(request);
+  }
+
+  void receiveRefusal(int site, HistoryMessage.Refusal refusal) {
+    if (site == sourceSite && refusal.pull().equals(request)) {
+      request = null;
+      refusingSites.add(site);
+      nextPollNanos = Long.MIN_VALUE;
+    }
+  }
+
+  /** Proposes the items of {@code reply}, and runs {@code onDue} when the next poll is due. */
+  void receiveItems(int site, HistoryMessage.Items reply, Runnable onDue) {
+    if (site != sourceSite
+        || !reply.pull().equals(request)
+        || (partialActor != null && partialActor != reply.sourceActor())) {
+      return;
+    }
+    request = null;
+    timeoutNanos = FIRST_TIMEOUT_NANOS;
+    nextPollNanos = Long.MAX_VALUE;
+    long roundTripNanos = getNowNanos() - sendNanos;
+    minRoundTripNanos = Math.min(minRoundTripNanos, roundTripNanos);
+    var pause =
+        Duration.ofNanos(
+            Math.min(PAUSE_FACTOR * (roundTripNanos - minRoundTripNanos), MAX_PAUSE_NANOS));
+    if (reply.next() != null) {
+      position = reply.next();
+    } else if (partialActor != null) {
+      drainedActors.add(partialActor);
+    }
+    boolean isFilled = reply.next() == null && partialActor == null;
+    Runnable resume =
+        () -> {
+          nextPollNanos = Long.MIN_VALUE;
+          onDue.run();
+        };
+    proposeItems(
+        reply.items(),
+        isFilled ? gap : null,
+        () -> environment.scheduler().schedule(pause, resume));
+  }
+
+  private void proposeItems(
+      List<HistoryMessage.Item> items, @Nullable HistoryGap filledGap, Runnable onApplied) {
+    int start = 0;
+    for (; start + COMMAND_ITEM_COUNT < items.size(); start += COMMAND_ITEM_COUNT) {
+      List<HistoryMessage.Item> part = items.subList(start, start + COMMAND_ITEM_COUNT);
+      proposer.propose(new Command.AddHistory(part, null), () -> {});
+    }
+    if (items.isEmpty() && filledGap == null) {
+      onApplied.run();
+    } else {
+      proposer.propose(
+          new Command.AddHistory(items.subList(start, items.size()), filledGap), onApplied);
+    }
+  }
+
+  private long getNowNanos() {
+    return environment.clock().getMonotonicNanos();
+  }
+}

@@ -1,0 +1,41 @@
+package io.curie.partition.state;
+
+import io.curie.control.api.CatchUp;
+import io.curie.control.api.Epoch;
+import io.curie.crdt.RecordDiff;
+import io.curie.crdt.RecordKey;
+import io.curie.crdt.VersionVector;
+import io.curie.partition.catchup.CatchUpMessage.RowChunk;
+import io.curie.partition.catchup.Row;
+import io.curie.partition.history.HistoryLog;
+import io.curie.records.HistoryRows;
+import org.jspecify.annotations.Nullable;
+
+/** Passes the changes of a history to the replica, and to the feed for incremental backups. */
+record HistoryEffects(ChangeFeed feed, ReplicaListener listener) implements HistoryLog.Listener {
+
+  /** Adds the history rows of {@code chunk}, if that is of a restore. */
+  static void addRestoredRows(
+      HistoryLog history, @Nullable Epoch epoch, RowChunk chunk, VersionVector appliedSequences) {
+    CatchUp listed = epoch == null ? null : epoch.catchUp();
+    if (listed != null && listed.isRestore() && listed.id() == chunk.catchUpId()) {
+      Row.forEachEncoded(
+          chunk.rows(),
+          (key, diff) -> {
+            if (HistoryRows.isRowKey(key)) {
+              history.addRestoredRow(key, RecordDiff.fromBytes(diff), appliedSequences);
+            }
+          });
+    }
+  }
+
+  @Override
+  public void onRowChanged(RecordKey rowKey) {
+    feed.append(rowKey);
+  }
+
+  @Override
+  public void onErasedRows(RecordKey key) {
+    listener.onErasedKeyChanged(key);
+  }
+}

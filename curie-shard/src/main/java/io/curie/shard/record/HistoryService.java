@@ -1,0 +1,61 @@
+package io.curie.shard.record;
+
+import io.curie.control.api.EpochService;
+import io.curie.crdt.RestrictionCodec;
+import io.curie.protocol.ByteWriter;
+import io.curie.protocol.HistoryPage;
+import io.curie.protocol.ReadHistory;
+import io.curie.protocol.Response;
+import io.curie.shard.catalog.Catalog;
+import io.curie.shard.replica.Tokens;
+import io.curie.shard.rpc.ReplicaReply;
+import io.curie.shard.rpc.ReplicaRequest;
+import io.curie.shard.rpc.ReplicaRequest.HistoryPosition;
+import io.curie.shard.rpc.ReplicaRequestHistoryPositionCodec;
+import io.curie.shard.rpc.Scatter;
+import io.curie.shard.rpc.SiteClient;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** The gateway side of a read of a record's history. */
+public record HistoryService(SiteClient siteClient, EpochService epochs, Tokens tokens) {
+  public void readHistory(Catalog.Table table, ReadHistory request, Consumer<Response> callback) {
+    ReplicaRequest.PartitionKey key = siteClient.getPartitionKey(request.table(), request.key());
+    // A cursor holds what the token's limits have proved so far, so no other token may use it.
+    var scope = new ByteWriter().writeString("history").writeBytes(key.key().toBytes());
+    RestrictionCodec.encode(siteClient.restriction(), scope);
+    HistoryPosition after =
+        request.cursor() == null
+            ? null
+            : ReplicaRequestHistoryPositionCodec.decode(
+                tokens.verify(
+                    scope.toByteArray(),
+                    request.cursor(),
+                    "cursor is not from this record's history, or from a token with other limits"));
+    Map<String, Long> asOfMillis = siteClient.nameOtherSites(epochs.getAsOfMillis());
+    Scatter.start(
+        siteClient,
+        key.partition(),
+        ReplicaReply.History.class,
+        new ReplicaRequest.ReadHistoryRows(key, after, request.limit()),
+        page -> {
+          byte[] cursor = null;
+          if (page.next() != null) {
+            var payload = new ByteWriter();
+            ReplicaRequestHistoryPositionCodec.encode(page.next(), payload);
+            cursor = tokens.sign(scope.toByteArray(), payload);
+          }
+          // A table keeps its entries after its history was turned off.
+          boolean hasNoHistory =
+              table.historyDays() == 0
+                  && after == null
+                  && cursor == null
+                  && page.entries().isEmpty();
+          callback.accept(
+              hasNoHistory
+                  ? Response.Failure.of(table.createHistoryError())
+                  : new HistoryPage(page.entries(), cursor, page.pendingSites(), asOfMillis));
+        },
+        callback);
+  }
+}

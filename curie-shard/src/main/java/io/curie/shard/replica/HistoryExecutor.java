@@ -1,0 +1,258 @@
+package io.curie.shard.replica;
+
+import io.curie.crdt.Actor;
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.HistoryAccess;
+import io.curie.crdt.RecordKey;
+import io.curie.crdt.RecordedWrite;
+import io.curie.crdt.Restriction;
+import io.curie.crdt.RevertPlanner;
+import io.curie.crdt.VersionVector;
+import io.curie.partition.Partition;
+import io.curie.partition.history.HistoryIndex;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.HistoryEntry;
+import io.curie.records.HistoryRows;
+import io.curie.records.RecordStore;
+import io.curie.runtime.Environment;
+import io.curie.runtime.work.WorkClass;
+import io.curie.runtime.work.WorkScheduler;
+import io.curie.shard.rpc.ReplicaReply;
+import io.curie.shard.rpc.ReplicaRequest;
+import io.curie.shard.rpc.ReplicaRequest.HistoryPosition;
+import io.curie.storage.NonBlockingReader;
+import io.curie.storage.Store;
+import io.curie.storage.StoreCursor;
+import io.curie.storage.StoreReader;
+import io.curie.storage.StoreSnapshot;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Reads the histories in this shard's replicas, and plans reverts from them. */
+public record HistoryExecutor(
+    Environment environment,
+    WorkScheduler work,
+    ReplicaMonitor monitor,
+    ReadBatcher readBatcher,
+    Store store,
+    List<String> siteNames) {
+  /** A reply ends with the row or record that reaches this size. */
+  private static final int PAGE_BYTES = 1 << 20;
+
+  /** The part of one record's history, from the newest write on, that a revert examines. */
+  private static final int MAX_REVERT_WRITE_COUNT = 10_000;
+
+  private static final int MAX_REVERT_BYTES = 32 << 20;
+
+  /** The stored rows of a page, and what the replica held when it read them. */
+  private record Rows(
+      CrdtRecord record,
+      VersionVector sequences,
+      List<String> pendingSites,
+      List<byte[]> values,
+      long sizeBytes,
+      boolean hasMore) {}
+
+  public void readRows(
+      ReplicaRequest.ReadHistoryRows request,
+      Restriction restriction,
+      Consumer<ReplicaReply> callback) {
+    int partition = request.key().partition();
+    monitor.awaitReplica(
+        partition,
+        request.key().key(),
+        replica -> {
+          if (replica == null) {
+            callback.accept(createUnreadable(partition));
+          } else {
+            new PageRead(request, restriction, replica, callback).run();
+          }
+        });
+  }
+
+  private final class PageRead implements Runnable {
+    private final ReplicaRequest.ReadHistoryRows request;
+    private final Restriction restriction;
+    private final Partition replica;
+    private final VersionVector barrierSequences;
+    private final Consumer<ReplicaReply> callback;
+    private final NonBlockingReader reader = new NonBlockingReader(store);
+
+    /** It is random, so that no token can bisect it, and so measure hidden values. */
+    private final long maxBytes = PAGE_BYTES + environment.random().nextLong(PAGE_BYTES);
+
+    PageRead(
+        ReplicaRequest.ReadHistoryRows request,
+        Restriction restriction,
+        Partition replica,
+        Consumer<ReplicaReply> callback) {
+      this.request = request;
+      this.restriction = restriction;
+      this.replica = replica;
+      this.callback = callback;
+      barrierSequences = replica.getSequences();
+    }
+
+    @Override
+    public void run() {
+      // A snapshot may have replaced the state while the rows were loaded.
+      if (!replica.isIntact() || !replica.getSequences().covers(barrierSequences)) {
+        callback.accept(createUnreadable(replica.getId()));
+        return;
+      }
+      Rows rows = reader.tryRead(this::collectRows, this);
+      if (rows != null) {
+        long nowMillis = environment.clock().getWallMillis();
+        environment
+            .worker()
+            .computeResult(rows.sizeBytes(), () -> renderRows(rows, nowMillis), callback);
+      }
+    }
+
+    private Rows collectRows() {
+      RecordKey key = request.key().key();
+      CrdtRecord record = replica.getRecord(key);
+      String afterId = request.after() == null ? null : request.after().lastId();
+      List<byte[]> values = new ArrayList<>();
+      long sizeBytes = 0;
+      boolean hasMore;
+      try (StoreCursor cursor = HistoryRows.openCursor(reader, replica.getId(), key, afterId)) {
+        while ((hasMore = cursor.next())
+            && values.size() < request.limit()
+            && sizeBytes < maxBytes) {
+          values.add(cursor.getValue());
+          sizeBytes += values.getLast().length;
+        }
+      }
+      return new Rows(
+          record, replica.getSequences(), listPendingSites(replica), values, sizeBytes, hasMore);
+    }
+
+    private ReplicaReply renderRows(Rows rows, long nowMillis) {
+      var access =
+          new HistoryAccess(
+              restriction,
+              rows.record(),
+              request.after() == null ? null : request.after().anchors());
+      List<HistoryEntry> entries = new ArrayList<>();
+      String lastId = "";
+      for (int index = 0; index < rows.values().size() && !access.isExhausted(); index++) {
+        CrdtRecord row = HistoryRows.decodeRow(rows.values().get(index));
+        RecordedWrite write = RecordedWrite.fromRow(row);
+        lastId = write.getId();
+        HistoryEntry entry =
+            isApplied(row, rows.sequences()) ? access.render(write, siteNames) : null;
+        if (entry != null && write.getExpiryMillis() > nowMillis) {
+          entries.add(entry);
+        }
+      }
+      HistoryPosition next =
+          rows.hasMore() && !access.isExhausted()
+              ? new HistoryPosition(lastId, access.getAnchors())
+              : null;
+      return new ReplicaReply.History(entries, next, rows.pendingSites(), rows.sizeBytes());
+    }
+  }
+
+  /** A restore adds its rows before its records become visible. */
+  private static boolean isApplied(CrdtRecord row, VersionVector sequences) {
+    return RecordedWrite.getDot(row).isCoveredBy(sequences);
+  }
+
+  private List<String> listPendingSites(Partition replica) {
+    return replica.getHistory().listGaps().stream()
+        .map(gap -> Actor.getSiteName(siteNames, gap.actor()))
+        .distinct()
+        .toList();
+  }
+
+  public void planReverts(ReplicaRequest.PlanReverts request, Consumer<ReplicaReply> callback) {
+    var partitions = new BitSet();
+    partitions.set(request.partition());
+    readBatcher.await(
+        partitions,
+        callback,
+        replicas -> {
+          Partition replica = replicas.get(request.partition());
+          List<String> pendingSites = listPendingSites(replica);
+          if (!pendingSites.isEmpty()) {
+            callback.accept(
+                new ReplicaReply.Failed(
+                    ErrorCode.SITE_BEHIND,
+                    "this site has not yet received all history of "
+                        + String.join(", ", pendingSites)));
+            return;
+          }
+          VersionVector sequences = replica.getSequences();
+          long nowMillis = environment.clock().getWallMillis();
+          StoreSnapshot snapshot = store.openSnapshot();
+          work.<ReplicaReply>submitOffThread(
+              WorkClass.LONG_REQUEST,
+              store::readInBackground,
+              () -> planRecords(snapshot, request, sequences, nowMillis),
+              reply -> {
+                snapshot.close();
+                callback.accept(reply);
+              });
+        });
+  }
+
+  private static ReplicaReply planRecords(
+      StoreReader reader,
+      ReplicaRequest.PlanReverts request,
+      VersionVector sequences,
+      long nowMillis) {
+    int partition = request.partition();
+    var index = new HistoryIndex(partition);
+    List<RevertPlanner.Result> results = new ArrayList<>();
+    long totalBytes = 0;
+    RecordKey key = request.key();
+    for (int count = 0; count < request.limit() && totalBytes < PAGE_BYTES; count++) {
+      if (!request.isOnlyKey()) {
+        key = index.findNextRecord(reader, request.table(), request.job(), key);
+      }
+      if (key == null) {
+        break;
+      }
+      List<RecordedWrite> history = new ArrayList<>();
+      long sizeBytes = 0;
+      String lastId = "";
+      try (StoreCursor cursor = HistoryRows.openCursor(reader, partition, key, null)) {
+        while (history.size() < MAX_REVERT_WRITE_COUNT
+            && sizeBytes < MAX_REVERT_BYTES
+            && cursor.next()) {
+          CrdtRecord row = HistoryRows.decodeRow(cursor.getValue());
+          RecordedWrite write = RecordedWrite.fromRow(row);
+          sizeBytes += row.getSizeBytes();
+          lastId = write.getId();
+          if (isApplied(row, sequences) && write.getExpiryMillis() > nowMillis) {
+            history.add(write);
+          }
+        }
+      }
+      totalBytes += sizeBytes;
+      boolean isTruncated =
+          history.size() == MAX_REVERT_WRITE_COUNT || sizeBytes >= MAX_REVERT_BYTES;
+      if (isTruncated && index.hasOlderWrite(reader, key, request.job(), lastId)) {
+        results.add(
+            RevertPlanner.refuse(
+                key.getKey(),
+                "the record has over %d writes or %d bytes of history since the job's first write"
+                    .formatted(MAX_REVERT_WRITE_COUNT, MAX_REVERT_BYTES)));
+      } else if (history.stream().anyMatch(write -> write.belongsTo(request.job()))) {
+        CrdtRecord record = RecordStore.read(reader, partition, key);
+        results.add(
+            RevertPlanner.planRevert(key.getKey(), record, history, request.job(), sequences));
+      }
+    }
+    return new ReplicaReply.Reverts(results, key, totalBytes);
+  }
+
+  private static ReplicaReply createUnreadable(int partition) {
+    var partitions = new BitSet();
+    partitions.set(partition);
+    return new ReplicaReply.Unreadable(partitions);
+  }
+}

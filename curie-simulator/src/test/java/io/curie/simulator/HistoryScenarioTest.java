@@ -1,0 +1,231 @@
+package io.curie.simulator;
+
+import static io.curie.simulator.ScriptedCluster.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.partition.history.HistoryMessage;
+import io.curie.protocol.Attribution;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.HistoryEntry;
+import io.curie.protocol.HistoryPage;
+import io.curie.protocol.ReadHistory;
+import io.curie.protocol.RecordBody;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.protocol.RevertJob;
+import io.curie.protocol.RevertPage;
+import io.curie.protocol.RevertResult;
+import io.curie.protocol.Update;
+import io.curie.protocol.Value;
+import io.curie.records.HistoryRows;
+import io.curie.storage.StoreTable;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class HistoryScenarioTest {
+  private static final String MARKER = "q7Zr1xKw93Lm";
+  private static final String JOB = "recode";
+
+  private ScriptedCluster sites;
+
+  @Test
+  void historyFollowsTheRecordsOfACatchUp() {
+    startSites(2);
+    Runnable passHistory = dropHistoryMessages();
+    writeDuringSplit("hot", 150);
+
+    assertThat(sites.awaitConvergence().get("hot").fields().get("count")).isEqualTo(Value.of(150));
+    assertThat(readHistory(1, "hot").pendingSites()).containsExactly("site0");
+    assertThat(sites.call(1, new RevertJob(TABLE, JOB, false, null, 100, null)))
+        .isInstanceOfSatisfying(
+            Response.Failure.class,
+            failure -> assertThat(failure.code()).isEqualTo(ErrorCode.SITE_BEHIND));
+
+    sites.cluster.getNodes(1).forEach(SimulatedNode::crash);
+    sites.cluster.getNodes(1).forEach(SimulatedNode::start);
+    sites.awaitQuiescence();
+    assertThat(readHistory(1, "hot").isComplete()).isFalse();
+    passHistory.run();
+    assertThat(awaitHistory(1, "hot")).hasSize(150).isEqualTo(readHistory(0, "hot").entries());
+  }
+
+  @Test
+  void erasureRemovesRowsThatArriveLater() {
+    startSites(2);
+    var backups = new Backups(sites.cluster, new AdminCalls(sites.cluster));
+    sites.update(0, "erased", Update.builder().set("name", MARKER));
+    sites.awaitConvergence();
+    sites.isolate(0);
+    sites.update(0, "erased", Update.builder().set("name", MARKER + 1));
+    Backups.Image backup = backups.createBackup(0);
+    sites.call(1, new Request.EraseRecord(TABLE, "erased", null));
+    backups.restore(1, backup);
+    assertThat(sites.listRows(1, StoreTable.RECORDS)).noneMatch(row -> row.contains(MARKER));
+
+    for (int index = 0; index < 150; index++) {
+      sites.update(0, "erased", Update.builder().set("name", MARKER + index));
+      sites.update(1, sites.findKey(index % 4), Update.builder().increment("count", 1));
+    }
+    sites.runSeconds(5);
+    sites.heal();
+    sites.awaitQuiescence();
+
+    for (int site = 0; site < 2; site++) {
+      assertThat(awaitHistory(site, "erased")).isEmpty();
+      new SiteOperator(sites, site)
+          .waitUntil(
+              operator ->
+                  operator
+                      .execute("erasure.status", Map.of("table", TABLE, "key", "erased"))
+                      .get("state")
+                      .equals(Value.of("purged")));
+      for (StoreTable table : StoreTable.values()) {
+        assertThat(sites.listRows(site, table)).noneMatch(row -> row.contains(MARKER));
+      }
+    }
+  }
+
+  @Test
+  void expiryNeedsTheClockOfAnotherSiteAndLeavesEqualReplicas() {
+    startSites(2);
+    for (int index = 0; index < 140; index++) {
+      write(0, "k", JOB, Update.builder().set("name", index));
+    }
+    sites.call(0, new Request.PutTable(TABLE, null, null, 10));
+    sites.update(0, "k", Update.builder().set("name", "kept"));
+    sites.awaitQuiescence();
+    long rowCount = countRows(0);
+
+    sites.cluster.getNodes(0).forEach(node -> node.setClockOffset(Duration.ofDays(3)));
+    sites.runSeconds(5);
+    assertThat(countRows(0)).isEqualTo(rowCount);
+    assertThat(readHistory(0, "k").entries()).hasSize(1);
+
+    sites.cluster.getNodes(1).forEach(node -> node.setClockOffset(Duration.ofDays(3)));
+    sites.runSeconds(5);
+    sites.awaitQuiescence();
+    for (int site = 0; site < 2; site++) {
+      assertThat(countRows(site)).isEqualTo(rowCount / 141);
+      assertThat(sites.listRows(site, StoreTable.STREAMS))
+          .noneMatch(row -> row.contains("hj\6" + JOB));
+      assertThat(readHistory(site, "k").entries()).hasSize(1);
+    }
+  }
+
+  @Test
+  void revertKeepsEditsThatRaceWithItAndAppliesOnceInTwoSites() {
+    startSites(2);
+    List<String> keys = IntStream.range(0, 30).mapToObj(index -> "k" + index).toList();
+    for (String key : keys) {
+      sites.update(0, key, Update.builder().set("status", "open").increment("count", 1));
+      write(0, key, JOB, Update.builder().set("status", "wrong").increment("count", 10));
+    }
+    sites.awaitConvergence();
+    assertThat(revert(0, true)).hasSize(30).allMatch(RevertResult::isChanged);
+    assertThat(sites.get(0, "k0").fields().get("status")).isEqualTo(Value.of("wrong"));
+
+    sites.isolate(0);
+    for (int index = 0; index < 20; index++) {
+      var edit =
+          new Request.UpdateRecord(
+              TABLE, "k" + index, Update.builder().set("status", "closed").build(), null);
+      sites
+          .cluster
+          .getEvents()
+          .schedule(Duration.ofMillis(2L * index), () -> sites.cluster.submit(0, edit, _ -> {}));
+    }
+    assertThat(revert(0, false)).allMatch(result -> result.failure() == null);
+    assertThat(revert(1, false)).allMatch(RevertResult::isChanged);
+    sites.heal();
+    Map<String, RecordBody> records = sites.awaitConvergence();
+
+    for (int index = 0; index < keys.size(); index++) {
+      assertThat(records.get("k" + index).fields())
+          .isEqualTo(Value.from(Map.of("status", index < 20 ? "closed" : "open", "count", 1)));
+    }
+    keys.forEach(key -> awaitHistory(0, key));
+    assertThat(revert(0, false)).noneMatch(RevertResult::isChanged);
+  }
+
+  @Test
+  void sitesAgreeOnWhatRemainsOfALostOrigin() {
+    startSites(3);
+    sites.update(0, "hot", Update.builder().increment("count", 1));
+    sites.awaitConvergence();
+    Runnable passHistory = dropHistoryMessages();
+    writeDuringSplit("hot", 150);
+    sites.awaitConvergence();
+    sites.cluster.wipeSite(0);
+    sites.cluster.getNodes(0).forEach(SimulatedNode::start);
+    passHistory.run();
+    sites.runSeconds(10);
+
+    for (int site = 0; site < 3; site++) {
+      assertThat(awaitHistory(site, "hot")).hasSize(1);
+    }
+  }
+
+  private void startSites(int siteCount) {
+    sites = new ScriptedCluster(1, siteCount, ScriptedCluster.SMALL_BOUNDS);
+    sites.call(0, new Request.PutTable(TABLE, null, null, 1));
+    sites.runSeconds(2);
+  }
+
+  private Runnable dropHistoryMessages() {
+    return sites
+        .cluster
+        .getNetwork()
+        .addFault(new SimulatedNetwork.LinkFault((_, _) -> true, HistoryMessage.class, 1, 0, 0, 0));
+  }
+
+  private void writeDuringSplit(String key, int writeCount) {
+    Runnable heal =
+        sites.cluster.getNetwork().cut((from, to) -> (from.site() == 0) != (to.site() == 0));
+    for (int index = 0; index < writeCount; index++) {
+      write(0, key, JOB, Update.builder().increment("count", 1));
+    }
+    sites.runSeconds(5);
+    heal.run();
+  }
+
+  private void write(int site, String key, String job, Update.Builder update) {
+    var request = new Request.UpdateRecord(TABLE, key, update.build(), null);
+    assertThat(sites.call(site, new Attribution(null, job).applyTo(request)))
+        .isInstanceOf(Response.Written.class);
+  }
+
+  private List<RevertResult> revert(int site, boolean isDryRun) {
+    List<RevertResult> results = new ArrayList<>();
+    byte[] cursor = null;
+    do {
+      var page =
+          (RevertPage) sites.call(site, new RevertJob(TABLE, JOB, isDryRun, null, 12, cursor));
+      results.addAll(page.results());
+      cursor = page.cursor();
+    } while (cursor != null);
+    return results;
+  }
+
+  private HistoryPage readHistory(int site, String key) {
+    return (HistoryPage) sites.call(site, new ReadHistory(TABLE, key, 1000, null));
+  }
+
+  private List<HistoryEntry> awaitHistory(int site, String key) {
+    new SiteOperator(sites, site)
+        .waitUntil(
+            _ ->
+                sites.call(site, new ReadHistory(TABLE, key, 1, null)) instanceof HistoryPage page
+                    && page.isComplete());
+    return readHistory(site, key).entries();
+  }
+
+  private long countRows(int site) {
+    return sites.listRows(site, StoreTable.RECORDS).stream()
+        .filter(row -> row.contains(HistoryRows.getTable(TABLE)))
+        .count();
+  }
+}

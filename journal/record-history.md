@@ -1,0 +1,66 @@
+# Record history and revert
+
+## Problem
+
+A registry must say who changed a case, and must be able to undo a wrong batch. The audit log has neither fields nor values, and is spread over all nodes.
+The documented undo imported a copy from a backup, and destroyed 100 of 100 correct edits; its copy kept serving an erased patient.
+
+## Where the entries live
+
+| Option | Verdict |
+| --- | --- |
+| Derive them from the change feed | The feed has only keys, and a catch-up turns six hours of writes into one row, so the sites would differ |
+| Derive them in each site from the record's delta | "From what" would be the receiver's value, which differs between sites |
+| A set inside the record, or one companion record per key | Erasure and catch-up come free, but a hot key grows without bound, and each write reads its whole history |
+| One ordinary record per write, with a dot of its own | Everything comes free, but a heal then grows with the writes: six hours at the peak are 3.2 billion rows beside 30 million keys, and the change index overflows |
+| Publish the entries later, as ordinary writes of their site | Until then they are in no backup and no other site, so a lost site loses the history of writes that have arrived |
+| **One row per write that looks like a record, and that catch-ups skip** | Chosen |
+
+The write's site computes the entry once, as one more delta under the record's own key (`RecordedWrite`). The stream, its read barriers, the change index and the purge of the
+backlog therefore need no new case. The admission passes that delta to `HistoryLog` instead of the record. The row is a one-entry `CrdtRecord` in the table
+`_history.TABLE`, so refills, full backups, salvages, the scrub, `verify` and the purge handle it as they handle records.
+
+We first put the hook into the merge of a key. Replicas merge keys in different orders, and the row's key must enter the change feed for incremental backups, so it moved to the admission.
+
+A row's id starts with the sum of its partition's applied sequences, which rises along each causal chain. The stream's rank would do too, but a local write and a restore do not have it.
+The id has the original actor and some bits of the time, so it survives the renaming of a rejoin, and two branches of a rolled-back site do not collide.
+
+## After a catch-up
+
+"History never delays the records" needs a causal context of its own. The admission of a catch-up notes a gap per actor, and the leader pulls it from another site's leader.
+A second kind of catch-up was the alternative. It would hold a pin, and so block purges and the next catch-up of records, for as long as the history takes.
+
+- The pull reads an index by `(day of expiry, actor, sequence)`. The same index expires rows by prefix. Ordered by dot alone, one row from a wrong clock or a longer retention would block all later ones.
+- It pauses for eight times the queueing delay of the last reply, so that streams keep the link. This was not measured on a saturated link.
+- If no site is complete, as after the loss of the origin or a restore of all sites, each takes the union of all others. The entries that nobody has are then lost silently. Keeping the gap open for good would make `complete` useless.
+- A backup's row is always sent in full. An incremental backup normally names only the ids that its parent's sequences cover, but a parent with a gap lacks those rows, and the chain would fail its digest.
+  So an incremental backup that must read a whole partition repeats that partition's history.
+
+## Erasure and expiry
+
+An erasure deletes the key's range in one step. A streamed entry always comes with a delta of its record, whose merge finds the erasure and deletes the range again. Pulled and restored entries check the record.
+A catch-up's erasures become visible only at its admission, so their keys are marked until then.
+
+Expiry is a logged command, so the scrub sees equal replicas. Sites expire at different moments, so `verify` skips the rows whose day ends within the hour. Replicated deletes would be exact, but would double the deltas again.
+A leader needs another site's `as_of` to have passed the day too, so one wrong clock removes nothing.
+
+## Restricted tokens
+
+Our first idea was to check only the present record. A regional token could then create a deleted key of another region, and read the former case in the delete's entry.
+An entry does not store the fields of every possible `where`, so the reader proves them: a value within the limit that is still present was present for each write that observed it.
+
+The walk continues from the value that a write replaced. We first accepted each older write that had observed that value. The simulator failed 5 of the first 40 seeds: another site had concurrently
+moved the record out, and its later writes had observed the value too. An anchor now also carries what the replacing site had applied.
+
+## Revert
+
+| Option | Verdict |
+| --- | --- |
+| The client reads the history, and sends ordinary updates | A restored value gets a new time, and is displayed in place of an edit that races in another site. Two sites subtract an increment twice. |
+| Each replica reads the history when it applies the command | Atomic, but it waits for the disk in the log's apply, and freezes the whole algorithm for log replay |
+| **A replica plans on a snapshot, and the leader logs the plan with a hash of the slots that it depends on** | Chosen. A dry run is the same plan. An edit in between gives a new plan. |
+
+Matching the job's dots in the record is not enough: an unset leaves none, and a repetition would undo a later unset. So later entries decide, and the revert's own entry says which writes it has undone.
+A property test found one more case in 3,000 seeds: a later `set` of a whole object over an absent field clears nothing, and must still block the restoration of a member.
+
+Subtractions are idempotent increments whose id is that of the write. A concurrent assignment in another site is lowered by them. Giving each of a job's increments a run of its own would fix that, and would grow the record with each one.
