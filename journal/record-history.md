@@ -39,6 +39,8 @@ A second kind of catch-up was the alternative. It would hold a pin, and so block
 ## Erasure and expiry
 
 An erasure deletes the key's range in one step. A streamed entry always comes with a delta of its record, whose merge finds the erasure and deletes the range again. Pulled and restored entries check the record.
+The purge first missed rows of 1 KiB or more: it selected a value file by the erased record's own short row, and a deleted history row has none. An independent test found the name in a file after `purged`;
+ours had passed, because no checkpoint preceded its erasure. The purge now maps each key of a value file to its record's.
 A catch-up's erasures become visible only at its admission, so their keys are marked until then.
 
 Expiry is a logged command, so the scrub sees equal replicas. Sites expire at different moments, so `verify` skips the rows whose day ends within the hour. Replicated deletes would be exact, but would double the deltas again.

@@ -133,16 +133,18 @@ final class RecordHistoryTest {
 
   @Test
   void erasurePurgesTheHistoryAndNamesCopies() throws IOException {
-    // Block compression cannot shorten these, and the second one goes to a value file.
+    // Block compression cannot shorten these.
     String marker = "~Qx7#Vk2@Zp9!Jw4";
-    String large = marker + new BigInteger(100_000, new Random(1)).toString(36);
+    String large = marker + new BigInteger(12_000, new Random(1)).toString(36);
     execute("update cases erased --set name=" + marker + " --set scan=" + large).assertSuccess();
     execute("update cases erased --unset name --unset scan --set x=1 --overwrite").assertSuccess();
+    // The checkpoint of this purge writes the large history entries to a value file.
+    execute("erase cases other --yes --allow-absent").assertSuccess();
     Path backups = directory.resolve("copied");
     execute("backup create " + backups).assertSuccess();
     execute("backup restore-table " + backups + " cases before").assertSuccess();
     execute("verify --wait 60").assertSuccess();
-    assertThat(ClusterFiles.findText(cluster, marker)).isNotEmpty();
+    assertThat(ClusterFiles.findText(cluster, marker)).anyMatch(file -> file.endsWith(".values"));
 
     CommandResult erasure = execute("erase cases erased --yes");
     erasure.assertFailure(1, "a copy of the table still holds the record");

@@ -5,6 +5,7 @@ import io.curie.crdt.RecordKey;
 import io.curie.storage.KeyRange;
 import io.curie.storage.Store;
 import io.curie.storage.StoreCursor;
+import io.curie.storage.StoreKeys;
 import io.curie.storage.StoreReader;
 import io.curie.storage.StoreTable;
 import java.nio.charset.StandardCharsets;
@@ -57,6 +58,14 @@ public final class HistoryRows {
     return RecordKey.of(
         key.getTable().substring(TABLE_PREFIX.length()),
         text.substring(Math.min(text.indexOf(':') + 1, Math.max(0, end)), Math.max(0, end)));
+  }
+
+  /** Like {@link #getRecordKey}, for a key of the store. */
+  public static byte[] getRecordStoreKey(byte[] storeKey) {
+    RecordKey key = RecordKeys.decode(storeKey, 0);
+    return isRowKey(key)
+        ? RecordKeys.encode(StoreKeys.readPartition(storeKey, 0), getRecordKey(key))
+        : storeKey;
   }
 
   public static void put(Store store, int partition, RecordKey rowKey, CrdtRecord row) {

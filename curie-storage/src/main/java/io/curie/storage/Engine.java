@@ -3,6 +3,7 @@ package io.curie.storage;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The durable half of a {@link Store}. All calls and callbacks run on the store's thread. */
@@ -50,7 +51,7 @@ interface Engine extends StoreReader, AutoCloseable {
   void compact(StoreTable table, byte[] from, byte @Nullable [] toExclusive, Runnable onCompacted);
 
   /** Starts the part of {@link Store#purge} that no {@link #compact} does. */
-  default void purgeValues(List<Integer> partitions) {}
+  default void purgeValues(List<Integer> partitions, UnaryOperator<byte[]> ownerKey) {}
 
   /** After the earlier compactions, starts to drop the engine's notes of their deleted files. */
   void rewriteMetadata(Runnable onRewritten);

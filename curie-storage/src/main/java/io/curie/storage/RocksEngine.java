@@ -22,6 +22,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
@@ -275,11 +276,11 @@ final class RocksEngine implements Engine {
   }
 
   @Override
-  public void purgeValues(List<Integer> partitions) {
+  public void purgeValues(List<Integer> partitions, UnaryOperator<byte[]> ownerKey) {
     RocksTask purge =
         () -> {
           pacer.setCompactingManually(true);
-          retryWhileOutOfSpace(() -> collector.purge(partitions), () -> {});
+          retryWhileOutOfSpace(() -> collector.purge(partitions, ownerKey), () -> {});
           pacer.setCompactingManually(false);
           long version = valueFiles.getVersion();
           while (valueFiles.hasFileRetiredBefore(version)) {

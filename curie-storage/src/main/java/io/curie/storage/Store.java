@@ -15,6 +15,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -351,9 +352,10 @@ public final class Store implements StoreReader, AutoCloseable {
   /**
    * Like {@link #compactRange}, for everything that can hold field data of {@code partitions}, the
    * engine's own metadata included. Index rows are not grouped by partition, so all are rewritten.
-   * For the large records that it removes, see {@link ValueCollector#purge}.
+   * For the large records that it removes, and for {@code ownerKey}, see {@link
+   * ValueCollector#purge}.
    */
-  public void purge(List<Integer> partitions, Runnable onPurged) {
+  public void purge(List<Integer> partitions, UnaryOperator<byte[]> ownerKey, Runnable onPurged) {
     for (int partition : partitions) {
       byte[] prefix = StoreKeys.getPartitionPrefix(partition);
       for (StoreTable table : List.of(StoreTable.RECORDS, StoreTable.STREAMS, StoreTable.STAGING)) {
@@ -364,13 +366,13 @@ public final class Store implements StoreReader, AutoCloseable {
         List.of(StoreTable.POSTINGS, StoreTable.POSTING_BLOCKS, StoreTable.METADATA)) {
       compactRange(table, new byte[0], null, () -> {});
     }
-    engine.purgeValues(partitions);
+    engine.purgeValues(partitions, ownerKey);
     engine.rewriteMetadata(onPurged);
   }
 
   /** Frees the disk space of a partition's records, once their deletion is checkpointed. */
   public void reclaimRecordSpace(int partition, Runnable onReclaimed) {
-    engine.purgeValues(List.of(partition));
+    engine.purgeValues(List.of(partition), UnaryOperator.identity());
     byte[] prefix = StoreKeys.getPartitionPrefix(partition);
     compactRange(StoreTable.RECORDS, prefix, StoreKeys.getPrefixEnd(prefix), onReclaimed);
   }

@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
@@ -109,8 +110,10 @@ final class ValueCollector {
   /**
    * Retires each file with a former value of an erased record of {@code partitions}, whose row is
    * too short for a pointer, and each file with any value of one of them that has no rows.
+   *
+   * @param ownerKey maps the key of a row to that of the record whose erasure deletes the row
    */
-  synchronized void purge(List<Integer> partitions)
+  synchronized void purge(List<Integer> partitions, UnaryOperator<byte[]> ownerKey)
       throws RocksDBException, IOException, InterruptedException {
     var emptyPartitions = new BitSet();
     LongStream.Builder hashes = LongStream.builder();
@@ -131,15 +134,13 @@ final class ValueCollector {
       }
     }
     long[] inlineHashes = hashes.build().sorted().toArray();
-    collectFiles(
-        files.listCollectable(),
-        file ->
-            file.readIndex().stream()
-                .map(IndexEntry::key)
-                .anyMatch(
-                    key ->
-                        emptyPartitions.get(StoreKeys.readPartition(key, 0))
-                            || Arrays.binarySearch(inlineHashes, KeyHash.compute(key)) >= 0));
+    Predicate<IndexEntry> mayBeErased =
+        entry ->
+            emptyPartitions.get(StoreKeys.readPartition(entry.key(), 0))
+                || (Arrays.binarySearch(inlineHashes, KeyHash.compute(ownerKey.apply(entry.key())))
+                        >= 0
+                    && findLiveRow(entry) == null);
+    collectFiles(files.listCollectable(), file -> file.readIndex().stream().anyMatch(mayBeErased));
   }
 
   private void collectFiles(List<ValueFile> candidates, Predicate<ValueFile> isSelected)

@@ -82,7 +82,7 @@ final class ValueFilesTest {
     tasks.awaitCallback(store::checkpoint);
     assertThat(formerValues).allMatch(this::isInFiles);
 
-    tasks.awaitCallback(onPurged -> store.purge(List.of(0, 1), onPurged));
+    tasks.awaitCallback(onPurged -> store.purge(List.of(0, 1), key -> key, onPurged));
 
     assertThat(formerValues).noneMatch(this::isInFiles);
     assertThat(store.get(RECORDS, createKey(1))).isEqualTo(keptValue);
@@ -98,7 +98,7 @@ final class ValueFilesTest {
       store.put(RECORDS, createKey(255), new byte[] {1});
       tasks.awaitCallback(store::checkpoint);
       var isPurged = new AtomicBoolean();
-      store.purge(List.of(0), () -> isPurged.set(true));
+      store.purge(List.of(0), key -> key, () -> isPurged.set(true));
       while (!isPurged.get()) {
         int id = random.nextInt(expected.length);
         store.tryAppend(RECORDS, createKey(id), new byte[] {9});

@@ -6,6 +6,7 @@ import io.curie.multiraft.Group;
 import io.curie.multiraft.GroupHost;
 import io.curie.partition.catchup.StagedRows;
 import io.curie.partition.state.PartitionView;
+import io.curie.records.HistoryRows;
 import io.curie.records.IndexStore;
 import io.curie.records.RecordStore;
 import io.curie.runtime.Environment;
@@ -224,6 +225,7 @@ public final class Purger {
     long startNanos = getNowNanos();
     store.purge(
         partitions,
+        HistoryRows::getRecordStoreKey,
         () -> {
           queue.finishBatch();
           Duration duration = Duration.ofNanos(getNowNanos() - startNanos);
