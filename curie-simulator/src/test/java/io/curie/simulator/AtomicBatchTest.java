@@ -63,6 +63,30 @@ final class AtomicBatchTest {
   }
 
   @Test
+  void operationsThatOnlyCheckChangeNothing() {
+    sites.call(0, new Request.PutTable(TABLE, /* requireContext= */ true));
+    assertSucceeds(0, BatchScript.createIncrements(null, keys.subList(0, 2)));
+    var found = (Response.Found) sites.call(0, new Request.Get(TABLE, keys.get(0), null));
+    Update.Builder unchanged =
+        Update.builder().require(Requirement.UNCHANGED).context(found.record().context());
+    Request checks =
+        createBatch(
+            null,
+            List.of(
+                createUpdate(keys.get(0), unchanged),
+                createUpdate(keys.get(1), Update.builder().require(Requirement.EXISTS)),
+                createUpdate(keys.get(2), Update.builder().require(Requirement.ABSENT))));
+
+    assertSucceeds(0, checks);
+    assertSucceeds(0, checks);
+    assertThat(script.readCounts(0)).containsExactly(1L, 1L, 0L);
+    assertThat(sites.get(0, keys.get(2))).isNull();
+    sites.update(1, keys.get(2), Update.builder());
+    assertThat(sites.awaitConvergence().get(keys.get(2)).deletedConcurrently()).isFalse();
+    assertFails(checks, ErrorCode.PRECONDITION_FAILED);
+  }
+
+  @Test
   void batchOfOnePartitionIsAtomicToo() {
     List<String> neighbors =
         IntStream.range(0, 40)

@@ -3,7 +3,9 @@ package io.curie.shard.record;
 import io.curie.partition.state.WriteCommand;
 import io.curie.partition.state.WriteId;
 import io.curie.protocol.Request;
+import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
+import io.curie.protocol.Update;
 import io.curie.shard.rpc.LeaderWrite;
 import io.curie.shard.rpc.ReplicaRequest;
 import io.curie.shard.rpc.SiteClient;
@@ -44,8 +46,21 @@ final class AtomicBulk {
                         : result));
   }
 
+  /**
+   * An update that only requires an absent record would create it, whereas a delete only checks.
+   */
+  private static Request.RecordWrite toCheckIfEmpty(Request.RecordWrite operation) {
+    return operation instanceof Request.UpdateRecord(String table, String key, Update update, _)
+            && update.require() == Requirement.ABSENT
+            && update.edits().isEmpty()
+            && !update.keep()
+        ? new Request.DeleteRecord(table, key, null, Requirement.ABSENT, false, null)
+        : operation;
+  }
+
   void send() {
-    List<WriteCommand> writes = bulk.operations().stream().map(commandFactory).toList();
+    List<WriteCommand> writes =
+        bulk.operations().stream().map(AtomicBulk::toCheckIfEmpty).map(commandFactory).toList();
     long catalogEpoch = guard.getCatalogEpoch();
     write.startAttempt(
         new LeaderWrite.Payload() {
