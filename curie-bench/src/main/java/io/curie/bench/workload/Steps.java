@@ -26,6 +26,10 @@ import java.util.stream.LongStream;
 final class Steps {
   private static final int BULK_BYTES = 200_000;
   private static final int MAX_BULK_SIZE = 1000;
+
+  /** The client splits a bulk by leader only if each gets several of its writes. */
+  private static final int MIN_BULK_WRITES_PER_NODE = 10;
+
   private static final int WARMUP_STEP_COUNT = 5;
 
   /** Creates the write with a given number. */
@@ -92,7 +96,7 @@ final class Steps {
   /** Returns a source of the writes numbered from 0 to {@code writeCount - 1}, in bulks. */
   static Load.Source createBulkSource(
       Run run, long writeCount, int writeBytes, WriteFactory factory) {
-    int bulkSize = Math.clamp(BULK_BYTES / writeBytes, 1, MAX_BULK_SIZE);
+    int bulkSize = getBulkSize(writeBytes, run.readTopology(0).nodes().size());
     var nextNumber = new AtomicLong();
     return (_, random) -> {
       long first = nextNumber.getAndAdd(bulkSize);
@@ -102,6 +106,13 @@ final class Steps {
               .toList();
       return writes.isEmpty() ? null : new Request.Bulk(run.getTable(), writes, null);
     };
+  }
+
+  /** A large site gets larger bulks, of up to ten times the bytes. */
+  private static int getBulkSize(int writeBytes, int nodeCount) {
+    int size = BULK_BYTES / writeBytes;
+    return Math.clamp(
+        Math.clamp((long) MIN_BULK_WRITES_PER_NODE * nodeCount, size, 10 * size), 1, MAX_BULK_SIZE);
   }
 
   static void sendBulks(Run run, Load.Source source) throws InterruptedException {
