@@ -107,6 +107,12 @@ public interface Group<R> {
   /** Returns whether this replica leads and {@code node} responds, has recovered and keeps up. */
   boolean isCaughtUp(int node);
 
+  /**
+   * Returns how far the followers of this shard's leaders lag, from 0 to 100. At 100 they lack more
+   * than the log retains, and need snapshots. Silent ones, and those that need one, do not count.
+   */
+  int getFollowerLagPercent();
+
   /** Adds {@code node}, which must call {@link GroupHost#createEmptyReplica}, as a learner. */
   boolean addLearner(int node);
 

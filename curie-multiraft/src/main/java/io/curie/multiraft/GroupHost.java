@@ -583,7 +583,9 @@ public final class GroupHost {
         node -> replicas.stream().anyMatch(replica -> replica.raft.getLeaderNode() == node),
         this::suspectNode);
     peers.setRecovering(replicas.stream().anyMatch(GroupReplica::isRecovering));
-    compactLogs();
+    long retainedLogBytes = environment.tuning().retainedLogBytes();
+    isApplyLagging = sumApplicableBytes() > retainedLogBytes;
+    LogRetention.compactLogs(replicas, snapshotSenders, retainedLogBytes);
     if (!isClearing && !unclearedReplicas.isEmpty()) {
       isClearing = true;
       work.submitUntilDone(
@@ -604,26 +606,6 @@ public final class GroupHost {
       }
     }
     lastTickNanos = nowNanos;
-  }
-
-  /** Drops the entries that every member has, and those that exceed the retention budget. */
-  private void compactLogs() {
-    Tuning tuning = environment.tuning();
-    long retainedBytes = 0;
-    for (GroupReplica<?> replica : replicas) {
-      RaftLog raftLog = replica.raft.getLog();
-      long appliedIndex = replica.getAppliedIndex();
-      raftLog.compact(Math.min(appliedIndex, replica.raft.getReplicatedIndex()));
-      retainedBytes += raftLog.getSizeBytes(0, appliedIndex);
-    }
-    isApplyLagging = sumApplicableBytes() > tuning.retainedLogBytes();
-    long maxBytes = tuning.retainedLogBytes() / Math.max(1, replicas.size());
-    snapshotSenders.spoolEntries(maxBytes);
-    if (retainedBytes > tuning.retainedLogBytes()) {
-      for (GroupReplica<?> replica : replicas) {
-        replica.raft.getLog().compact(replica.findRetainedStart(maxBytes));
-      }
-    }
   }
 
   /** Clears a part of a destroyed replica, and returns true when none is left. */

@@ -33,6 +33,7 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   int queueBits;
 
   @Nullable SnapshotReceiver snapshotReceiver;
+  int followerLagPercent;
 
   private final int id;
   private final StoredReplica stored;
@@ -443,6 +444,11 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   @Override
   public boolean isCaughtUp(int node) {
     return leadership != null && leadership.isCaughtUp(node);
+  }
+
+  @Override
+  public int getFollowerLagPercent() {
+    return followerLagPercent;
   }
 
   @Override

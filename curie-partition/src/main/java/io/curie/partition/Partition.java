@@ -45,6 +45,11 @@ public interface Partition extends RecordSource {
     return isIntact();
   }
 
+  /** See {@link io.curie.multiraft.Group#getFollowerLagPercent}. */
+  default int getFollowerLagPercent() {
+    return 0;
+  }
+
   /** Returns whether this leader's writes wait for a slow store, but none has waited too long. */
   default boolean isAbsorbingBurst() {
     return false;

@@ -421,6 +421,11 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
   }
 
   @Override
+  public int getFollowerLagPercent() {
+    return group.getFollowerLagPercent();
+  }
+
+  @Override
   public boolean isAbsorbingBurst() {
     // The last writes of a leader that is handing over say nothing about its successor's queue.
     return leader == null || leader.isAbsorbingBurst();

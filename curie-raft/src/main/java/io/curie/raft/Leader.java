@@ -82,6 +82,15 @@ public final class Leader implements Role {
     return replicator == null ? node == local.node : replicator.isCaughtUp();
   }
 
+  /** Returns the most committed bytes that a responsive member lacks, but can get from the log. */
+  public long getMaxLagBytes() {
+    long maxBytes = 0;
+    for (Replicator replicator : replicators) {
+      maxBytes = Math.max(maxBytes, replicator.getLagBytes());
+    }
+    return maxBytes;
+  }
+
   /** Returns whether {@code node} responds but cannot be served from the log. */
   public boolean needsSnapshot(int node) {
     Replicator replicator = findReplicator(node);

@@ -186,6 +186,15 @@ final class Replicator {
     return !local.log.matches(local.state.commitIndex, local.getTerm()) && isLagSmall();
   }
 
+  /** Returns the size of the committed entries that the member lacks, if it follows the log. */
+  long getLagBytes() {
+    long commitIndex = local.state.commitIndex;
+    boolean followsLog = isResponsive() && isWithinLog() && matchIndex >= local.log.getBaseIndex();
+    return followsLog && matchIndex > 0 && matchIndex < commitIndex
+        ? local.log.getSizeBytes(matchIndex, commitIndex)
+        : 0;
+  }
+
   private boolean isWithinLog() {
     return hasState && sentIndex >= local.log.getBaseIndex();
   }

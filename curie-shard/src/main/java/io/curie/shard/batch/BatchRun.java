@@ -175,7 +175,7 @@ final class BatchRun {
     callback.accept(
         switch (result) {
           case Response.Written(byte[] version) ->
-              new ReplicaReply.Written(version, /* isInBurst= */ false);
+              new ReplicaReply.Written(version);
           case Failure failure -> new ReplicaReply.Failed(failure);
         });
   }

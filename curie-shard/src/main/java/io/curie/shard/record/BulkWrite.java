@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 
 /**
  * Runs the operations of one bulk: those on different keys concurrently, those on one key in order.
@@ -27,11 +28,14 @@ import java.util.function.Consumer;
  * <p>Other clients' writes queue behind the operations in flight, so those are bounded by their
  * expanded size. An operation's cost also depends on its record and indexes, which only the
  * completion rate shows.
+ *
+ * <p>Two replicas commit a write, so a sustained load would leave a slower third one behind, until
+ * it needed whole snapshots. The response is therefore delayed in proportion to that lag.
  */
 final class BulkWrite {
   /** Starts the operation at {@code index}. */
   interface OperationWriter {
-    void write(int index, RequestSize size, Consumer<WriteResult> callback);
+    void write(int index, RequestSize size, IntConsumer onFollowerLag, Consumer<WriteResult> callback);
   }
 
   private static final int MIN_WINDOW_OPERATION_COUNT = 8;
@@ -42,6 +46,14 @@ final class BulkWrite {
    * twice the latency of its first result. The second term lets it grow on a slow disk.
    */
   private static final long WINDOW_NANOS = Duration.ofMillis(250).toNanos();
+
+  /** The delay of the response rises from 0 to its maximum between these lags. */
+  private static final int MIN_DELAYING_LAG_PERCENT = 15;
+
+  private static final int FULL_DELAY_LAG_PERCENT = 60;
+
+  /** It is far below the clients' timeouts, so a very slow follower is still left behind. */
+  private static final Duration MAX_RESPONSE_DELAY = Duration.ofSeconds(1);
 
   private static final int NO_SUCCESSOR = 0;
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
@@ -67,6 +79,7 @@ final class BulkWrite {
   private int runningCount;
   private long runningBytes;
   private int completedCount;
+  private int followerLagPercent;
   private long firstLatencyNanos;
 
   BulkWrite(
@@ -98,7 +111,7 @@ final class BulkWrite {
 
   void startOperations() {
     if (runningCount == 0 && readyIndexes.isEmpty()) {
-      callback.accept(createResponse());
+      sendResponse();
       return;
     }
     int windowCount = getWindowOperationCount();
@@ -117,6 +130,20 @@ final class BulkWrite {
         startOperation(index);
       }
     }
+  }
+
+  private void sendResponse() {
+    int excessPercent =
+        Math.min(followerLagPercent, FULL_DELAY_LAG_PERCENT) - MIN_DELAYING_LAG_PERCENT;
+    if (excessPercent <= 0) {
+      callback.accept(createResponse());
+      return;
+    }
+    Duration delay =
+        MAX_RESPONSE_DELAY
+            .multipliedBy(excessPercent)
+            .dividedBy(FULL_DELAY_LAG_PERCENT - MIN_DELAYING_LAG_PERCENT);
+    siteClient.environment().scheduler().schedule(delay, () -> callback.accept(createResponse()));
   }
 
   private int getWindowOperationCount() {
@@ -141,6 +168,7 @@ final class BulkWrite {
     writer.write(
         index,
         size,
+        percent -> followerLagPercent = Math.max(followerLagPercent, percent),
         result -> {
           runningBytes -= size.getExpandedBytes();
           onResult(index, result);

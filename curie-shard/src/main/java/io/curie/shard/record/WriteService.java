@@ -77,7 +77,6 @@ public final class WriteService {
         request,
         size,
         assignWriteIds(request, 1),
-        0,
         callback);
   }
 
@@ -92,7 +91,6 @@ public final class WriteService {
         request,
         RequestSize.of(request),
         (_, _) -> id,
-        0,
         callback);
   }
 
@@ -108,17 +106,19 @@ public final class WriteService {
             : Suppliers.ofInstance(assignWriteIds(bulk, bulk.operations().size()));
     var guard = new WriteGuard(catalogs, table, callback);
     BulkWrite.OperationWriter writer =
-        (index, size, onResult) ->
-            writeOperation(
-                guard,
-                bulk.operations().get(index),
-                size,
-                ids.get(),
-                index,
-                result -> {
-                  guard.recordResult(result);
-                  onResult.accept(result);
-                });
+        (index, size, onLag, onResult) -> {
+          Request.RecordWrite operation = bulk.operations().get(index);
+          LeaderWrite write =
+              createLeaderWrite(
+                  guard,
+                  operation,
+                  result -> {
+                    guard.recordResult(result);
+                    onResult.accept(result);
+                  });
+          write.setLagListener(onLag);
+          sendOperation(guard, operation, size, ids.get(), index, write);
+        };
     var write = new BulkWrite(siteClient, bulk, bulkSize, writer, callback);
     long hashedBytes =
         bulk.idempotencyKey() instanceof IdempotencyKey.Named ? bulkSize.getExpandedBytes() : 0;
@@ -153,16 +153,16 @@ public final class WriteService {
       Request.RecordWrite operation,
       RequestSize size,
       WriteIds ids,
-      int operationIndex,
+      Consumer<? super Response.WriteResult> callback) {
+    sendOperation(guard, operation, size, ids, 0, createLeaderWrite(guard, operation, callback));
+  }
+
+  private LeaderWrite createLeaderWrite(
+      WriteGuard guard,
+      Request.RecordWrite operation,
       Consumer<? super Response.WriteResult> callback) {
     int partition = siteClient.getPartition(guard.getTable().name(), operation.key());
-    sendOperation(
-        guard,
-        operation,
-        size,
-        ids,
-        operationIndex,
-        new LeaderWrite(siteClient, partition, callback));
+    return new LeaderWrite(siteClient, partition, callback);
   }
 
   private void sendOperation(

@@ -8,6 +8,7 @@ import io.curie.protocol.Response.Failure;
 import io.curie.runtime.Address;
 import java.time.Duration;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 
 /**
  * Delivers one write to its partition's leader, through failovers. The command's idempotency key
@@ -55,6 +56,7 @@ public final class LeaderWrite {
   private final Consumer<? super Response.WriteResult> callback;
   private final RetryDeadline deadline;
   private final long callDeadlineNanos;
+  private IntConsumer lagListener = _ -> {};
   private int attemptCount;
   private int delayCount;
   private int lastNamedLeaderNode = -1;
@@ -75,6 +77,11 @@ public final class LeaderWrite {
   /** Returns whether a write that failed with {@code code} may succeed if it is sent again. */
   public static boolean isTransient(ErrorCode code) {
     return code == ErrorCode.OVERLOADED || code.getHttpStatus() >= 500;
+  }
+
+  /** {@code listener} gets {@link ReplicaReply.Written#followerLagPercent} before the result. */
+  public void setLagListener(IntConsumer listener) {
+    lagListener = listener;
   }
 
   /** Sends {@code command}. Its deadlines count from the creation of this object. */
@@ -100,7 +107,8 @@ public final class LeaderWrite {
 
   private void onReply(Payload command, Address leader, ReplicaReply reply) {
     switch (reply) {
-      case ReplicaReply.Written(byte[] version, boolean isInBurst) -> {
+      case ReplicaReply.Written(byte[] version, boolean isInBurst, int lagPercent) -> {
+        lagListener.accept(lagPercent);
         if (isInBurst) {
           siteClient.admission().discountSample();
         }

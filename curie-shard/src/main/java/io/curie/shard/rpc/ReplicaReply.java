@@ -96,9 +96,14 @@ public interface ReplicaReply {
    * The write is durable, and {@code version} is for the client.
    *
    * @param isInBurst see {@link io.curie.partition.Partition#isAbsorbingBurst}
+   * @param followerLagPercent see {@link io.curie.partition.Partition#getFollowerLagPercent}
    */
   @Tag(6)
-  record Written(byte[] version, boolean isInBurst) implements ReplicaReply {}
+  record Written(byte[] version, boolean isInBurst, int followerLagPercent) implements ReplicaReply {
+    public Written(byte[] version) {
+      this(version, /* isInBurst= */ false, /* followerLagPercent= */ 0);
+    }
+  }
 
   @Tag(70)
   record Tables(List<String> names) implements ReplicaReply {}
