@@ -222,3 +222,49 @@ Both attempts together cost 10 core-hours.
 
 Question: do 45 nodes of 4 cores carry 9/40 of the targets, and if not, which stage limits them on separate machines? That is 6.75 million records,
 168,750 operations/s, twice that, and both heals over links of 225 Mbit/s. Ten clients have 6 cores each, so the cluster costs 4 core-hours a minute.
+
+Commit `ad3c98d9`, 2 shards, 230 partitions, one run. A bare echo among a site's nodes had a p50 of 1.9 ms and a p99 of 19 ms. About six of the 45
+servers lost 1.4 to 2 of their 4 cores to steal time, and two of those shared their partitions in site 1. The phases were shortened to fit the budget of 76 core-hours.
+
+| Phase, with the last node of each site down | Operations/s | CPU each, µs | Write p50/p99, ms | Read | Page | Visibility p50/p99, s | Failed |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Warm-up in five steps, 72 s | 109,700 | 477 | 19/133 | 14/109 | 31/207 | 0.55/2.3 | 0 |
+| The share, 75 s | 168,400 | 319 | 21/117 | 15/100 | 33/173 | 0.61/1.3 | 0 |
+| Twice the share, 35 s | 320,900 | 202 | 54/503 | 34/378 | 100/1,053 | 1.8/10.7, rising | 173,799, or 1.5% |
+| The share while a further node and a coordinator are killed, 45 s | 168,500 | 315 | 21/120 | 15/97 | 34/219 | 0.67/1.7 | 0 |
+| The same kills after the heal, with all other nodes up, 25 s | 166,300 | 456 | 37/297 | 24/219 | 64/610 | 1.0/7.1 | 0 |
+
+No checked answer was wrong. Only the last phase was followed by the final reads of its writes, and by the comparison of all records and indexes, which found no difference.
+**The p99 misses three times the echo's, and the lag's p99 misses 1 s.**
+
+- **The network is the largest cost.** Of the 319 µs, sockets, TLS and the event loop took 69, applying 61, Raft with its barriers 29, the clients' protocol 25, the log 24 and queries 24.
+  A node received 30,000 packets a second, and the tunnel used 0.9 cores beside the process's 1.3. An operation caused 1.35 frames and 0.16 syncs.
+- **At twice the share the two shard threads are the limit.** They were 87% busy at the median, while the machine used 2.6 of its 4 cores. The site with two slow machines fell
+  15 s behind and refused most of the failed requests. Its healthy neighbor of those two had taken nearly all their leaderships.
+- **The heal of 6.75 million keys, with writes stopped and all nodes up, converged in 122.5 s**, and was written back after 165 s. A row cost 143 µs and 3.9 KB of disk writes.
+  The nodes used 3.1 to 3.7 cores, so the processors limited it and not the links. The slowest site had 90% after 90 s, and all after 115 s. The heal under load was not run.
+- **The load was acknowledged at 104,000 records a second, but took 176 s until all sites had it.** Site 1 fell 110 s behind and needed a catch-up.
+- **The comparison took 133 s.** The median node was done in about 45 s. One slow machine was still installing snapshots then, and took the rest.
+
+### A follower that lags gets snapshots
+
+In the load and after the heal, the slow machines spent minutes in `snapshot_install` although they had never been down. Two replicas commit a write, so nothing slowed a load for the third.
+A leader retains 96 MiB per shard, about 8 s of such a load, and a snapshot costs its receiver about as much per record as the load did. Such a node therefore never recovers while the load lasts.
+
+| Option | Verdict |
+| --- | --- |
+| Queue all writes while a follower lags | Not built. One slow machine would set the latency of live traffic, which the [weights](load-balance.md) are there to prevent. |
+| Serve a lagging follower from entries kept on disk | Not built; see below. It does not help a follower that stays slower than the load. |
+| **Delay the responses of bulks in proportion to the lag** | Chosen. A loader is a closed loop, so it slows down to the follower's pace. The delay is at most 1 s. |
+
+In `BulkPacingTest`, one of three nodes becomes four times slower for 15 s. Without the delay it was offered 50 snapshots, at 5,850 writes a second. With it, it needed none, at 2,010 a second.
+That loss of throughput is the price. Deltas from other sites are not paced in this way.
+
+The same bound means that at the peak, an outage of more than about 25 s costs a node a whole refill. `LogSpool` already keeps entries on disk during a transfer. To avoid the refill, every replica
+would spool what it compacts while a member lacks it, up to a budget of disk space, and `Replicator` would send ordinary appends from there. The follower needs no change.
+
+### One site with 400 million records
+
+Question: does a site load, serve, refill and verify the brief's whole data set? Three replicas take 2.3 TB, so 105 nodes of 2 cores fill 85% of their root disks.
+At the 1,850 records per core-second of the first trial, the load takes 17 minutes and the whole run about 145 core-hours. The slowest machine sets the pace of a load, so
+120 are started, and a loop of 8 s selects the fastest 105.

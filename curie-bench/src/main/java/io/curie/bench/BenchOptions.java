@@ -48,7 +48,8 @@ public final class BenchOptions {
   @Option(
       names = "--bulks-in-flight",
       paramLabel = "N",
-      description = "Bulks in flight over all sites: of 200 KB, or up to 2 MB in a large site (default: ${DEFAULT-VALUE}).")
+      description =
+          "Bulks in flight over all sites: of 200 KB, or up to 2 MB in a large site (default: ${DEFAULT-VALUE}).")
   int bulksInFlight = 48;
 
   @Option(

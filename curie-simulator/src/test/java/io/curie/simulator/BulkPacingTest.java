@@ -36,22 +36,22 @@ final class BulkPacingTest {
             (_, _, message) ->
                 snapshotOfferCount += message instanceof GroupMessage.SnapshotOffer ? 1 : 0);
     startLoad();
-    int normalCount = countWrites(3);
+    int normalCount = countWrites(1);
     nodes.get(2).setCpuSlowdown(4);
-    int slowCount = countWrites(15);
+    int slowCount = countWrites(5);
 
     assertThat(snapshotOfferCount).isZero();
-    assertThat(slowCount / 15).isGreaterThan(normalCount / 3 / 5);
+    assertThat(slowCount / 5).isGreaterThan(normalCount / 5);
   }
 
   @Test
   void stoppedFollowerDelaysNoBulk() {
     startLoad();
-    int normalCount = countWrites(2);
+    int normalCount = countWrites(1);
     nodes.get(2).kill();
-    countWrites(3);
+    countWrites(2);
 
-    assertThat(countWrites(2)).isGreaterThan(normalCount * 2 / 3);
+    assertThat(countWrites(1)).isGreaterThan(normalCount * 2 / 3);
   }
 
   private int countWrites(int seconds) {

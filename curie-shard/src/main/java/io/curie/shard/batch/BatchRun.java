@@ -174,8 +174,7 @@ final class BatchRun {
   void complete(Response.WriteResult result) {
     callback.accept(
         switch (result) {
-          case Response.Written(byte[] version) ->
-              new ReplicaReply.Written(version);
+          case Response.Written(byte[] version) -> new ReplicaReply.Written(version);
           case Failure failure -> new ReplicaReply.Failed(failure);
         });
   }

@@ -35,7 +35,8 @@ import java.util.function.IntConsumer;
 final class BulkWrite {
   /** Starts the operation at {@code index}. */
   interface OperationWriter {
-    void write(int index, RequestSize size, IntConsumer onFollowerLag, Consumer<WriteResult> callback);
+    void write(
+        int index, RequestSize size, IntConsumer onFollowerLag, Consumer<WriteResult> callback);
   }
 
   private static final int MIN_WINDOW_OPERATION_COUNT = 8;

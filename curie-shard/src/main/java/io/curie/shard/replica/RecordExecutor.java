@@ -143,9 +143,10 @@ public final class RecordExecutor {
     return switch (result) {
       case ApplyResult.Applied applied ->
           new ReplicaReply.Written(
-              renderer.signVersion(replica, applied.version()), replica.isAbsorbingBurst(), replica.getFollowerLagPercent());
-      case ApplyResult.Acknowledged _ ->
-          new ReplicaReply.Written(NO_VERSION);
+              renderer.signVersion(replica, applied.version()),
+              replica.isAbsorbingBurst(),
+              replica.getFollowerLagPercent());
+      case ApplyResult.Acknowledged _ -> new ReplicaReply.Written(NO_VERSION);
       case ApplyResult.Locked _ ->
           new ReplicaReply.Failed(ErrorCode.OVERLOADED, "an atomic batch kept the key locked");
       case ApplyResult.Rejected(CurieException error) -> new ReplicaReply.Failed(Failure.of(error));

@@ -99,7 +99,8 @@ public interface ReplicaReply {
    * @param followerLagPercent see {@link io.curie.partition.Partition#getFollowerLagPercent}
    */
   @Tag(6)
-  record Written(byte[] version, boolean isInBurst, int followerLagPercent) implements ReplicaReply {
+  record Written(byte[] version, boolean isInBurst, int followerLagPercent)
+      implements ReplicaReply {
     public Written(byte[] version) {
       this(version, /* isInBurst= */ false, /* followerLagPercent= */ 0);
     }
