@@ -202,6 +202,16 @@ final class SnapshotScenarioTest {
   }
 
   @Test
+  void nodeOutsideTheLayoutOpensASnapshot() {
+    SimulatedNode outsider = sites.cluster.createNode(0);
+    outsider.start();
+    sites.runSeconds(5);
+
+    assertThat(sites.call(outsider, new SnapshotRequest.Open(10)))
+        .isInstanceOf(Response.SnapshotInfo.class);
+  }
+
+  @Test
   void readsExtendTheLease() {
     writeRecords(0, "open", 1);
     byte[] snapshot = openSnapshot(10);

@@ -149,7 +149,12 @@ public final class SnapshotService {
         fail(refusal == null ? NO_EPOCH : refusal);
       } else {
         requestPinIfDue();
-        siteClient.schedule(POLL_INTERVAL, this::pollEpoch);
+        if (epochs.hasCoordinator()) {
+          siteClient.schedule(POLL_INTERVAL, this::pollEpoch);
+        } else {
+          // A node outside the layout serves clients, but gets no announcements.
+          epochs.readCurrentEpoch(_ -> siteClient.schedule(POLL_INTERVAL, this::pollEpoch));
+        }
       }
     }
 
