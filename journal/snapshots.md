@@ -48,6 +48,6 @@ but an independent reading found a second wait, for the snapshots that read the 
 
 `SnapshotChecker` runs in every random simulation. Of its first 100 seeds, two failed with an expiry that no fault explained. Both were planned restarts of all nodes, which do lose a snapshot.
 
-A later seed found that a node which is not yet in the layout could not open one: it waited for an announcement of the pin, and such a node gets none. It now reads the register.
+A later seed found that a node which is not yet in the layout could not open one: it waited for an announcement of the pin, and such a node gets none, and knows no coordinator. It now asks all control members, and reads the register.
 
 The first test of a catch-up passed without the code for staged erasures: its writes fit the backlog, so no catch-up happened. Two mutations now guard that code and the setting back.

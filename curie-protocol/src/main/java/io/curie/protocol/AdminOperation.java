@@ -87,6 +87,10 @@ public enum AdminOperation {
     };
   }
 
+  public boolean isAboutSnapshot() {
+    return this == SNAPSHOT_PIN || this == SNAPSHOT_RENEW || this == SNAPSHOT_UNPIN;
+  }
+
   public String getWireName() {
     return wireName;
   }

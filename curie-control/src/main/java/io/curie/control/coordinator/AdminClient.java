@@ -12,6 +12,7 @@ import io.curie.protocol.AdminOperation;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Response;
 import io.curie.protocol.Value;
+import io.curie.runtime.Address;
 import io.curie.runtime.Environment;
 import java.time.Duration;
 import java.util.HashMap;
@@ -99,7 +100,7 @@ public final class AdminClient {
               call.request.operation(),
               call.request.arguments());
       calls.put(call.request.id(), call);
-      coordinator.send(call.request);
+      send(call.request);
     }
   }
 
@@ -117,7 +118,7 @@ public final class AdminClient {
       return;
     }
     if (remainingAttempts > 0) {
-      coordinator.send(request);
+      send(request);
       environment
           .scheduler()
           .schedule(RETRY_INTERVAL, () -> sendRequest(call, remainingAttempts - 1));
@@ -140,6 +141,17 @@ public final class AdminClient {
               + request.operation().getWireName()
               + "; it is safe to repeat";
       finishRequest(request.id(), new Response.Failure(ErrorCode.OUTCOME_UNKNOWN, message));
+    }
+  }
+
+  /** A node outside the layout knows no coordinator, but serves clients, and so their snapshots. */
+  private void send(AdminRequest request) {
+    if (coordinator.hasCoordinatorNode() || !request.operation().isAboutSnapshot()) {
+      coordinator.send(request);
+      return;
+    }
+    for (int member : directory.getLayout().controlMembers()) {
+      environment.network().send(new Address(environment.address().site(), member, 0), request);
     }
   }
 
