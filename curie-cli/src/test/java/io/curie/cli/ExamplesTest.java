@@ -13,6 +13,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -22,6 +24,13 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class ExamplesTest {
   private static final Path EXAMPLES = Path.of("../examples");
+  private static final Pattern SHELL_BLOCK = Pattern.compile("```sh\\n(.*?)```", Pattern.DOTALL);
+  private static final String API_FUNCTION =
+      """
+      api() {
+        curl -s -H "Authorization: Bearer $CURIE_TOKEN" -X "$1" "$CURIE_URL/v1/tables/manual$2" ${3:+-d "$3"}
+      }
+      """;
   private static final List<List<String>> COMMANDS =
       List.of(
           List.of(EXAMPLES + "/curl/registry.sh"),
@@ -48,6 +57,7 @@ final class ExamplesTest {
           assertThat(output.readLine()).as(command.getLast()).isEqualTo(expected);
         }
       }
+      verifyManualPage(Path.of("../docs/modelling.md"), cluster.describe());
       CommandResult.execute("verify --wait 120 --directory " + directory).assertSuccess();
       cluster.kill(cluster.listNodes(0));
       for (Process process : processes) {
@@ -60,6 +70,29 @@ final class ExamplesTest {
     } finally {
       processes.forEach(Process::destroyForcibly);
     }
+  }
+
+  /** Runs the shell blocks of {@code page} on a table of their own, and compares their output. */
+  private static void verifyManualPage(Path page, ClusterFile cluster)
+      throws IOException, InterruptedException {
+    String script =
+        SHELL_BLOCK
+            .matcher(Files.readString(page))
+            .results()
+            .map(block -> block.group(1))
+            .collect(Collectors.joining());
+    List<String> expectedLines =
+        script
+            .lines()
+            .filter(line -> line.startsWith("# => "))
+            .map(line -> line.substring(5))
+            .toList();
+    Process process = startExample(List.of("bash", "-e", "-c", API_FUNCTION + script), cluster);
+
+    assertThat(process.inputReader(UTF_8).lines())
+        .isNotEmpty()
+        .containsExactlyElementsOf(expectedLines);
+    assertThat(process.waitFor()).isZero();
   }
 
   private static Process startExample(List<String> command, ClusterFile cluster)
