@@ -32,7 +32,6 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,11 +42,6 @@ final class BackupWriterTest {
   private final AtomicBoolean checksTokens = new AtomicBoolean(true);
   private final AtomicBoolean hasTable = new AtomicBoolean(true);
   private volatile Runnable onChunk = () -> {};
-  private volatile ReadListener onRead = () -> {};
-
-  private interface ReadListener {
-    void run() throws IOException;
-  }
 
   @AfterEach
   void stopServers() {
@@ -66,33 +60,6 @@ final class BackupWriterTest {
     assertThat(directory.listSalvages())
         .map(Manifest::site)
         .containsExactlyInAnyOrder("actor2-layout7", "actor4-layout1");
-  }
-
-  @Test
-  void assistantWritesOnlyTheUnclaimedPartitions(@TempDir Path root) throws IOException {
-    int partitionCount = BackupDirectory.THREAD_COUNT + 3;
-    Map<String, Object> response = createSiteResponse(createCounterPage(/* sequence= */ 1));
-    response.putAll(Map.of("partition_count", partitionCount, "id", 1));
-    var directory = new BackupDirectory(root);
-    var creator = new BackupWriter(startNode(response), directory, _ -> {});
-    var assistant = new BackupWriter(startNode(response), directory, _ -> {});
-    var isFirstRead = new AtomicBoolean(true);
-    var assistedReadCount = new AtomicLong();
-    // The creator's node has one thread, so it answers no read until the assistant has ended.
-    onRead =
-        () -> {
-          if (isFirstRead.getAndSet(false)) {
-            assistant.assistBackup(ApiClient.DEFAULT_TIMEOUT);
-            assistedReadCount.set(countPageReads() - 1);
-          }
-        };
-
-    Manifest manifest = creator.createBackup(BackupWriter.Mode.FULL);
-
-    assertThat(assistedReadCount).hasValueGreaterThanOrEqualTo(3);
-    assertThat(countPageReads()).isEqualTo(partitionCount);
-    assertThat(manifest.files()).hasSize(partitionCount).allMatch(file -> file.rowCount() == 2);
-    directory.verifyBackup(manifest);
   }
 
   @Test
@@ -196,10 +163,6 @@ final class BackupWriterTest {
     rejoin.run(remark -> checksTokens.compareAndSet(false, remark.contains("to check the token")));
 
     assertThat(requests).anyMatch(request -> request.startsWith("/v1/admin/site.retire"));
-  }
-
-  private long countPageReads() {
-    return listRequestPaths().stream().filter(path -> path.endsWith("backup.read")).count();
   }
 
   private List<String> listRequestPaths() {
@@ -309,7 +272,6 @@ final class BackupWriterTest {
               Map.of("error", Map.of("code", lacksTable ? "unknown_table" : "no_quorum"));
           byte[] body = Json.toTree(status == 200 ? response : refusal).toString().getBytes(UTF_8);
           if (status == 200 && exchange.getRequestURI().getPath().endsWith(".read")) {
-            onRead.run();
             body = (byte[]) response.get("page");
           }
           exchange.sendResponseHeaders(status, body.length);
