@@ -461,8 +461,14 @@ final class RecoveryTest {
     // Block compression cannot shorten these.
     String marker = "~Qx7#Vk2@Zp9!Jw4";
     String concurrentMarker = "~Hd5%Rb8&Ym3$Tc6";
+    String largeMarker = "~Nf3*Lg7+Ws1=Ke8";
     writeFiller(500);
     update(0, "patient", "{'set':{'status':'" + marker + "'}}");
+    // The other records keep the garbage of their value file below the collector's threshold.
+    for (int index = 0; index < 8; index++) {
+      String note = (index == 0 ? largeMarker : UUID.randomUUID()) + "x".repeat(2000);
+      update(0, "large" + index, "{'set':{'note':'" + note + "'}}");
+    }
     assertConvergence();
     // A purge moves the marker from memory to the data files.
     execute("erase cases filler0 --yes --wait").assertSuccess();
@@ -472,7 +478,12 @@ final class RecoveryTest {
     assertThat(ClusterFiles.findText(cluster, marker))
         .anyMatch(name -> name.endsWith(".sst"))
         .anyMatch(name -> name.endsWith(".wal"));
+    assertThat(ClusterFiles.findText(cluster, largeMarker))
+        .anyMatch(name -> name.endsWith(".values"));
 
+    cluster
+        .connectToSite(0)
+        .writeAll("cases", List.of(Json.toTree(Map.of("key", "large0", "erase", true))));
     execute("erase cases patient --yes --wait 0").assertSuccess();
     Polling.waitUntil(
         "the connected sites have purged the record",
@@ -498,11 +509,13 @@ final class RecoveryTest {
     execute("erasure-status cases patient --wait 120").assertSuccess();
     assertThat(ClusterFiles.findText(cluster, marker)).isEmpty();
     assertThat(ClusterFiles.findText(cluster, concurrentMarker)).isEmpty();
+    execute("erasure-status cases large0 --wait 120").assertSuccess();
+    assertThat(ClusterFiles.findText(cluster, largeMarker)).isEmpty();
 
     cluster.close();
     cluster.start(RunOptions.SMALL);
     assertConvergence();
-    assertThat(scanFields(2)).hasSize(499);
+    assertThat(scanFields(2)).hasSize(506);
   }
 
   @Test
