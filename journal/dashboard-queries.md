@@ -116,3 +116,10 @@ The rest is probably for sending and sorting the list for each page.
 
 A filter on indexed fields now tests the posting, and reads no record that fails: a count of 500,000 took 0.29 s, against 6.3 s for another field. Testing each term once, not each posting, then gave 0.04 s. Its pages at first still fetched 256 candidates for 100 keys.
 Without that, a month's group fell from 1.65 to 0.70 s. These runs had different loads beside them.
+
+## Sums of distinct numbers
+
+A cell was a group and the aggregated value, so a leaf of distinct numbers had too many cells for a summary, and each sum decoded every posting. A leaf now keeps the count, sum and extremes of each group.
+A minimum cannot be subtracted, so a changed leaf is decoded whole. For a million distinct numbers, a repeated sum fell from 467 to 12 ms, and the first stayed at about 530 ms (medians of 21, in separate runs on a busy machine).
+
+Listing the `null` group of timestamps still tests every entry: 0.8 s for 500,000. Invalid timestamps sort among the valid ones, so only a posting flag would avoid that.
