@@ -11,6 +11,7 @@ import io.curie.partition.catchup.BackupChanges;
 import io.curie.partition.catchup.BackupPage;
 import io.curie.partition.catchup.BackupSelection;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
+import io.curie.partition.catchup.SpoolDrainer;
 import io.curie.partition.catchup.SweepPacer;
 import io.curie.partition.purge.Purger;
 import io.curie.partition.scrub.ReplicaScrub;
@@ -46,6 +47,7 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
 
   private final ShardServices services;
   private final PlanPool plans;
+  private final SpoolDrainer spoolDrainer;
   private final @Nullable PartitionReplica[] replicasByPartition;
   private final Map<Integer, PartitionReplica> replicas = new TreeMap<>();
 
@@ -63,14 +65,15 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
     services
         .records()
         .getTagSweep()
-        .enable(new SweepPacer(services.work(), services.records().getStore()));
+        .enable(new SweepPacer(services.work(), services.records().getStore(), WorkClass.WRITE_BACK));
+    spoolDrainer = new SpoolDrainer(services.environment().clock(), services.work(), services.records().getIndexes(), this::updateLeaders);
     replicasByPartition = new PartitionReplica[services.environment().cluster().partitionCount()];
   }
 
   public void start() {
     services
         .epochs()
-        .addReleaseListener(() -> replicas.values().forEach(PartitionReplica::updateLeader));
+        .addReleaseListener(this::updateLeaders);
     services.epochs().addListener(this::learnEpoch);
     services
         .environment()
@@ -79,8 +82,20 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
     services
         .environment()
         .scheduler()
-        .repeat(
-            HEARTBEAT_PERIOD, () -> replicas.values().forEach(PartitionReplica::runPeriodicTasks));
+        .repeat(HEARTBEAT_PERIOD, this::runPeriodicTasks);
+  }
+
+  private void runPeriodicTasks() {
+    replicas.values().forEach(PartitionReplica::runPeriodicTasks);
+    spoolDrainer.poll(
+        replicas.values().stream()
+            .filter(PartitionReplica::isIntact)
+            .map(replica -> replica.getState().getRows())
+            .toList());
+  }
+
+  private void updateLeaders() {
+    replicas.values().forEach(PartitionReplica::updateLeader);
   }
 
   private void learnEpoch(Epoch epoch) {

@@ -43,7 +43,7 @@ public final class IndexStore {
    */
   static final int TERMS_VERSION = 3;
 
-  /** Lower ids are reserved for each {@link RecordList}. */
+  /** Lower ids are reserved for each {@link RecordList}, and 0 also for {@link TagSpool}. */
   private static final int FIRST_INDEX_ID = 16;
 
   private static final int MAX_BLOCK_BYTES = 4 << 10;
@@ -95,7 +95,7 @@ public final class IndexStore {
       }
     }
     divideBuffer();
-    store.setCheckpointListener(() -> writers.forEach(writer -> writer.getTree().flushLog()));
+    store.setCheckpointListener(this::saveLogs);
   }
 
   public List<IndexDefinition> getDefinitions() {
@@ -205,12 +205,23 @@ public final class IndexStore {
    * longer have.
    */
   public void startFlush() {
+    writers.forEach(writer -> writer.getSpool().startFlush());
     writers.forEach(writer -> writer.getTree().startFlush());
   }
 
   /** Does about one slice of flushing; returns true if the flush is complete. */
   public boolean flushStep() {
-    return writers.stream().allMatch(writer -> writer.getTree().flushStep());
+    return writers.stream().allMatch(writer -> writer.getSpool().flushStep() && writer.getTree().flushStep());
+  }
+
+  /** Returns whether a {@link TagSpool} has changes, for which a publication would wait. */
+  public boolean hasSpooledTags() {
+    return writers.stream().anyMatch(writer -> !writer.getSpool().isEmpty());
+  }
+
+  /** Starts to drain the spools, if any has changes. {@code onDrained} runs for each of those. */
+  public void startSpoolDrain(TagSweep.Pacer pacer, Runnable onDrained) {
+    writers.forEach(writer -> writer.getSpool().startDrain(pacer, onDrained));
   }
 
   /** Runs a whole flush. Each step goes to {@code executor} once its blocks are loaded. */
@@ -431,7 +442,14 @@ public final class IndexStore {
   private IndexWriter openWriter(IndexLayout layout, byte @Nullable [] buildPosition) {
     byte[] idPrefix = new ByteWriter().writeVarInt(layout.getId()).toByteArray();
     var tree = new PostingTree(store, blockCache, idPrefix, getBlockBytes(), tagStates);
-    return new IndexWriter(layout, tree, termLog, buildPosition);
+    return new IndexWriter(store, layout, tree, termLog, buildPosition);
+  }
+
+  private void saveLogs() {
+    for (IndexWriter writer : writers) {
+      writer.getSpool().save();
+      writer.getTree().flushLog();
+    }
   }
 
   private void divideBuffer() {

@@ -3,6 +3,7 @@ package io.curie.records;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.IndexTerms;
 import io.curie.crdt.TermRange;
+import io.curie.storage.Store;
 import io.curie.storage.StoreKeys;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class IndexWriter {
   private final IndexLayout layout;
   private final PostingTree tree;
+  private final TagSpool spool;
   private final TermLog termLog;
   private final List<IndexPrefix> loggedPrefixes = new ArrayList<>();
 
@@ -25,11 +27,12 @@ final class IndexWriter {
   private @Nullable IndexScan scan;
 
   IndexWriter(
-      IndexLayout layout, PostingTree tree, TermLog termLog, byte @Nullable [] buildPosition) {
+      Store store, IndexLayout layout, PostingTree tree, TermLog termLog, byte @Nullable [] buildPosition) {
     this.termLog = termLog;
     this.layout = layout;
     this.tree = tree;
     this.buildPosition = buildPosition;
+    spool = new TagSpool(store, tree.getView().idPrefix(), tree, this::applyToTree);
   }
 
   IndexLayout getLayout() {
@@ -38,6 +41,10 @@ final class IndexWriter {
 
   PostingTree getTree() {
     return tree;
+  }
+
+  TagSpool getSpool() {
+    return spool;
   }
 
   byte @Nullable [] getBuildPosition() {
@@ -61,11 +68,19 @@ final class IndexWriter {
 
   void applyChanges(PostingChanges changes) {
     for (Posting change : changes.changes()) {
-      tree.applyChange(change);
-      if ((change.flags() & Posting.REMOVAL) == 0) {
-        for (IndexPrefix prefix : loggedPrefixes) {
-          termLog.append(prefix.createEntry(change));
-        }
+      if (change.hasTag()) {
+        spool.addChange(change);
+      } else {
+        applyToTree(change);
+      }
+    }
+  }
+
+  private void applyToTree(Posting change) {
+    tree.applyChange(change);
+    if (!change.isRemoval()) {
+      for (IndexPrefix prefix : loggedPrefixes) {
+        termLog.append(prefix.createEntry(change));
       }
     }
   }
@@ -99,6 +114,7 @@ final class IndexWriter {
   }
 
   void drop() {
+    spool.clear();
     tree.drop();
     if (!loggedPrefixes.isEmpty()) {
       termLog.clear(); // Its readers would not notice that these prefixes are no longer logged.

@@ -53,6 +53,7 @@ final class PostingTree {
   private static final int MAX_CHANGED_BLOCKS_PER_LEAF = 2;
   private static final int MAX_LATER_CHANGE_COUNT = 512;
 
+  private static final int MAX_DUE_LEAF_COUNT = 2 * BATCH_LEAF_COUNT;
   private static final int MAX_SCANNED_LEAF_COUNT = 1024;
 
   private final Store store;
@@ -78,6 +79,7 @@ final class PostingTree {
   /** The {@link #changedLeaves} below this position have been due. */
   private long expiredPosition;
 
+  private final List<Runnable> batchCallbacks = new ArrayList<>();
   private boolean isBatchRunning;
   private boolean isDropped;
   private long maxLogBytes;
@@ -114,6 +116,19 @@ final class PostingTree {
   /** Bounds the log, and with it the changes in memory and the time to open the tree. */
   void setMaxLogBytes(long maxLogBytes) {
     this.maxLogBytes = maxLogBytes;
+  }
+
+  long getMaxLogBytes() {
+    return maxLogBytes;
+  }
+
+  /** Runs {@code callback} once few leaves wait for a merge, possibly during this call. */
+  void awaitMerges(Runnable callback) {
+    if (isBatchRunning && duePositions.size() > MAX_DUE_LEAF_COUNT) {
+      batchCallbacks.add(() -> awaitMerges(callback));
+    } else {
+      callback.run();
+    }
   }
 
   /** Returns the live postings. Cursors on them are invalid after the next change. */
@@ -320,6 +335,9 @@ final class PostingTree {
         () -> {
           isBatchRunning = false;
           startBatchIfDue(/* isUrgent= */ false);
+          List<Runnable> callbacks = List.copyOf(batchCallbacks);
+          batchCallbacks.clear();
+          callbacks.forEach(Runnable::run);
         });
   }
 

@@ -107,13 +107,23 @@ public final class PreparedRecords {
     return contains(partition, key) ? getVersions(partition, key, current).prepared() : current;
   }
 
-  /** Makes the prepared versions visible, in constant time. */
+  /** Does a part of the drain that a {@link #publish} would finish; returns true if none is left. */
+  public boolean drainSpooledTags(int partition) {
+    return derived.indexes().getWriters().stream()
+        .allMatch(writer -> writer.getSpool().drainPartition(partition));
+  }
+
+  /** Makes the prepared versions visible, in constant time after {@link #drainSpooledTags}. */
   public void publish(int partition) {
+    while (!drainSpooledTags(partition)) {
+      // Readers need all tags from now on.
+    }
     endGeneration(partition, Phase.PUBLISHED);
   }
 
   /** Leaves the prepared versions hidden for good, in constant time. */
   public void discard(int partition) {
+    derived.indexes().getWriters().forEach(writer -> writer.getSpool().dropPartition(partition));
     endGeneration(partition, Phase.DISCARDED);
     TermHistory history = derived.indexes().findHistory(partition);
     if (history != null) {

@@ -30,6 +30,10 @@ final class Reindexer implements IndexMigration.Target {
   @Override
   public void removeConflictPostings(Runnable afterStep) {
     for (IndexWriter writer : derived.indexes().getWriters()) {
+      writer.getSpool().startFlush();
+      while (!writer.getSpool().flushStep()) {
+        afterStep.run();
+      }
       byte[] position = ConflictPostings.PREFIX;
       while (position != null) {
         position = writer.removeConflictPostings(position);

@@ -88,6 +88,8 @@ final class IndexModelTest {
         writeRandomly();
       } else if (choice < 1752) {
         records.getIndexes().startFlush();
+      } else if (choice < 1756) {
+        records.getIndexes().startSpoolDrain(pacer, () -> {});
       } else if (choice < 1900) {
         records.getIndexes().buildStep();
         records.getIndexes().flushStep();

@@ -7,15 +7,15 @@ import io.curie.storage.Store;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** Charges a shard's {@link TagSweep} to its background share. */
-public record SweepPacer(WorkScheduler work, Store store) implements TagSweep.Pacer {
+/** Charges a shard's {@link TagSweep}, or the drain of its spooled tags, to {@code workClass}. */
+public record SweepPacer(WorkScheduler work, Store store, WorkClass workClass) implements TagSweep.Pacer {
   @Override
   public void submitStep(Runnable step) {
-    work.submit(WorkClass.WRITE_BACK, step);
+    work.submit(workClass, step);
   }
 
   @Override
   public <T> void runOffThread(Supplier<T> task, Consumer<T> onResult) {
-    work.runOffThread(WorkClass.WRITE_BACK, store::readInBackground, task, onResult);
+    work.runOffThread(workClass, store::readInBackground, task, onResult);
   }
 }

@@ -460,8 +460,8 @@ public final class PartitionLeader implements ChunkProposer.Host {
             || delayedCommands.hasDeltas()
             || epochHolds.hasWaiters()
             || !hasSupersededPredecessors();
-    // The admission or the next round would run the deferred joins ahead of all requests.
-    boolean isJoined = rows.getPhase() == StagedRows.Phase.STAGED && !rows.hasDeferredWork();
+    // The admission or the next round would run the remaining work ahead of all requests.
+    boolean isJoined = rows.getPhase() == StagedRows.Phase.STAGED && !rows.hasDeferredWork() && !services.records().getIndexes().hasSpooledTags();
     long releasedEpoch = Math.min(grant.getReleasedEpoch(), sealer.getConfirmedEpoch());
     if (epochHolds.isWithholdingRelease()) {
       releasedEpoch = Math.min(releasedEpoch, latestEpoch.number() - 1);
