@@ -65,24 +65,25 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
     services
         .records()
         .getTagSweep()
-        .enable(new SweepPacer(services.work(), services.records().getStore(), WorkClass.WRITE_BACK));
-    spoolDrainer = new SpoolDrainer(services.environment().clock(), services.work(), services.records().getIndexes(), this::updateLeaders);
+        .enable(
+            new SweepPacer(services.work(), services.records().getStore(), WorkClass.WRITE_BACK));
+    spoolDrainer =
+        new SpoolDrainer(
+            services.environment().clock(),
+            services.work(),
+            services.records().getIndexes(),
+            this::updateLeaders);
     replicasByPartition = new PartitionReplica[services.environment().cluster().partitionCount()];
   }
 
   public void start() {
-    services
-        .epochs()
-        .addReleaseListener(this::updateLeaders);
+    services.epochs().addReleaseListener(this::updateLeaders);
     services.epochs().addListener(this::learnEpoch);
     services
         .environment()
         .scheduler()
         .repeat(Duration.ofMinutes(1), services.snapshots()::closeEndedSnapshots);
-    services
-        .environment()
-        .scheduler()
-        .repeat(HEARTBEAT_PERIOD, this::runPeriodicTasks);
+    services.environment().scheduler().repeat(HEARTBEAT_PERIOD, this::runPeriodicTasks);
   }
 
   private void runPeriodicTasks() {

@@ -211,7 +211,8 @@ public final class IndexStore {
 
   /** Does about one slice of flushing; returns true if the flush is complete. */
   public boolean flushStep() {
-    return writers.stream().allMatch(writer -> writer.getSpool().flushStep() && writer.getTree().flushStep());
+    return writers.stream()
+        .allMatch(writer -> writer.getSpool().flushStep() && writer.getTree().flushStep());
   }
 
   /** Returns whether a {@link TagSpool} has changes, for which a publication would wait. */

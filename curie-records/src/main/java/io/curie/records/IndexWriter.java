@@ -27,12 +27,16 @@ final class IndexWriter {
   private @Nullable IndexScan scan;
 
   IndexWriter(
-      Store store, IndexLayout layout, PostingTree tree, TermLog termLog, byte @Nullable [] buildPosition) {
+      Store store,
+      IndexLayout layout,
+      PostingTree tree,
+      TermLog termLog,
+      byte @Nullable [] buildPosition) {
     this.termLog = termLog;
     this.layout = layout;
     this.tree = tree;
     this.buildPosition = buildPosition;
-    spool = new TagSpool(store, tree.getView().idPrefix(), tree, this::applyToTree);
+    spool = new TagSpool(store, tree.getView().idPrefix(), tree, this::logTerm);
   }
 
   IndexLayout getLayout() {
@@ -71,13 +75,13 @@ final class IndexWriter {
       if (change.hasTag()) {
         spool.addChange(change);
       } else {
-        applyToTree(change);
+        tree.applyChange(change);
+        logTerm(change);
       }
     }
   }
 
-  private void applyToTree(Posting change) {
-    tree.applyChange(change);
+  private void logTerm(Posting change) {
     if (!change.isRemoval()) {
       for (IndexPrefix prefix : loggedPrefixes) {
         termLog.append(prefix.createEntry(change));

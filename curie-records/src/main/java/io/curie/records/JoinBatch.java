@@ -35,9 +35,9 @@ public final class JoinBatch implements AutoCloseable {
     snapshot = store.openSnapshot(StoreTable.RECORDS, storeKeys);
   }
 
-  /** See {@link Store#readInBackground}. */
-  public <T> void readInBackground(Supplier<T> read, Consumer<T> onRead) {
-    store.readInBackground(read, onRead);
+  /** See {@link Store#scanInBackground}. */
+  public <T> void scanInBackground(Supplier<T> read, Consumer<T> onRead) {
+    store.scanInBackground(read, onRead);
   }
 
   /** Reads the records and plans the joins. Any thread may call it. */

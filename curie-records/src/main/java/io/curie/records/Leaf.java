@@ -6,6 +6,7 @@ import io.curie.storage.StoreCorruptedException;
 import io.curie.storage.StoreKeys;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -221,6 +222,28 @@ final class Leaf {
     }
   }
 
+  /** Adds strictly ascending {@code changes}. No merge may be running. */
+  void addSortedChanges(List<Posting> changes, long position) {
+    if (firstChangePosition == NO_POSITION) {
+      firstChangePosition = position;
+    }
+    var block = new BlockWriter(changes.size() * changes.getFirst().key().length);
+    for (Posting change : changes) {
+      block.append(change);
+      addToSummary(change.getPartition(), change.flags());
+    }
+    sortChanges();
+    mergeChanges(block.toBytes());
+  }
+
+  private void mergeChanges(byte[] recent) {
+    sortedChanges =
+        new BlockWriter(sortedChanges.length + recent.length)
+            .appendAll(new BlockMerger(sortedChanges, recent))
+            .toBytes();
+    sortedBytes = sortedChanges.length;
+  }
+
   int getUnsortedBytes() {
     return unsortedBytes;
   }
@@ -239,11 +262,7 @@ final class Leaf {
     }
     byte[] recent = new UnsortedChanges(unsortedChanges, unsortedBytes).sortNetEffect();
     unsortedBytes = 0;
-    sortedChanges =
-        new BlockWriter(sortedChanges.length + recent.length)
-            .appendAll(new BlockMerger(sortedChanges, recent))
-            .toBytes();
-    sortedBytes = sortedChanges.length;
+    mergeChanges(recent);
     return sortedChanges;
   }
 

@@ -80,6 +80,10 @@ final class PostingTree {
   private long expiredPosition;
 
   private final List<Runnable> batchCallbacks = new ArrayList<>();
+
+  /** Includes those of a sweep, which {@link #isBatchRunning} does not. */
+  private int runningBatchCount;
+
   private boolean isBatchRunning;
   private boolean isDropped;
   private long maxLogBytes;
@@ -122,10 +126,10 @@ final class PostingTree {
     return maxLogBytes;
   }
 
-  /** Runs {@code callback} once few leaves wait for a merge, possibly during this call. */
-  void awaitMerges(Runnable callback) {
-    if (isBatchRunning && duePositions.size() > MAX_DUE_LEAF_COUNT) {
-      batchCallbacks.add(() -> awaitMerges(callback));
+  /** Runs {@code callback} after the next batch of merges ends, or now if none is running. */
+  void awaitBatch(Runnable callback) {
+    if (runningBatchCount > 0) {
+      batchCallbacks.add(callback);
     } else {
       callback.run();
     }
@@ -171,8 +175,47 @@ final class PostingTree {
       duePositions.add(leaf.getFirstChangePosition());
       isUrgent = changeBytes > 2 * getMaxChangeBytes(leaf);
     }
-    truncateLog(log.getEndPosition() - maxLogBytes, MAX_EXPIRED_LEAVES_PER_CHANGE);
-    expireChanges();
+    boundLog(1, isUrgent);
+  }
+
+  /** Returns false if the leaf of {@code key} cannot take an {@link #applyRun} before a batch. */
+  boolean prepareRun(byte[] key) {
+    Leaf leaf = leaves.get(leaves.find(key));
+    if (leaf.getMerge() == null && leaf.getSortedBytes() > maxBlockBytes) {
+      duePositions.add(leaf.getFirstChangePosition());
+      startBatchIfDue(/* isUrgent= */ true);
+      return false;
+    }
+    return leaf.getMerge() == null && !(isBatchRunning && duePositions.size() > MAX_DUE_LEAF_COUNT);
+  }
+
+  /** Returns the bound that follows the leaf of {@code key}, or null for the last leaf. */
+  byte @Nullable [] findLeafEnd(byte[] key) {
+    int nextIndex = leaves.find(key) + 1;
+    return nextIndex == leaves.size() ? null : leaves.getLowerBound(nextIndex);
+  }
+
+  /** Like {@link #applyChange}, for strictly ascending changes of one {@link #prepareRun} leaf. */
+  void applyRun(List<Posting> run) {
+    int leafIndex = leaves.find(run.getFirst().key());
+    Leaf leaf = getWritableLeaf(leafIndex, log.getEndPosition());
+    leaf.addSortedChanges(run, log.getEndPosition());
+    lastEntry.truncate(0);
+    for (Posting change : run) {
+      change.encode(lastEntry);
+      leaves.addPartition(change.getPartition());
+    }
+    log.append(lastEntry);
+    if (leaf.getSortedBytes() > getMaxChangeBytes(leaf)) {
+      duePositions.add(leaf.getFirstChangePosition());
+    }
+    boundLog(run.size(), /* isUrgent= */ false);
+  }
+
+  private void boundLog(int changeCount, boolean isUrgent) {
+    int maxLeafCount = MAX_EXPIRED_LEAVES_PER_CHANGE * changeCount;
+    truncateLog(log.getEndPosition() - maxLogBytes, maxLeafCount);
+    expireChanges(maxLeafCount);
     startBatchIfDue(isUrgent);
   }
 
@@ -301,11 +344,9 @@ final class PostingTree {
   }
 
   /** Makes the leaves due whose oldest changes must soon leave the log. */
-  private void expireChanges() {
+  private void expireChanges(int maxLeafCount) {
     long endPosition = log.getEndPosition() - maxLogBytes + maxLogBytes / LOG_PART_COUNT;
-    for (int count = 0;
-        count < MAX_EXPIRED_LEAVES_PER_CHANGE && expiredPosition < endPosition;
-        count++) {
+    for (int count = 0; count < maxLeafCount && expiredPosition < endPosition; count++) {
       Long position = changedLeaves.ceilingKey(expiredPosition);
       expiredPosition = position == null ? log.getEndPosition() : position;
       if (expiredPosition < endPosition) {
@@ -335,9 +376,6 @@ final class PostingTree {
         () -> {
           isBatchRunning = false;
           startBatchIfDue(/* isUrgent= */ false);
-          List<Runnable> callbacks = List.copyOf(batchCallbacks);
-          batchCallbacks.clear();
-          callbacks.forEach(Runnable::run);
         });
   }
 
@@ -354,6 +392,7 @@ final class PostingTree {
     KeySnapshot blocks =
         store.openSnapshot(
             StoreTable.POSTING_BLOCKS, lowerBounds.stream().map(view::encodeBlockKey).toList());
+    runningBatchCount++;
     executor.accept(
         () -> {
           IntFunction<byte @Nullable []> rows = blocks.readValues();
@@ -365,7 +404,11 @@ final class PostingTree {
         computed -> {
           blocks.close();
           computed.forEach(this::installMerge);
+          runningBatchCount--;
           onInstalled.run();
+          List<Runnable> callbacks = List.copyOf(batchCallbacks);
+          batchCallbacks.clear();
+          callbacks.forEach(Runnable::run);
         });
   }
 
@@ -398,20 +441,26 @@ final class PostingTree {
     }
   }
 
-  private Leaf addToLeaf(int leafIndex, Posting change, long position) {
+  /** Returns the leaf, which must then get a change at {@code position} of the log. */
+  private Leaf getWritableLeaf(int leafIndex, long position) {
     Leaf current = leaves.get(leafIndex);
     Leaf leaf = current.toWritable(generation);
     if (!leaf.equals(current)) {
       leaves.set(leafIndex, leaf);
     }
+    if (leaf.getFirstChangePosition() < 0) {
+      changedLeaves.put(position, leaves.getLowerBound(leafIndex));
+      oldestPosition = Math.min(oldestPosition, position);
+    }
+    return leaf;
+  }
+
+  private Leaf addToLeaf(int leafIndex, Posting change, long position) {
+    Leaf leaf = getWritableLeaf(leafIndex, position);
     lastEntry.truncate(0);
     change.encode(lastEntry);
     leaf.addChange(change, lastEntry, position);
     leaves.addPartition(change.getPartition());
-    if (leaf.getFirstChangePosition() == position) {
-      changedLeaves.put(position, leaves.getLowerBound(leafIndex));
-      oldestPosition = Math.min(oldestPosition, position);
-    }
     if (leaf.getUnsortedBytes() > maxBlockBytes / 4) {
       leaf.sortChanges();
     }

@@ -107,7 +107,9 @@ public final class PreparedRecords {
     return contains(partition, key) ? getVersions(partition, key, current).prepared() : current;
   }
 
-  /** Does a part of the drain that a {@link #publish} would finish; returns true if none is left. */
+  /**
+   * Does a part of the drain that a {@link #publish} would finish; returns true if none is left.
+   */
   public boolean drainSpooledTags(int partition) {
     return derived.indexes().getWriters().stream()
         .allMatch(writer -> writer.getSpool().drainPartition(partition));

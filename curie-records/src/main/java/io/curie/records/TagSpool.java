@@ -47,7 +47,7 @@ final class TagSpool {
   private static final int LOG_TO_BUFFER_RATIO = 32;
 
   private static final int MAX_BATCH_CHUNK_COUNT = 256;
-  private static final int STEP_CHANGE_COUNT = 256;
+  private static final int STEP_CHANGE_COUNT = 512;
 
   /**
    * The state of a spool that has started.
@@ -100,10 +100,10 @@ final class TagSpool {
   private final Store store;
   private final byte[] keyPrefix;
   private final PostingTree tree;
-  private final Consumer<Posting> output;
+  private final Consumer<Posting> onApplied;
   private final List<byte[]> samples = new ArrayList<>();
 
-  /** The changes below the first bucket go to {@link #output}, because theirs are drained. */
+  /** The changes below the first bucket go to the tree, because theirs are drained. */
   private final List<Bucket> buckets = new ArrayList<>();
 
   private final BitSet partitions = new BitSet();
@@ -125,11 +125,11 @@ final class TagSpool {
   private boolean isDrainRunning;
   private boolean isFlushPending;
 
-  /** {@code output} applies a change to {@code tree}. */
-  TagSpool(Store store, byte[] idPrefix, PostingTree tree, Consumer<Posting> output) {
+  /** {@code onApplied} gets each change that has reached {@code tree}. */
+  TagSpool(Store store, byte[] idPrefix, PostingTree tree, Consumer<Posting> onApplied) {
     this.store = store;
     this.tree = tree;
-    this.output = output;
+    this.onApplied = onApplied;
     keyPrefix = StoreKeys.concatenate(new byte[1], idPrefix);
     byte[] row = store.get(StoreTable.POSTING_BLOCKS, encodeStateKey());
     if (row != null) {
@@ -151,7 +151,7 @@ final class TagSpool {
     int partition = change.getPartition();
     Bucket bucket = droppedPartitions.get(partition) ? null : findBucket(change.key());
     if (bucket == null) {
-      output.accept(change);
+      applyChange(change);
       if (isEmpty()) {
         sampleKey(change.key());
       }
@@ -277,16 +277,46 @@ final class TagSpool {
             readBatchOffThread(pacer, next);
             return;
           }
-          if (!isEmpty()) {
-            drainStep();
-          }
-          isDrainRunning = !isEmpty();
-          if (isDrainRunning) {
-            tree.awaitMerges(next);
-          } else {
+          if (isEmpty()) {
+            isDrainRunning = false;
             onDrained.run();
+          } else if (batch == null) {
+            closeBucket();
+            next.run();
+          } else if (applyRuns(batch)) {
+            next.run();
+          } else {
+            tree.awaitBatch(next);
           }
         });
+  }
+
+  /** Gives some leaves all their changes at once; returns false if the tree must merge first. */
+  private boolean applyRuns(BlockReader changes) {
+    int endCount = appliedCount + STEP_CHANGE_COUNT;
+    while (changes.isValid() && appliedCount < endCount) {
+      byte[] firstKey = changes.toPosting().key();
+      if (!tree.prepareRun(firstKey)) {
+        return false;
+      }
+      byte[] leafEnd = tree.findLeafEnd(firstKey);
+      List<Posting> run = new ArrayList<>();
+      for (int count = 0;
+          count < STEP_CHANGE_COUNT
+              && changes.isValid()
+              && (leafEnd == null || changes.isBelow(leafEnd));
+          count++, appliedCount++, changes.advance()) {
+        if (!droppedPartitions.get(changes.getPartition())) {
+          run.add(changes.toPosting());
+        }
+      }
+      if (!run.isEmpty()) {
+        tree.applyRun(run);
+        run.forEach(onApplied);
+      }
+    }
+    deleteBatchIfApplied(changes);
+    return true;
   }
 
   private boolean needsBatch() {
@@ -319,45 +349,66 @@ final class TagSpool {
         });
   }
 
-  /** The sort is stable, so a restart repeats its result. Any thread may call it. */
+  /** Returns their net effect, after its first {@code skippedCount} changes. Thread-safe. */
   private static BlockReader sortChunks(KeySnapshot chunks, int chunkCount, int skippedCount) {
     IntFunction<byte @Nullable []> rows = chunks.readValues();
     List<Posting> changes = new ArrayList<>();
+    int byteCount = 0;
     for (int index = 0; index < chunkCount; index++) {
-      var reader = new BlockReader(PostingView.requireBlock(rows.apply(index)));
-      for (; reader.isValid(); reader.advance()) {
+      byte[] chunk = PostingView.requireBlock(rows.apply(index));
+      byteCount += chunk.length;
+      for (var reader = new BlockReader(chunk); reader.isValid(); reader.advance()) {
         changes.add(reader.toPosting());
       }
     }
     changes.sort(null);
-    var block = new BlockWriter(16 * changes.size());
-    changes.subList(skippedCount, changes.size()).forEach(block::append);
+    var block = new BlockWriter(byteCount);
+    int count = 0;
+    for (int index = 0; index < changes.size(); index++) {
+      if (index + 1 < changes.size() && changes.get(index).compareTo(changes.get(index + 1)) == 0) {
+        index++; // The sort is stable, and the changes of one posting alternate.
+      } else if (count++ >= skippedCount) {
+        block.append(changes.get(index));
+      }
+    }
     return new BlockReader(block.toBytes());
   }
 
-  /** Reads the batch itself if no other thread has. The spool must not be empty. */
+  /** Does a part of the drain without waiting for another thread. The spool must not be empty. */
   private void drainStep() {
     if (needsBatch()) {
       try (KeySnapshot chunks = openBatch()) {
         batch = sortChunks(chunks, batchChunkCount, appliedCount);
       }
     }
-    Bucket bucket = buckets.getFirst();
     if (batch == null) {
-      // Storing these last changes would let further ones keep the bucket open.
-      applyChanges(new BlockReader(bucket.openChunk.toByteArray()), Integer.MAX_VALUE);
-      buckets.removeFirst();
-      if (isEmpty()) {
-        clear();
-      }
-      return;
+      closeBucket();
+    } else {
+      appliedCount += applyChanges(batch, STEP_CHANGE_COUNT);
+      deleteBatchIfApplied(batch);
     }
-    appliedCount += applyChanges(batch, STEP_CHANGE_COUNT);
-    if (!batch.isValid()) {
+  }
+
+  /** Storing the bucket's last changes would let further ones keep it open. */
+  private void closeBucket() {
+    applyChanges(new BlockReader(buckets.removeFirst().openChunk.toByteArray()), Integer.MAX_VALUE);
+    if (isEmpty()) {
+      clear();
+    }
+  }
+
+  private void deleteBatchIfApplied(BlockReader changes) {
+    if (!changes.isValid()) {
+      Bucket bucket = buckets.getFirst();
       bucket.listKeys(batchChunkCount).forEach(key -> store.delete(StoreTable.POSTING_BLOCKS, key));
       bucket.firstChunk += batchChunkCount;
       endBatch();
     }
+  }
+
+  private void applyChange(Posting change) {
+    tree.applyChange(change);
+    onApplied.accept(change);
   }
 
   /** Returns the number of changes that it has consumed. */
@@ -365,7 +416,7 @@ final class TagSpool {
     int count = 0;
     for (; changes.isValid() && count < maxCount; changes.advance(), count++) {
       if (!droppedPartitions.get(changes.getPartition())) {
-        output.accept(changes.toPosting());
+        applyChange(changes.toPosting());
       }
     }
     return count;

@@ -16,7 +16,7 @@ public final class TagSweep {
     /** Runs {@code step} on the store's thread, and never during this call. */
     void submitStep(Runnable step);
 
-    /** Like {@link io.curie.storage.Store#readInBackground}, for the running step. */
+    /** Like {@link io.curie.storage.Store#scanInBackground}, for the running step. */
     <T> void runOffThread(Supplier<T> task, Consumer<T> onResult);
   }
 

@@ -120,6 +120,9 @@ public final class WriteBack {
 
   private void writeRecord(int partition, PendingRecord record) {
     RecordKey key = RecordKeys.decode(record.storeKey(), 0);
+    if (isPublished(partition)) {
+      rows.cache().promoteIfPrepared(key);
+    }
     rows.cache().removeIfPrepared(key);
     rows.cache().removePrepared(key);
     derived.removeTags(record.storeKey(), record.entry(), isPublished(partition));

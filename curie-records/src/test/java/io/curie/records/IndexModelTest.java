@@ -88,7 +88,7 @@ final class IndexModelTest {
         writeRandomly();
       } else if (choice < 1752) {
         records.getIndexes().startFlush();
-      } else if (choice < 1756) {
+      } else if (choice < 1770) {
         records.getIndexes().startSpoolDrain(pacer, () -> {});
       } else if (choice < 1900) {
         records.getIndexes().buildStep();

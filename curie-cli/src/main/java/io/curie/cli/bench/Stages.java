@@ -27,7 +27,7 @@ final class Stages {
           new Rule("compaction", "\\[(rocksdb:low|curie-compact)"),
           new Rule("checkpoint", "\\[(rocksdb:high|curie-checkp)"),
           new Rule("log_thread", "\\[curie-wal"),
-          new Rule("readers", "\\[curie-reader"),
+          new Rule("readers", "\\[curie-(reader|scanner)"),
           new Rule("audit", "\\[.*audit"));
 
   private static final List<Rule> FRAME_RULES =

@@ -73,7 +73,7 @@ public final class ChunkProposer {
     JoinBatch batch = rows.openBatch(chunk, pinSequences);
     work.runOffThread(
         WorkClass.CATCH_UP_RECEIVE,
-        batch::readInBackground,
+        batch::scanInBackground,
         batch::computePlans,
         plans -> {
           batch.close();

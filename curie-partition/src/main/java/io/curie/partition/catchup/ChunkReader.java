@@ -17,7 +17,7 @@ import java.util.function.Supplier;
  */
 final class ChunkReader {
   /** Bounds the time that the receiver needs to stage a chunk. */
-  private static final int MAX_CHUNK_ROW_COUNT = 64;
+  private static final int MAX_CHUNK_ROW_COUNT = 128;
 
   /** Keys counted per chunk, for the receiver's estimate of the time left. */
   private static final int COUNTED_KEYS_PER_CHUNK = 16 * MAX_CHUNK_ROW_COUNT;

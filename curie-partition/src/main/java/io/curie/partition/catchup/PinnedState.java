@@ -77,21 +77,14 @@ public final class PinnedState {
   }
 
   /** Runs {@code read} on another thread, then {@code onRead} on the shard's, even if closed. */
-  <T> void readInBackground(Supplier<T> read, Consumer<T> onRead) {
-    store.readInBackground(read, retainUntilAfter(onRead));
-  }
-
-  /** Like {@link #readInBackground}; see {@link Store#scanInBackground}. */
   <T> void scanInBackground(Supplier<T> read, Consumer<T> onRead) {
-    store.scanInBackground(read, retainUntilAfter(onRead));
-  }
-
-  private <T> Consumer<T> retainUntilAfter(Consumer<T> onRead) {
     referenceCount++;
-    return result -> {
-      onRead.accept(result);
-      releaseReference();
-    };
+    store.scanInBackground(
+        read,
+        result -> {
+          onRead.accept(result);
+          releaseReference();
+        });
   }
 
   /**

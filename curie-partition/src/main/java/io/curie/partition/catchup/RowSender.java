@@ -152,7 +152,7 @@ final class RowSender {
     long maxBytes = flow.getAvailableBytes();
     work.runOffThread(
         WorkClass.CATCH_UP_SEND,
-        state::readInBackground,
+        state::scanInBackground,
         () -> readChunks(maxBytes),
         this::sendChunks);
   }

@@ -8,7 +8,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Charges a shard's {@link TagSweep}, or the drain of its spooled tags, to {@code workClass}. */
-public record SweepPacer(WorkScheduler work, Store store, WorkClass workClass) implements TagSweep.Pacer {
+public record SweepPacer(WorkScheduler work, Store store, WorkClass workClass)
+    implements TagSweep.Pacer {
   @Override
   public void submitStep(Runnable step) {
     work.submit(workClass, step);
@@ -16,6 +17,6 @@ public record SweepPacer(WorkScheduler work, Store store, WorkClass workClass) i
 
   @Override
   public <T> void runOffThread(Supplier<T> task, Consumer<T> onResult) {
-    work.runOffThread(workClass, store::readInBackground, task, onResult);
+    work.runOffThread(workClass, store::scanInBackground, task, onResult);
   }
 }

@@ -461,7 +461,10 @@ public final class PartitionLeader implements ChunkProposer.Host {
             || epochHolds.hasWaiters()
             || !hasSupersededPredecessors();
     // The admission or the next round would run the remaining work ahead of all requests.
-    boolean isJoined = rows.getPhase() == StagedRows.Phase.STAGED && !rows.hasDeferredWork() && !services.records().getIndexes().hasSpooledTags();
+    boolean isJoined =
+        rows.getPhase() == StagedRows.Phase.STAGED
+            && !rows.hasDeferredWork()
+            && !services.records().getIndexes().hasSpooledTags();
     long releasedEpoch = Math.min(grant.getReleasedEpoch(), sealer.getConfirmedEpoch());
     if (epochHolds.isWithholdingRelease()) {
       releasedEpoch = Math.min(releasedEpoch, latestEpoch.number() - 1);

@@ -554,7 +554,8 @@ public final class PartitionState implements PartitionView {
       }
       if ((stage.vector().size() > 0 && !admittedDeltas.isEmpty())
           || (stage.endsRound(next, rows) && !rows.drainJoins())
-          || (stage instanceof Stage.AdmitCatchUp && !records.getPrepared().drainSpooledTags(partition))) {
+          || (stage instanceof Stage.AdmitCatchUp
+              && !records.getPrepared().drainSpooledTags(partition))) {
         pendingAdvance = new PendingAdvance(next, index, vector);
         return;
       }

@@ -31,6 +31,15 @@ final class ShareController {
   /** The part of the time that requests leave, which a catch-up gets however late they are. */
   private static final double CATCH_UP_SPARE_FRACTION = 0.5;
 
+  /**
+   * A catch-up also gets up to this share while no queue stands. A shard that is rarely idle still
+   * has that time, because its batches grow.
+   */
+  private static final double MAX_BATCHING_SHARE = 0.3;
+
+  /** A queue stands if half of the requests exceed the normal delay by this factor. */
+  private static final double QUEUED_DELAY_FACTOR = 2;
+
   /** The weight of the last interval in {@link #spareShare}. */
   private static final double SPARE_SMOOTHING_FACTOR = 0.25;
 
@@ -47,6 +56,8 @@ final class ShareController {
   private int requestCount;
   private int sampleCount;
   private int lateCount;
+  private int queuedCount;
+  private double batchingShare = MIN_SHARE;
   private long intervalStartIdleNanos;
   private long catchUpEndNanos;
 
@@ -72,6 +83,7 @@ final class ShareController {
       lastSampleStartNanos = startNanos;
       sampleCount++;
       lateCount += delayNanos > normalDelay.getNanos() * TOLERATED_DELAY_FACTOR ? 1 : 0;
+      queuedCount += delayNanos > normalDelay.getNanos() * QUEUED_DELAY_FACTOR ? 1 : 0;
       normalDelay.addSample(delayNanos);
     }
   }
@@ -101,20 +113,33 @@ final class ShareController {
       share = hasLoadRisen ? MIN_SHARE : share;
       isProbing |= hasLoadRisen || normalDelay.isExpired(nowNanos);
     }
-    long idleNanos = idleClock.getAsLong() - intervalStartIdleNanos;
-    intervalStartIdleNanos += idleNanos;
-    double intervalSpareShare = Math.min(1, (double) (idleNanos + workNanos) / elapsedNanos);
-    spareShare += SPARE_SMOOTHING_FACTOR * (intervalSpareShare - spareShare);
+    double catchUpShare = updateCatchUpShare(nowNanos, elapsedNanos);
     if (!isProbing) {
-      double guaranteedShare =
-          nowNanos < catchUpEndNanos ? CATCH_UP_SPARE_FRACTION * spareShare : 0;
-      share = Math.clamp(computeNextShare(usedShare), Math.max(MIN_SHARE, guaranteedShare), 1);
+      share = Math.clamp(computeNextShare(usedShare), catchUpShare, 1);
     }
     intervalStartNanos = nowNanos;
     workNanos = 0;
     requestCount = 0;
     sampleCount = 0;
     lateCount = 0;
+    queuedCount = 0;
+  }
+
+  /** Returns the least share of the next interval, which is higher while a catch-up runs. */
+  private double updateCatchUpShare(long nowNanos, long elapsedNanos) {
+    long idleNanos = idleClock.getAsLong() - intervalStartIdleNanos;
+    intervalStartIdleNanos += idleNanos;
+    double intervalSpareShare = Math.min(1, (double) (idleNanos + workNanos) / elapsedNanos);
+    spareShare += SPARE_SMOOTHING_FACTOR * (intervalSpareShare - spareShare);
+    if (nowNanos >= catchUpEndNanos) {
+      return MIN_SHARE;
+    }
+    double nextShare =
+        2 * queuedCount >= sampleCount
+            ? batchingShare * MIN_DECREASE_FACTOR
+            : batchingShare + MIN_INCREMENT;
+    batchingShare = Math.clamp(nextShare, MIN_SHARE, MAX_BATCHING_SHARE);
+    return Math.max(batchingShare, CATCH_UP_SPARE_FRACTION * spareShare);
   }
 
   private double computeNextShare(double usedShare) {

@@ -168,6 +168,16 @@ final class WorkSchedulerTest implements Clock {
     assertThat(runLoop(20, handleInput)).isBetween(minShare, maxShare);
   }
 
+  @ParameterizedTest
+  @CsvSource({"8, 0.24, 0.31", "50, 0.07, 0.11"})
+  void catchUpGetsAThirdOfABusyShardUnlessAQueueStands(
+      double delayMillis, double minShare, double maxShare) {
+    runRequests(20, () -> 5);
+    submitEndlessWork(WorkClass.CATCH_UP_RECEIVE);
+
+    assertThat(runRequests(20, () -> delayMillis)).isBetween(minShare, maxShare);
+  }
+
   @Test
   void classesDivideTheTimeByWeightWhateverTheirStepCount() {
     submitEndlessWork(WorkClass.WRITE_BACK);
