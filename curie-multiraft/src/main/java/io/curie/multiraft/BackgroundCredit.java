@@ -1,6 +1,7 @@
 package io.curie.multiraft;
 
 import io.curie.raft.Leader;
+import io.curie.runtime.work.WorkClass;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -22,10 +23,20 @@ final class BackgroundCredit<R> {
    */
   static final int SHARD_WINDOW_ENTRY_COUNT = 8;
 
+  /** Applying a catch-up's entry only queues its joins, so from this share on it has the window. */
+  private static final double CATCH_UP_WINDOW_SHARE = 0.2;
+
   /** A grant may be lost with its message or in a restart, so the leader asks for a late one. */
   private static final int REQUEST_INTERVAL_TICKS = 20;
 
-  record WaitingCommand<R>(byte[] command, @Nullable ProposalListener<R> listener) {}
+  record WaitingCommand<R>(byte[] command, WorkClass workClass, @Nullable ProposalListener<R> listener) {}
+
+  /** The entries of one group that may lack a grant. */
+  record Windows(int catchUpEntryCount, int otherEntryCount) {
+    private int getEntryCount(WorkClass workClass) {
+      return workClass == WorkClass.CATCH_UP_RECEIVE ? catchUpEntryCount : otherEntryCount;
+    }
+  }
 
   private final Queue<WaitingCommand<R>> waitingCommands = new ArrayDeque<>();
 
@@ -33,13 +44,13 @@ final class BackgroundCredit<R> {
   private final Queue<Long> window = new ArrayDeque<>();
 
   private final Map<Integer, Long> grantedIndexesByNode = new HashMap<>();
-  private int windowEntryCount = 1;
+  private Windows windows = new Windows(1, 1);
 
   /** The ticks for which the first entry of {@link #window} has been that. */
   private int waitTickCount;
 
-  void add(byte[] command, @Nullable ProposalListener<R> listener) {
-    waitingCommands.add(new WaitingCommand<>(command, listener));
+  void add(byte[] command, WorkClass workClass, @Nullable ProposalListener<R> listener) {
+    waitingCommands.add(new WaitingCommand<>(command, workClass, listener));
   }
 
   /** Returns the next command that {@code leader} may append at {@code index}, or null. */
@@ -48,7 +59,7 @@ final class BackgroundCredit<R> {
       window.remove();
       waitTickCount = 0;
     }
-    if (waitingCommands.isEmpty() || window.size() >= windowEntryCount) {
+    if (waitingCommands.isEmpty() || window.size() >= windows.getEntryCount(waitingCommands.element().workClass)) {
       return null;
     }
     window.add(index);
@@ -68,14 +79,22 @@ final class BackgroundCredit<R> {
    * whole window can arrive at once, so it shrinks faster than {@code backgroundShare} when
    * requests are late.
    */
-  static int computeWindow(int activeGroupCount, double backgroundShare) {
+  static Windows computeWindows(int activeGroupCount, double backgroundShare) {
+    if (activeGroupCount == 0) {
+      return new Windows(1, 1);
+    }
     double shardEntryCount = SHARD_WINDOW_ENTRY_COUNT * backgroundShare * backgroundShare;
-    return activeGroupCount == 0 ? 1 : Math.max(1, (int) (shardEntryCount / activeGroupCount));
+    int entryCount = Math.max(1, (int) (shardEntryCount / activeGroupCount));
+    return new Windows(
+        backgroundShare < CATCH_UP_WINDOW_SHARE
+            ? entryCount
+            : Math.ceilDiv(SHARD_WINDOW_ENTRY_COUNT, activeGroupCount),
+        entryCount);
   }
 
   /** Returns whether to send a {@link GroupMessage.CreditRequest} to each member. */
-  boolean tick(int newWindowEntryCount) {
-    windowEntryCount = newWindowEntryCount;
+  boolean tick(Windows newWindows) {
+    windows = newWindows;
     return !window.isEmpty() && ++waitTickCount % REQUEST_INTERVAL_TICKS == 0;
   }
 

@@ -565,12 +565,12 @@ public final class GroupHost {
     }
     int backgroundGroupCount =
         (int) replicas.stream().filter(GroupReplica::hasBackgroundEntries).count();
-    int windowEntryCount = BackgroundCredit.computeWindow(backgroundGroupCount, work.getShare());
+    var windows = BackgroundCredit.computeWindows(backgroundGroupCount, work.getShare());
     for (GroupReplica<?> replica : replicas) {
       if (tickCount % MARK_EXCHANGE_TICKS == 0) {
         peers.exchangeMarks(replica.getLatestMembership());
       }
-      replica.tick(tickCount, windowEntryCount);
+      replica.tick(tickCount, windows);
       lostLeadershipCount += replica.pollLostLeadershipCount();
       if (!replica.isDestroyed()) {
         snapshotSenders.tick(replica, tickCount);

@@ -110,7 +110,7 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
     return isDestroyed;
   }
 
-  void tick(long tickCount, int windowEntryCount) {
+  void tick(long tickCount, BackgroundCredit.Windows windows) {
     raft.tick(tickCount);
     if (!raft.hasDetachedLog()) {
       deleteDetachedUpdates();
@@ -119,7 +119,7 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
     confirmedBarriers.tick();
     electionWaiters.tick();
     updateLeadership();
-    if (credit.tick(windowEntryCount)) {
+    if (credit.tick(windows)) {
       peers.listServingMembers(getLatestMembership()).forEach(this::requestGrant);
     }
     appendBackgroundCommands();
@@ -374,7 +374,7 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   @Override
   public void propose(byte[] command, @Nullable ProposalListener<R> listener) {
     if (leadership != null && getStateMachine().getWorkClass(command).isBackground()) {
-      credit.add(command, listener);
+      credit.add(command, getStateMachine().getWorkClass(command), listener);
       appendBackgroundCommands();
     } else if (leadership != null) {
       appendCommand(leadership, command, listener);

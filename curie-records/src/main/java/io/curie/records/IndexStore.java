@@ -143,6 +143,11 @@ public final class IndexStore {
     return history;
   }
 
+  /** Returns the number of partitions that have an {@link #openHistory}. */
+  public int countOpenPartitions() {
+    return histories.size();
+  }
+
   /** Sets the heap in which the pages of old cursors keep the histories sorted. */
   public void setSortedHistoryLimit(long capacityBytes) {
     sortedRuns = new SortedRunCache(capacityBytes);

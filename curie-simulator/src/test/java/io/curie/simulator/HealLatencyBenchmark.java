@@ -17,7 +17,7 @@ import java.util.List;
 
 /**
  * Prints the duration of a catch-up under load, and the p99 of the requests, in simulated time. The
- * arguments are the seed, the partition count, the key count and the requests per second.
+ * arguments are the seed, the partition count, the key count, the requests per second and, optionally, the longest disk operation of the loaded site in milliseconds.
  */
 final class HealLatencyBenchmark {
   /** The backlog is so small that every split ends with a catch-up. */
@@ -34,6 +34,7 @@ final class HealLatencyBenchmark {
   private final RandomSource random;
   private final int keyCount;
   private final int requestsPerSecond;
+  private final long diskMillis;
   private final List<Long> latencyNanos = new ArrayList<>();
   private int failureCount;
   private long admissionNanos;
@@ -47,6 +48,7 @@ final class HealLatencyBenchmark {
     random = sites.cluster.splitRandom();
     keyCount = Integer.parseInt(arguments[2]);
     requestsPerSecond = Integer.parseInt(arguments[3]);
+    diskMillis = arguments.length > 4 ? Long.parseLong(arguments[4]) : 0;
   }
 
   public static void main(String[] arguments) {
@@ -58,6 +60,9 @@ final class HealLatencyBenchmark {
     sites.isolate(1);
     sites.runSeconds(4);
     writeAllKeys(1, "closed");
+    if (diskMillis > 0) {
+      sites.cluster.getNodes(0).forEach(node -> node.setSyncNanos(diskMillis * 1_000_000));
+    }
     sendRequests(Duration.ofSeconds(1));
     double normalMillis = sendRequests(Duration.ofSeconds(2));
 

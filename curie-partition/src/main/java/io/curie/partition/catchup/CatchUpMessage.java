@@ -39,6 +39,7 @@ public sealed interface CatchUpMessage extends PartitionMessage {
    *
    * @param sequences what the receiver has applied
    * @param coverage what the receiver has staged from earlier pins
+   * @param holdMicros the time since the last staged chunk arrived, or 0 if that is unknown
    */
   @Tag(0)
   record RowRequest(
@@ -49,7 +50,8 @@ public sealed interface CatchUpMessage extends PartitionMessage {
       VersionVector sequences,
       Coverage coverage,
       Position position,
-      long stagedSequence)
+      long stagedSequence,
+      long holdMicros)
       implements CatchUpMessage {}
 
   /**

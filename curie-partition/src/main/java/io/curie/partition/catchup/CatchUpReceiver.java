@@ -10,8 +10,12 @@ import io.curie.partition.catchup.CatchUpMessage.RowRequest;
 import io.curie.partition.stream.DeltaLogView;
 import io.curie.partition.stream.PeerLink;
 import io.curie.partition.stream.StreamMessage.Status;
+import io.curie.runtime.Clock;
 import io.curie.runtime.Environment;
 import io.curie.runtime.work.WorkScheduler;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Drives one round of a catch-up on a partition's leader: requests its rows. */
@@ -26,6 +30,12 @@ public final class CatchUpReceiver {
   private final StagedRowsView rows;
   private final @Nullable PeerLink source;
   private final ChunkProposer proposer;
+  private final Clock clock;
+
+  /** The arrival time of each chunk that is not staged yet. */
+  private final Queue<Long> arrivalNanos = new ArrayDeque<>();
+
+  private @Nullable Long stagedArrivalNanos;
   private long generation;
   private Position proposedPosition;
   private long remainingRowCount = -1;
@@ -56,6 +66,7 @@ public final class CatchUpReceiver {
     this.deltas = deltas;
     this.rows = rows;
     this.source = source;
+    clock = environment.clock();
     proposer = new ChunkProposer(work, host, rows, this::recordStagedChunk);
     catchUpId = rows.getCatchUpId();
     pinId = rows.getTransfer().getPinId();
@@ -133,10 +144,12 @@ public final class CatchUpReceiver {
     remainingRowCount = chunk.remainingRowCount();
 
     // Acknowledgments wait for background time too, so a busy receiver slows its source.
+    arrivalNanos.add(clock.getMonotonicNanos());
     proposer.addChunk(chunk);
   }
 
   private void recordStagedChunk() {
+    stagedArrivalNanos = arrivalNanos.remove();
 
     Transfer transfer = rows.getTransfer();
     if (transfer.getPinId() == pinId && transfer.isComplete()) {
@@ -163,6 +176,7 @@ public final class CatchUpReceiver {
     isSourceMatched |= source != null && source.isUsable();
     if (source != null && isSourceMatched) {
       unacknowledgedChunkCount = 0;
+      long holdNanos = stagedArrivalNanos == null ? 0 : clock.getMonotonicNanos() - stagedArrivalNanos;
       source.send(
           new RowRequest(
               partition,
@@ -172,7 +186,8 @@ public final class CatchUpReceiver {
               deltas.getAppliedSequences(),
               rows.getTransfer().getCoverage(),
               proposedPosition,
-              rows.getTransfer().getPosition().getSequence()));
+              rows.getTransfer().getPosition().getSequence(),
+ TimeUnit.NANOSECONDS.toMicros(holdNanos)));
     }
   }
 

@@ -12,6 +12,7 @@ import io.curie.runtime.work.WorkScheduler;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -81,7 +82,7 @@ public final class CatchUpSource {
       sender = new RowSender(environment, work, state, windows, receiver, request);
       senders.put(pinId, sender);
     }
-    sender.acknowledge(request.stagedSequence());
+    sender.acknowledge(request.stagedSequence(), TimeUnit.MICROSECONDS.toNanos(request.holdMicros()));
   }
 
   /** Returns the position of the change feed in a pinned state, or -1 without that state. */

@@ -4,9 +4,11 @@ import io.curie.crdt.RecordKey;
 import io.curie.protocol.Encoded;
 import io.curie.records.JoinPlans;
 import io.curie.records.KeyedJoin;
+import io.curie.runtime.Tuning;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 final class DeferredJoins {
   /** The heap that a queued join takes besides its diff and its plan. */
   private static final int OVERHEAD_BYTES = 256;
+
+  private static final int MAX_CHUNK_COUNT = 32;
 
   /** A join of the batch {@code batchNumber}, whose plan is at {@code planIndex}. */
   record StagedJoin(KeyedJoin join, long batchNumber, JoinPlans plans, int planIndex) {
@@ -29,11 +33,14 @@ final class DeferredJoins {
   record Saved(KeyedJoin join, long batchNumber) {}
 
   private final SequencedMap<RecordKey, StagedJoin> joinsByKey = new LinkedHashMap<>();
-  private final long maxBytes;
+  private final Tuning tuning;
+  private final IntSupplier replicaCount;
   private long heapBytes;
 
-  DeferredJoins(long maxBytes, List<Saved> savedJoins) {
-    this.maxBytes = maxBytes;
+  /** The shard's {@code replicaCount} partitions divide its memory. */
+  DeferredJoins(Tuning tuning, IntSupplier replicaCount, List<Saved> savedJoins) {
+    this.tuning = tuning;
+    this.replicaCount = replicaCount;
     for (Saved saved : savedJoins) {
       addJoin(new StagedJoin(saved.join(), saved.batchNumber(), JoinPlans.NONE, 0));
     }
@@ -50,7 +57,8 @@ final class DeferredJoins {
   }
 
   boolean isFull() {
-    return heapBytes >= maxBytes;
+    return heapBytes >= (long) MAX_CHUNK_COUNT * tuning.chunkBytes()
+ || heapBytes * replicaCount.getAsInt() >= tuning.getMemory().getAdmittedDeltaBytes();
   }
 
   /** The key of {@code staged} must have no other join in this queue. */

@@ -86,12 +86,12 @@ final class RowSender {
         && (!isClosed || request.position().isEnd());
   }
 
-  void acknowledge(long sequence) {
+  void acknowledge(long sequence, long holdNanos) {
     releasedSequence = Math.max(releasedSequence, sequence);
     if (isClosed) {
       return;
     }
-    flow.acknowledge(sequence);
+    flow.acknowledge(sequence, holdNanos);
     if (!unsentChunks.isEmpty()) {
       sendChunks(unsentChunks);
     } else if (sentPosition.isEnd() && !hasUnacknowledgedChunks()) {

@@ -21,6 +21,7 @@ import io.curie.records.PlannedChange;
 import io.curie.records.PreparedRecords;
 import io.curie.records.RecordJoin;
 import io.curie.records.RecordStore;
+import io.curie.runtime.Tuning;
 import io.curie.storage.Store;
 import java.util.ArrayList;
 import java.util.List;
@@ -129,8 +130,7 @@ public final class StagedRows implements StagedRowsView {
   public StagedRows(
       RecordStore records,
       int partition,
-      int chunkBytes,
-      long maxDeferredBytes,
+      Tuning tuning,
       DeltaLog deltas,
       ChangeIndex changes,
       Listener listener,
@@ -141,13 +141,14 @@ public final class StagedRows implements StagedRowsView {
     this.changes = changes;
     this.listener = listener;
     store = records.getStore();
+    int chunkBytes = tuning.chunkBytes();
     partBytes = (long) PART_CHUNK_COUNT * chunkBytes;
     if (saved != null) {
       loadFields(saved);
     }
     sweep = new FullSyncSweep(store, partition, chunkBytes, saved == null ? null : saved.sweep());
     deferredJoins =
-        new DeferredJoins(maxDeferredBytes, saved == null ? List.of() : saved.deferredJoins());
+        new DeferredJoins(tuning, records.getIndexes()::countOpenPartitions, saved == null ? List.of() : saved.deferredJoins());
     recentChanges = new RecentChanges(getLogicalTime() + 1);
   }
 

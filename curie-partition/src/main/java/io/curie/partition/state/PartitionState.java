@@ -46,8 +46,6 @@ import org.jspecify.annotations.Nullable;
  * holds it; all other code gets a {@link PartitionView}.
  */
 public final class PartitionState implements PartitionView {
-  private static final int MAX_DEFERRED_CHUNK_COUNT = 32;
-
   /** The stored fields of this class. Those of its parts are the other {@link SavedParts}. */
   @Encoded
   record Saved(
@@ -101,10 +99,6 @@ public final class PartitionState implements PartitionView {
     SavedParts parts = SavedParts.read(store, partition);
     deltas = new DeltaLog(store, partition, tuning.chunkBytes(), parts.find(SavedParts.DELTAS));
     long maxAdmittedBytes = tuning.getMemory().getAdmittedDeltaBytes();
-    long maxDeferredBytes =
-        Math.min(
-            maxAdmittedBytes / partitionCount,
-            (long) MAX_DEFERRED_CHUNK_COUNT * tuning.chunkBytes());
     changes = new ChangeIndex(store, partition, tuning, deltas, parts.find(SavedParts.CHANGES));
     var feedMarks = new FeedMarks(store, partition, parts.find(SavedParts.FEED_MARKS));
     feed = new ChangeFeed(store, partition, tuning, feedMarks, parts.find(SavedParts.FEED));
@@ -117,8 +111,7 @@ public final class PartitionState implements PartitionView {
         new StagedRows(
             records,
             partition,
-            tuning.chunkBytes(),
-            maxDeferredBytes,
+            tuning,
             deltas,
             changes,
             new RowEffects(feed, history, listener),

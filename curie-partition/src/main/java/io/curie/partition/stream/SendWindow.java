@@ -50,6 +50,11 @@ public final class SendWindow {
 
     /** Releases the transmissions that end at or before {@code sequence}. */
     public void acknowledge(long sequence) {
+      acknowledge(sequence, 0);
+    }
+
+    /** As above, if {@code ignoredNanos} of the last one's round trip are no queueing delay. */
+    public void acknowledge(long sequence, long ignoredNanos) {
       if (windowBytes > maxIdleBytes && inFlightBytes < getAvailableBytes() / 3) {
         windowBytes = Math.max(maxIdleBytes, windowBytes - windowBytes / 8);
       }
@@ -61,7 +66,9 @@ public final class SendWindow {
       }
       if (newest != null) {
         boolean isHalfUsed = inFlightBytes >= getAvailableBytes();
-        resize(byteCount, clock.getMonotonicNanos() - newest.sendNanos(), isHalfUsed);
+        long roundTripNanos = clock.getMonotonicNanos() - newest.sendNanos();
+        // The peer's time is of an earlier transmission if this one repeats a staged chunk.
+        resize(byteCount, roundTripNanos - (ignoredNanos < roundTripNanos ? ignoredNanos : 0), isHalfUsed);
         inFlightBytes -= byteCount;
       }
     }
