@@ -29,7 +29,8 @@ final class BackgroundCredit<R> {
   /** A grant may be lost with its message or in a restart, so the leader asks for a late one. */
   private static final int REQUEST_INTERVAL_TICKS = 20;
 
-  record WaitingCommand<R>(byte[] command, WorkClass workClass, @Nullable ProposalListener<R> listener) {}
+  record WaitingCommand<R>(
+      byte[] command, WorkClass workClass, @Nullable ProposalListener<R> listener) {}
 
   /** The entries of one group that may lack a grant. */
   record Windows(int catchUpEntryCount, int otherEntryCount) {
@@ -59,7 +60,8 @@ final class BackgroundCredit<R> {
       window.remove();
       waitTickCount = 0;
     }
-    if (waitingCommands.isEmpty() || window.size() >= windows.getEntryCount(waitingCommands.element().workClass)) {
+    if (waitingCommands.isEmpty()
+        || window.size() >= windows.getEntryCount(waitingCommands.element().workClass)) {
       return null;
     }
     window.add(index);

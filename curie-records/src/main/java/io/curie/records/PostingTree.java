@@ -53,7 +53,10 @@ final class PostingTree {
   private static final int MAX_CHANGED_BLOCKS_PER_LEAF = 2;
   private static final int MAX_LATER_CHANGE_COUNT = 512;
 
-  private static final int MAX_DUE_LEAF_COUNT = 2 * BATCH_LEAF_COUNT;
+  // Beyond either bound, a run waits for a merge.
+  private static final int MAX_RUN_BLOCKS_PER_LEAF = 4;
+  private static final int MAX_DUE_LEAF_COUNT = 4 * BATCH_LEAF_COUNT;
+
   private static final int MAX_SCANNED_LEAF_COUNT = 1024;
 
   private final Store store;
@@ -181,7 +184,8 @@ final class PostingTree {
   /** Returns false if the leaf of {@code key} cannot take an {@link #applyRun} before a batch. */
   boolean prepareRun(byte[] key) {
     Leaf leaf = leaves.get(leaves.find(key));
-    if (leaf.getMerge() == null && leaf.getSortedBytes() > maxBlockBytes) {
+    if (leaf.getMerge() == null
+        && leaf.getSortedBytes() > MAX_RUN_BLOCKS_PER_LEAF * maxBlockBytes) {
       duePositions.add(leaf.getFirstChangePosition());
       startBatchIfDue(/* isUrgent= */ true);
       return false;
@@ -366,7 +370,7 @@ final class PostingTree {
       return;
     }
     List<byte[]> lowerBounds = new ArrayList<>();
-    while (lowerBounds.size() < BATCH_LEAF_COUNT && !duePositions.isEmpty()) {
+    while (lowerBounds.size() < 2 * BATCH_LEAF_COUNT && !duePositions.isEmpty()) {
       lowerBounds.add(changedLeaves.get(duePositions.pollFirst()));
     }
     isBatchRunning = true;

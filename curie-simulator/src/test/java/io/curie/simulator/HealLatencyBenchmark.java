@@ -4,6 +4,7 @@ import static io.curie.simulator.ScriptedCluster.INDEX;
 import static io.curie.simulator.ScriptedCluster.TABLE;
 
 import com.google.common.math.Quantiles;
+import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.protocol.Order;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
@@ -17,7 +18,8 @@ import java.util.List;
 
 /**
  * Prints the duration of a catch-up under load, and the p99 of the requests, in simulated time. The
- * arguments are the seed, the partition count, the key count, the requests per second and, optionally, the longest disk operation of the loaded site in milliseconds.
+ * arguments are the seed, the partition count, the key count, the requests per second and,
+ * optionally, the longest disk operation of the loaded site in milliseconds.
  */
 final class HealLatencyBenchmark {
   /** The backlog is so small that every split ends with a catch-up. */
@@ -37,6 +39,7 @@ final class HealLatencyBenchmark {
   private final long diskMillis;
   private final List<Long> latencyNanos = new ArrayList<>();
   private int failureCount;
+  private long lastChunkNanos;
   private long admissionNanos;
 
   private HealLatencyBenchmark(String[] arguments) {
@@ -67,6 +70,17 @@ final class HealLatencyBenchmark {
     double normalMillis = sendRequests(Duration.ofSeconds(2));
 
     sites.heal();
+    sites
+        .cluster
+        .getNetwork()
+        .addObserver(
+            (_, to, message) -> {
+              if (to.site() == 0
+                  && message instanceof RowChunk chunk
+                  && chunk.end().rowCount() > 0) {
+                lastChunkNanos = events.getNowNanos();
+              }
+            });
     long startNanos = events.getNowNanos();
     long startWriteCount = countStoreWrites();
     int firstIndex = latencyNanos.size();
@@ -77,8 +91,9 @@ final class HealLatencyBenchmark {
       windows.append(" %.1f".formatted(sendRequests(WINDOW)));
     }
     System.out.printf(
-        "heal %.1f s, p99 %.1f ms against %.1f, %d failures, %d store writes; p99 per window:%s%n",
+        "heal %.1f s, last row sent at %.1f s, p99 %.1f ms against %.1f, %d failures, %d store writes; p99 per window:%s%n",
         (admissionNanos - startNanos) / 1e9,
+        (lastChunkNanos - startNanos) / 1e9,
         computeP99Millis(firstIndex),
         normalMillis,
         failureCount,

@@ -176,7 +176,8 @@ public final class CatchUpReceiver {
     isSourceMatched |= source != null && source.isUsable();
     if (source != null && isSourceMatched) {
       unacknowledgedChunkCount = 0;
-      long holdNanos = stagedArrivalNanos == null ? 0 : clock.getMonotonicNanos() - stagedArrivalNanos;
+      long holdNanos =
+          stagedArrivalNanos == null ? 0 : clock.getMonotonicNanos() - stagedArrivalNanos;
       source.send(
           new RowRequest(
               partition,
@@ -187,7 +188,7 @@ public final class CatchUpReceiver {
               rows.getTransfer().getCoverage(),
               proposedPosition,
               rows.getTransfer().getPosition().getSequence(),
- TimeUnit.NANOSECONDS.toMicros(holdNanos)));
+              TimeUnit.NANOSECONDS.toMicros(holdNanos)));
     }
   }
 

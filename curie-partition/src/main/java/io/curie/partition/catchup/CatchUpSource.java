@@ -82,7 +82,8 @@ public final class CatchUpSource {
       sender = new RowSender(environment, work, state, windows, receiver, request);
       senders.put(pinId, sender);
     }
-    sender.acknowledge(request.stagedSequence(), TimeUnit.MICROSECONDS.toNanos(request.holdMicros()));
+    sender.acknowledge(
+        request.stagedSequence(), TimeUnit.MICROSECONDS.toNanos(request.holdMicros()));
   }
 
   /** Returns the position of the change feed in a pinned state, or -1 without that state. */

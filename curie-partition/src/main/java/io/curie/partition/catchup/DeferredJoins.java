@@ -58,7 +58,7 @@ final class DeferredJoins {
 
   boolean isFull() {
     return heapBytes >= (long) MAX_CHUNK_COUNT * tuning.chunkBytes()
- || heapBytes * replicaCount.getAsInt() >= tuning.getMemory().getAdmittedDeltaBytes();
+        || heapBytes * replicaCount.getAsInt() >= tuning.getMemory().getAdmittedDeltaBytes();
   }
 
   /** The key of {@code staged} must have no other join in this queue. */

@@ -148,7 +148,10 @@ public final class StagedRows implements StagedRowsView {
     }
     sweep = new FullSyncSweep(store, partition, chunkBytes, saved == null ? null : saved.sweep());
     deferredJoins =
-        new DeferredJoins(tuning, records.getIndexes()::countOpenPartitions, saved == null ? List.of() : saved.deferredJoins());
+        new DeferredJoins(
+            tuning,
+            records.getIndexes()::countOpenPartitions,
+            saved == null ? List.of() : saved.deferredJoins());
     recentChanges = new RecentChanges(getLogicalTime() + 1);
   }
 

@@ -68,7 +68,10 @@ public final class SendWindow {
         boolean isHalfUsed = inFlightBytes >= getAvailableBytes();
         long roundTripNanos = clock.getMonotonicNanos() - newest.sendNanos();
         // The peer's time is of an earlier transmission if this one repeats a staged chunk.
-        resize(byteCount, roundTripNanos - (ignoredNanos < roundTripNanos ? ignoredNanos : 0), isHalfUsed);
+        resize(
+            byteCount,
+            roundTripNanos - (ignoredNanos < roundTripNanos ? ignoredNanos : 0),
+            isHalfUsed);
         inFlightBytes -= byteCount;
       }
     }
