@@ -136,6 +136,11 @@ final class RecordHistoryTest {
     // Block compression cannot shorten these.
     String marker = "~Qx7#Vk2@Zp9!Jw4";
     String large = marker + new BigInteger(12_000, new Random(1)).toString(36);
+    // With these, the value file has too little garbage to be collected without the purge.
+    for (int index = 0; index < 10; index++) {
+      execute("update cases live" + index + " --set scan=" + large.substring(marker.length()))
+          .assertSuccess();
+    }
     execute("update cases erased --set name=" + marker + " --set scan=" + large).assertSuccess();
     execute("update cases erased --unset name --unset scan --set x=1 --overwrite").assertSuccess();
     // The checkpoint of this purge writes the large history entries to a value file.

@@ -126,8 +126,10 @@ final class ValueCollector {
             new RocksCursor(database, records, options, range, false, (_, row) -> row, _ -> {})) {
           while (rows.next()) {
             emptyPartitions.clear(partition);
-            if (ValuePointer.Row.decode(rows.getValue()).pointer() == null) {
-              hashes.add(KeyHash.compute(rows.getKey()));
+            byte[] key = rows.getKey();
+            if (ValuePointer.Row.decode(rows.getValue()).pointer() == null
+                && Arrays.equals(ownerKey.apply(key), key)) {
+              hashes.add(KeyHash.compute(key));
             }
           }
         }

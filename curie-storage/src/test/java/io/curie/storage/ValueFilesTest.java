@@ -89,6 +89,23 @@ final class ValueFilesTest {
   }
 
   @Test
+  void purgeRemovesTheDeletedRowsOfAShortOwner() {
+    byte[] deletedValue = putValue(100);
+    IntStream.range(1, 20).forEach(this::putValue);
+    tasks.awaitCallback(store::checkpoint);
+    store.put(RECORDS, createKey(0), new byte[] {1});
+    store.delete(RECORDS, createKey(100));
+    tasks.awaitCallback(store::checkpoint);
+    tasks.awaitCallback(onPurged -> store.purge(List.of(0), key -> key, onPurged));
+    assertThat(isInFiles(deletedValue)).isTrue();
+
+    tasks.awaitCallback(
+        onPurged -> store.purge(List.of(0), key -> key[2] == 100 ? createKey(0) : key, onPurged));
+
+    assertThat(isInFiles(deletedValue)).isFalse();
+  }
+
+  @Test
   void relocationLosesNoConcurrentCheckpoint() {
     var expected = new byte[200][];
     Arrays.setAll(expected, this::putValue);
