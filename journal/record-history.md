@@ -32,7 +32,9 @@ A second kind of catch-up was the alternative. It would hold a pin, and so block
 
 - The pull reads an index by `(day of expiry, actor, sequence)`. The same index expires rows by prefix. Ordered by dot alone, one row from a wrong clock or a longer retention would block all later ones.
 - It pauses for eight times the queueing delay of the last reply, so that streams keep the link. This was not measured on a saturated link.
-- If no site is complete, as after the loss of the origin or a restore of all sites, each takes the union of all others. The entries that nobody has are then lost silently. Keeping the gap open for good would make `complete` useless.
+- If no site is complete, as after the loss of the origin or a restore of all sites, each takes the union of all others. The entries that nobody has are then lost. Keeping the gap open for good would make `complete` useless.
+  We first did that at once. In 1 of 150 seeds, a salvage then brought three of the lost entries to one site, after the others had closed their gaps. The union now waits for the origin's retirement,
+  except in a site that has just restored those writes, since a restored cluster should not need one.
 - A backup's row is always sent in full. An incremental backup normally names only the ids that its parent's sequences cover, but a parent with a gap lacks those rows, and the chain would fail its digest.
   So an incremental backup that must read a whole partition repeats that partition's history.
 

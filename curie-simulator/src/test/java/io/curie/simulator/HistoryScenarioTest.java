@@ -152,21 +152,47 @@ final class HistoryScenarioTest {
   }
 
   @Test
-  void sitesAgreeOnWhatRemainsOfALostOrigin() {
+  void historyOfALostOriginWaitsForItsBackup() {
+    Backups.Image backup = loseOriginAfterCatchUp();
+
+    new Backups(sites.cluster, new AdminCalls(sites.cluster)).restore(0, backup);
+    SiteOperations.retireFormerIncarnations(sites.cluster, 0);
+
+    for (int site = 0; site < 3; site++) {
+      assertThat(awaitHistory(site, "hot")).hasSize(151);
+    }
+  }
+
+  @Test
+  void sitesAgreeOnWhatRemainsOfARetiredOrigin() {
+    loseOriginAfterCatchUp();
+
+    SiteOperations.retireFormerIncarnations(sites.cluster, 0);
+
+    for (int site = 0; site < 3; site++) {
+      assertThat(awaitHistory(site, "hot")).hasSize(1);
+    }
+  }
+
+  /** Returns the last backup of site 0. */
+  private Backups.Image loseOriginAfterCatchUp() {
     startSites(3);
     sites.update(0, "hot", Update.builder().increment("count", 1));
     sites.awaitConvergence();
     Runnable passHistory = dropHistoryMessages();
     writeDuringSplit("hot", 150);
     sites.awaitConvergence();
+    // A restore skips a backup of which the site has all writes.
+    Runnable heal = sites.cluster.getNetwork().cut((from, to) -> from.site() != to.site());
+    sites.update(0, "unsent", Update.builder().set("x", 1));
+    Backups.Image backup = new Backups(sites.cluster, new AdminCalls(sites.cluster)).createBackup(0);
     sites.cluster.wipeSite(0);
+    heal.run();
     sites.cluster.getNodes(0).forEach(SimulatedNode::start);
     passHistory.run();
     sites.runSeconds(10);
-
-    for (int site = 0; site < 3; site++) {
-      assertThat(awaitHistory(site, "hot")).hasSize(1);
-    }
+    assertThat(readHistory(1, "hot").pendingSites()).containsExactly("site0");
+    return backup;
   }
 
   private void startSites(int siteCount) {

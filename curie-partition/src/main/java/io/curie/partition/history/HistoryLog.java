@@ -111,15 +111,16 @@ public final class HistoryLog implements HistoryView {
                   : new HistoryGap(
                       actor,
                       Math.max(gap.afterSequence(), filledGap.lastSequence()),
-                      gap.lastSequence()));
+                      gap.lastSequence(),
+                      gap.isRestored()));
     }
   }
 
   /**
-   * Adds a row of a backup or salvage, unless the partition has had it and so has removed it. Other
-   * sites would not receive that one.
+   * Adds a row of a backup or salvage, if the other sites have it or will pull it from here. They may
+   * have given up the gap of one of the {@code closedActors}.
    */
-  public void addRestoredRow(RecordKey rowKey, RecordDiff diff, VersionVector appliedSequences) {
+  public void addRestoredRow(RecordKey rowKey, RecordDiff diff, VersionVector appliedSequences, List<Integer> closedActors) {
     CrdtRecord row = CrdtRecord.EMPTY.join(VersionVector.EMPTY, diff, VersionVector.EMPTY);
     if (row.isEmpty()) {
       return;
@@ -127,7 +128,7 @@ public final class HistoryLog implements HistoryView {
     Dot dot = RecordedWrite.getDot(row);
     HistoryGap gap = gapsByActor.get(dot.actor());
     RecordKey key = HistoryRows.getRecordKey(rowKey);
-    if (!dot.isCoveredBy(appliedSequences) || (gap != null && gap.contains(dot))) {
+    if (!dot.isCoveredBy(appliedSequences) || (gap != null && gap.contains(dot) && !closedActors.contains(dot.actor()))) {
       addUnlessErased(key, RecordedWrite.convertToDelta(row));
     } else if (records.get(partition, key).isErased()) {
       listener.onErasedRows(key);
@@ -157,13 +158,14 @@ public final class HistoryLog implements HistoryView {
   }
 
   /** Follows the admission of a catch-up, which has moved the applied sequences. */
-  public void recordCatchUp(VersionVector before, VersionVector after) {
+  public void recordCatchUp(VersionVector before, VersionVector after, boolean isRestore) {
     for (int position = 0; position < after.size(); position++) {
       int actor = after.getActor(position);
       if (after.get(actor) > before.get(actor)) {
         HistoryGap gap = gapsByActor.get(actor);
         long afterSequence = gap == null ? before.get(actor) : gap.afterSequence();
-        gapsByActor.put(actor, new HistoryGap(actor, afterSequence, after.get(actor)));
+        boolean isRestored = isRestore && (gap == null || gap.isRestored());
+        gapsByActor.put(actor, new HistoryGap(actor, afterSequence, after.get(actor), isRestored));
       }
     }
     byte[] prefix = index.startKey('x').toByteArray();

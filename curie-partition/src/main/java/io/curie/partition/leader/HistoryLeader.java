@@ -63,7 +63,9 @@ final class HistoryLeader {
     }
     // The records of a running catch-up come first.
     if (state.getRows().getPhase() != StagedRows.Phase.TRANSFERRING) {
-      state.getHistory().listGaps().forEach(gap -> openPull(gap).poll());
+      for (HistoryGap gap : state.getHistory().listGaps()) {
+        openPull(gap).poll(state.getClosedActors().contains(gap.actor()));
+      }
     }
     if (!isExpiring && !state.getHistory().isEmpty()) {
       int day = getConfirmedDay();

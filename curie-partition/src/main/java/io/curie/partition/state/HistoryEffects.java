@@ -1,5 +1,7 @@
 package io.curie.partition.state;
 
+import java.util.List;
+import java.util.Objects;
 import io.curie.control.api.CatchUp;
 import io.curie.control.api.Epoch;
 import io.curie.crdt.RecordDiff;
@@ -19,11 +21,12 @@ record HistoryEffects(ChangeFeed feed, ReplicaListener listener) implements Hist
       HistoryLog history, @Nullable Epoch epoch, RowChunk chunk, VersionVector appliedSequences) {
     CatchUp listed = epoch == null ? null : epoch.catchUp();
     if (listed != null && listed.isRestore() && listed.id() == chunk.catchUpId()) {
+      List<Integer> closedActors = Objects.requireNonNull(epoch).closedActors();
       Row.forEachEncoded(
           chunk.rows(),
           (key, diff) -> {
             if (HistoryRows.isRowKey(key)) {
-              history.addRestoredRow(key, RecordDiff.fromBytes(diff), appliedSequences);
+              history.addRestoredRow(key, RecordDiff.fromBytes(diff), appliedSequences, closedActors);
             }
           });
     }

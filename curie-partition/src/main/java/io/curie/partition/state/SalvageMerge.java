@@ -179,6 +179,10 @@ public record SalvageMerge(
       return null;
     }
     RecordDiff diff = Fork.rename(forks, salvaged, existing, current.getPrunedFloors());
+    if (HistoryRows.isRowKey(key)) {
+      // Such a row never changes, and a salvage that lacks it has not removed it.
+      return existing.isEmpty() && !salvaged.isEmpty() ? new Row(key, diff) : null;
+    }
     Dot newDot = findAnyNewDot();
     if (newDot != null) {
       diff =
