@@ -22,6 +22,8 @@ backlog therefore need no new case. The admission passes that delta to `HistoryL
 
 We first put the hook into the merge of a key. Replicas merge keys in different orders, and the row's key must enter the change feed for incremental backups, so it moved to the admission.
 
+One exception remained: a salvage took a row that it lacked for a removed record, and the receiver refused its chunk as malformed (1 of 150 seeds). A salvage now only adds history rows.
+
 A row's id starts with the sum of its partition's applied sequences, which rises along each causal chain. The stream's rank would do too, but a local write and a restore do not have it.
 The id has the original actor and some bits of the time, so it survives the renaming of a rejoin, and two branches of a rolled-back site do not collide.
 
@@ -66,5 +68,9 @@ moved the record out, and its later writes had observed the value too. An anchor
 
 Matching the job's dots in the record is not enough: an unset leaves none, and a repetition would undo a later unset. So later entries decide, and the revert's own entry says which writes it has undone.
 A property test found one more case in 3,000 seeds: a later `set` of a whole object over an absent field clears nothing, and must still block the restoration of a member.
+
+An independent test then ran one job in two sites of a split, which our property tests had not. Both sites unset a counter of 100, and the revert added up both differences to 200.
+`FormerCounter` now takes the union of the runs that the resets have observed. The same test found a record that both sites had created, of which the revert kept one half.
+A property test with a concurrent job found three more such cases in 3,000 seeds, such as a counter left at 0 and an empty record that vanished.
 
 Subtractions are idempotent increments whose id is that of the write. A concurrent assignment in another site is lowered by them. Giving each of a job's increments a run of its own would fix that, and would grow the record with each one.

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param guardedKeys the {@link Slot}s on which the plan depends; none means the whole record
  * @param guard their hash, which must be the same when the plan is applied
  * @param deletesRecord whether the plan is an ordinary delete
+ * @param createsRecord whether the record would be absent otherwise
  * @param removals the visible entries to remove
  * @param restorations the former entries to add again, each with its former stamp
  * @param counterEdits the changes of counters that keep the other writers' increments
@@ -35,6 +36,7 @@ record RevertPlan(
     List<byte[]> guardedKeys,
     @Fixed long guard,
     boolean deletesRecord,
+    boolean createsRecord,
     List<Removal> removals,
     List<Restoration> restorations,
     List<CounterEdit> counterEdits) {
@@ -89,7 +91,7 @@ record RevertPlan(
     }
     var stamp = new Stamp(firstDot, Math.clamp(timestampMillis, 0, Stamp.EVENT_TIME_BIT - 1));
     List<Entry> added = new ArrayList<>();
-    if (!record.isPresent()) {
+    if (createsRecord) {
       added.add(Entry.of(EntryKey.EXISTENCE_KEY, Existence.CREATION.toValue(), stamp));
     }
     counterEdits.forEach(edit -> added.add(createEntry(edit, stamp)));

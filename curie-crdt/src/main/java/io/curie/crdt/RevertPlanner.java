@@ -1,6 +1,10 @@
 package io.curie.crdt;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multimap;
 import com.google.common.hash.Hashing;
+import io.curie.crdt.RemovedEntries.EntryId;
 import io.curie.crdt.RevertPlan.CounterEdit;
 import io.curie.crdt.RevertPlan.Removal;
 import io.curie.crdt.RevertPlan.Restoration;
@@ -14,7 +18,8 @@ import io.curie.protocol.RevertResult;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,6 +42,12 @@ public final class RevertPlanner {
     BigInteger getDifference() {
       return Counters.getValue(slot.after()).subtract(Counters.getValue(slot.before()));
     }
+
+    long getSubtractionId() {
+      Long incrementId = Counters.findIncrementId(slot.listAdded().getFirst());
+      String name = incrementId == null ? id : incrementId.toString();
+      return Hashing.sha256().hashUnencodedChars(name).asLong() >>> 1;
+    }
   }
 
   private final CrdtRecord record;
@@ -53,6 +64,12 @@ public final class RevertPlanner {
   /** By slot, what other writers have removed. A concurrent one may precede the job's write. */
   private final Map<byte[], List<Entry>> foreignRemovals = new TreeMap<>(Arrays::compareUnsigned);
 
+  /** By slot, the values that other writers have kept while they discarded conflicting ones. */
+  private final Map<byte[], List<Entry>> foreignChoices = new TreeMap<>(Arrays::compareUnsigned);
+
+  /** The job's writes that have added or removed each entry. */
+  private final Multimap<EntryId, RecordedWrite> jobWritesByEntry = ArrayListMultimap.create();
+
   private final List<Removal> removals = new ArrayList<>();
   private final List<Restoration> restorations = new ArrayList<>();
   private final List<CounterEdit> counterEdits = new ArrayList<>();
@@ -60,6 +77,11 @@ public final class RevertPlanner {
 
   /** Whether the record would be present without the writes visited so far. */
   private boolean isPresent;
+
+  private boolean undoesDelete;
+
+  /** The job's writes that have created or deleted the record. */
+  private final List<RecordedWrite> presenceChanges = new ArrayList<>();
 
   /** An absent slot does not show whether it was written and removed again since the plan. */
   private boolean dependsOnAbsence;
@@ -109,38 +131,62 @@ public final class RevertPlanner {
   private void visitHistory(List<RecordedWrite> history, String job) {
     List<WriteEffect> effects = history.stream().map(RecordedWrite::decodeEffect).toList();
     for (int index = 0; index < history.size(); index++) {
-      if (!job.equals(history.get(index).author().job())) {
-        for (Slot slot : effects.get(index).listSlots()) {
-          foreignRemovals
-              .computeIfAbsent(slot.key(), _ -> new ArrayList<>())
-              .addAll(slot.listRemoved());
-        }
+      RecordedWrite write = history.get(index);
+      effects.get(index).listSlots().forEach(slot -> indexSlot(write, slot, job));
+      if (write.belongsTo(job) && write.operation() != Operation.UPDATE) {
+        presenceChanges.add(write);
       }
     }
+    List<RecordedWrite> keptWrites = new ArrayList<>();
     List<RecordedWrite> reverts = new ArrayList<>();
     for (int index = 0; index < history.size(); index++) {
       RecordedWrite write = history.get(index);
       if (!job.equals(write.author().job())) {
         laterEdits.addEffect(effects.get(index), write.operation() == Operation.CREATE);
+        keptWrites.add(write);
       } else if (write.operation() == Operation.REVERT) {
         reverts.add(write);
+        keptWrites.add(write);
       } else if (reverts.stream().noneMatch(revert -> revert.hasObserved(write))) {
         undoWrite(write, effects.get(index));
       }
+    }
+    // Only the job's concurrent writes keep such a record present.
+    if (!keptWrites.isEmpty()
+        && keptWrites.getFirst().operation() == Operation.DELETE
+        && keptWrites.stream().skip(1).allMatch(keptWrites.getFirst()::hasObserved)) {
+      isPresent = false;
+    }
+  }
+
+  private void indexSlot(RecordedWrite write, Slot slot, String job) {
+    if (write.belongsTo(job)) {
+      for (Entry entry : Iterables.concat(slot.listAdded(), slot.listRemoved())) {
+        jobWritesByEntry.put(EntryId.of(entry), write);
+      }
+    } else if (!job.equals(write.author().job()) && !slot.isIncrement()) {
+      foreignRemovals
+          .computeIfAbsent(slot.key(), _ -> new ArrayList<>())
+          .addAll(slot.listRemoved());
+      foreignChoices.computeIfAbsent(slot.key(), _ -> new ArrayList<>()).addAll(slot.after());
     }
   }
 
   private void undoWrite(RecordedWrite write, WriteEffect effect) {
     if (write.operation() == Operation.DELETE) {
       laterEdits.passDelete();
+      undoesDelete = true;
       isPresent |= laterEdits.isEmpty();
     }
+    boolean isAbsent = !isPresent && !isAnyConcurrent(presenceChanges, write);
     for (Slot slot : effect.listSlots()) {
-      boolean isEdited = !isPresent || laterEdits.affectsSlot(slot);
-      boolean isUndone = !isEdited;
-      if (slot.getKind() != EntryKey.COUNTER) {
-        isUndone = undoSlot(slot, isEdited);
-      } else if (!isEdited) {
+      boolean isEdited = isAbsent || laterEdits.affectsSlot(slot);
+      boolean isUndone =
+          slot.getKind() == EntryKey.COUNTER
+              ? !isEdited
+                  || (slot.isIncrement() && slot.isCountedIn(record.openReader().list(slot.key())))
+              : undoSlot(write, slot, isEdited);
+      if (isUndone && slot.getKind() == EntryKey.COUNTER) {
         counterWrites
             .computeIfAbsent(slot.key(), _ -> new ArrayList<>())
             .addFirst(new CounterWrite(write.getId(), slot));
@@ -155,24 +201,31 @@ public final class RevertPlanner {
   }
 
   /** Returns false if another write's value takes the place of the former one. */
-  private boolean undoSlot(Slot slot, boolean isEdited) {
+  private boolean undoSlot(RecordedWrite write, Slot slot, boolean isEdited) {
     List<Entry> current = revertedSlots.computeIfAbsent(slot.key(), record.openReader()::list);
     List<Entry> added = slot.listAdded();
     List<Entry> remaining = Slot.subtract(current, added);
     // The record also shows the edits that its history lacks, as while that was turned off.
     if (isEdited
         || !Slot.subtract(added, current).isEmpty()
-        || !Slot.subtract(current, slot.after()).isEmpty()) {
-      // If the job's value is the only one, a later discard has chosen it.
-      if (!remaining.isEmpty()) {
+        || !Slot.subtract(current, slot.after()).stream()
+            .allMatch(entry -> isAnyConcurrent(jobWritesByEntry.get(EntryId.of(entry)), write))) {
+      if (!remaining.isEmpty()
+          || !Slot.subtract(added, foreignChoices.getOrDefault(slot.key(), List.of())).isEmpty()) {
         revertedSlots.put(slot.key(), remaining);
       }
       return false;
     }
-    remaining.addAll(
-        Slot.subtract(slot.listRemoved(), foreignRemovals.getOrDefault(slot.key(), List.of())));
+    List<Entry> restored =
+        Slot.subtract(slot.listRemoved(), foreignRemovals.getOrDefault(slot.key(), List.of()));
+    remaining.addAll(Slot.subtract(restored, remaining));
     revertedSlots.put(slot.key(), remaining);
     return true;
+  }
+
+  private static boolean isAnyConcurrent(Collection<RecordedWrite> others, RecordedWrite write) {
+    return others.stream()
+        .anyMatch(other -> !other.hasObserved(write) && !write.hasObserved(other));
   }
 
   private @Nullable RevertPlan createPlan() {
@@ -181,9 +234,10 @@ public final class RevertPlanner {
     boolean deletesRecord = record.isPresent() && !isPresent && removesAllFields();
     if (deletesRecord) {
       long guard = RevertPlan.computeGuard(record, List.of());
-      return new RevertPlan(List.of(), guard, true, List.of(), List.of(), List.of());
+      return new RevertPlan(List.of(), guard, true, false, List.of(), List.of(), List.of());
     }
-    boolean createsRecord = isPresent && !record.isPresent();
+    boolean createsRecord =
+        isPresent && (!record.isPresent() || (undoesDelete && removesAllFields()));
     if (!createsRecord
         && (!record.isPresent()
             || (removals.isEmpty() && restorations.isEmpty() && counterEdits.isEmpty()))) {
@@ -191,7 +245,13 @@ public final class RevertPlanner {
     }
     List<byte[]> keys = dependsOnAbsence || createsRecord ? List.of() : guardedKeys;
     return new RevertPlan(
-        keys, RevertPlan.computeGuard(record, keys), false, removals, restorations, counterEdits);
+        keys,
+        RevertPlan.computeGuard(record, keys),
+        false,
+        createsRecord,
+        removals,
+        restorations,
+        counterEdits);
   }
 
   private boolean removesAllFields() {
@@ -223,53 +283,76 @@ public final class RevertPlanner {
    */
   private void planCounter(byte[] key, List<CounterWrite> writes) {
     List<Entry> current = record.openReader().list(key);
-    int ownCount = 0;
-    List<Entry> ownEntries = List.of();
-    while (ownCount < writes.size()
-        && Entries.isPairwise(ownEntries, writes.get(ownCount).slot.before(), Slot::isSameEntry)) {
-      ownEntries = writes.get(ownCount++).slot.after();
-    }
-    int resetCount = writes.size();
-    while (resetCount > 0 && writes.get(resetCount - 1).slot.isIncrement()) {
-      resetCount--;
-    }
-    if (resetCount > ownCount) {
-      restoreCounter(key, writes.subList(0, resetCount), current);
-    } else {
-      removeTotals(ownEntries, current);
-    }
-    for (CounterWrite write : writes.subList(Math.max(ownCount, resetCount), writes.size())) {
-      long id = Hashing.sha256().hashUnencodedChars(write.id).asLong() >>> 1;
-      byte[] amount = write.getDifference().negate().toByteArray();
-      if (!current.isEmpty()) {
-        counterEdits.add(new CounterEdit(Arrays.copyOf(key, key.length - 1), amount, id));
+    List<Entry> foreignRemoved = foreignRemovals.getOrDefault(key, List.of());
+    Map<byte[], Entry> ownTotals = new TreeMap<>(Arrays::compareUnsigned);
+    Set<EntryId> ownIds = new HashSet<>();
+    List<CounterWrite> sharedWrites = new ArrayList<>();
+    for (CounterWrite write : writes) {
+      if (Slot.subtract(write.slot.before(), foreignRemoved).stream()
+          .allMatch(entry -> entry.isFloor() || ownIds.contains(EntryId.of(entry)))) {
+        for (Entry entry : write.slot.listAdded()) {
+          ownIds.add(EntryId.of(entry));
+          ownTotals.put(entry.copyPrefix(entry.keyLength()), entry);
+        }
+      } else {
+        sharedWrites.add(write);
       }
+    }
+    if (sharedWrites.stream().allMatch(write -> write.slot.isIncrement())) {
+      removeTotals(List.copyOf(ownTotals.values()), current);
+      subtractIncrements(listDistinctIncrements(sharedWrites), current);
+    } else {
+      restoreCounter(key, writes, current, foreignRemoved);
     }
     guardedKeys.add(key);
     dependsOnAbsence |= current.isEmpty();
   }
 
-  /** Undoes {@code writes}, the last of which has assigned or removed the counter. */
-  private void restoreCounter(byte[] key, List<CounterWrite> writes, List<Entry> current) {
-    Slot reset = writes.getLast().slot;
-    List<Entry> assignments = Entries.filter(reset.listAdded(), Counters::isAssignment);
-    if (!Slot.subtract(assignments, current).isEmpty()) {
-      keptFields.add(reset.getField());
+  /** Undoes {@code writes}, some of which have assigned or removed the counter. */
+  private void restoreCounter(
+      byte[] key, List<CounterWrite> writes, List<Entry> current, List<Entry> foreignRemoved) {
+    List<Slot> resets =
+        writes.stream().map(CounterWrite::slot).filter(slot -> !slot.isIncrement()).toList();
+    var former = new FormerCounter(resets, foreignRemoved);
+    if (!Slot.subtract(former.listAssignments(), current).isEmpty()) {
+      keptFields.add(resets.getFirst().getField());
       return;
     }
-    // The new assignment adds to the increments that the job's write has left.
-    List<Entry> left = Entries.filter(reset.after(), entry -> !Counters.isAssignment(entry));
-    BigInteger amount = Counters.getValue(reset.after()).subtract(Counters.getValue(left));
-    for (CounterWrite write : writes) {
-      amount = amount.subtract(write.getDifference());
+    removeTotals(former.listAssignments(), current);
+    BigInteger amount = former.getRemovedAmount();
+    List<CounterWrite> laterIncrements = new ArrayList<>();
+    for (CounterWrite increment : listDistinctIncrements(writes)) {
+      if (increment.slot.isCountedIn(former.listEntries())) {
+        amount = amount.subtract(increment.getDifference());
+      } else {
+        laterIncrements.add(increment);
+      }
     }
-    removeTotals(assignments, current);
-    Stamp former =
-        reset.before().stream()
-            .map(Entry::stamp)
-            .max(Comparator.naturalOrder())
-            .orElse(new Stamp(new Dot(0, 1), 0));
-    addRestoration(key, amount.toByteArray(), former);
+    subtractIncrements(laterIncrements, current);
+    addRestoration(key, amount.toByteArray(), former.getStamp());
+  }
+
+  /** Omits the copies of an idempotent increment that other sites have accepted too. */
+  private static List<CounterWrite> listDistinctIncrements(List<CounterWrite> writes) {
+    Set<Long> ids = new HashSet<>();
+    return writes.stream()
+        .filter(write -> write.slot.isIncrement() && ids.add(write.getSubtractionId()))
+        .toList();
+  }
+
+  private void subtractIncrements(List<CounterWrite> increments, List<Entry> current) {
+    for (CounterWrite increment : increments) {
+      Slot slot = increment.slot;
+      if (slot.isCountedIn(current)) {
+        counterEdits.add(
+            new CounterEdit(
+                Arrays.copyOf(slot.key(), slot.pathLength()),
+                increment.getDifference().negate().toByteArray(),
+                increment.getSubtractionId()));
+      } else {
+        keptFields.add(slot.getField());
+      }
+    }
   }
 
   /** Removes the increments up to each of {@code totals}, whose runs may have continued. */

@@ -86,10 +86,24 @@ record Slot(byte[] key, int pathLength, List<Entry> before, List<Entry> after) {
     return subtract(before, after);
   }
 
+  /** Returns whether the value of a counter with the sorted {@code entries} has this increment. */
+  boolean isCountedIn(List<Entry> entries) {
+    Entry floor = Counters.createFloor(listAdded().getFirst());
+    return !Counters.listRemainingRun(floor, entries).isEmpty()
+        && entries.stream()
+            .filter(entry -> entry.isTotal() && Counters.isAssignment(entry))
+            .flatMap(assignment -> Counters.listIncludedFloors(assignment).stream())
+            .noneMatch(
+                included ->
+                    Counters.isSameRun(included, floor)
+                        && Counters.getLastSequence(included) >= Counters.getLastSequence(floor));
+  }
+
   /** Returns whether the write has only incremented a counter. */
   boolean isIncrement() {
     return getKind() == EntryKey.COUNTER
         && Entries.subtractKeys(before, after).isEmpty()
+        && !listAdded().isEmpty()
         && listAdded().stream().allMatch(entry -> entry.isTotal() && !Counters.isAssignment(entry));
   }
 }

@@ -48,6 +48,63 @@ final class RevertTest {
   }
 
   @Test
+  void undoesAJobThatRanConcurrentlyInTwoSites() {
+    Seeds.runEach(
+        3000,
+        seed -> {
+          var random = new Random(seed);
+          var mutations = new RandomMutations(random, /* isLarge= */ false);
+          var first = new HistoryReplica(0);
+          var second = new HistoryReplica(1);
+          writeRandomly(first, null, mutations, random.nextInt(6));
+          first.converge(second);
+          Value expected = first.getFields();
+          for (int round = 1 + random.nextInt(2); round > 0; round--) {
+            writeRandomly(first, JOB, mutations, random.nextInt(4));
+            writeRandomly(second, JOB, mutations, random.nextInt(4));
+            first.converge(second);
+          }
+
+          RevertResult result = first.revert(JOB);
+          second.revert(JOB);
+          first.converge(second);
+
+          assertThat(second.getFields()).isEqualTo(expected);
+          assertThat(result.keptFields()).isEmpty();
+        });
+  }
+
+  @Test
+  void concurrentDeleteOfAnotherWriterPrevailsInBothOrders() {
+    for (int fillerCount : List.of(0, 5)) {
+      var first = new HistoryReplica(0);
+      var second = new HistoryReplica(1);
+      first.update(null, Update.builder().set("name", "Ada").increment("visits", 100));
+      first.converge(second);
+      first.update(JOB, Update.builder().set("status", "wrong").increment("visits", 1));
+      for (int count = 0; count < fillerCount; count++) {
+        second.update(null, Update.builder().set("note", count));
+      }
+      second.write(null, Mutation.DELETE);
+      first.converge(second);
+
+      assertThat(first.revert(JOB).isDeleted()).isTrue();
+      assertThat(first.getFields()).isNull();
+    }
+  }
+
+  @Test
+  void subtractsNoIncrementThatAWriteWithoutHistoryHasRemoved() {
+    east.update(null, Update.builder().increment("visits", 1));
+    east.update(JOB, Update.builder().increment("visits", 5));
+    east.replica.update(Update.builder().unset("visits"));
+    east.replica.update(Update.builder().increment("visits", 100));
+
+    assertThat(east.revert(JOB).keptFields()).containsExactly(FieldPath.of("visits"));
+    assertThat(east.getFields()).isEqualTo(Value.from(Map.of("visits", 100)));
+  }
+
+  @Test
   void changesNoFieldOfALaterEdit() {
     Seeds.runEach(
         3000,

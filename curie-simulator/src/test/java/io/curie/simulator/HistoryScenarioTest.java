@@ -185,7 +185,8 @@ final class HistoryScenarioTest {
     // A restore skips a backup of which the site has all writes.
     Runnable heal = sites.cluster.getNetwork().cut((from, to) -> from.site() != to.site());
     sites.update(0, "unsent", Update.builder().set("x", 1));
-    Backups.Image backup = new Backups(sites.cluster, new AdminCalls(sites.cluster)).createBackup(0);
+    Backups.Image backup =
+        new Backups(sites.cluster, new AdminCalls(sites.cluster)).createBackup(0);
     sites.cluster.wipeSite(0);
     heal.run();
     sites.cluster.getNodes(0).forEach(SimulatedNode::start);

@@ -117,10 +117,14 @@ public final class HistoryLog implements HistoryView {
   }
 
   /**
-   * Adds a row of a backup or salvage, if the other sites have it or will pull it from here. They may
-   * have given up the gap of one of the {@code closedActors}.
+   * Adds a row of a backup or salvage, if the other sites have it or will pull it from here. They
+   * may have given up the gap of one of the {@code closedActors}.
    */
-  public void addRestoredRow(RecordKey rowKey, RecordDiff diff, VersionVector appliedSequences, List<Integer> closedActors) {
+  public void addRestoredRow(
+      RecordKey rowKey,
+      RecordDiff diff,
+      VersionVector appliedSequences,
+      List<Integer> closedActors) {
     CrdtRecord row = CrdtRecord.EMPTY.join(VersionVector.EMPTY, diff, VersionVector.EMPTY);
     if (row.isEmpty()) {
       return;
@@ -128,7 +132,8 @@ public final class HistoryLog implements HistoryView {
     Dot dot = RecordedWrite.getDot(row);
     HistoryGap gap = gapsByActor.get(dot.actor());
     RecordKey key = HistoryRows.getRecordKey(rowKey);
-    if (!dot.isCoveredBy(appliedSequences) || (gap != null && gap.contains(dot) && !closedActors.contains(dot.actor()))) {
+    if (!dot.isCoveredBy(appliedSequences)
+        || (gap != null && gap.contains(dot) && !closedActors.contains(dot.actor()))) {
       addUnlessErased(key, RecordedWrite.convertToDelta(row));
     } else if (records.get(partition, key).isErased()) {
       listener.onErasedRows(key);

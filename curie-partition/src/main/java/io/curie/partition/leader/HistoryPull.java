@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Fills one {@link HistoryGap}, with one request at a time. Any site without an overlapping gap can
  * send all of it. If there is none, as after the loss of its origin, the union of what all sites
- * have is all that exists, once the origin is retired and so can be neither restored nor salvaged. Nothing here is stored, so the next leader starts the gap again.
+ * have is all that exists, once the origin is retired and so can be neither restored nor salvaged.
+ * Nothing here is stored, so the next leader starts the gap again.
  */
 final class HistoryPull {
   /** Proposes a command, and runs {@code onApplied} unless the leadership ends first. */

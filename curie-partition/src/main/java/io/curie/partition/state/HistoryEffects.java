@@ -1,7 +1,5 @@
 package io.curie.partition.state;
 
-import java.util.List;
-import java.util.Objects;
 import io.curie.control.api.CatchUp;
 import io.curie.control.api.Epoch;
 import io.curie.crdt.RecordDiff;
@@ -11,6 +9,8 @@ import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.catchup.Row;
 import io.curie.partition.history.HistoryLog;
 import io.curie.records.HistoryRows;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Passes the changes of a history to the replica, and to the feed for incremental backups. */
@@ -26,7 +26,8 @@ record HistoryEffects(ChangeFeed feed, ReplicaListener listener) implements Hist
           chunk.rows(),
           (key, diff) -> {
             if (HistoryRows.isRowKey(key)) {
-              history.addRestoredRow(key, RecordDiff.fromBytes(diff), appliedSequences, closedActors);
+              history.addRestoredRow(
+                  key, RecordDiff.fromBytes(diff), appliedSequences, closedActors);
             }
           });
     }

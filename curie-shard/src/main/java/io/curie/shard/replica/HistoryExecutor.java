@@ -182,7 +182,8 @@ public record HistoryExecutor(
                 new ReplicaReply.Failed(
                     ErrorCode.SITE_BEHIND,
                     "this site has not yet received all history of "
-                        + String.join(", ", pendingSites) + "; if an incarnation of it is lost, retire that"));
+                        + String.join(", ", pendingSites)
+                        + "; if an incarnation of it is lost, retire that"));
             return;
           }
           VersionVector sequences = replica.getSequences();
