@@ -496,17 +496,22 @@ public final class CrdtRecord {
     return segmentList == null ? Summary.of(openReader().listAll()) : segmentList.summary();
   }
 
+  /** Returns a hash of the visible entries' ids, which reads no value. */
+  public long getIdDigest() {
+    return segmentList != null || isEmpty() || hasFlag(HAS_ORPHAN_FLOORS | HAS_RESOLUTIONS)
+        ? getSummary().idDigest()
+        : Summary.sumIdHashes(openReader().getSegment(0));
+  }
+
   /**
    * Returns a hash of the visible entries' ids, keys and values. It is equal in converged sites.
    */
   long getStateDigest() {
 
     EntryReader entries = openReader();
-    boolean isOneSegment = segmentList == null && entries.getSegmentCount() == 1;
+
     long digest =
-        (isOneSegment && !hasOrphanFloors()
-                ? Summary.sumIdHashes(entries.getSegment(0))
-                : getSummary().idDigest())
+        getIdDigest()
             + (segmentList == null
                 ? ContentDigest.compute(entries)
                 : segmentList.contentDigest().getSum(entries));

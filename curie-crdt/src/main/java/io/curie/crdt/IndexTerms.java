@@ -50,7 +50,11 @@ public final class IndexTerms {
   public record Change(RecordTerms before, RecordTerms after) {}
 
   private static final byte[][] MISSING = FieldTerms.MISSING.toArray(new byte[0][]);
-  private static final RecordTerms NO_TERMS = new RecordTerms(List.of(), List.of());
+
+  /** Has the class of the other lists, so that the compiler can inline their methods. */
+  private static final List<byte[]> NO_VALUES = Arrays.asList(new byte[0][]);
+
+  private static final RecordTerms NO_TERMS = new RecordTerms(NO_VALUES, NO_VALUES);
 
   private final List<FieldPath> fields;
   private final List<IndexedField> paths = new ArrayList<>();
@@ -138,11 +142,11 @@ public final class IndexTerms {
       hasHidden |= versions.mayHaveHidden();
     }
     if (!hasConflicts || !(hasHidden || isOverflow(displayed))) {
-      return new RecordTerms(displayed, List.of());
+      return new RecordTerms(displayed, NO_VALUES);
     }
     List<byte[]> concurrent = combineValues(values, /* includesHidden= */ true, maxTermCount);
     boolean addsTerms = isOverflow(concurrent) || !FieldTerms.areEqual(concurrent, displayed);
-    return new RecordTerms(displayed, addsTerms ? concurrent : List.of());
+    return new RecordTerms(displayed, addsTerms ? concurrent : NO_VALUES);
   }
 
   /**
@@ -158,7 +162,7 @@ public final class IndexTerms {
   }
 
   private static boolean isOverflow(List<byte[]> terms) {
-    return terms.size() == 1 && Arrays.equals(terms.get(0), OVERFLOW_TERM);
+    return terms.size() == 1 && terms.get(0)[0] == OVERFLOW_TERM[0];
   }
 
   /** Returns the product of the fields' values. */
@@ -166,20 +170,20 @@ public final class IndexTerms {
       Versions[] values, boolean includesHidden, int maxTermCount) {
     byte[] onlyTerm = tryConcatenate(values, includesHidden);
     if (onlyTerm != null && maxTermCount > 0) {
-      return List.of(onlyTerm);
+      return Arrays.asList(new byte[][] {onlyTerm});
     }
     byte[][] terms = null;
     for (Versions versions : values) {
       byte[][] suffixes = includesHidden ? versions.concurrent() : versions.displayed();
       if (suffixes.length == 0 && terms == null) {
-        return List.of();
+        return NO_VALUES;
       }
       terms = extendTerms(terms, suffixes.length == 0 ? MISSING : suffixes, maxTermCount);
       if (terms == null) {
         return List.of(OVERFLOW_TERM);
       }
     }
-    return terms == null ? List.of() : Arrays.asList(terms);
+    return terms == null ? NO_VALUES : Arrays.asList(terms);
   }
 
   /** Returns the product if each field has one value and the term is short enough, or else null. */
@@ -263,10 +267,10 @@ public final class IndexTerms {
    * text: 1.0 becomes 1.
    */
   public static Value decodeGroup(byte[] group) {
-    Value first = TermCodec.decode(getGroup(group, 0));
     return getPrefixLength(group, 1) == group.length
-        ? first
-        : new Value.ArrayValue(List.of(first, TermCodec.decode(getGroup(group, 1))));
+        ? TermCodec.decode(group)
+        : new Value.ArrayValue(
+            List.of(TermCodec.decode(getGroup(group, 0)), TermCodec.decode(getGroup(group, 1))));
   }
 
   private static void skipFields(ByteReader reader, int fieldCount) {

@@ -85,7 +85,7 @@ record ReadScope(
   void encode(ByteWriter writer) {
     writer.writeEnum(extent);
     writer.writeBoolean(hasCompetingValues).writeBoolean(isDeletedConcurrently);
-    writer.writeList(List.copyOf(fingerprints), (hash, output) -> output.writeLong(hash));
+    writer.writeList(fingerprints, (hash, output) -> output.writeLong(hash));
   }
 
   static ReadScope decode(ByteReader reader) {

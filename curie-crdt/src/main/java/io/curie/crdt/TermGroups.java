@@ -50,7 +50,8 @@ public final class TermGroups {
     byte[] group = {};
     for (int index = 0; index < dimensions.size(); index++) {
       byte[] value = IndexTerms.getGroup(term, dimensions.get(index).fieldIndex);
-      group = EntryKey.concatenate(group, labelers.get(index).getLabel(value));
+      byte[] label = labelers.get(index).getLabel(value);
+      group = index == 0 ? label : EntryKey.concatenate(group, label);
     }
     return group;
   }

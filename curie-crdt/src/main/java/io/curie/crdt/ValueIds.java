@@ -1,5 +1,6 @@
 package io.curie.crdt;
 
+import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -43,7 +44,8 @@ final class ValueIds {
     var checksum = new CRC32C();
     int offset = segment.getKeyOffset(index);
     checksum.update(segment.getBytes(), offset, segment.getEndOffset(index) - offset);
-    return formatWriteId(stamp).concat(formatChecksum(checksum));
+    var id = new ByteWriter(Long.BYTES + Integer.BYTES).writeLong(hashWrite(stamp));
+    return HexFormat.of().formatHex(id.writeInt(getIdBytes(checksum)).array());
   }
 
   /** Returns whether {@code value} is a register or an object. */
@@ -95,14 +97,14 @@ final class ValueIds {
   }
 
   private static String getWriteId(Field value) {
-    return formatWriteId(value.getStamp());
+    return HexFormat.of().toHexDigits(hashWrite(value.getStamp()));
   }
 
   /** The timestamp distinguishes the writes to which two branches of a rollback gave one dot. */
-  private static String formatWriteId(Stamp stamp) {
+  private static long hashWrite(Stamp stamp) {
     long dotHash =
         Summary.hashId(Actor.getSalvageActor(stamp.dot().actor()), stamp.dot().sequence(), 0);
-    return HexFormat.of().toHexDigits(Summary.mixBits(dotHash + stamp.timestampMillis()));
+    return Summary.mixBits(dotHash + stamp.timestampMillis());
   }
 
   private static String hashContent(Field value) {
@@ -114,11 +116,11 @@ final class ValueIds {
         checksum.update(entry.bytes(), entry.offset(), entry.getLength());
       }
     }
-    return formatChecksum(checksum);
+    return HexFormat.of().toHexDigits(getIdBytes(checksum));
   }
 
   /** Released ids have the lowest byte first. */
-  private static String formatChecksum(CRC32C checksum) {
-    return HexFormat.of().toHexDigits(Integer.reverseBytes((int) checksum.getValue()));
+  private static int getIdBytes(CRC32C checksum) {
+    return Integer.reverseBytes((int) checksum.getValue());
   }
 }

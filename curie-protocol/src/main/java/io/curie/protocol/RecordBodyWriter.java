@@ -58,7 +58,9 @@ public final class RecordBodyWriter {
   }
 
   public void writeCounter(BigInteger value) {
-    writer.writeByte(ValueCodec.COUNTER).writeString(value.toString());
+    String text =
+        value.bitLength() < Long.SIZE ? Long.toString(value.longValue()) : value.toString();
+    writer.writeByte(ValueCodec.COUNTER).writeString(text);
   }
 
   public void writeCounter(long value) {

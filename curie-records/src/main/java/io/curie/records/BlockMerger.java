@@ -28,7 +28,7 @@ final class BlockMerger {
   /** Returns the reader that is at the lowest posting, or null. Advancing it consumes that one. */
   @Nullable BlockReader peek() {
     while (older.isValid() && newer.isValid()) {
-      int order = older.comparePosting(newer);
+      int order = older.precedes(newer) ? -1 : older.comparePosting(newer);
       if (order != 0) {
         return order < 0 ? older : newer;
       }

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * Iterates over the entries of a {@link BlockWriter} without allocating. It starts at the first.
  */
 final class BlockReader {
+  private static final int UNKNOWN = -1;
+
   private final byte[] block;
   private final int blockLength;
 
@@ -28,6 +30,13 @@ final class BlockReader {
   private int termLength;
   private int flags;
   private boolean isValid;
+
+  // A key that keeps the first byte in which an earlier one was below another key is below it too.
+  // Each length is what the two shared, or UNKNOWN once a key has not kept more than that.
+  private byte @Nullable [] lastBound;
+  private int boundSharedLength = UNKNOWN;
+  private int rivalOffset;
+  private int rivalSharedLength = UNKNOWN;
 
   BlockReader(byte[] block) {
     this(block, block.length);
@@ -92,8 +101,32 @@ final class BlockReader {
     return postingCount;
   }
 
+  @SuppressWarnings("ReferenceEquality") // Identifies the previous call's bound.
   boolean isBelow(byte[] bound) {
-    return ShortKeys.compare(key, 0, keyLength, bound, 0, bound.length) < 0;
+    if (boundSharedLength == UNKNOWN || bound != lastBound) {
+      lastBound = bound;
+      boundSharedLength = findSharedLengthIfBelow(bound, bound.length);
+    }
+    return boundSharedLength != UNKNOWN;
+  }
+
+  /**
+   * Returns whether the key is below that of {@code rival}, which must be the same in each call.
+   */
+  boolean precedes(BlockReader rival) {
+    if (rivalSharedLength == UNKNOWN || rivalOffset != rival.endOffset) {
+      rivalOffset = rival.endOffset;
+      rivalSharedLength = findSharedLengthIfBelow(rival.key, rival.keyLength);
+    }
+    return rivalSharedLength != UNKNOWN;
+  }
+
+  private int findSharedLengthIfBelow(byte[] other, int otherLength) {
+    int length = ShortKeys.countSharedBytes(key, 0, other, 0, Math.min(keyLength, otherLength));
+    boolean isBelow =
+        length < otherLength
+            && (length == keyLength || Byte.compareUnsigned(key[length], other[length]) < 0);
+    return isBelow ? length : UNKNOWN;
   }
 
   /** Compares the current postings as {@link Posting#compareTo} does. */
@@ -199,6 +232,8 @@ final class BlockReader {
     if (keyLength > key.length) {
       key = Arrays.copyOf(key, 2 * keyLength);
     }
+    boundSharedLength = sharedLength > boundSharedLength ? boundSharedLength : UNKNOWN;
+    rivalSharedLength = sharedLength > rivalSharedLength ? rivalSharedLength : UNKNOWN;
     int suffixLength = keyLength - sharedLength;
     System.arraycopy(block, endOffset - suffixLength, key, sharedLength, suffixLength);
   }

@@ -6,7 +6,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A cursor in reverse key order. Blocks decode only forward, so it decodes a leaf at a time. */
+/**
+ * A cursor in reverse key order. Blocks decode only forward, so it decodes a leaf at a time. No
+ * other cursor may {@link AscendingCursor#borrowBlocks} while it is in use.
+ */
 final class DescendingCursor implements PostingCursor {
   private final PostingView view;
   private final StepBudget budget;
@@ -46,7 +49,7 @@ final class DescendingCursor implements PostingCursor {
     byte[] lowerBound =
         leaves.getLowerBound(leaves.startsBelow(leafIndex, end) ? leafIndex : leafIndex - 1);
     byte[] from = StoreKeys.isBelow(start, lowerBound) ? lowerBound : start;
-    var cursor = new AscendingCursor(view, new TermRange(from, end), budget);
+    var cursor = new AscendingCursor(view, new TermRange(from, end), budget).borrowBlocks();
     for (Posting posting = cursor.next(); posting != null; posting = cursor.next()) {
       decoded.add(posting);
     }

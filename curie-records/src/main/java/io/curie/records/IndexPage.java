@@ -10,6 +10,7 @@ import io.curie.crdt.TermRange;
 import io.curie.storage.StoreKeys;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 public final class IndexPage implements IndexTask {
   /** A page ends at the hit with which it reaches this size. A term can have megabytes. */
   private static final int MAX_BYTES = 1 << 20;
+
+  private static final int MAX_INSERTION_DISTANCE = 8;
 
   private final IndexReader reader;
   private final HitOrder order;
@@ -285,11 +288,25 @@ public final class IndexPage implements IndexTask {
   private void addHit(IndexHit hit) {
     hits.add(hit);
     hitBytes += getSizeBytes(hit);
-    isSorted &= order == HitOrder.UNORDERED;
+    isSorted = isSorted && (order == HitOrder.UNORDERED || trySortLastHit());
     if (hits.size() == (cutoff == null ? limit : limit + Math.ceilDiv(limit, 2))
         || hitBytes >= 2L * MAX_BYTES) {
       selectBestHits();
     }
+  }
+
+  /** Terms arrive in order, so a hit of a rare term precedes at most a few of the sorted ones. */
+  private boolean trySortLastHit() {
+    int lastIndex = hits.size() - 1;
+    for (int index = lastIndex;
+        index > 0 && order.compare(hits.get(index - 1), hits.get(index)) > 0;
+        index--) {
+      if (lastIndex - index == MAX_INSERTION_DISTANCE) {
+        return false;
+      }
+      Collections.swap(hits, index - 1, index);
+    }
+    return true;
   }
 
   /** The hits are a few sorted runs, which the sort merges in about linear time. */

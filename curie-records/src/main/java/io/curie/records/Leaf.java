@@ -42,15 +42,19 @@ final class Leaf {
   private byte[] unsortedChanges = NO_CHANGES;
 
   private int unsortedBytes;
+
+  /** Rises with each change of {@link #sortedChanges}. */
+  private int sortCount;
+
   private long firstChangePosition = NO_POSITION;
 
   /** The number of snapshots that the tree had opened when it last owned this leaf alone. */
   private int generation;
 
-  /** Of the block. It is immutable and can be recomputed, so readers of snapshots may race. */
+  /** It is immutable and can be recomputed, so readers of snapshots may race. */
   private PrefixCounter.@Nullable Summary prefixSummary;
 
-  /** Like {@link #prefixSummary}. */
+  /** Like {@link #prefixSummary}, of the block alone. */
   private CellCounter.@Nullable Summary cellSummary;
 
   private @Nullable LeafMerge merge;
@@ -191,6 +195,7 @@ final class Leaf {
     var copy = new Leaf(blockPosition, blockBytes, flags, counts.clone());
     copy.sortedChanges = sortChanges();
     copy.sortedBytes = copy.sortedChanges.length;
+    copy.sortCount = sortCount;
     copy.firstChangePosition = firstChangePosition;
     copy.prefixSummary = prefixSummary;
     copy.cellSummary = cellSummary;
@@ -237,6 +242,7 @@ final class Leaf {
   }
 
   private void mergeChanges(byte[] recent) {
+    sortCount++;
     sortedChanges =
         new BlockWriter(sortedChanges.length + recent.length)
             .appendAll(new BlockMerger(sortedChanges, recent))
@@ -250,6 +256,11 @@ final class Leaf {
 
   int getSortedBytes() {
     return sortedBytes;
+  }
+
+  /** Identifies the result of the preceding {@link #sortChanges}. */
+  int getSortCount() {
+    return sortCount;
   }
 
   /**

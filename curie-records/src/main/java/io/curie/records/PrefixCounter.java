@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the postings of all partitions by the first fields of their terms. It leaves a {@link
- * Summary} in each leaf whose block it has read, so that later counts read only that leaf's
+ * Summary} in each leaf whose block it has read, so that later counts read at most that leaf's
  * changes.
  */
 final class PrefixCounter {
@@ -21,11 +21,15 @@ final class PrefixCounter {
   private static final int MAX_SUMMARY_BYTES = 256;
 
   /**
-   * A block's prefixes of {@code fieldCount} fields.
+   * A leaf's prefixes of {@code fieldCount} fields, as {@code bytes(prefix) varint(count)} for
+   * each.
    *
-   * @param runs {@code bytes(prefix) varint(count)} for each, or null if they are too large
+   * @param blockRuns those of the block, or null if they are too large
+   * @param sortCount the {@link Leaf#getSortCount} at which {@code runs} was computed
+   * @param runs those of the block with its changes; a count may be 0
    */
-  record Summary(int fieldCount, byte @Nullable [] runs) {}
+  record Summary(
+      int fieldCount, byte @Nullable [] blockRuns, int sortCount, byte @Nullable [] runs) {}
 
   private final PostingView view;
   private final LeafList leaves;
@@ -33,10 +37,13 @@ final class PrefixCounter {
   private final int stopFlags;
   private final ObjLongConsumer<byte[]> consumer;
 
-  /** The highest prefix that the current leaf has in the range. */
+  /** The highest prefix that has been counted. */
   private byte @Nullable [] lastPrefix;
 
-  /** {@code consumer} gets a prefix's count in parts, some of which may be negative. */
+  /** The postings of {@link #lastPrefix} that the consumer has not received. */
+  private long pendingCount;
+
+  /** {@code consumer} gets the prefixes in ascending order, with their counts. */
   PrefixCounter(PostingView view, int fieldCount, int stopFlags, ObjLongConsumer<byte[]> consumer) {
     this.view = view;
     this.fieldCount = fieldCount;
@@ -52,6 +59,12 @@ final class PrefixCounter {
    * @param range its end must not divide the postings of a prefix
    */
   @Nullable TermRange countRange(TermRange range, StepBudget budget) {
+    TermRange rest = countLeaves(range, budget);
+    flushCount();
+    return rest;
+  }
+
+  private @Nullable TermRange countLeaves(TermRange range, StepBudget budget) {
     byte[] end = range.toExclusive();
     int leafIndex = leaves.find(range.from());
     if (!tryCountLeaf(leafIndex, range, budget)) {
@@ -77,11 +90,11 @@ final class PrefixCounter {
     }
     int lastIndex = leaves.find(prefixEnd);
     int leafIndex = firstIndex;
-    long postingCount = 0;
+
     while (leafIndex < lastIndex && !leaves.get(leafIndex).mayHaveFlags(stopFlags)) {
-      postingCount += leaves.get(leafIndex++).getPostingCount();
+      pendingCount += leaves.get(leafIndex++).getPostingCount();
     }
-    consumer.accept(lastPrefix, postingCount);
+
     return leafIndex;
   }
 
@@ -94,7 +107,6 @@ final class PrefixCounter {
     }
     budget.chargeRow(leaf.getBlockBytes());
     byte[] start = leaves.startsBelow(leafIndex, range.from()) ? range.from() : new byte[0];
-    lastPrefix = null;
     for (var reader = new ByteReader(runs); reader.hasRemaining(); ) {
       byte[] prefix = reader.readBytes();
       int postingCount = reader.readVarInt();
@@ -106,23 +118,22 @@ final class PrefixCounter {
         return false; // An earlier step has counted a part of this run.
       }
     }
-    countChanges(leaf, start, range.toExclusive());
+
     return true;
   }
 
-  private void countChanges(Leaf leaf, byte[] start, byte[] end) {
-    var changes = new BlockReader(leaf.sortChanges());
-    changes.skipTo(start);
-    while (changes.isValid() && changes.isBelow(end)) {
-      byte[] prefix = copyPrefix(changes);
-      addRun(prefix, changes.countBelow(getPrefixEnd(prefix), null));
+  private void addRun(byte[] prefix, int postingCount) {
+    if (!Arrays.equals(prefix, lastPrefix)) {
+      flushCount();
+      lastPrefix = prefix;
     }
+    pendingCount += postingCount;
   }
 
-  private void addRun(byte[] prefix, int postingCount) {
-    consumer.accept(prefix, postingCount);
-    if (lastPrefix == null || StoreKeys.isBelow(lastPrefix, prefix)) {
-      lastPrefix = prefix;
+  private void flushCount() {
+    if (lastPrefix != null) {
+      consumer.accept(lastPrefix, pendingCount);
+      pendingCount = 0;
     }
   }
 
@@ -130,19 +141,55 @@ final class PrefixCounter {
     Leaf leaf = leaves.get(leafIndex);
     Summary summary = leaf.getPrefixSummary();
     if (summary == null || summary.fieldCount() != fieldCount) {
-      var block = new BlockReader(view.readBlock(leafIndex));
-      var runs = new ByteWriter();
-      while (block.isValid()
-          && block.isBelow(ConflictPostings.PREFIX)
-          && runs.size() <= MAX_SUMMARY_BYTES) {
-        byte[] prefix = copyPrefix(block);
-        runs.writeBytes(prefix).writeVarInt(block.countBelow(getPrefixEnd(prefix), null));
-      }
-      summary =
-          new Summary(fieldCount, runs.size() <= MAX_SUMMARY_BYTES ? runs.toByteArray() : null);
+      summary = new Summary(fieldCount, summarizeBlock(view.readBlock(leafIndex)), -1, null);
       leaf.setPrefixSummary(summary);
     }
+    byte[] blockRuns = summary.blockRuns();
+    if (blockRuns != null) {
+      byte[] changes = leaf.sortChanges();
+      if (summary.sortCount() != leaf.getSortCount()) {
+        summary =
+            new Summary(
+                fieldCount,
+                blockRuns,
+                leaf.getSortCount(),
+                changes.length == 0 ? blockRuns : addChanges(blockRuns, changes));
+        leaf.setPrefixSummary(summary);
+      }
+    }
     return summary;
+  }
+
+  private byte @Nullable [] summarizeBlock(byte[] block) {
+    var postings = new BlockReader(block);
+    var runs = new ByteWriter();
+    while (hasPrefix(postings) && runs.size() <= MAX_SUMMARY_BYTES) {
+      byte[] prefix = copyPrefix(postings);
+      runs.writeBytes(prefix).writeVarInt(postings.countBelow(getPrefixEnd(prefix), null));
+    }
+    return runs.size() <= MAX_SUMMARY_BYTES ? runs.toByteArray() : null;
+  }
+
+  private byte[] addChanges(byte[] blockRuns, byte[] sortedChanges) {
+    var changes = new BlockReader(sortedChanges);
+    var reader = new ByteReader(blockRuns);
+    var runs = new ByteWriter(blockRuns.length + 32);
+    byte[] stored = reader.hasRemaining() ? reader.readBytes() : null;
+    while (stored != null || hasPrefix(changes)) {
+      boolean isStored = stored != null && !(changes.isValid() && changes.isBelow(stored));
+      byte[] prefix = isStored ? requireNonNull(stored) : copyPrefix(changes);
+      int postingCount = changes.countBelow(getPrefixEnd(prefix), null);
+      if (isStored) {
+        postingCount += reader.readVarInt();
+        stored = reader.hasRemaining() ? reader.readBytes() : null;
+      }
+      runs.writeBytes(prefix).writeVarInt(postingCount);
+    }
+    return runs.toByteArray();
+  }
+
+  private static boolean hasPrefix(BlockReader postings) {
+    return postings.isValid() && postings.isBelow(ConflictPostings.PREFIX);
   }
 
   private byte[] copyPrefix(BlockReader posting) {

@@ -93,7 +93,7 @@ final class EntryOrder {
     /** Moves to one step before the first entry of {@code rest}. */
     private void seek(KeyRange rest) {
       byte[] bound = reverse ? rest.toExclusive() : rest.from();
-      blockIndex = bound == null ? blocks.size() - 1 : findBlock(bound);
+      blockIndex = bound == null ? blocks.size() - 1 : lowerBounds.findFloor(bound);
       Block block = blocks.get(blockIndex);
       index = (bound == null ? block.size : findCeiling(block, bound)) - (reverse ? 0 : 1);
     }
@@ -101,6 +101,7 @@ final class EntryOrder {
 
   private final EntryTable entries;
   private final List<Block> blocks = new ArrayList<>(List.of(new Block(new byte[0])));
+  private final SortedKeys lowerBounds = new SortedKeys();
   private int modificationCount;
 
   EntryOrder(EntryTable entries) {
@@ -113,7 +114,7 @@ final class EntryOrder {
 
   /** Adds {@code key}, which must not be present, at {@code location}. */
   void add(byte[] key, int location) {
-    int blockIndex = findBlock(key);
+    int blockIndex = lowerBounds.findFloor(key);
     Block block = blocks.get(blockIndex);
     if (block.getSharedLength(key) < block.prefixLength) {
       setPrefixLength(block, block.getSharedLength(key));
@@ -124,19 +125,22 @@ final class EntryOrder {
     modificationCount++;
 
     if (++block.size == BLOCK_CAPACITY) {
-      blocks.add(blockIndex + 1, split(block));
+      Block upper = split(block);
+      blocks.add(blockIndex + 1, upper);
+      lowerBounds.insert(blockIndex + 1, upper.lowerBound);
     }
   }
 
   /** Removes the present {@code key}. */
   void remove(byte[] key) {
-    int blockIndex = findBlock(key);
+    int blockIndex = lowerBounds.findFloor(key);
     Block block = blocks.get(blockIndex);
     int index = findCeiling(block, key);
     System.arraycopy(block.slots, index + 1, block.slots, index, --block.size - index);
     modificationCount++;
     if (block.size == 0 && blockIndex > 0) {
       blocks.remove(blockIndex);
+      lowerBounds.remove(blockIndex);
     }
   }
 
@@ -166,20 +170,6 @@ final class EntryOrder {
     for (int index = 0; index < block.size; index++) {
       block.setSlot(index, entries.copyKey(block.getLocation(index)), block.getLocation(index));
     }
-  }
-
-  private int findBlock(byte[] key) {
-    int low = 0;
-    int high = blocks.size() - 1;
-    while (low < high) {
-      int middle = (low + high + 1) >>> 1;
-      if (Arrays.compareUnsigned(blocks.get(middle).lowerBound, key) <= 0) {
-        low = middle;
-      } else {
-        high = middle - 1;
-      }
-    }
-    return low;
   }
 
   /** Returns the index of the first key that is not below {@code key}, which is in range. */

@@ -1,5 +1,6 @@
 package io.curie.shard.record;
 
+import com.google.common.collect.ImmutableSet;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.EpochService;
 import io.curie.crdt.VersionVector;
@@ -9,6 +10,7 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Response.Failure;
 import io.curie.shard.replica.RecordExecutor;
+import io.curie.shard.rpc.RecordStamp;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaReply.StampedRecord;
 import io.curie.shard.rpc.ReplicaRequest;
@@ -75,11 +77,11 @@ public final class MultiGet {
             });
     optimisticDeadlineNanos = siteClient.getDeadlineNanos(OPTIMISTIC_TIMEOUT);
     deadlineNanos = siteClient.getDeadlineNanos(TIMEOUT);
-    keys =
-        request.keys().stream()
-            .map(key -> siteClient.getPartitionKey(request.table(), key))
-            .toList();
-    distinctKeys = keys.stream().distinct().toList();
+    keys = new ArrayList<>(request.keys().size());
+    for (String key : request.keys()) {
+      keys.add(siteClient.getPartitionKey(request.table(), key));
+    }
+    distinctKeys = ImmutableSet.copyOf(keys).asList();
     partitions = RecordExecutor.getPartitions(distinctKeys);
   }
 
@@ -189,12 +191,21 @@ public final class MultiGet {
 
   private ReplicaRequest createCheck(BitSet subset) {
     List<PartitionKey> selectedKeys = selectKeys(subset);
-    return new ReplicaRequest.CheckRecords(
-        selectedKeys, selectedKeys.stream().map(key -> getResult(key).stamp()).toList());
+    List<RecordStamp> stamps = new ArrayList<>(selectedKeys.size());
+    for (PartitionKey key : selectedKeys) {
+      stamps.add(getResult(key).stamp());
+    }
+    return new ReplicaRequest.CheckRecords(selectedKeys, stamps);
   }
 
   private List<PartitionKey> selectKeys(BitSet subset) {
-    return distinctKeys.stream().filter(key -> subset.get(key.partition())).toList();
+    List<PartitionKey> selectedKeys = new ArrayList<>();
+    for (PartitionKey key : distinctKeys) {
+      if (subset.get(key.partition())) {
+        selectedKeys.add(key);
+      }
+    }
+    return selectedKeys;
   }
 
   private void addResults(List<PartitionKey> selectedKeys, ReplicaReply.Records reply) {

@@ -276,7 +276,7 @@ public final class RecordExecutor {
     long sizeBytes = 0;
     for (PartitionKey key : request.keys()) {
       Partition replica = replicas.apply(key.partition());
-      CrdtRecord record = replica.getRecord(key.key());
+      CrdtRecord record = replica.borrowRecord(key.key());
       storedBytes += record.getSizeBytes();
       if (storedBytes > maxStoredBytes) {
         return TOO_MANY_STORED_BYTES;

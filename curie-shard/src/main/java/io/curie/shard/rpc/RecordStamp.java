@@ -10,7 +10,7 @@ import java.util.List;
 /**
  * Lets any replica tell whether a record has changed since it was read, even if it changed back.
  *
- * @param digest the digest of a present record, or 0
+ * @param digest a hash of a present record's entry ids, or 0
  * @param position for a present record, the sum of its frontier, which rises with each change. An
  *     absent one has no frontier, so this is the partition's change position instead.
  */
@@ -20,7 +20,7 @@ public record RecordStamp(@Fixed long digest, long position) {
 
   public static RecordStamp of(Partition partition, CrdtRecord record) {
     return record.isPresent()
-        ? new RecordStamp(record.getDigest(), record.getFrontier().getSum())
+        ? new RecordStamp(record.getIdDigest() | 1, record.getFrontier().getSum())
         : new RecordStamp(0, partition.getChangePosition());
   }
 
