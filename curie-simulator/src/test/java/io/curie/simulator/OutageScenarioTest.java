@@ -42,6 +42,12 @@ final class OutageScenarioTest {
           """)
   void refusesAtOnceAndForGood(
       String scenario, int nodeCount, boolean hasCoordinator, boolean isPause) {
+    verifyRefusals(nodeCount, hasCoordinator, isPause, /* earlierWriteCount= */ 0);
+    verifyRefusals(nodeCount, hasCoordinator, isPause, /* earlierWriteCount= */ 10);
+  }
+
+  private void verifyRefusals(
+      int nodeCount, boolean hasCoordinator, boolean isPause, int earlierWriteCount) {
     createSites(2, nodeCount);
     var site = new SiteOperator(sites, 0);
     List<SimulatedNode> failed = selectNodesWithCommonPartition(site, hasCoordinator);
@@ -49,7 +55,7 @@ final class OutageScenarioTest {
     gateways.removeAll(failed);
     int writtenCount = 0;
     // A busy coordinator's last epoch is not yet released, so it repeats that.
-    for (; writtenCount < 10; writtenCount++) {
+    for (; writtenCount < earlierWriteCount; writtenCount++) {
       sites.update(0, "busy", Update.builder().increment("count", 1));
       sites.runSeconds(0.05);
     }
