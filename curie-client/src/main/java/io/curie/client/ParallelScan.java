@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * request of each segment in flight, and returns their pages in turn. Not thread-safe.
  */
 public final class ParallelScan implements Iterator<List<RecordData>> {
-  private static final int SEGMENT_COUNT = 8;
+  private static final int SEGMENT_COUNT = 16;
   private static final int PAGE_SIZE = 1000;
 
   /** The positions before the first page. */
