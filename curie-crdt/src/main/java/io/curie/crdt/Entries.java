@@ -82,8 +82,13 @@ final class Entries {
     return holds;
   }
 
-  /** Returns the union of {@link EntryKey#getFieldMask} over the entries that only one list has. */
+  /**
+   * Returns a superset of {@link EntryKey#getFieldMask} over the entries that only one list has.
+   */
   static long getFieldMask(List<Entry> left, List<Entry> right) {
+    if (left.isEmpty()) {
+      return -1;
+    }
     long mask = 0;
     int leftIndex = 0;
     int rightIndex = 0;
@@ -195,7 +200,10 @@ final class Entries {
   }
 
   static boolean containsResolution(List<Entry> entries) {
-    for (Entry entry : entries) {
+    for (Entry entry :
+        entries instanceof Segment segment && !segment.isEmpty()
+            ? segment.selectNonPlain(segment.getPlainEntries())
+            : entries) {
       if (entry.isResolution()) {
         return true;
       }

@@ -30,13 +30,11 @@ public final class RecordCursor implements AutoCloseable {
     cursor = range.openCursor(reader, StoreTable.RECORDS, false);
   }
 
-  /**
-   * Loads the first {@code maxBytes} of a cursor over all tables; see {@link Store#prefetchRange}.
-   */
-  public static void prefetch(
-      Store store, int partition, @Nullable RecordKey after, long maxBytes, Runnable onLoaded) {
+  /** Loads the first keys of a cursor over all tables; see {@link Store#prefetchKeys}. */
+  public static void prefetchKeys(
+      Store store, int partition, @Nullable RecordKey after, int keyCount, Runnable onLoaded) {
     KeyRange range = RecordKeys.getRange(new byte[0], partition, null, after);
-    store.prefetchRange(StoreTable.RECORDS, range.from(), range.toExclusive(), maxBytes, onLoaded);
+    store.prefetchKeys(StoreTable.RECORDS, range, keyCount, onLoaded);
   }
 
   public boolean next() {

@@ -4,9 +4,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** All rows of {@code table} within {@code bounds}, in ascending order. */
+/**
+ * All rows of {@code table} within {@code bounds}, in ascending order.
+ *
+ * @param values empty if only the keys were loaded
+ */
 record LoadedRange(
     StoreTable table, KeyRange bounds, List<byte[]> keys, List<byte[]> values, long heapBytes) {
   private static final int ROW_OVERHEAD_BYTES = 40;
@@ -30,6 +35,23 @@ record LoadedRange(
     }
     return new LoadedRange(
         table, bounds, keys, values, byteCount + (long) keys.size() * ROW_OVERHEAD_BYTES);
+  }
+
+  /** Reads the first {@code maxCount} keys of {@code range}, and no value file. */
+  static LoadedRange readKeys(StoreReader reader, StoreTable table, KeyRange range, int maxCount) {
+    List<byte[]> keys = new ArrayList<>();
+    long heapBytes = 0;
+    try (StoreCursor cursor = range.openCursor(reader, table, false)) {
+      while (keys.size() < maxCount && cursor.next()) {
+        keys.add(cursor.getKey());
+        heapBytes += keys.getLast().length + ROW_OVERHEAD_BYTES;
+      }
+    }
+    KeyRange bounds =
+        keys.size() < maxCount
+            ? range
+            : new KeyRange(range.from(), StoreKeys.getSuccessor(keys.getLast()));
+    return new LoadedRange(table, bounds, keys, List.of(), heapBytes);
   }
 
   /**
@@ -63,7 +85,13 @@ record LoadedRange(
 
       @Override
       public byte[] getValue() {
-        return continuation == null ? values.get(nextIndex - 1) : continuation.getValue();
+        if (continuation != null) {
+          return continuation.getValue();
+        }
+        // A running checkpoint can have deleted only rows that its buffers hide.
+        return values.isEmpty()
+            ? Objects.requireNonNull(remainingRows.get(table, getKey()))
+            : values.get(nextIndex - 1);
       }
 
       @Override

@@ -166,9 +166,18 @@ final class RowLoader implements StoreReader {
    * Loads the first {@code maxBytes} of {@code range}, and passes that part to {@code onLoaded}.
    */
   void loadRange(StoreTable table, KeyRange range, long maxBytes, Consumer<KeyRange> onLoaded) {
+    loadRange(() -> LoadedRange.read(engine, table, range, maxBytes), onLoaded);
+  }
+
+  /** See {@link Store#prefetchKeys}. */
+  void loadKeys(StoreTable table, KeyRange range, int maxCount, Runnable onLoaded) {
+    loadRange(() -> LoadedRange.readKeys(engine, table, range, maxCount), _ -> onLoaded.run());
+  }
+
+  private void loadRange(Supplier<LoadedRange> read, Consumer<KeyRange> onLoaded) {
     int startGeneration = generation;
     engine.readInBackground(
-        () -> LoadedRange.read(engine, table, range, maxBytes),
+        read,
         loaded -> {
           if (generation == startGeneration) {
             putRange(loaded);

@@ -135,6 +135,11 @@ public final class Store implements StoreReader, AutoCloseable {
     loadRange(table, new KeyRange(from, toExclusive), maxBytes, _ -> onLoaded.run());
   }
 
+  /** Like {@link #prefetchRange}, for a cursor that reads {@code maxCount} keys and no value. */
+  public void prefetchKeys(StoreTable table, KeyRange range, int maxCount, Runnable onLoaded) {
+    loader.loadKeys(table, range, maxCount, onLoaded);
+  }
+
   /** Like {@link #prefetchRange}. {@code onLoaded} gets the part that was loaded. */
   void loadRange(StoreTable table, KeyRange range, long maxBytes, Consumer<KeyRange> onLoaded) {
     loader.loadRange(table, range, maxBytes, onLoaded);

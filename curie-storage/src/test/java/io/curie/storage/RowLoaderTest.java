@@ -59,6 +59,23 @@ final class RowLoaderTest {
   }
 
   @Test
+  void prefetchedKeysNeedNoReadButTheirValuesDo() {
+    store.prefetchKeys(RECORDS, new KeyRange(Ints.toByteArray(10), null), 20, () -> {});
+    runDiskTasks();
+
+    try (StoreCursor cursor = store.openCursor(RECORDS, Ints.toByteArray(10), null, false)) {
+      for (byte[] key : listKeys(10, 30)) {
+        assertThat(cursor.next()).isTrue();
+        assertThat(cursor.getKey()).isEqualTo(key);
+      }
+      assertThat(storage.getReadRowCount()).isZero();
+      assertThat(cursor.getValue()).hasSize(64 << 10);
+      assertThat(cursor.next()).isTrue();
+      assertThat(cursor.getKey()).isEqualTo(Ints.toByteArray(30));
+    }
+  }
+
+  @Test
   void smallLoadPassesALargeOne() {
     startLoad("large", listKeys(ROW_COUNT, 5000));
     startLoad("small", listKeys(0, 1));

@@ -17,8 +17,6 @@ import org.jspecify.annotations.Nullable;
  * bounded steps. Part of the replicated state.
  */
 final class FullSyncSweep {
-  private static final int EXPECTED_RECORD_BYTES = 4 << 10;
-
   @Encoded
   record Saved(boolean isRunning, VersionVector sequences, @Nullable RecordKey lastKey) {}
 
@@ -106,10 +104,10 @@ final class FullSyncSweep {
     return absentKeys;
   }
 
-  /** Loads the next {@code keyCount} records from the disk, and then runs {@code onLoaded}. */
+  /** Loads the next {@code keyCount} keys from the disk, and then runs {@code onLoaded}. */
   void prefetch(int keyCount, Runnable onLoaded) {
-    RecordCursor.prefetch(
-        store, partition, lastKey, (long) keyCount * EXPECTED_RECORD_BYTES, onLoaded);
+    // A step reads one key beyond those that it passes.
+    RecordCursor.prefetchKeys(store, partition, lastKey, keyCount + 1, onLoaded);
   }
 
   void reset() {
