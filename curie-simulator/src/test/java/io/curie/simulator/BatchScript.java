@@ -87,10 +87,6 @@ final class BatchScript {
     removeObserver.run();
   }
 
-  static boolean isDecision(BatchCommand command) {
-    return command instanceof BatchCommand.Prepare prepare && prepare.intent().decision() != null;
-  }
-
   private static Stream<BatchCommand> listCommands(Message message) {
     if (!(message instanceof GroupMessage.Batch batch)) {
       return Stream.empty();

@@ -2,7 +2,9 @@ package io.curie.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.crdt.RecordKey;
 import io.curie.partition.state.BatchCommand;
+import io.curie.partition.state.BatchIntent;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
@@ -10,9 +12,9 @@ import io.curie.protocol.Update;
 import io.curie.runtime.Tuning;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,12 +23,13 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Atomic bulks whose two-phase commit a fault interrupts. */
 final class InterruptedBatchTest extends RejoinTestBase {
-  private static final List<Predicate<BatchCommand>> STEPS =
-      List.of(
-          BatchCommand.Prepare.class::isInstance,
-          BatchScript::isDecision,
-          BatchCommand.Commit.class::isInstance,
-          BatchCommand.Forget.class::isInstance);
+  /** The log entry whose replication a fault follows. */
+  enum Step {
+    FIRST_PREPARE,
+    LAST_PREPARE,
+    FIRST_COMMIT,
+    FORGET
+  }
 
   private final BatchScript script = new BatchScript(sites, 4);
 
@@ -37,7 +40,7 @@ final class InterruptedBatchTest extends RejoinTestBase {
   @Test
   void batchAppliesOnceAfterACrashAtEachStep() {
     long expectedCount = 0;
-    for (Predicate<BatchCommand> step : STEPS) {
+    for (Step step : Step.values()) {
       for (int victimIndex = 0; victimIndex < 3; victimIndex++) {
         List<SimulatedNode> victims =
             victimIndex == 2
@@ -45,7 +48,7 @@ final class InterruptedBatchTest extends RejoinTestBase {
                 : List.of(script.getLeader(0, script.keys.get(victimIndex)));
         Request batch = script.createIncrements("batch-" + ++expectedCount);
         script.getLeader(0, script.keys.getFirst()).submit(batch, _ -> {});
-        script.runUntilReplicated(step);
+        runUntil(step);
         victims.forEach(SimulatedNode::crash);
         for (int index = 0; index < 10; index++) {
           sites.runSeconds(0.2);
@@ -64,14 +67,14 @@ final class InterruptedBatchTest extends RejoinTestBase {
 
   /** The surviving node has each entry that was sent, and no later one. */
   @ParameterizedTest
-  @CsvSource({"0, 0", "1, 1", "2, 1"})
-  void salvageCompletesADecidedBatchAndDropsAnUndecidedOne(int stepIndex, long expectedCount) {
+  @CsvSource({"FIRST_PREPARE, 0", "LAST_PREPARE, 1", "FIRST_COMMIT, 1"})
+  void salvageCompletesOnlyABatchThatAllPartitionsPrepared(Step step, long expectedCount) {
     assertThat(sites.call(1, script.createIncrements(null)))
         .isInstanceOf(Response.BulkResults.class);
     sites.awaitQuiescence();
     SimulatedNode survivor = script.getLeader(1, script.keys.getFirst());
     survivor.submit(script.createIncrements(null), _ -> {});
-    script.runUntilReplicated(STEPS.get(stepIndex));
+    runUntil(step);
     cluster.getNodes(1).stream()
         .filter(node -> !node.equals(survivor))
         .forEach(SimulatedNode::wipe);
@@ -86,7 +89,7 @@ final class InterruptedBatchTest extends RejoinTestBase {
   @ExpectedToFail("both branches commit the intents of the image, with dots of their own")
   void batchThatRunsInTheImageOfARollbackAppliesOnce() {
     script.getLeader(1, script.keys.getFirst()).submit(script.createIncrements(null), _ -> {});
-    script.runUntilReplicated(BatchCommand.Commit.class::isInstance);
+    runUntil(Step.FIRST_COMMIT);
     var image = cluster.copySite(1);
     sites.awaitQuiescence();
     cluster.restoreSite(1, image);
@@ -147,5 +150,24 @@ final class InterruptedBatchTest extends RejoinTestBase {
     stoppedNodes.forEach(SimulatedNode::start);
     large.runSeconds(5);
     assertThat(large.call(0, batch)).isInstanceOf(Response.BulkResults.class);
+  }
+
+  private void runUntil(Step step) {
+    Set<List<RecordKey>> preparedKeys = new HashSet<>();
+    script.runUntilReplicated(
+        command ->
+            switch (step) {
+              case FIRST_PREPARE -> command instanceof BatchCommand.Prepare;
+              case LAST_PREPARE ->
+                  command instanceof BatchCommand.Prepare(BatchIntent intent)
+                      && preparedKeys.add(intent.listKeys())
+                      && preparedKeys.size() == script.keys.size();
+              case FIRST_COMMIT -> command instanceof BatchCommand.Commit;
+              case FORGET -> command instanceof BatchCommand.Forget;
+            });
+    if (step == Step.LAST_PREPARE) {
+      // The entry reaches the followers, but no vote follows yet.
+      cluster.getEvents().runFor(Duration.ofNanos(2 * cluster.getSettings().localDelayNanos()));
+    }
   }
 }

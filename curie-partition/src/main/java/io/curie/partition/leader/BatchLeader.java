@@ -4,11 +4,13 @@ import io.curie.crdt.RecordKey;
 import io.curie.multiraft.Group;
 import io.curie.partition.state.ApplyResult;
 import io.curie.partition.state.BatchCommand;
-import io.curie.partition.state.BatchDecision;
 import io.curie.partition.state.BatchIntent;
+import io.curie.partition.state.BatchManifest;
 import io.curie.partition.state.BatchTable;
 import io.curie.partition.state.Command;
 import io.curie.partition.state.WriteId;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Response.Failure;
 import io.curie.runtime.Clock;
 import java.util.List;
 import java.util.Objects;
@@ -19,10 +21,14 @@ import java.util.stream.Collectors;
 
 /**
  * Puts the steps of atomic batches into the log of one leadership. Lock conflicts follow wait-die:
- * a batch waits only for a younger or a decided one, and otherwise fails with {@link
- * BatchTable#CONFLICT}, so there is no deadlock and the oldest batch succeeds.
+ * a batch waits only for a younger one, and otherwise fails with {@link BatchTable#CONFLICT}, so
+ * there is no deadlock and the oldest batch succeeds.
  */
 public final class BatchLeader {
+  /** The partition has prepared the attempt, but a multi-get keeps it from committing now. */
+  public static final Failure HELD =
+      new Failure(ErrorCode.OVERLOADED, "multi-gets kept the keys of the batch locked");
+
   private final Clock clock;
   private final Group<Optional<ApplyResult>> group;
   private final BatchTable table;
@@ -55,13 +61,17 @@ public final class BatchLeader {
     return epochHolds;
   }
 
+  public boolean hasIntent(WriteId attempt) {
+    return table.hasIntent(attempt);
+  }
+
   public boolean isClosed() {
     return isClosed;
   }
 
   /**
-   * Applies {@code command}. The result is never {@link ApplyResult.Locked}. A decision for several
-   * partitions needs a hold of this leader's {@link EpochHolds}.
+   * Applies {@code command}. The result is never {@link ApplyResult.Locked}. An intent with a
+   * manifest of several partitions needs a hold of this leader's {@link EpochHolds}.
    *
    * @param deadlineNanos the end of its waits for locks and for room in the log
    * @param catalogEpoch for a batch of one partition, as in {@link PendingWrite}
@@ -81,12 +91,13 @@ public final class BatchLeader {
         && table.hasIntent(attempt)) {
       // The home keeps the intent's epoch open, so this leader needs no grant.
       proposals.addCheckedWrite(write);
-    } else if (command instanceof BatchCommand.Abort(WriteId attempt)
-        && !table.hasIntent(attempt)) {
-      write.complete(new ApplyResult.Acknowledged());
     } else {
       // It creates no delta, so it needs neither the current epoch nor a branch.
-      group.propose(write.command().toLogEntry(0), write);
+      group.propose(
+          write.command().toLogEntry(0),
+          command instanceof BatchCommand.Probe(WriteId attempt)
+              ? write.withCallback(result -> write.complete(checkHolds(attempt, result)))
+              : write);
     }
   }
 
@@ -107,22 +118,19 @@ public final class BatchLeader {
         result -> {
           if (result instanceof ApplyResult.Locked) {
             retry.run();
-          } else if (result instanceof ApplyResult.Acknowledged
-              && intent.decision() == null
-              && isHeld(intent)) {
-            // The hold started before this intent existed, so it has not waited for its end.
-            write.complete(ApplyResult.reject(BatchTable.CONFLICT));
           } else {
-            write.complete(result);
+            write.complete(checkHolds(intent.attempt(), result));
           }
         };
-    var proposal =
-        new PendingWrite(write.command(), write.deadlineNanos(), write.catalogEpoch(), onResult);
-    if (intent.decision() == null || intent.isWholeBatch()) {
-      proposals.addWrite(proposal);
-    } else {
-      proposals.addCheckedWrite(proposal);
-    }
+    proposals.addWrite(write.withCallback(onResult));
+  }
+
+  /** A hold that started before the intent existed has not waited for its end. */
+  private ApplyResult checkHolds(WriteId attempt, ApplyResult vote) {
+    BatchIntent intent = table.findIntent(attempt);
+    return vote instanceof ApplyResult.Acknowledged && intent != null && isHeld(intent)
+        ? ApplyResult.reject(HELD)
+        : vote;
   }
 
   /** A multi-get's hold waits for locks, so a batch must not wait for a hold. */
@@ -133,12 +141,10 @@ public final class BatchLeader {
   private boolean mayWait(BatchIntent intent, RecordKey lockedKey, PendingWrite write) {
     BatchIntent holder = Objects.requireNonNull(table.findLock(lockedKey));
     return clock.getMonotonicNanos() < write.deadlineNanos()
-        && (intent.isWholeBatch()
-            || holder.decision() != null
-            || intent.priority() <= holder.priority());
+        && (intent.isWholeBatch() || intent.priority() <= holder.priority());
   }
 
-  /** Records that all partitions have applied the decision of {@code attempt}. */
+  /** Records that all partitions have applied {@code attempt}. */
   public void finishAttempt(WriteId attempt) {
     epochHolds.markFinished(attempt);
     runCommand(
@@ -148,25 +154,25 @@ public final class BatchLeader {
         _ -> epochHolds.forgetAttempt(attempt));
   }
 
-  /** Returns the decisions that some partition may not have applied. */
-  public List<BatchDecision> listUnfinishedDecisions() {
-    return table.getDecisions().stream()
-        .filter(decision -> !epochHolds.isFinished(decision.attempt()))
+  /** Returns the attempts that some partition may not have applied. */
+  public List<BatchManifest> listUnfinishedManifests() {
+    return table.getManifests().stream()
+        .filter(manifest -> !epochHolds.isFinished(manifest.attempt()))
         .toList();
   }
 
-  /** Returns the undecided intents that already existed at the previous call. */
+  /** Returns the intents of other homes that already existed at the previous call. */
   public List<BatchIntent> pollOverdueIntents() {
-    List<BatchIntent> undecided =
-        table.getIntents().stream().filter(intent -> intent.decision() == null).toList();
+    List<BatchIntent> remote =
+        table.getIntents().stream().filter(intent -> intent.manifest() == null).toList();
     Set<WriteId> previous = polledAttempts;
-    polledAttempts = undecided.stream().map(BatchIntent::attempt).collect(Collectors.toSet());
-    return undecided.stream().filter(intent -> previous.contains(intent.attempt())).toList();
+    polledAttempts = remote.stream().map(BatchIntent::attempt).collect(Collectors.toSet());
+    return remote.stream().filter(intent -> previous.contains(intent.attempt())).toList();
   }
 
-  /** Returns whether the partition has no intent and no decision. */
+  /** Returns whether the partition has no intent and no manifest. */
   public boolean isIdle() {
-    return table.getIntents().isEmpty() && table.getDecisions().isEmpty();
+    return table.getIntents().isEmpty() && table.getManifests().isEmpty();
   }
 
   void close() {

@@ -13,8 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the current epoch open for the batches of a home partition's leader. A hold starts only
- * under the epoch's grant, and lasts until the attempt's decision. The decision then withholds the
- * release itself, also under later leaders, until all partitions have applied the batch.
+ * under the epoch's grant, and lasts until the home has prepared or refused the attempt. Its
+ * manifest then withholds the release, also under later leaders, until all partitions have applied
+ * the batch or it is aborted.
  */
 public final class EpochHolds {
   private record Waiter(long deadlineNanos, Consumer<@Nullable Epoch> callback) {}
@@ -24,7 +25,7 @@ public final class EpochHolds {
   private final Runnable onChanged;
   private final Queue<Waiter> waiters = new ArrayDeque<>();
 
-  /** The decisions that all partitions have applied, until the log has forgotten them. */
+  /** The attempts that all partitions have applied, until the log has forgotten them. */
   private final Set<WriteId> finishedAttempts = new HashSet<>();
 
   private int holdCount;
@@ -88,7 +89,7 @@ public final class EpochHolds {
   /** Returns whether the leader must not report the release of its latest epoch. */
   boolean isWithholdingRelease() {
     return holdCount > 0
-        || (!table.getDecisions().isEmpty()
-            && !table.getDecisions().stream().allMatch(each -> isFinished(each.attempt())));
+        || (!table.getManifests().isEmpty()
+            && !table.getManifests().stream().allMatch(each -> isFinished(each.attempt())));
   }
 }

@@ -265,7 +265,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
     proposals.releaseWrites();
     boolean isReportDue = isReleased() && (reportedProgress == null || !reportedProgress.hasWork());
     boolean isWrite = command instanceof Command.Write || command instanceof Command.Batch;
-    if (!isWrite || isReportDue || sealer.isWaitingForLog()) {
+    if (!isWrite || isReleaseWithheld || isReportDue || sealer.isWaitingForLog()) {
       update.run();
     }
   }

@@ -15,6 +15,10 @@ import java.util.function.Consumer;
 public record PendingWrite(
     LogPayload command, long deadlineNanos, long catalogEpoch, Consumer<ApplyResult> callback)
     implements ProposalListener<Optional<ApplyResult>> {
+  PendingWrite withCallback(Consumer<ApplyResult> newCallback) {
+    return new PendingWrite(command, deadlineNanos, catalogEpoch, newCallback);
+  }
+
   public void complete(ApplyResult result) {
     callback.accept(result);
   }

@@ -15,15 +15,15 @@ public sealed interface BatchCommand {
   @Tag(1)
   record Commit(WriteId attempt) implements BatchCommand {}
 
-  /** Drops an intent. */
+  /** Drops an intent, and refuses a later {@link Prepare}. */
   @Tag(2)
   record Abort(WriteId attempt) implements BatchCommand {}
 
-  /** Asks the home to abort an attempt. It succeeds unless the attempt is committed. */
+  /** Succeeds if the partition has prepared or committed the attempt, and otherwise aborts it. */
   @Tag(3)
-  record Resolve(WriteId attempt) implements BatchCommand {}
+  record Probe(WriteId attempt) implements BatchCommand {}
 
-  /** Drops the home's {@link BatchDecision}. */
+  /** Drops the home's {@link BatchManifest}. */
   @Tag(4)
   record Forget(WriteId attempt) implements BatchCommand {}
 

@@ -8,10 +8,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * One partition's share of an attempt of an atomic batch. Once prepared, it locks its keys.
  *
- * @param home the partition that decides the attempt
+ * @param home the partition whose leader runs the attempt
  * @param priority lower for an older batch, which may wait for the locks of a younger one
  * @param timestampMillis equal in all partitions, so that the same batch wins each conflict
- * @param decision null except in the home, whose intent is prepared last and commits the attempt
+ * @param manifest null except in the home
  */
 @Encoded
 public record BatchIntent(
@@ -20,7 +20,7 @@ public record BatchIntent(
     @Encoded.Fixed long priority,
     @Encoded.Signed long timestampMillis,
     List<Part> parts,
-    @Nullable BatchDecision decision) {
+    @Nullable BatchManifest manifest) {
   /** The batch's operation at {@code index}. The id of {@code write} is unused. */
   public record Part(int index, WriteCommand write) {}
 
@@ -30,6 +30,6 @@ public record BatchIntent(
 
   /** Returns whether this is the whole batch, which then needs no lock and no commit. */
   public boolean isWholeBatch() {
-    return decision != null && decision.partitions().size() == 1;
+    return manifest != null && manifest.partitions().size() == 1;
   }
 }

@@ -9,24 +9,30 @@ import io.curie.protocol.Response.Failure;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A partition's prepared intents, and the decisions of the batches whose home it is. Part of the
+ * A partition's prepared intents, and the manifests of the batches whose home it is. Part of the
  * replicated state; models/atomic-batch.pml specifies the protocol.
  *
  * <p>A commit evaluates its writes again, and cannot fail: the locks keep local changes away from
  * their records, and no admission happens in between, because the home keeps the epoch open.
  */
 public final class BatchTable {
-  /** Another attempt may succeed soon. */
+  /** The partition has not prepared the attempt. Another one may succeed soon. */
   public static final Failure CONFLICT =
       new Failure(ErrorCode.OVERLOADED, "other requests kept the keys of the batch locked");
 
-  /** Another attempt has committed the batch, but some partition may not have applied it yet. */
+  /** The result of a {@link BatchCommand.Probe} of an attempt that can never commit. */
+  public static final Failure NOT_PREPARED =
+      new Failure(ErrorCode.PRECONDITION_FAILED, "the attempt is aborted");
+
+  /** An attempt of the batch may be committed, but not all partitions have applied it. */
   public static final Failure UNFINISHED =
       new Failure(
           ErrorCode.OUTCOME_UNKNOWN,
@@ -36,20 +42,20 @@ public final class BatchTable {
   private static final Outcome ABORTED = new Outcome(0, CONFLICT);
   private static final ApplyResult DONE = new ApplyResult.Acknowledged();
 
-  /**
-   * What a partition knows of an attempt. It keeps the last two for 10 minutes or more. Of several
-   * partitions' statuses, the latest in this order holds.
-   */
+  /** What a partition knows of an attempt. It keeps the last two for 10 minutes or more. */
   public enum Status {
     UNKNOWN,
     PREPARED,
-    DECIDED,
     ABORTED,
     COMMITTED
   }
 
   @Encoded
-  record Saved(List<BatchIntent> intents, List<BatchDecision> decisions) {}
+  record Saved(
+      List<BatchIntent> intents,
+      List<BatchManifest> manifests,
+      long commitEpoch,
+      List<WriteId> epochCommits) {}
 
   private final PartitionState state;
   private final LocalWrites writes;
@@ -57,7 +63,15 @@ public final class BatchTable {
   private final PurgeTrigger purges;
   private final Map<WriteId, BatchIntent> intents = new LinkedHashMap<>();
   private final Map<RecordKey, BatchIntent> locks = new HashMap<>();
-  private final Map<WriteId, BatchDecision> decisions = new LinkedHashMap<>();
+  private final Map<WriteId, BatchManifest> manifests = new LinkedHashMap<>();
+
+  /**
+   * The attempts that were committed in {@link #commitEpoch}. A home without a majority keeps that
+   * epoch open, and may probe them long after their outcomes have expired.
+   */
+  private final Set<WriteId> epochCommits = new LinkedHashSet<>();
+
+  private long commitEpoch;
 
   BatchTable(
       PartitionState state,
@@ -71,12 +85,18 @@ public final class BatchTable {
     this.purges = purges;
     if (saved != null) {
       saved.intents().forEach(this::addIntent);
-      saved.decisions().forEach(decision -> decisions.put(decision.attempt(), decision));
+      saved.manifests().forEach(manifest -> manifests.put(manifest.attempt(), manifest));
+      commitEpoch = saved.commitEpoch();
+      epochCommits.addAll(saved.epochCommits());
     }
   }
 
   Saved save() {
-    return new Saved(List.copyOf(intents.values()), List.copyOf(decisions.values()));
+    return new Saved(
+        List.copyOf(intents.values()),
+        List.copyOf(manifests.values()),
+        commitEpoch,
+        List.copyOf(getEpochCommits()));
   }
 
   /** Returns the intent that locks {@code key}, or null. */
@@ -95,6 +115,10 @@ public final class BatchTable {
     return null;
   }
 
+  public @Nullable BatchIntent findIntent(WriteId attempt) {
+    return intents.get(attempt);
+  }
+
   public boolean hasIntent(WriteId attempt) {
     return intents.containsKey(attempt);
   }
@@ -105,20 +129,28 @@ public final class BatchTable {
   }
 
   /** Returns a view, which callers must not change. */
-  public Collection<BatchDecision> getDecisions() {
-    return decisions.values();
+  public Collection<BatchManifest> getManifests() {
+    return manifests.values();
   }
 
   /** It extends the lifetime of an outcome, so only a command or a stopped replica may call it. */
   Status getStatus(WriteId attempt) {
     if (intents.containsKey(attempt)) {
-      return decisions.containsKey(attempt) ? Status.DECIDED : Status.PREPARED;
+      return Status.PREPARED;
     }
-    Outcome outcome = decisions.containsKey(attempt) ? COMMITTED : idempotency.findOutcome(attempt);
+    Outcome outcome =
+        getEpochCommits().contains(attempt) ? COMMITTED : idempotency.findOutcome(attempt);
     if (outcome == null) {
       return Status.UNKNOWN;
     }
     return outcome.equals(COMMITTED) ? Status.COMMITTED : Status.ABORTED;
+  }
+
+  private Set<WriteId> getEpochCommits() {
+    if (commitEpoch != state.getEpochNumber()) {
+      epochCommits.clear();
+    }
+    return epochCommits;
   }
 
   /** Applies a write of a single record, unless its key is locked. */
@@ -140,13 +172,16 @@ public final class BatchTable {
       case BatchCommand.Prepare(BatchIntent intent) -> prepareIntent(intent, writeRunner);
       case BatchCommand.Commit(WriteId attempt) -> commitIntent(attempt, writeRunner);
       case BatchCommand.Abort(WriteId attempt) -> abortAttempt(attempt);
-      case BatchCommand.Resolve(WriteId attempt) ->
+      case BatchCommand.Probe(WriteId attempt) ->
           switch (getStatus(attempt)) {
-            case DECIDED, COMMITTED -> ApplyResult.reject(UNFINISHED);
-            case UNKNOWN, PREPARED, ABORTED -> abortAttempt(attempt);
+            case PREPARED, COMMITTED -> DONE;
+            case UNKNOWN, ABORTED -> {
+              abortAttempt(attempt);
+              yield ApplyResult.reject(NOT_PREPARED);
+            }
           };
       case BatchCommand.Forget(WriteId attempt) -> {
-        decisions.remove(attempt);
+        manifests.remove(attempt);
         yield DONE;
       }
       case BatchCommand.Refuse(WriteId batchId, CurieException error) -> {
@@ -163,16 +198,13 @@ public final class BatchTable {
       intent.listKeys().forEach(purges::purgeIfErased);
       return result;
     }
-    BatchDecision decision = intent.decision();
-    if (decision != null) {
-      addOutcome(decision.batchId(), new Outcome(decision.batchId().bodyDigest(), null));
-    }
     if (intent.isWholeBatch()) {
       return applyParts(intent, writeRunner);
     }
     addIntent(intent);
-    if (decision != null) {
-      decisions.put(intent.attempt(), decision);
+    BatchManifest manifest = intent.manifest();
+    if (manifest != null) {
+      manifests.put(intent.attempt(), manifest);
     }
     return DONE;
   }
@@ -183,8 +215,8 @@ public final class BatchTable {
     if (status != Status.UNKNOWN) {
       return status == Status.ABORTED ? ApplyResult.reject(CONFLICT) : DONE;
     }
-    BatchDecision decision = intent.decision();
-    ApplyResult earlier = decision == null ? null : findEarlierResult(decision.batchId());
+    BatchManifest manifest = intent.manifest();
+    ApplyResult earlier = manifest == null ? null : findEarlierResult(manifest.batchId());
     if (earlier != null) {
       return earlier;
     }
@@ -196,22 +228,23 @@ public final class BatchTable {
       CurieException cause = writes.findRejection(part.write(), intent.timestampMillis());
       if (cause != null) {
         CurieException error = cause.withOperationIndex(part.index());
-        return decision == null || error.getCode().isTransient()
+        return manifest == null || error.getCode().isTransient()
             ? new ApplyResult.Rejected(error)
-            : refuseBatch(decision.batchId(), error);
+            : refuseBatch(manifest.batchId(), error);
       }
     }
     return null;
   }
 
   private @Nullable ApplyResult findEarlierResult(WriteId batchId) {
-    Outcome outcome = idempotency.findOutcome(batchId);
-    if (outcome == null) {
-      return null;
+    for (BatchManifest manifest : manifests.values()) {
+      WriteId runningId = manifest.batchId();
+      if (runningId.group().equals(batchId.group()) && runningId.slot() == batchId.slot()) {
+        return ApplyResult.reject(UNFINISHED);
+      }
     }
-    boolean isUnfinished =
-        decisions.values().stream().anyMatch(decision -> decision.batchId().equals(batchId));
-    return isUnfinished ? ApplyResult.reject(UNFINISHED) : writes.createResult(batchId, outcome);
+    Outcome outcome = idempotency.findOutcome(batchId);
+    return outcome == null ? null : writes.createResult(batchId, outcome);
   }
 
   private ApplyResult refuseBatch(WriteId batchId, CurieException error) {
@@ -222,9 +255,11 @@ public final class BatchTable {
   private ApplyResult commitIntent(WriteId attempt, BiConsumer<RecordKey, Runnable> writeRunner) {
     BatchIntent intent = removeIntent(attempt);
     if (intent == null) {
-      return decisions.containsKey(attempt) ? new ApplyResult.Applied(null) : DONE;
+      return manifests.containsKey(attempt) ? new ApplyResult.Applied(null) : DONE;
     }
     addOutcome(attempt, COMMITTED);
+    getEpochCommits().add(attempt);
+    commitEpoch = state.getEpochNumber();
     return applyParts(intent, writeRunner);
   }
 
@@ -234,11 +269,12 @@ public final class BatchTable {
       writeRunner.accept(
           part.write().key(), () -> writes.applyChecked(part.write(), intent.timestampMillis()));
     }
-    BatchDecision decision = intent.decision();
-    if (decision == null) {
+    BatchManifest manifest = intent.manifest();
+    if (manifest == null) {
       return DONE;
     }
-    WriteId batchId = decision.batchId();
+    WriteId batchId = manifest.batchId();
+    addOutcome(batchId, new Outcome(batchId.bodyDigest(), null));
     if (!batchId.isNamed()) {
       return new ApplyResult.Applied(null);
     }
@@ -250,9 +286,10 @@ public final class BatchTable {
   private ApplyResult abortAttempt(WriteId attempt) {
     BatchIntent intent = removeIntent(attempt);
     if (intent != null) {
+      manifests.remove(attempt);
       intent.listKeys().forEach(purges::purgeIfErased);
     }
-    if (idempotency.findOutcome(attempt) == null) {
+    if (getStatus(attempt) == Status.UNKNOWN) {
       addOutcome(attempt, ABORTED);
     }
     return DONE;

@@ -52,7 +52,7 @@ public final class DetachedWrites {
       case Command.Write(WriteCommand write, long timestampMillis) ->
           addWrites(state, write.id(), List.of(write), timestampMillis);
       case Command.Batch(BatchCommand.Prepare(BatchIntent intent)) when intent.isWholeBatch() ->
-          addParts(state, Objects.requireNonNull(intent.decision()).batchId(), intent);
+          addParts(state, Objects.requireNonNull(intent.manifest()).batchId(), intent);
       case Command.Batch(BatchCommand.Prepare(BatchIntent intent)) ->
           intents.put(intent.attempt(), intent);
       case Command.Batch(BatchCommand.Commit(WriteId attempt)) -> {

@@ -2,9 +2,7 @@ package io.curie.partition.state;
 
 import io.curie.control.api.Epoch;
 import io.curie.records.RecordStore;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -60,13 +58,21 @@ public final class SalvagedState {
   }
 
   /** Returns the status of {@code attempts} and of all prepared ones, except the unknown. */
-  public Map<WriteId, BatchTable.Status> listBatchStatuses(List<WriteId> attempts) {
+  public List<AttemptStatus> listBatchStatuses(List<WriteId> attempts) {
     BatchTable table = getState().getBatches();
-    Map<WriteId, BatchTable.Status> statuses = new LinkedHashMap<>();
-    Stream.concat(attempts.stream(), table.getIntents().stream().map(BatchIntent::attempt))
-        .forEach(attempt -> statuses.put(attempt, table.getStatus(attempt)));
-    statuses.values().removeIf(status -> status == BatchTable.Status.UNKNOWN);
-    return statuses;
+    return Stream.concat(attempts.stream(), table.getIntents().stream().map(BatchIntent::attempt))
+        .distinct()
+        .map(
+            attempt -> {
+              BatchIntent intent = table.findIntent(attempt);
+              BatchManifest manifest = intent == null ? null : intent.manifest();
+              return new AttemptStatus(
+                  attempt,
+                  table.getStatus(attempt),
+                  manifest == null ? 0 : manifest.partitions().size());
+            })
+        .filter(each -> each.status() != BatchTable.Status.UNKNOWN)
+        .toList();
   }
 
   /**

@@ -6,6 +6,7 @@ import io.curie.partition.Maintenance;
 import io.curie.partition.Partition;
 import io.curie.partition.catchup.BackupChanges;
 import io.curie.partition.catchup.BackupPage;
+import io.curie.partition.state.AttemptStatus;
 import io.curie.partition.state.SalvagedState;
 import io.curie.partition.stream.BranchTip;
 import io.curie.shard.replica.ReadBatcher;
@@ -103,17 +104,14 @@ public record MaintenanceExecutor(
   }
 
   public ReplicaReply resolveStoppedBatches(ReplicaRequest.ResolveStoppedBatches request) {
-    List<ReplicaReply.BatchStatus> statuses = new ArrayList<>();
+    List<AttemptStatus> statuses = new ArrayList<>();
     for (int partition : request.partitions()) {
       SalvagedState state = replicas.findSalvagedState(partition);
       if (state == null) {
         return createRefusal(partition);
       }
       state.commitIntents(request.commits());
-      state
-          .listBatchStatuses(request.attempts())
-          .forEach(
-              (attempt, status) -> statuses.add(new ReplicaReply.BatchStatus(attempt, status)));
+      statuses.addAll(state.listBatchStatuses(request.attempts()));
     }
     return new ReplicaReply.BatchStatuses(statuses);
   }

@@ -1,6 +1,8 @@
 package io.curie.shard.admin;
 
-import com.google.common.collect.Comparators;
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
+import io.curie.partition.state.AttemptStatus;
 import io.curie.partition.state.BatchTable;
 import io.curie.partition.state.WriteId;
 import io.curie.runtime.Address;
@@ -18,7 +20,7 @@ import java.util.function.Consumer;
 /**
  * Completes the atomic batches that were running when a site stopped for a salvage. Its partitions
  * have stopped at different steps, so this lists their intents, asks all for the fate of each, and
- * commits those that were decided.
+ * commits those that may have been committed.
  */
 final class SalvageBatchResolver {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(4);
@@ -61,22 +63,26 @@ final class SalvageBatchResolver {
                     askSources(List.of(), selectCommits(statuses), _ -> callback.accept(true))));
   }
 
-  /** An abort outranks a decision, which a deposed leader may have logged in vain. */
-  private static List<WriteId> selectCommits(Map<WriteId, BatchTable.Status> statuses) {
-    return statuses.entrySet().stream()
-        .filter(
-            entry ->
-                entry.getValue() == BatchTable.Status.COMMITTED
-                    || entry.getValue() == BatchTable.Status.DECIDED)
-        .map(Map.Entry::getKey)
-        .toList();
+  private static List<WriteId> selectCommits(ListMultimap<WriteId, AttemptStatus> statuses) {
+    return statuses.keySet().stream().filter(each -> isCommitted(statuses.get(each))).toList();
   }
 
-  /** Passes the highest status of each attempt to {@code next}, unless there is none. */
+  /** Returns whether some partition has committed an attempt, or all have prepared it. */
+  private static boolean isCommitted(List<AttemptStatus> statuses) {
+    long preparedCount =
+        statuses.stream().filter(each -> each.status() == BatchTable.Status.PREPARED).count();
+    return statuses.stream()
+        .anyMatch(
+            each ->
+                each.status() == BatchTable.Status.COMMITTED
+                    || (each.partitionCount() > 0 && each.partitionCount() == preparedCount));
+  }
+
+  /** Passes the statuses of each attempt to {@code next}, unless there is none. */
   private void askSources(
       List<WriteId> attempts,
       List<WriteId> commits,
-      Consumer<Map<WriteId, BatchTable.Status>> next) {
+      Consumer<ListMultimap<WriteId, AttemptStatus>> next) {
     if (partitionsByShard.isEmpty()) {
       callback.accept(true);
       return;
@@ -97,14 +103,14 @@ final class SalvageBatchResolver {
   }
 
   private void combineReplies(
-      List<ReplicaReply> replies, Consumer<Map<WriteId, BatchTable.Status>> next) {
-    Map<WriteId, BatchTable.Status> statuses = new LinkedHashMap<>();
+      List<ReplicaReply> replies, Consumer<ListMultimap<WriteId, AttemptStatus>> next) {
+    ListMultimap<WriteId, AttemptStatus> statuses = LinkedListMultimap.create();
     for (ReplicaReply reply : replies) {
-      if (!(reply instanceof ReplicaReply.BatchStatuses(List<ReplicaReply.BatchStatus> listed))) {
+      if (!(reply instanceof ReplicaReply.BatchStatuses(List<AttemptStatus> listed))) {
         callback.accept(false);
         return;
       }
-      listed.forEach(each -> statuses.merge(each.attempt(), each.status(), Comparators::max));
+      listed.forEach(each -> statuses.put(each.attempt(), each));
     }
     if (statuses.isEmpty()) {
       callback.accept(true);

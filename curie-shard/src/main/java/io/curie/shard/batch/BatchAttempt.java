@@ -3,32 +3,43 @@ package io.curie.shard.batch;
 import io.curie.partition.leader.BatchLeader;
 import io.curie.partition.state.ApplyResult;
 import io.curie.partition.state.BatchCommand;
-import io.curie.partition.state.BatchDecision;
-import io.curie.partition.state.BatchIntent;
+import io.curie.partition.state.BatchManifest;
+import io.curie.partition.state.BatchTable;
 import io.curie.partition.state.WriteId;
+import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Response;
 import io.curie.protocol.Response.Failure;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import java.util.function.Consumer;
 
 /**
- * One two-phase commit of a batch. It starts with a hold of the epoch, and prepares the other
- * partitions. The home's own intent comes last, and is the decision.
+ * One two-phase commit of a batch. It starts with a hold of the epoch, and prepares all partitions
+ * at once. Their intents together are the decision, so a successor commits the attempt if it finds
+ * them all. An abort must therefore be in the home's log, unless some partition has never prepared.
  */
 final class BatchAttempt {
   static final Failure VOTE_TIMEOUT =
       new Failure(ErrorCode.OVERLOADED, "a partition of the batch did not answer in time");
+
+  private enum Phase {
+    VOTING,
+    ABORTED,
+    /** The attempt is committing, waits for its abort, or is left to the recovery. */
+    CLOSED
+  }
 
   private final BatchCoordinator coordinator;
   private final BatchRun run;
   private final BatchLeader leader;
   private final long timestampMillis;
   private final WriteId id;
-  private final List<Integer> otherPartitions;
-  private final List<Integer> votedPartitions = new ArrayList<>();
-  private boolean isAborted;
+  private final BatchManifest manifest;
+  private final List<Integer> answeredPartitions = new ArrayList<>();
+  private Phase phase = Phase.VOTING;
+  private int voteCount;
+  private boolean hasHold = true;
 
   BatchAttempt(
       BatchCoordinator coordinator, BatchRun run, BatchLeader leader, long timestampMillis) {
@@ -37,79 +48,130 @@ final class BatchAttempt {
     this.leader = leader;
     this.timestampMillis = timestampMillis;
     id = coordinator.createAttemptId();
-    otherPartitions = run.listOtherPartitions();
+    manifest = run.createManifest(id);
   }
 
   void start() {
     coordinator.addAttempt(id, this);
-    for (int partition : otherPartitions) {
-      if (!isAborted) {
+    run.runInHome(leader, createPrepare(run.getHome()), this::onHomeVote);
+    for (int partition : manifest.partitions()) {
+      if (partition != run.getHome() && phase == Phase.VOTING) {
         coordinator.sendCommand(
-            partition,
-            new BatchCommand.Prepare(run.createIntent(partition, id, timestampMillis)),
-            vote -> onVote(partition, vote));
+            partition, createPrepare(partition), vote -> onVote(partition, vote));
       }
     }
   }
 
   /** Aborts the attempt if it still waits for a vote. */
   void expire() {
-    if (votedPartitions.size() < otherPartitions.size()) {
-      abort();
-      run.handleRefusal(leader, VOTE_TIMEOUT);
+    if (phase == Phase.VOTING) {
+      logAbort(VOTE_TIMEOUT);
+    }
+  }
+
+  private BatchCommand createPrepare(int partition) {
+    return new BatchCommand.Prepare(run.createIntent(partition, manifest, timestampMillis));
+  }
+
+  private void onHomeVote(ApplyResult vote) {
+    releaseHold();
+    if (phase != Phase.VOTING) {
+      return;
+    }
+    if (vote instanceof ApplyResult.Acknowledged) {
+      countVote();
+    } else if (vote instanceof ApplyResult.Unknown) {
+      abandonAttempt();
+    } else if (vote instanceof ApplyResult.Rejected(CurieException error)
+        && Failure.of(error).equals(BatchLeader.HELD)) {
+      logAbort(BatchLeader.HELD);
+    } else {
+      abortOtherPartitions();
+      run.completeOrRetry(vote);
     }
   }
 
   private void onVote(int partition, Response.WriteResult vote) {
-    if (isAborted) {
+    answeredPartitions.add(partition);
+    if (phase == Phase.ABORTED) {
       sendAbort(partition);
+    }
+    if (phase != Phase.VOTING) {
       return;
     }
-    votedPartitions.add(partition);
-    if (vote instanceof Failure failure) {
-      abort();
-      run.handleRefusal(leader, failure);
-    } else if (votedPartitions.size() == otherPartitions.size()) {
-      BatchIntent intent = run.createIntent(run.getHome(), id, timestampMillis);
-      BatchDecision decision = Objects.requireNonNull(intent.decision());
-      run.runInHome(
-          leader, new BatchCommand.Prepare(intent), result -> onDecision(decision, result));
+    if (vote.equals(BatchTable.CONFLICT)) {
+      abortOtherPartitions();
+      abortInHome(_ -> {});
+      run.handleRefusal(leader, BatchTable.CONFLICT);
+    } else if (vote instanceof Failure failure) {
+      logAbort(failure);
+    } else {
+      countVote();
     }
   }
 
-  private void onDecision(BatchDecision decision, ApplyResult result) {
-    if (result instanceof ApplyResult.Acknowledged) {
-      leader.getEpochHolds().releaseHold();
-      coordinator.commitDecision(
+  private void countVote() {
+    if (++voteCount == manifest.partitions().size()) {
+      phase = Phase.CLOSED;
+      coordinator.commitAttempt(
           run.getHome(),
           leader,
-          decision,
+          manifest,
           written -> {
             coordinator.removeAttempt(id);
             run.complete(written);
           });
-      return;
     }
-    if (result instanceof ApplyResult.Unknown) {
-      end(); // The next leader has the decision, or else aborts the attempt when it is asked.
-    } else {
-      abort();
-    }
-    run.completeOrRetry(result);
   }
 
-  private void abort() {
-    isAborted = true;
-    end();
-    votedPartitions.forEach(this::sendAbort);
+  private void logAbort(Failure cause) {
+    phase = Phase.CLOSED;
+    abortInHome(
+        isLogged -> {
+          if (isLogged) {
+            abortOtherPartitions();
+            run.handleRefusal(leader, cause);
+          } else {
+            abandonAttempt();
+          }
+        });
   }
 
-  private void end() {
+  private void abortInHome(Consumer<Boolean> callback) {
+    run.runInHome(
+        leader,
+        new BatchCommand.Abort(id),
+        result -> {
+          boolean isLogged = result instanceof ApplyResult.Acknowledged;
+          if (isLogged) {
+            releaseHold();
+          }
+          callback.accept(isLogged);
+        });
+  }
+
+  private void abortOtherPartitions() {
+    phase = Phase.ABORTED;
     coordinator.removeAttempt(id);
-    leader.getEpochHolds().releaseHold();
+    answeredPartitions.forEach(this::sendAbort);
   }
 
-  /** If it is lost, the partition asks the home. */
+  /** Leaves the attempt to the recovery, which may commit it. */
+  private void abandonAttempt() {
+    phase = Phase.CLOSED;
+    coordinator.removeAttempt(id);
+    run.completeOrRetry(new ApplyResult.Unknown());
+  }
+
+  /** The hold lasts while the home may still prepare the attempt. */
+  private void releaseHold() {
+    if (hasHold) {
+      hasHold = false;
+      leader.getEpochHolds().releaseHold();
+    }
+  }
+
+  /** If it is lost, the partition probes the home. */
   private void sendAbort(int partition) {
     coordinator.sendCommand(partition, new BatchCommand.Abort(id), _ -> {});
   }

@@ -3,12 +3,12 @@ package io.curie.shard.batch;
 import io.curie.partition.Partition;
 import io.curie.partition.Partitions;
 import io.curie.partition.leader.BatchLeader;
+import io.curie.partition.state.ApplyResult;
 import io.curie.partition.state.BatchCommand;
-import io.curie.partition.state.BatchDecision;
 import io.curie.partition.state.BatchIntent;
+import io.curie.partition.state.BatchManifest;
 import io.curie.partition.state.BatchTable;
 import io.curie.partition.state.WriteId;
-import io.curie.protocol.Response;
 import io.curie.protocol.Response.Failure;
 import io.curie.protocol.Response.WriteResult;
 import io.curie.shard.replica.RecordExecutor;
@@ -43,7 +43,7 @@ public final class BatchCoordinator {
   private final Partitions partitions;
   private final RecordExecutor records;
 
-  /** The attempts that may still be decided, or whose first commits are in flight. */
+  /** The attempts whose votes, abort or first commits are in flight. */
   private final Map<WriteId, BatchAttempt> runningAttempts = new HashMap<>();
 
   private final Set<Recovery> recoveries = new HashSet<>();
@@ -74,9 +74,12 @@ public final class BatchCoordinator {
     BatchLeader leader = replica == null ? null : replica.findBatchLeader();
     if (replica == null || leader == null) {
       callback.accept(new ReplicaReply.NotLeader(replica == null ? -1 : replica.getLeaderNode()));
-    } else if (request.command() instanceof BatchCommand.Resolve(WriteId attempt)
+    } else if (request.command() instanceof BatchCommand.Probe(WriteId attempt)
         && runningAttempts.containsKey(attempt)) {
       callback.accept(new ReplicaReply.Failed(BatchTable.UNFINISHED));
+    } else if (request.command() instanceof BatchCommand.Abort(WriteId attempt)
+        && !leader.hasIntent(attempt)) {
+      callback.accept(records.toReply(replica, new ApplyResult.Acknowledged()));
     } else {
       leader.runCommand(
           request.command(),
@@ -112,24 +115,33 @@ public final class BatchCoordinator {
   }
 
   /** Calls back with the home's result once all have committed, or else with any failure. */
-  void commitDecision(
-      int home, BatchLeader leader, BatchDecision decision, Consumer<WriteResult> callback) {
+  void commitAttempt(
+      int home, BatchLeader leader, BatchManifest manifest, Consumer<WriteResult> callback) {
+    sendToAll(
+        manifest,
+        new BatchCommand.Commit(manifest.attempt()),
+        results -> {
+          boolean isFinished = results.values().stream().noneMatch(Failure.class::isInstance);
+          if (isFinished) {
+            leader.finishAttempt(manifest.attempt());
+          }
+          callback.accept(
+              isFinished ? Objects.requireNonNull(results.get(home)) : BatchTable.UNFINISHED);
+        });
+  }
+
+  private void sendToAll(
+      BatchManifest manifest, BatchCommand command, Consumer<Map<Integer, WriteResult>> callback) {
     Map<Integer, WriteResult> results = new TreeMap<>();
-    for (int partition : decision.partitions()) {
+    for (int partition : manifest.partitions()) {
       sendCommand(
           partition,
-          new BatchCommand.Commit(decision.attempt()),
+          command,
           result -> {
             results.put(partition, result);
-            if (results.size() < decision.partitions().size()) {
-              return;
+            if (results.size() == manifest.partitions().size()) {
+              callback.accept(results);
             }
-            boolean isFinished = results.values().stream().noneMatch(Failure.class::isInstance);
-            if (isFinished) {
-              leader.finishAttempt(decision.attempt());
-            }
-            callback.accept(
-                isFinished ? Objects.requireNonNull(results.get(home)) : BatchTable.UNFINISHED);
           });
     }
   }
@@ -150,10 +162,10 @@ public final class BatchCoordinator {
   }
 
   private void recoverPartition(int partition, BatchLeader leader) {
-    for (BatchDecision decision : leader.listUnfinishedDecisions()) {
-      var recovery = new Recovery(partition, decision.attempt());
-      if (!runningAttempts.containsKey(decision.attempt()) && recoveries.add(recovery)) {
-        commitDecision(partition, leader, decision, _ -> recoveries.remove(recovery));
+    for (BatchManifest manifest : leader.listUnfinishedManifests()) {
+      var recovery = new Recovery(partition, manifest.attempt());
+      if (!runningAttempts.containsKey(manifest.attempt()) && recoveries.add(recovery)) {
+        recoverAttempt(partition, leader, manifest, () -> recoveries.remove(recovery));
       }
     }
     for (BatchIntent intent : leader.pollOverdueIntents()) {
@@ -161,15 +173,37 @@ public final class BatchCoordinator {
       if (recoveries.add(recovery)) {
         sendCommand(
             intent.home(),
-            new BatchCommand.Resolve(intent.attempt()),
+            new BatchCommand.Probe(intent.attempt()),
             result -> {
               recoveries.remove(recovery);
-              if (result instanceof Response.Written) {
+              if (result.equals(BatchTable.NOT_PREPARED)) {
                 sendCommand(partition, new BatchCommand.Abort(intent.attempt()), _ -> {});
               }
             });
       }
     }
+  }
+
+  /** An earlier leader may have seen all votes, so only a partition's refusal permits an abort. */
+  private void recoverAttempt(
+      int home, BatchLeader leader, BatchManifest manifest, Runnable onDone) {
+    WriteId attempt = manifest.attempt();
+    if (!leader.hasIntent(attempt)) {
+      commitAttempt(home, leader, manifest, _ -> onDone.run());
+      return;
+    }
+    sendToAll(
+        manifest,
+        new BatchCommand.Probe(attempt),
+        results -> {
+          if (results.containsValue(BatchTable.NOT_PREPARED)) {
+            sendToAll(manifest, new BatchCommand.Abort(attempt), _ -> onDone.run());
+          } else if (results.values().stream().noneMatch(Failure.class::isInstance)) {
+            commitAttempt(home, leader, manifest, _ -> onDone.run());
+          } else {
+            onDone.run();
+          }
+        });
   }
 
   private record CommandPayload(BatchCommand command) implements LeaderWrite.Payload {

@@ -5,8 +5,8 @@ import io.curie.partition.Partition;
 import io.curie.partition.leader.BatchLeader;
 import io.curie.partition.state.ApplyResult;
 import io.curie.partition.state.BatchCommand;
-import io.curie.partition.state.BatchDecision;
 import io.curie.partition.state.BatchIntent;
+import io.curie.partition.state.BatchManifest;
 import io.curie.partition.state.BatchTable;
 import io.curie.partition.state.WriteCommand;
 import io.curie.partition.state.WriteId;
@@ -39,6 +39,8 @@ final class BatchRun {
       new Failure(
           ErrorCode.NO_QUORUM,
           "a batch of several partitions needs a majority in every partition of the site");
+  private static final List<Failure> RETRIED_REFUSALS =
+      List.of(BatchTable.CONFLICT, BatchLeader.HELD, BatchAttempt.VOTE_TIMEOUT);
 
   private final BatchCoordinator coordinator;
   private final SiteClient siteClient;
@@ -83,8 +85,8 @@ final class BatchRun {
     if (leader == null) {
       complete(new ApplyResult.NotLeader());
     } else if (partsByPartition.size() == 1) {
-      BatchIntent intent =
-          createIntent(home.getId(), coordinator.createAttemptId(), getWallMillis());
+      BatchManifest manifest = createManifest(coordinator.createAttemptId());
+      BatchIntent intent = createIntent(home.getId(), manifest, getWallMillis());
       runInHome(leader, new BatchCommand.Prepare(intent), this::completeOrRetry);
     } else if (siteClient.selector().lacksAnyMajority()) {
       complete(EPOCHS_STOPPED);
@@ -110,32 +112,30 @@ final class BatchRun {
     return home.getId();
   }
 
-  List<Integer> listOtherPartitions() {
-    return partsByPartition.keySet().stream().filter(each -> each != home.getId()).toList();
+  BatchManifest createManifest(WriteId attempt) {
+    return new BatchManifest(attempt, request.batchId(), List.copyOf(partsByPartition.keySet()));
   }
 
-  BatchIntent createIntent(int partition, WriteId attempt, long timestampMillis) {
+  BatchIntent createIntent(int partition, BatchManifest manifest, long timestampMillis) {
     return new BatchIntent(
-        attempt,
+        manifest.attempt(),
         home.getId(),
         priority,
         timestampMillis,
         Objects.requireNonNull(partsByPartition.get(partition)),
-        partition == home.getId()
-            ? new BatchDecision(attempt, request.batchId(), List.copyOf(partsByPartition.keySet()))
-            : null);
+        partition == home.getId() ? manifest : null);
   }
 
   void runInHome(BatchLeader leader, BatchCommand command, Consumer<ApplyResult> onResult) {
     leader.runCommand(command, deadlineNanos, request.catalogEpoch(), onResult);
   }
 
-  /** Follows an attempt that another partition has refused with {@code failure}. */
+  /** Follows an attempt that is aborted because of {@code failure}. */
   void handleRefusal(BatchLeader leader, Failure failure) {
     if (failure.code() == ErrorCode.OUTCOME_UNKNOWN) {
-      // Only the intent is in doubt. Without a decision, it is never applied.
+      // Only the intent is in doubt, and it is never applied.
       retryOrFail(BatchAttempt.VOTE_TIMEOUT);
-    } else if (failure.equals(BatchTable.CONFLICT) || failure.equals(BatchAttempt.VOTE_TIMEOUT)) {
+    } else if (RETRIED_REFUSALS.contains(failure)) {
       retryOrFail(failure);
     } else if (LeaderWrite.isTransient(failure.code())) {
       complete(failure);

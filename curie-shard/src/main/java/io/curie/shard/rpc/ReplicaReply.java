@@ -7,8 +7,7 @@ import io.curie.crdt.VersionVector;
 import io.curie.multiraft.StoppedReplica;
 import io.curie.partition.catchup.BackupChanges;
 import io.curie.partition.catchup.BackupPage;
-import io.curie.partition.state.BatchTable;
-import io.curie.partition.state.WriteId;
+import io.curie.partition.state.AttemptStatus;
 import io.curie.partition.stream.BranchTip;
 import io.curie.protocol.Encoded;
 import io.curie.protocol.Encoded.Biased;
@@ -317,11 +316,8 @@ public interface ReplicaReply {
   @Tag(23)
   record Stopped(List<StoppedReplica> replicas, VersionVector version) implements ReplicaReply {}
 
-  /** What one stopped replica knows of a batch's {@code attempt}. */
-  record BatchStatus(WriteId attempt, BatchTable.Status status) {}
-
   @Tag(130)
-  record BatchStatuses(List<BatchStatus> statuses) implements ReplicaReply {}
+  record BatchStatuses(List<AttemptStatus> statuses) implements ReplicaReply {}
 
   /** What the request asked for is done. */
   @Tag(21)
