@@ -171,6 +171,11 @@ public final class CrdtRecord {
     return hasOrphanFloors() && !Existence.listTombstones(openReader()).isEmpty();
   }
 
+  /** Returns the size that the limit of a record applies to. It is equal in all replicas. */
+  public long getDataSizeBytes() {
+    return getSummary().dataSize();
+  }
+
   /** Like {@link #getSizeBytes}, but equal in all replicas. It decodes all entries. */
   public int computeLogicalSizeBytes() {
     return Segments.estimateSize(listStoredEntries());

@@ -41,6 +41,9 @@ public final class Limits {
   /** A replica evaluates its part of an atomic bulk in a single step. */
   public static final int MAX_EXPANDED_BATCH_BYTES = 2 << 20;
 
+  /** Limits the existing records of that part. Logged batches are replayed with this value. */
+  public static final int MAX_BATCH_RECORD_BYTES = MAX_RECORD_BYTES;
+
   /**
    * Limits the sum of a record's sizes before each further value of an imported row's conflicts.
    */

@@ -1,10 +1,12 @@
 package io.curie.partition.state;
 
+import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
 import io.curie.partition.state.OutcomeGroup.Outcome;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.Encoded;
 import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Limits;
 import io.curie.protocol.Response.Failure;
 import java.util.Collection;
 import java.util.HashMap;
@@ -224,8 +226,16 @@ public final class BatchTable {
     if (lockedKey != null) {
       return new ApplyResult.Locked(lockedKey);
     }
+    long recordBytes = 0;
     for (BatchIntent.Part part : intent.parts()) {
-      CurieException cause = writes.findRejection(part.write(), intent.timestampMillis());
+      CrdtRecord before = writes.borrowRecord(part.write().key());
+      recordBytes += before.getDataSizeBytes();
+      CurieException cause =
+          recordBytes > Limits.MAX_BATCH_RECORD_BYTES
+              ? CurieException.tooLarge(
+                  "the records of the atomic bulk have more than %d bytes"
+                      .formatted(Limits.MAX_BATCH_RECORD_BYTES))
+              : writes.findRejection(part.write(), before, intent.timestampMillis());
       if (cause != null) {
         CurieException error = cause.withOperationIndex(part.index());
         return manifest == null || error.getCode().isTransient()

@@ -156,10 +156,15 @@ final class LocalWrites {
         : new ApplyResult.Rejected(error);
   }
 
+  /** Returns the current record, which is valid until the next call. */
+  CrdtRecord borrowRecord(RecordKey key) {
+    admittedDeltas.mergeKey(key);
+    return rows.borrowForEvaluation(key);
+  }
+
   /** Returns the error that {@code write} would get now, or null. It changes no record. */
-  @Nullable CurieException findRejection(WriteCommand write, long timestampMillis) {
-    admittedDeltas.mergeKey(write.key());
-    CrdtRecord before = rows.borrowForEvaluation(write.key());
+  @Nullable CurieException findRejection(
+      WriteCommand write, CrdtRecord before, long timestampMillis) {
     CurieException refusal = findContextRefusal(write, before);
     if (refusal != null) {
       return refusal;
@@ -178,8 +183,7 @@ final class LocalWrites {
 
   /** Applies {@code write}, whose record has not changed since {@link #findRejection} passed it. */
   void applyChecked(WriteCommand write, long timestampMillis) {
-    admittedDeltas.mergeKey(write.key());
-    CrdtRecord before = rows.borrowForEvaluation(write.key());
+    CrdtRecord before = borrowRecord(write.key());
     evaluate(
         write.key(), before, write.mutation(), write.context(), timestampMillis, Evaluation.NONE);
   }
