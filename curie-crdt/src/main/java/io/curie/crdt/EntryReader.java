@@ -22,6 +22,9 @@ final class EntryReader {
   /** Recently parsed segments, each at its index modulo the array's length. */
   private final @Nullable Segment[] parsedSegments;
 
+  /** The last result of {@link #findSegmentIndex}. One change searches for its key several times. */
+  private int foundIndex;
+
   EntryReader(Segment segment) {
     this(SegmentArray.of(segment.getBytes()), segment.getActors(), new Segment[] {segment});
   }
@@ -72,6 +75,11 @@ final class EntryReader {
     return segment;
   }
 
+  /** Spares {@link #getSegment} parsing {@code segment} again, which it has returned for {@code index}. */
+  void retainSegment(int index, Segment segment) {
+    parsedSegments[index & (parsedSegments.length - 1)] = segment;
+  }
+
   /** Like {@link Segment#getPlainEntries}, without those whose field may span two segments. */
   long getPlainEntries(int segmentIndex) {
     Segment segment = getSegment(segmentIndex);
@@ -104,14 +112,19 @@ final class EntryReader {
   int findSegmentIndex(byte[] key, int offset, int length) {
     int low = 0;
     int high = segments.size() - 1;
-    while (low < high) {
-      int middle = (low + high + 1) >>> 1;
+    int hint = foundIndex;
+    for (int step = 0; low < high; step++) {
+      int middle = step < 2 ? Math.clamp(hint + step, low + 1, high) : (low + high + 1) >>> 1;
       if (Segment.compareFirstKey(segments.get(middle), key, offset, length) < 0) {
         low = middle;
       } else {
         high = middle - 1;
       }
     }
+    // The searches for other fields than a large one mostly end in the first or the last segment.
+    if (low > 0 && low < segments.size() - 1) {
+ foundIndex = low;
+}
     return low;
   }
 

@@ -123,6 +123,16 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
 
   /** Compares the first key of the encoded {@code segment} with a prefix; 0 if it has that. */
   static int compareFirstKey(byte[] segment, byte[] prefix, int offset, int length) {
+    if (segment.length < HEADER_BYTES + TIMESTAMP_BYTES) {
+      throw new MalformedDataException("segment has only length=" + segment.length);
+    }
+    int header = segment[HEADER_BYTES];
+    int idOffset = HEADER_BYTES + SHORT_ENTRY_HEADER_BYTES;
+    int idLength = (segment[idOffset] & EXTENDED_ORDINAL) == EXTENDED_ORDINAL ? 2 : 1;
+    int keyOffset = idOffset + idLength;
+    if ((header | segment[HEADER_BYTES + 1] | (idLength == 2 ? segment[idOffset + 1] : 0)) >= 0 && keyOffset + header / 2 <= segment.length) {
+      return EntryKey.compare(segment, keyOffset, Math.min(header / 2, length), prefix, offset, length);
+    }
     var reader = new ByteReader(segment);
     reader.skip(HEADER_BYTES);
     int keyLength = reader.readVarInt() / 2;

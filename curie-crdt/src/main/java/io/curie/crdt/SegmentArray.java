@@ -33,7 +33,10 @@ final class SegmentArray extends AbstractList<byte[]> implements RandomAccess {
   }
 
   static SegmentArray copyOf(List<byte[]> segments) {
-    byte[][] flat = segments.toArray(new byte[0][]);
+    return paginate(segments.toArray(new byte[0][]));
+}
+
+private static SegmentArray paginate(byte[][] flat) {
     byte[][][] pages = new byte[Math.ceilDiv(flat.length, PAGE_SIZE)][][];
     for (int start = 0; start < flat.length; start += PAGE_SIZE) {
       pages[start / PAGE_SIZE] =
@@ -71,18 +74,30 @@ final class SegmentArray extends AbstractList<byte[]> implements RandomAccess {
   }
 
   private SegmentArray rebuild(List<Replacement> replacements) {
-    List<byte[]> result = new ArrayList<>(size + replacements.size());
-    int index = 0;
+    int newSize = size;
     for (Replacement replacement : replacements) {
-      while (index < replacement.start) {
-        result.add(get(index++));
+      newSize += replacement.segments.size() - (replacement.end - replacement.start);
+    }
+    var flat = new byte[newSize][];
+    int index = 0;
+    int count = 0;
+    for (Replacement replacement : replacements) {
+      count = copyRange(index, replacement.start, flat, count);
+      for (byte[] segment : replacement.segments) {
+        flat[count++] = segment;
       }
-      result.addAll(replacement.segments);
       index = replacement.end;
     }
-    while (index < size) {
-      result.add(get(index++));
+    copyRange(index, size, flat, count);
+    return paginate(flat);
+  }
+
+  /** Copies the segments in [start, end) to {@code offset}, and returns the offset after them. */
+  private int copyRange(int start, int end, byte[][] target, int offset) {
+    for (int index = start, count; index < end; index += count) {
+      count = Math.min(end - index, PAGE_SIZE - index % PAGE_SIZE);
+      System.arraycopy(pages[index / PAGE_SIZE], index % PAGE_SIZE, target, offset + index - start, count);
     }
-    return copyOf(result);
+    return offset + end - start;
   }
 }

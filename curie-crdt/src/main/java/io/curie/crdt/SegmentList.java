@@ -70,8 +70,10 @@ record SegmentList(
       VersionVector newOldestSequences) {
     int newByteCount = byteCount;
     for (Replacement replacement : replacements) {
-      List<byte[]> removed = segments.subList(replacement.start(), replacement.end());
-      newByteCount += getByteCount(replacement.segments()) - getByteCount(removed);
+      newByteCount += getByteCount(replacement.segments());
+      for (int index = replacement.start(); index < replacement.end(); index++) {
+        newByteCount -= segments.get(index).length;
+      }
     }
     return new SegmentList(
         segments.replace(replacements),
@@ -92,8 +94,8 @@ record SegmentList(
 
   private static int getByteCount(List<byte[]> segments) {
     int byteCount = 0;
-    for (byte[] segment : segments) {
-      byteCount += segment.length;
+    for (int index = 0; index < segments.size(); index++) {
+      byteCount += segments.get(index).length;
     }
     return byteCount;
   }

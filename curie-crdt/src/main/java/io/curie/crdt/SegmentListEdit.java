@@ -114,7 +114,8 @@ final class SegmentListEdit extends EntryEditor {
 
     void addSegment(OpenSegment open) {
       Segment source = open.source;
-      int sourceIndex = 0;
+      reader.retainSegment(open.index, source);
+ int sourceIndex = 0;
       for (int index = 0; index <= open.table.size(); index++) {
         if (index < open.table.size() && open.table.isAdded(index)) {
           startChange(reader.getPosition(open.index, sourceIndex));
