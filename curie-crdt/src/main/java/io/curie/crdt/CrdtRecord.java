@@ -503,7 +503,7 @@ public final class CrdtRecord {
 
   /** Returns a hash of the visible entries' ids, which reads no value. */
   public long getIdDigest() {
-    return segmentList != null || isEmpty() || hasFlag(HAS_ORPHAN_FLOORS | HAS_RESOLUTIONS)
+    return segmentList != null || openReader().getSegmentCount() == 0 || hasOrphanFloors()
         ? getSummary().idDigest()
         : Summary.sumIdHashes(openReader().getSegment(0));
   }
