@@ -3,6 +3,7 @@ package io.curie.crdt;
 import com.google.common.base.CharMatcher;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import io.curie.protocol.MalformedDataException;
 import io.curie.protocol.Value;
 import io.curie.protocol.ValueCodec;
 import java.math.BigDecimal;
@@ -32,6 +33,9 @@ final class CanonicalNumbers {
    */
   static byte @Nullable [] rewriteRegister(
       byte[] bytes, int keyOffset, int valueOffset, int endOffset) {
+    if (valueOffset == endOffset) {
+      throw new MalformedDataException("register has no value");
+    }
     int tag = bytes[valueOffset];
     if (tag != ValueCodec.NUMBER && tag != ValueCodec.ARRAY) {
       return null;

@@ -22,7 +22,9 @@ final class EntryReader {
   /** Recently parsed segments, each at its index modulo the array's length. */
   private final @Nullable Segment[] parsedSegments;
 
-  /** The last result of {@link #findSegmentIndex}. One change searches for its key several times. */
+  /**
+   * The last result of {@link #findSegmentIndex}. One change searches for its key several times.
+   */
   private int foundIndex;
 
   EntryReader(Segment segment) {
@@ -75,7 +77,10 @@ final class EntryReader {
     return segment;
   }
 
-  /** Spares {@link #getSegment} parsing {@code segment} again, which it has returned for {@code index}. */
+  /**
+   * Spares {@link #getSegment} parsing {@code segment} again, which it has returned for {@code
+   * index}.
+   */
   void retainSegment(int index, Segment segment) {
     parsedSegments[index & (parsedSegments.length - 1)] = segment;
   }
@@ -123,8 +128,8 @@ final class EntryReader {
     }
     // The searches for other fields than a large one mostly end in the first or the last segment.
     if (low > 0 && low < segments.size() - 1) {
- foundIndex = low;
-}
+      foundIndex = low;
+    }
     return low;
   }
 

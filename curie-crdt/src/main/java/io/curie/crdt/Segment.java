@@ -130,8 +130,10 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
     int idOffset = HEADER_BYTES + SHORT_ENTRY_HEADER_BYTES;
     int idLength = (segment[idOffset] & EXTENDED_ORDINAL) == EXTENDED_ORDINAL ? 2 : 1;
     int keyOffset = idOffset + idLength;
-    if ((header | segment[HEADER_BYTES + 1] | (idLength == 2 ? segment[idOffset + 1] : 0)) >= 0 && keyOffset + header / 2 <= segment.length) {
-      return EntryKey.compare(segment, keyOffset, Math.min(header / 2, length), prefix, offset, length);
+    if ((header | segment[HEADER_BYTES + 1] | (idLength == 2 ? segment[idOffset + 1] : 0)) >= 0
+        && keyOffset + header / 2 <= segment.length) {
+      return EntryKey.compare(
+          segment, keyOffset, Math.min(header / 2, length), prefix, offset, length);
     }
     var reader = new ByteReader(segment);
     reader.skip(HEADER_BYTES);

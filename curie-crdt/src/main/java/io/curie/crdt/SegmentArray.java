@@ -1,7 +1,6 @@
 package io.curie.crdt;
 
 import java.util.AbstractList;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.RandomAccess;
@@ -34,9 +33,9 @@ final class SegmentArray extends AbstractList<byte[]> implements RandomAccess {
 
   static SegmentArray copyOf(List<byte[]> segments) {
     return paginate(segments.toArray(new byte[0][]));
-}
+  }
 
-private static SegmentArray paginate(byte[][] flat) {
+  private static SegmentArray paginate(byte[][] flat) {
     byte[][][] pages = new byte[Math.ceilDiv(flat.length, PAGE_SIZE)][][];
     for (int start = 0; start < flat.length; start += PAGE_SIZE) {
       pages[start / PAGE_SIZE] =
@@ -96,7 +95,8 @@ private static SegmentArray paginate(byte[][] flat) {
   private int copyRange(int start, int end, byte[][] target, int offset) {
     for (int index = start, count; index < end; index += count) {
       count = Math.min(end - index, PAGE_SIZE - index % PAGE_SIZE);
-      System.arraycopy(pages[index / PAGE_SIZE], index % PAGE_SIZE, target, offset + index - start, count);
+      System.arraycopy(
+          pages[index / PAGE_SIZE], index % PAGE_SIZE, target, offset + index - start, count);
     }
     return offset + end - start;
   }

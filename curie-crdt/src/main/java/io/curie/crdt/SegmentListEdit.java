@@ -115,7 +115,7 @@ final class SegmentListEdit extends EntryEditor {
     void addSegment(OpenSegment open) {
       Segment source = open.source;
       reader.retainSegment(open.index, source);
- int sourceIndex = 0;
+      int sourceIndex = 0;
       for (int index = 0; index <= open.table.size(); index++) {
         if (index < open.table.size() && open.table.isAdded(index)) {
           startChange(reader.getPosition(open.index, sourceIndex));
