@@ -88,7 +88,7 @@ of warm-up, so differences under a fifth mean little. **Only the write bursts me
 
 ## What remains
 
-Each is an estimate for the reference run.
+Each is an estimate for the reference run. [A later round](flat-profile.md#what-was-not-built) lowered some of them.
 
 | Step | µs | Obstacle |
 | --- | --- | --- |

@@ -57,4 +57,4 @@ capacity. Smaller batches probably absorb the gain, so the next profile should b
 No request failed and no answer was wrong. The first run of f551215d also had a split of 10 s at 35,000 operations/s, and converged in 12.6 s with a p99 of 164 ms.
 
 The p99 at 45,000/s is half that of fa9fb8b8. But the CPU at saturation is 0.81x that of 0.2.0, where fa9fb8b8 had 0.74x, and at 9,000/s it is higher than in 0.2.0.
-The cause is not traced. Shorter merge slices, the row loader and the key filter are candidates.
+At saturation the cause was [the compilers' priority](flat-profile.md#the-regression-was-the-compiler).

@@ -81,7 +81,7 @@ final class SegmentArray extends AbstractList<byte[]> implements RandomAccess {
     int index = 0;
     int count = 0;
     for (Replacement replacement : replacements) {
-      count = copyRange(index, replacement.start, flat, count);
+      count = copyRange(/* start= */ index, /* end= */ replacement.start, flat, count);
       for (byte[] segment : replacement.segments) {
         flat[count++] = segment;
       }
