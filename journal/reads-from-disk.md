@@ -84,11 +84,9 @@ With cached data (2 sites of one node, 100,000 records, the registry's mix at 9,
 
 ### Not done
 
-- Runs with evicted files, and at 30 million records.
-- `CommandLoader` and `NonBlockingReader` remain, as clients that find the keys: the first knows the commands, and the second repeats steps whose keys are not known in advance.
+- `CommandLoader` and `NonBlockingReader` remain, as clients that find the keys: the first knows the commands, and the second repeats steps whose keys are not known in advance. Neither reads or caches a row itself, so merging them into the loader would remove no code.
 - The shard still applies a loaded row's deltas. A loader could decode the row, if the record cache refused a result whose key was written meanwhile.
 - The end of a checkpoint drops all loaded rows, so the shard reads a few of them again, from the block cache.
-- An index build does not wait for its read-ahead, and decodes on the shard.
 
 ## The periodic flush of indexes
 
@@ -127,5 +125,5 @@ A query's inner blocks, scans, the lists of conflicts and floors, and the scrub'
 | A mode in which the whole store refuses unloaded reads | Not built. A read may merge an admitted delta, and aborting that would lose it. |
 | **`NonBlockingReader`: abort the step, load the rows, repeat** | Kept. It remembers only which keys and ranges it has asked the loader for, so it makes progress even if those are evicted. Ranges double in size. A query switches to a snapshot after 8 aborts. |
 
-The effect on latency with data beyond the memory was not measured. These still read on the shard's thread: chunks of the backlog and of the change feed, a small
+The effect on latency with data beyond the memory was not measured. A reader of the backlog or the change feed loads its next chunk on another thread, once it is halfway through one. That has a test, but no measurement. These still read on the shard's thread: such a reader's first chunk, a small
 block's neighbor when they join, the further partitions of a table whose last one fit in a batch, and the idempotency record of a large write or of a write to a cached record.

@@ -35,7 +35,7 @@ It read 5.6 KB per record for one partition, probably because it runs on into th
 - **Old stores need no migration.** No stored record starts with a zero byte, which marks a pointer.
 - **A purge** finds erased records as the rows without a pointer, and searches each file's key index for them. Rewriting every file with any garbage would rewrite the whole shard, since ordinary deletes leave some in all.
   Overwriting the dead bytes in place was rejected: files would no longer be immutable.
-- **Compression** was first LZ4 in pure Java, to avoid another native library. It took 12% of a node's CPU in a load, three quarters of that in a byte-wise copy. It is now zstd at level -1, as in the benchmark.
+- **Compression** was first LZ4 in pure Java, to avoid another native library. It took 12% of a node's CPU in a load, three quarters of that in a byte-wise copy. It is now zstd, at level -1 in the benchmark and [-3 in the server](full-size-node.md#bulk-load).
 
 ## What remains
 

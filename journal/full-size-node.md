@@ -1,0 +1,90 @@
+# One node with 30 million records
+
+## Problem
+
+[Value files](value-layout.md), the [row loader](reads-from-disk.md), binary [backups](backups.md) and [index builds](index-builds.md) on other threads were designed for 30 million records a node, but had run with at most 5 million.
+[sizing.md](../docs/sizing.md) has the current figures. This entry has what the first runs at full size showed, and what each change gained.
+
+All figures are single runs on 8 cores of a virtual machine, which also ran the clients. Its other 24 cores and its disk were busy with builds and tests, and the host took up to 0.8 of the 8 cores.
+The large table has records of 1,700 bytes, because 30 million of 2 KB did not fit the disk.
+
+## Bulk load
+
+The CPU time per record no longer grows with the table: 98 µs over 6 million, and 103 µs over 30 million. With 0.2.0 it grew from 139 to 240 µs.
+Three replicas cost 312 µs over the first million, compilation included.
+
+| Share of a lone node's CPU | At 1 million | At 20 million |
+| --- | --- | --- |
+| Gateway: decoding, measuring, encoding again | 16% | 15% |
+| Decoding the log entry, and evaluating it | 13% | 12% |
+| Terms and postings, on the shard and in leaf merges | 12% | 16% |
+| Checkpoints, two thirds of it compression | 11% | 4%, in a sample between checkpoints |
+| Flushes and compactions | 3% | 10% |
+| Log writer | 7% | 6% |
+| Collector | 6% | 6% |
+
+**The server's cost was not lowered by more than noise, and the target of 75,000 records/s is missed.** The rate rose only because the load generator stopped disturbing it.
+
+| Idea | Result |
+| --- | --- |
+| A fixed heap of 3 GiB for the generator | Kept in `bin/bench-size`. ZGC had grown its heap, and spent 55 s in the kernel in a load of 58 s. The rate of 35,000 records/s became 62,000, though with records that were a sixth smaller. |
+| 16 bulks in flight instead of 48 | 39,000 records/s, with 1.6 cores idle, and with the growing heap. On one shard, 48 bulks made collections take 60 ms, and 29% of the time. |
+| zstd level -3 instead of -1 | Kept. In a loop over stored records: 4.8 µs instead of 6.3, for 1,713 bytes instead of 1,695. Its 2% of a load could not be seen in the total. |
+| LZ4 through JNI | 3.6 µs for 1,719 bytes. One more microsecond does not pay for another native library. |
+| zstd level 1 | 1,427 bytes, but 13 µs to compress and 4.6 instead of 0.9 to decompress. |
+| A loop instead of two copies in `Utf8.checkEncodable` | A wrong guess: the compiler does not remove the loop for Latin-1 strings. 111 ns per 100 characters against 31 to 39. |
+| Passing the decoded write from the gateway to the leader | Not built. It spares at most 5% on one of three replicas, and keeps an estimated 150 objects per write alive until the commit, which the collector copies. |
+| Keeping the request's bytes instead of encoding again | Not built: 4% of a lone node, and 1.4% of a site. |
+
+A record allocates about 80 KB, mostly in some twenty copies of its text. A large gain needs an evaluator that turns the logged bytes of an edit directly into a delta.
+
+## Serving
+
+With skewed keys, windows of 10 s had a write p99 from 5.5 ms, when the machine was quiet, to 20 ms. The shards were under 40% busy, and read almost no record themselves. What remains is spread:
+
+- A young collection takes 10 to 24 ms, every 1.5 to 3 s. That alone is close to 1% of the time.
+- With uniform keys, the loaders take a core, and wait almost as long for one. Two thirds of that is `RocksDB.get`: filters of up to nine files, an index and a block. The value file is an eighth.
+- The log made 26,000 to 35,000 device writes a second, some of them other programs', on a disk that was over 90% busy.
+
+| Experiment, uniform keys | p99 of writes; reads, ms |
+| --- | --- |
+| Defaults | 14 to 28; 10 to 22, in three runs |
+| A young generation of 4% instead of 15% | 23; 18. Pauses were still 8 to 20 ms, and five times as frequent. |
+| ZGC | 23; 17, while the host took 0.8 cores |
+
+These differ by less than the machine's noise, so no option was changed.
+
+## Scans
+
+| Change | Gain |
+| --- | --- |
+| Decompression contexts in a `StripedPool`, with a reused read buffer | The shared deque had been 11% of the CPU in `curie verify`, and 5% in a backup. |
+| A whole segment passes between a record and its diff without being decoded. The chunks of a restore have 256 KiB instead of 64. | Together: a restore of 3 million records took 61 s instead of 86, beside another load. |
+| The sweep of a full sync loads only keys, and a join into an empty record computes no field mask | Together: 72 s instead of 83 for 6 million. The sweep had read every value file again, which was 14% of the node's CPU. |
+| A table's indexes share one pass if they start together | Three indexes of 6 million restored records took 15 s. Before, with 3 shards, none of three was ready after about 20 s with 3 million. |
+| `ParallelScan` reads 16 segments instead of 8 | An export rose from 120,000 records/s to 145,000. A page is loaded and then rendered, so 8 segments left 1.6 cores idle. The command itself takes 3 of the 8 cores. |
+| Verification, backups and index builds read on threads of low priority | No gain in p99 could be shown. Kept, because 16 streams of a backup otherwise queue before the reads of queries and leaf merges. |
+| Half the share for an index build's reads | Reverted. The p99 stayed at 23 to 33 ms, against 30 to 40, and the build was unfinished after 190 s. That run read its records from the disk, and the first one mostly did not. |
+
+An index build still triples the p99. Its scan allocates three times as much as all requests, so a collection of 15 ms runs every 0.6 s instead of every 3.
+Over half of that is `DeltaChain.decode` and `ValueFile.readValue` each creating the record's bytes once. A record that is a view of a reused buffer would avoid both.
+
+A restore cost the node about 52 µs per record before the change to the sweep, and the command 18. It joins each row three times: in the command for the digest, in the gateway to refuse a malformed row, and in the replica.
+300 MB/s of backup files would be 290,000 records/s, or 28 µs on 8 cores for everything. That needs a replica to adopt the backup's compressed values, without the log.
+
+## Refill
+
+Three nodes of 2 shards shared the 8 cores, with 4 million records of 2 KB each. A wiped node received 7 GB in 30 s from nodes with the layout of 0.2.0, and in 33 s when one source had value files.
+Under 4,750 operations/s, with value files in both sources, it took 39 s. The receiver spends 33 µs per record: a third on postings, and a quarter on compressing the values again.
+So one shard receives about 110 MB/s. Whether a node with 6 shards and its own cores reaches 400 MB/s was not measured.
+
+## Not built: dropping a table that has records
+
+[index-builds.md](index-builds.md#not-built-dropping-a-table-that-has-records) has the requirement. The smallest design found:
+
+1. Each partition of the dropping site writes its applied sequences to an internal record, as `BranchHistory` does. Streams, catch-ups, backups and salvages then carry the drop without a change.
+2. Each site's leader sweeps the table by logged steps, as `FloorPruner` does, and removes the entries that those sequences cover. No delta and no tombstone crosses a link.
+3. The table stays hidden, and cannot be created again, until the site's sweeps have ended. Only then does the check for surviving records run.
+
+The sweep must commute with concurrent deltas, and it does not if it simply removes entries: a covered floor can supersede a concurrent lower one, which survives only in a site that swept first.
+So it needs the rules of a delete for floors, tombstones and discards, a rule for the dots that a rejoin renames, and the removal of the table's history. A mistake loses records, so it needs the model and the simulator first.
