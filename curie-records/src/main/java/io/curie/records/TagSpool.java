@@ -41,7 +41,7 @@ final class TagSpool {
   private static final int MAX_BOUND_BYTES = 64;
 
   /** The changes that start the spool, as a part of the tree's log. */
-  private static final int LOG_TO_THRESHOLD_RATIO = 16;
+  private static final int LOG_TO_THRESHOLD_RATIO = 4;
 
   /** The open chunks of all buckets, as a part of the tree's log. */
   private static final int LOG_TO_BUFFER_RATIO = 32;

@@ -10,7 +10,7 @@ import java.util.List;
 
 /** Loads the rows that a partition's log entries will read, while those are being committed. */
 final class CommandLoader {
-  /** Behind this many staged deltas, a loaded record would be evicted before its admission. */
+  /** Behind this many deltas, staged or in a gap, a loaded record would be evicted before its admission. */
   private static final int MAX_LOADED_DELTA_COUNT = 256;
 
   /** Bounds the step that loads an admission, for each actor. */
@@ -77,7 +77,7 @@ final class CommandLoader {
     // Asking about an unknown actor would create its log, outside the order of the commands.
     long stagedCount =
         deltas.getActors().contains(actor)
-            ? deltas.getStagedSequence(actor) - deltas.getAppliedSequences().get(actor)
+            ? deltas.getReceivedSequence(actor) - deltas.getAppliedSequences().get(actor)
             : 0;
     if (stagedCount < MAX_LOADED_DELTA_COUNT) {
       List<RecordKey> missingKeys = records.listKeysOnDisk(partition, run.keys());

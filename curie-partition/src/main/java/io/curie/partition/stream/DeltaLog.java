@@ -52,7 +52,7 @@ public final class DeltaLog implements DeltaLogView {
 
   private final Map<Integer, BranchTip> tipsBeyondGap = new TreeMap<>();
 
-  /** Unapplied entries per key hash. Only the entries beyond {@link #uncounted} are included. */
+  /** Staged entries per key hash. Only the entries beyond {@link #uncounted} are included. */
   private final int[] unappliedCounts = new int[KEY_BUCKET_COUNT];
 
   /** A sample of the entries that follow {@link #gapEnd}. It is not saved. */
@@ -125,12 +125,16 @@ public final class DeltaLog implements DeltaLogView {
     if (firstStagedEpochs != null && firstStagedEpochs.get(run.actor()) == 0) {
       firstStagedEpochs = null;
     }
+    // No epoch admits these before closeGap, which resets the counts.
+    boolean isBeyondGap = getStagedSequence(run.actor()) < gapEnd.get(run.actor());
     for (long index = skippedCount; index >= 0 && index < run.entries().size(); index++) {
       byte[] entry = run.entries().get((int) index);
       log.append(run.firstSequence() + index, entry);
       RecordKey key = StreamEntry.readKey(new ByteReader(entry));
-      unappliedCounts[getBucket(key)]++;
-      unappliedCount++;
+      if (!isBeyondGap) {
+        unappliedCounts[getBucket(key)]++;
+        unappliedCount++;
+      }
       if (gapEnd.get(run.actor()) > appliedSequences.get(run.actor())) {
         keysBeyondGap.add(key);
         entryCountBeyondGap++;
@@ -159,7 +163,7 @@ public final class DeltaLog implements DeltaLogView {
     return unappliedCounts[getBucket(key)] != 0 || hasUncounted;
   }
 
-  /** Returns whether an entry for {@code key} is not applied yet. It may read all such entries. */
+  /** Returns whether an entry for {@code key} is not applied yet, if no gap is open. It may read all such entries. */
   public boolean hasUnappliedChange(RecordKey key) {
     if (!mayHaveStaged(key)) {
       return false;

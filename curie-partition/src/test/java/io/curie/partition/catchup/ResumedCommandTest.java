@@ -152,6 +152,30 @@ final class ResumedCommandTest implements ReplicaListener {
   }
 
   @Test
+  void deltaBeyondAGapHoldsUpNoReadUntilTheGapCanClose() {
+    VersionVector empty = VersionVector.EMPTY;
+    advance(1, 0, List.of(), new CatchUp(CATCH_UP_ID, 1, 0, empty, empty));
+    RowChunk whole = createChunk(2);
+    var middle = new Position(2, getKey(2), false, false);
+    stageChunk(whole.pinSequences(), null, middle, whole.rows());
+
+    stageDelta(3, 2);
+    assertThat(state.mayHaveStagedChange(getKey(3))).isFalse();
+    assertThat(state.mayHaveStagedChange(null)).isFalse();
+
+    stageChunk(null, getKey(2), new Position(2, getKey(2), false, true), Row.encodeAll(List.of()));
+    assertThat(state.mayHaveStagedChange(getKey(3))).isTrue();
+    advance(
+        2, 1, List.of(), new CatchUp(CATCH_UP_ID, 1, 2, createVector(1, 0), createVector(2, 1)));
+    assertThat(state.mayHaveStagedChange(getKey(3))).isTrue();
+  }
+
+  private void stageChunk(VersionVector sequences, RecordKey after, Position end, byte[] rows) {
+    var chunk = new RowChunk(0, CATCH_UP_ID, CATCH_UP_ID, 0, sequences, after, end, 0, rows);
+    state.apply(new Command.StageRows(PlannedChunk.withoutPlans(chunk)));
+  }
+
+  @Test
   void committedStepsOfCatchUpRunInPartsAcrossRestarts() {
     VersionVector empty = VersionVector.EMPTY;
     advance(1, 0, List.of(), new CatchUp(CATCH_UP_ID, 1, 0, empty, empty));
