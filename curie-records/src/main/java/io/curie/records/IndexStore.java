@@ -210,19 +210,23 @@ public final class IndexStore {
    * longer have.
    */
   public void startFlush() {
-    writers.forEach(writer -> writer.getSpool().startFlush());
     writers.forEach(writer -> writer.getTree().startFlush());
   }
 
   /** Does about one slice of flushing; returns true if the flush is complete. */
   public boolean flushStep() {
     return writers.stream()
-        .allMatch(writer -> writer.getSpool().flushStep() && writer.getTree().flushStep());
+        .allMatch(writer -> writer.getTree().flushStep());
   }
 
   /** Returns whether a {@link TagSpool} has changes, for which a publication would wait. */
   public boolean hasSpooledTags() {
     return writers.stream().anyMatch(writer -> !writer.getSpool().isEmpty());
+  }
+
+  /** Returns true once the spools, which a flush leaves alone, have no term from before the call. */
+  public boolean releaseSpooledTerms() {
+    return writers.stream().allMatch(writer -> writer.getSpool().releaseTerms());
   }
 
   /** Starts to drain the spools, if any has changes. {@code onDrained} runs for each of those. */

@@ -30,8 +30,8 @@ final class Reindexer implements IndexMigration.Target {
   @Override
   public void removeConflictPostings(Runnable afterStep) {
     for (IndexWriter writer : derived.indexes().getWriters()) {
-      writer.getSpool().startFlush();
-      while (!writer.getSpool().flushStep()) {
+      while (!writer.getSpool().isEmpty()) {
+        writer.getSpool().drainStep();
         afterStep.run();
       }
       byte[] position = ConflictPostings.PREFIX;

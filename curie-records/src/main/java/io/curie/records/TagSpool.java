@@ -123,7 +123,6 @@ final class TagSpool {
   private long batchNumber;
 
   private boolean isDrainRunning;
-  private boolean isFlushPending;
 
   /** {@code onApplied} gets each change that has reached {@code tree}. */
   TagSpool(Store store, byte[] idPrefix, PostingTree tree, Consumer<Posting> onApplied) {
@@ -192,18 +191,10 @@ final class TagSpool {
     }
   }
 
-  /** Selects all terms that the spool has now for {@link #flushStep}. */
-  void startFlush() {
+  /** Returns false while the spool has changes. Otherwise it stores no earlier term again. */
+  boolean releaseTerms() {
     clearSamples();
-    isFlushPending = !isEmpty();
-  }
-
-  /** Returns true if the store has none of the selected terms here. */
-  boolean flushStep() {
-    if (isFlushPending) {
-      drainStep();
-    }
-    return !isFlushPending;
+    return isEmpty();
   }
 
   /** Makes the store's content complete; must precede each checkpoint. */
@@ -227,7 +218,6 @@ final class TagSpool {
     buckets.clear();
     partitions.clear();
     droppedPartitions.clear();
-    isFlushPending = false;
     endBatch();
   }
 
@@ -375,7 +365,7 @@ final class TagSpool {
   }
 
   /** Does a part of the drain without waiting for another thread. The spool must not be empty. */
-  private void drainStep() {
+  void drainStep() {
     if (needsBatch()) {
       try (KeySnapshot chunks = openBatch()) {
         batch = sortChunks(chunks, batchChunkCount, appliedCount);

@@ -141,7 +141,7 @@ public final class Purger {
           targets.removeIf(target -> dropEntries(target, getNowNanos() >= forceNanos));
           return targets.isEmpty();
         },
-        () -> dropTerms(partitions));
+        () -> waitUntil(indexes::releaseSpooledTerms, () -> dropTerms(partitions)));
   }
 
   private boolean pollIsPurgeDue() {

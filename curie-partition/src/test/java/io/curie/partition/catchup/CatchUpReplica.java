@@ -13,6 +13,7 @@ import io.curie.records.IndexCount;
 import io.curie.records.IndexDefinition;
 import io.curie.records.JoinBatch;
 import io.curie.records.RecordStore;
+import io.curie.records.TermHistory;
 import io.curie.runtime.Tuning;
 import io.curie.storage.MemoryStorage;
 import java.util.BitSet;
@@ -123,6 +124,9 @@ final class CatchUpReplica implements ReplicaListener {
   }
 
   private PartitionState openState() {
+    for (int other = 1; other < partitionCount; other++) {
+      records.getIndexes().openHistory(other, new TermHistory.Bounds(0, 0), () -> 0, () -> false);
+    }
     return new PartitionState(records, 0, partitionCount, Tuning.DEFAULT, this);
   }
 }
