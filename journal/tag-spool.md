@@ -37,7 +37,7 @@ Two sites of one node on four busy cores, 600,000 rows of 600,000 records, one r
 | Of it postings, with the installs, µs | 15.3 | 8.7 |
 | Flushed bytes of `posting_blocks` and `postings` | 503 | 280 |
 
-The gain grows with the index. At [full size](heal-budget.md#at-full-size), the reader and scanner threads spent 9 µs per row on postings instead of 27, with the sort and without the sweep.
+The gain grows with the index. At [full size](heal-budget.md#at-full-size), the reader threads spent about 14 µs per row on postings instead of 27, with the sort and the sweep. A part of that drain ran on the shard.
 
 **Wrong guess:** that a flush of the indexes is rare enough to drain the spool itself. One runs every five minutes, so it met the full-size heal, sorted on the shard's thread, and took 16 µs per row there.
 It now leaves the spool alone; that was not measured again.

@@ -215,8 +215,7 @@ public final class IndexStore {
 
   /** Does about one slice of flushing; returns true if the flush is complete. */
   public boolean flushStep() {
-    return writers.stream()
-        .allMatch(writer -> writer.getTree().flushStep());
+    return writers.stream().allMatch(writer -> writer.getTree().flushStep());
   }
 
   /** Returns whether a {@link TagSpool} has changes, for which a publication would wait. */
@@ -224,7 +223,9 @@ public final class IndexStore {
     return writers.stream().anyMatch(writer -> !writer.getSpool().isEmpty());
   }
 
-  /** Returns true once the spools, which a flush leaves alone, have no term from before the call. */
+  /**
+   * Returns true once the spools, which a flush leaves alone, have no term from before the call.
+   */
   public boolean releaseSpooledTerms() {
     return writers.stream().allMatch(writer -> writer.getSpool().releaseTerms());
   }

@@ -10,7 +10,10 @@ import java.util.List;
 
 /** Loads the rows that a partition's log entries will read, while those are being committed. */
 final class CommandLoader {
-  /** Behind this many deltas, staged or in a gap, a loaded record would be evicted before its admission. */
+  /**
+   * Behind this many deltas, staged or in a gap, a loaded record would be evicted before its
+   * admission.
+   */
   private static final int MAX_LOADED_DELTA_COUNT = 256;
 
   /** Bounds the step that loads an admission, for each actor. */

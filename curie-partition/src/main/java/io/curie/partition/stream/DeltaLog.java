@@ -163,7 +163,10 @@ public final class DeltaLog implements DeltaLogView {
     return unappliedCounts[getBucket(key)] != 0 || hasUncounted;
   }
 
-  /** Returns whether an entry for {@code key} is not applied yet, if no gap is open. It may read all such entries. */
+  /**
+   * Returns whether an entry for {@code key} is not applied yet, if no gap is open. It may read all
+   * such entries.
+   */
   public boolean hasUnappliedChange(RecordKey key) {
     if (!mayHaveStaged(key)) {
       return false;
