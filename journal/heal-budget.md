@@ -3,7 +3,7 @@
 ## Question
 
 Do [deferred joins](deferred-joins.md) and [merges on reader threads](leaf-merges.md) gain on dedicated cores what they gain in the simulator? They do not: a loaded heal is 18% shorter instead of 66%, and its p99 is no better.
-The targets of 10 µs of shard time per row and a p99 of 1.5x are missed.
+[At full size](#at-full-size), single runs now end within 120 s with writes stopped, and 300 s at the peak. The targets of 10 µs of shard time per row and a p99 of 1.5x are missed.
 
 ## Measurements
 
@@ -90,25 +90,56 @@ Single runs of ca09944a, without TLS:
 - Deleting 450,000 of 500,000 records took 8.3 s, with no failure and no catch-up. The disk fell from 9.4 to 4.9 GB in 21 s, and no tombstone remained.
 - The term of 5 million entries, and a loaded heal with `-XX:PerMethodTrapLimit=0`, exceeded the run's time limit and left no result.
 
+## At full size
+
+Thirty million keys on 40 nodes of two shards are 1.125 million rows per shard. Each cluster had two sites of three nodes, and each node one shard and two pinned cores, as half of a node of four:
+`curie dev up --sites 2 --tls --heap-mib 2048 --cache-mib 1024 --jvm-option=-Xms2g`. Links had 1 Gbit/s; at a shard's share of that, the rows alone would take about 40 s.
+Both clusters ran at once on a machine of 32 cores. **Each cell is one run**, and the builds also differ in unrelated changes. No checked answer was wrong. Only the first idle run waited for the final comparison.
+
+`curie bench --workload heal --records 2250000 --changed-keys 1125000 --evict-page-cache`, with the profiler:
+
+| Writes stopped | 147ffba6 | With the changes below |
+| --- | --- | --- |
+| Converged; written back | 128.5 s; 167 s | 76.5 s; 109 s |
+| All CPU per row and replica, with the write-back | 228 µs | 163 µs |
+| Of it shard; readers; compactions | 66; 66; 49 µs | 53; 46; 34 µs |
+| Disk writes per row and replica | 3.7 KB | 3.0 KB |
+| Slowest query | 181 ms | 281 ms |
+| Lost leaderships | 8 | 0 |
+
+The first split lasted 4 s after its last change, and the second 45 s, so only the first heal includes compactions of the split's writes. The second run's shard time includes 16 µs of a [flush](tag-spool.md#measurements) that no longer happens.
+
+`--records 1200000 --changed-keys 1125000 --rate 14600 --mix write=385,read=430,postcode_page=77,patient_page=77,count=31`, with the files in memory. That is the peak's rate of applied writes and of reads per shard, and took one of the two cores.
+
+| At the peak | 147ffba6 | With the changes below |
+| --- | --- | --- |
+| First round of each site | 289 s, 364 s | 145 s, 96 s |
+| Converged; written back | Not after 448 s | 179 s; 268 s |
+| Failed requests | 6,647 | 0 |
+| Write p99 before the split; over the heal; in its worst 10 s | 572 ms in the last 10 s | 6.8 ms; 68 ms; 199 ms |
+| Slowest query; lost leaderships | | 676 ms; 0 |
+
+A run in between lost a third of its cores to the host's other tenants, so its times say nothing. But it showed idle cores at a share of over 90%, with each partition staging a chunk every 200 ms.
+
+| Change | Reason | Its own gain |
+| --- | --- | --- |
+| [Spooled postings](tag-spool.md) | Each leaf was rewritten about six times (estimate). | 9% of the CPU at half the size |
+| A catch-up keeps half of the time that requests leave | Requests are always later during a heal, so the share stayed at 10%. | `HealLatencyBenchmark 1 12 20000 24000`: 4.7 s instead of 7.8, p99 42 ms instead of 39 |
+| It keeps 30% while under half of the requests take twice the normal delay | 147ffba6 had the previous rule. We infer that a busy shard is rarely idle although its batches could grow. | None in that simulation; not measured alone on real nodes |
+| The row window counts a tenth of the time that the receiver holds a chunk | A slow receiver looked like a queue on the link, which left one chunk per round trip. | `HealLatencyBenchmark 1 9 30000 40 100`: the last row is sent after 3.3 s instead of 6.5, and the heal takes 20.5 s instead of 22.7 |
+| The full credit window for rows from a share of 20% | An entry only queues its joins now. | 19.5 s instead of 20.5 there; none without the previous change |
+| Deltas beyond a gap load no records, and hold up no read | Each loaded a record that no admission needed, and together they made every key count as staged. | Loader threads took 10% of a core instead of 18%, in different runs |
+| Chunks of 128 rows; reads and joins at a low priority; the write-back keeps records cached | | Not measured alone |
+
+**The lost leaderships** of idle heals are probably planned transfers. The bulk writes just before each such heal made the coordinator log slow nodes and move their load, which returns within a minute. After a split of 45 s, none was lost.
+
 ## What remains
 
-In that profile, on four shared cores, the shard's thread took 76 µs per row and replica:
-
-| Part | µs |
-| --- | --- |
-| Tagged postings | 11.7 |
-| The rest of a join: cache, plan, append, history | 7.8 |
-| Its conflict entry and staging row | 2.0 |
-| Applying the chunk's entry | 1.7 |
-| Write-back, after the convergence: listing the staging rows twice; moving conflict entries; the rest | 3.3; 1.7; 1.3 |
-| Network, Raft, epochs and the benchmark's polling | About 46 |
-
-None of the following is built.
-
-1. **Keep tagged postings out of the leaves until the round ends.** Append them to a log per index, sort it on a reader thread, and hand each `LeafMerge` its range. A round may be reported only after its merge, and aborts and the term directory must cover the log.
-   A production shard's run has about 70 MB per index (estimate), so it needs an external sort: in batches of a few MB it would rewrite each leaf more often than today.
-2. **Write a conflict's entry once, and delete the staging rows.** That saves at most 8 µs of the shard, of which 2 precede the convergence. Store the generation in the entry and in the cache's mark, and make the write-back local, like the sweep.
-   Logged steps count staging rows, and the scrub needs equal row counts on all replicas, so both need new rules first.
-3. **Write the backlog's keys to the change index in blocks.** During a split and a heal, each write costs a second store write. A pin writes all unindexed keys in one step.
-4. **Join small leaves on a reader thread.** After a sweep has emptied a leaf, the shard reads its neighbor and rewrites both, outside the background share.
-5. **Keep the request paths compiled,** for example by a small catch-up in memory at the node's start.
+- **The p99 under load is ten times normal,** against a target of 1.5. The nodes used 85% of their cores, so a lower share would trade time for latency. The worst windows are those of the drain and the admission.
+- **A row still costs twice its target of 80 µs, and the shard's part is 37 µs** without that flush, against 10. The largest parts are compactions (34 µs), the leader's join (17), the shard's join and write-back (17) and the source's read (13).
+- **Compactions of `records`** rewrite the base level after every eight checkpoints, and a heal adds one every few seconds. A higher trigger during a catch-up, or no compression in level 0, might save 4% each.
+- **The compiler** took 10 µs per row at full size, but 19% of a core just after the admission, against 6% before the split. A small catch-up in memory at a node's start could keep the request paths compiled.
+- **The write-back** takes 90 s under load, and a purge waits for it. With the generation in each conflict entry and cache mark, it could be local like the sweep, without staging rows. Logged steps count those rows, and the scrub needs equal row counts on all replicas, so both need new rules first.
+  Until it ends, a write or a pruning that changes a list entry reads its staging row on the shard.
+- **The slowest replica paces its partitions.** On separate machines, the last tenth of a heal waited for one slow node.
+- During a split and a heal, each write costs a second store write in the change index, and the sweep joins small leaves on the shard.
