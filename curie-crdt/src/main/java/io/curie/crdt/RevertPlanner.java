@@ -78,6 +78,9 @@ public final class RevertPlanner {
   /** Whether the record would be present without the writes visited so far. */
   private boolean isPresent;
 
+  /** The other writers' writes, except for deletes. */
+  private final List<RecordedWrite> foreignUpdates = new ArrayList<>();
+
   private boolean undoesDelete;
 
   /** The job's writes that have created or deleted the record. */
@@ -135,6 +138,8 @@ public final class RevertPlanner {
       effects.get(index).listSlots().forEach(slot -> indexSlot(write, slot, job));
       if (write.belongsTo(job) && write.operation() != Operation.UPDATE) {
         presenceChanges.add(write);
+      } else if (!job.equals(write.author().job()) && write.operation() != Operation.DELETE) {
+        foreignUpdates.add(write);
       }
     }
     List<RecordedWrite> keptWrites = new ArrayList<>();
@@ -195,7 +200,9 @@ public final class RevertPlanner {
         keptFields.add(slot.getField());
       }
     }
-    if (write.operation() == Operation.CREATE && laterEdits.isEmpty()) {
+    if (write.operation() == Operation.CREATE
+        && laterEdits.isEmpty()
+        && !isAnyConcurrent(foreignUpdates, write)) {
       isPresent = false;
     }
   }

@@ -94,6 +94,18 @@ final class RevertTest {
   }
 
   @Test
+  void restoresARecordThatAnotherWriterHasCreatedConcurrentlyWithTheJob() {
+    west.update(null, Update.builder().increment("visits", 128));
+    east.update(JOB, Update.builder().set("status", "wrong"));
+    east.converge(west);
+    east.write(JOB, Mutation.DELETE);
+
+    east.revert(JOB);
+
+    assertThat(east.getFields()).isEqualTo(Value.from(Map.of("visits", 128)));
+  }
+
+  @Test
   void subtractsNoIncrementThatAWriteWithoutHistoryHasRemoved() {
     east.update(null, Update.builder().increment("visits", 1));
     east.update(JOB, Update.builder().increment("visits", 5));
