@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
  * The point after which two copies of a partition hold different deltas under the same dots of one
@@ -34,7 +35,18 @@ public record Fork(int actor, long lastCommonSequence, int newActor) {
    */
   public static RecordDiff rename(
       List<Fork> forks, CrdtRecord record, CrdtRecord other, Map<Long, PrunedFloor> prunedFloors) {
-    List<Entry> entries = record.listStoredEntries();
+    return rename(forks, record, other, prunedFloors, _ -> false);
+  }
+
+  /** As above, but without the entries whose original dot {@code isDropped}. */
+  public static RecordDiff rename(
+      List<Fork> forks,
+      CrdtRecord record,
+      CrdtRecord other,
+      Map<Long, PrunedFloor> prunedFloors,
+      Predicate<Dot> isDropped) {
+    List<Entry> entries =
+        Entries.filter(record.listStoredEntries(), entry -> !isDropped.test(entry.getDot()));
     VersionVector frontier = record.getFrontier();
     Map<Long, PrunedFloor> floors = prunedFloors;
     for (Fork fork : forks) {

@@ -305,7 +305,10 @@ final class SiteOperations {
         });
   }
 
-  /** Both branches would commit a batch that is running in the image; see docs/known-issues.md. */
+  /**
+   * A rejoin keeps the original commit of a batch that runs in the image. The restored site's later
+   * edits are concurrent with that, whereas the {@link History} would expect them to replace it.
+   */
   private Map<Integer, List<SimulatedNode.ShardDisk>> copySite(int site) {
     workload.getBatches().awaitResponses(site);
     return cluster.copySite(site);

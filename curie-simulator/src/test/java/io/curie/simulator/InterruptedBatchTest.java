@@ -19,7 +19,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Atomic bulks whose two-phase commit a fault interrupts. */
 final class InterruptedBatchTest extends RejoinTestBase {
@@ -85,20 +84,33 @@ final class InterruptedBatchTest extends RejoinTestBase {
     assertThat(script.readCounts(0)).containsOnly(1 + expectedCount);
   }
 
-  @Test
-  @ExpectedToFail("both branches commit the intents of the image, with dots of their own")
-  void batchThatRunsInTheImageOfARollbackAppliesOnce() {
-    script.getLeader(1, script.keys.getFirst()).submit(script.createIncrements(null), _ -> {});
-    runUntil(Step.FIRST_COMMIT);
-    var image = cluster.copySite(1);
+  /** Both histories commit the intents of the image. Only a replicated original counts. */
+  @ParameterizedTest
+  @CsvSource({"LAST_PREPARE, true", "FIRST_COMMIT, true", "FIRST_COMMIT, false"})
+  void batchThatRunsInTheImageOfARollbackAppliesOnce(Step step, boolean isReplicated) {
+    assertThat(sites.call(1, script.createIncrements(null)))
+        .isInstanceOf(Response.BulkResults.class);
     sites.awaitQuiescence();
+    if (!isReplicated) {
+      sites.isolate(1);
+    }
+    script.getLeader(1, script.keys.getFirst()).submit(script.createIncrements(null), _ -> {});
+    runUntil(step);
+    var image = cluster.copySite(1);
+    sites.runSeconds(5);
     cluster.restoreSite(1, image);
     cluster.getNodes(1).forEach(SimulatedNode::start);
     sites.runSeconds(5);
+    assertThat(sites.call(1, script.createIncrements(null)))
+        .isInstanceOf(Response.BulkResults.class);
 
-    salvageAndRejoin(1);
-    sites.awaitConvergence();
-    assertThat(script.readCounts(0)).containsOnly(1L);
+    Backups.Salvage salvage = backups.createSalvage(1);
+    rebuildSites(1);
+    for (int count = 0; count < 2; count++) {
+      backups.rejoin(1, salvage);
+      sites.awaitConvergence();
+      assertThat(script.readCounts(0)).containsOnly(3L);
+    }
   }
 
   @Test

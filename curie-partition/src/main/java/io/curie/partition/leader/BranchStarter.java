@@ -3,6 +3,7 @@ package io.curie.partition.leader;
 import io.curie.multiraft.Group;
 import io.curie.multiraft.ProposalListener;
 import io.curie.partition.state.ApplyResult;
+import io.curie.partition.state.BranchHistory;
 import io.curie.partition.state.Command;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
@@ -37,7 +38,10 @@ final class BranchStarter implements ProposalListener<Optional<ApplyResult>> {
       isProposed = true;
       isAwaitingCommit = !restartDetector.hasSeenWrite();
       group.propose(
-          new Command.StartBranch(random.nextLong(), isAwaitingCommit, /* isSinglePage= */ false)
+          new Command.StartBranch(
+                  BranchHistory.createBranchId(random.nextLong(), isAwaitingCommit),
+                  isAwaitingCommit,
+                  /* isSinglePage= */ false)
               .toBytes(),
           this);
     }

@@ -1,6 +1,7 @@
 package io.curie.partition.state;
 
 import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.Mutation;
 import io.curie.crdt.RecordKey;
 import io.curie.partition.state.OutcomeGroup.Outcome;
 import io.curie.protocol.CurieException;
@@ -57,7 +58,17 @@ public final class BatchTable {
       List<BatchIntent> intents,
       List<BatchManifest> manifests,
       long commitEpoch,
-      List<WriteId> epochCommits) {}
+      List<WriteId> epochCommits,
+      List<Restart> restarts,
+      long restartedSequence) {}
+
+  /**
+   * The intent of {@code attempt} has survived a restart that followed {@code sequence}.
+   *
+   * @param commitKey the key for its {@link RestartedCommit}
+   */
+  @Encoded
+  record Restart(WriteId attempt, long sequence, RecordKey commitKey) {}
 
   private final PartitionState state;
   private final LocalWrites writes;
@@ -74,6 +85,10 @@ public final class BatchTable {
   private final Set<WriteId> epochCommits = new LinkedHashSet<>();
 
   private long commitEpoch;
+  private final Map<WriteId, Restart> restarts = new LinkedHashMap<>();
+
+  /** The end of the last {@link RestartedCommit}, or 0. */
+  private long restartedSequence;
 
   BatchTable(
       PartitionState state,
@@ -89,6 +104,8 @@ public final class BatchTable {
       saved.intents().forEach(this::addIntent);
       saved.manifests().forEach(manifest -> manifests.put(manifest.attempt(), manifest));
       commitEpoch = saved.commitEpoch();
+      saved.restarts().forEach(restart -> restarts.put(restart.attempt(), restart));
+      restartedSequence = saved.restartedSequence();
       epochCommits.addAll(saved.epochCommits());
     }
   }
@@ -98,7 +115,24 @@ public final class BatchTable {
         List.copyOf(intents.values()),
         List.copyOf(manifests.values()),
         commitEpoch,
-        List.copyOf(getEpochCommits()));
+        List.copyOf(getEpochCommits()),
+        List.copyOf(restarts.values()),
+        restartedSequence);
+  }
+
+  /** Called at the start of a branch that follows {@code sequence}, and maybe a rollback. */
+  void recordRestart(long sequence, int partition, int partitionCount) {
+    for (WriteId attempt : intents.keySet()) {
+      WriteId.Group source = attempt.group();
+      String prefix = source.high() + "-" + source.block() + "-" + attempt.slot();
+      RecordKey key = RestartedCommit.RECORDS.findKey(prefix, partition, partitionCount);
+      restarts.putIfAbsent(attempt, new Restart(attempt, sequence, key));
+    }
+  }
+
+  /** No counter run may continue across this sequence, because a rejoin may drop its delta. */
+  long getRestartedSequence() {
+    return restartedSequence;
   }
 
   /** Returns the intent that locks {@code key}, or null. */
@@ -263,6 +297,7 @@ public final class BatchTable {
   }
 
   private ApplyResult commitIntent(WriteId attempt, BiConsumer<RecordKey, Runnable> writeRunner) {
+    Restart restart = restarts.get(attempt);
     BatchIntent intent = removeIntent(attempt);
     if (intent == null) {
       return manifests.containsKey(attempt) ? new ApplyResult.Applied(null) : DONE;
@@ -270,7 +305,18 @@ public final class BatchTable {
     addOutcome(attempt, COMMITTED);
     getEpochCommits().add(attempt);
     commitEpoch = state.getEpochNumber();
-    return applyParts(intent, writeRunner);
+    long firstSequence = state.getLocalSequence() + 1;
+    ApplyResult result = applyParts(intent, writeRunner);
+    if (restart != null && state.getLocalSequence() >= firstSequence) {
+      restartedSequence = state.getLocalSequence();
+      int actor = state.getLocalActor();
+      var commit =
+          new RestartedCommit(
+              actor, commitEpoch, restart.sequence(), firstSequence, restartedSequence);
+      Mutation mutation = RestartedCommit.RECORDS.createMutation(List.of(commit));
+      writes.applyChecked(new WriteCommand(restart.commitKey(), mutation, null, attempt), 0);
+    }
+    return result;
   }
 
   /** Only the home's result has a version. */
@@ -315,6 +361,7 @@ public final class BatchTable {
   }
 
   private @Nullable BatchIntent removeIntent(WriteId attempt) {
+    restarts.remove(attempt);
     BatchIntent intent = intents.remove(attempt);
     if (intent != null) {
       intent.parts().forEach(part -> locks.remove(part.write().key()));

@@ -125,4 +125,14 @@ public record BranchHistory(List<Branch> branches) {
   private boolean isTruncated() {
     return branches.getFirst().firstSequence() > 1;
   }
+
+  /** Returns a branch id whose lowest bit is {@code mayFollowRollback}. */
+  public static long createBranchId(long randomBits, boolean mayFollowRollback) {
+    return (randomBits & ~1L) | (mayFollowRollback ? 1 : 0);
+  }
+
+  /** The result is random for the branches of format versions before 4. */
+  static boolean mayFollowRollback(long branchId) {
+    return (branchId & 1) != 0;
+  }
 }

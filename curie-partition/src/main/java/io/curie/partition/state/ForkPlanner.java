@@ -74,6 +74,7 @@ final class ForkPlanner {
             salvaged.getEpochs(),
             salvaged.getClosedActors(),
             replacedSuffix,
+            salvaged.selectRepeatedDots(current, forks),
             current);
     if (isSuperseded && merge.hasChanges()) {
       throw createReplacedWritesError(siteActor);

@@ -216,13 +216,15 @@ final class LocalWrites {
         key, before, BranchHistory.fromRecord(before).append(branch), null, 0, Evaluation.NONE);
     if (start.mayFollowRollback()) {
       restartSequence = branch.firstSequence();
+      state.getBatches().recordRestart(restartSequence - 1, partition, partitionCount);
       restartEpochs.put(restartSequence, state.getEpochNumber());
     }
   }
 
   WriteEvaluator createEvaluator() {
     var dot = new Dot(state.getEpoch().actor(), state.getLocalSequence() + 1);
-    return new WriteEvaluator(dot, restartSequence, deltas.getAppliedSequences());
+    long runStart = Math.max(restartSequence, state.getBatches().getRestartedSequence());
+    return new WriteEvaluator(dot, runStart, deltas.getAppliedSequences());
   }
 
   /** Turns {@code mutation} into deltas and applies them; returns the error if it is rejected. */

@@ -2,6 +2,8 @@ package io.curie.partition.state;
 
 import io.curie.crdt.Actor;
 import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.Dot;
+import io.curie.crdt.Fork;
 import io.curie.crdt.Mutation;
 import io.curie.crdt.PrunedFloor;
 import io.curie.crdt.RecordKey;
@@ -19,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The internal records of one partition in a backup or a salvage. */
@@ -30,6 +33,7 @@ public final class PartitionMetadata {
   private final Map<Integer, List<CrdtRecord>> historyPages = new TreeMap<>();
   private final Map<Long, PrunedFloor> prunedFloors = new HashMap<>();
   private final List<Removal> removals = new ArrayList<>();
+  private final List<RestartedCommit> restartedCommits = new ArrayList<>();
   private final List<Integer> closedActors;
 
   public PartitionMetadata(int partition, int partitionCount, VersionVector sequences) {
@@ -64,12 +68,15 @@ public final class PartitionMetadata {
             floor,
             BinaryOperator.maxBy(Comparator.comparingLong(PrunedFloor::lastSequence)));
       }
+    } else if (RestartedCommit.RECORDS.contains(key)) {
+      restartedCommits.addAll(RestartedCommit.RECORDS.readList(record));
     } else if (SalvagedRemovals.RECORDS.contains(key)) {
       removals.addAll(SalvagedRemovals.RECORDS.readList(record));
       closedActors.addAll(SalvagedRemovals.CLOSED_ACTORS.readList(record));
     }
     return !BranchHistory.RECORDS.precedes(key)
         || !FloorArchive.RECORDS.precedes(key)
+        || !RestartedCommit.RECORDS.precedes(key)
         || !SalvagedRemovals.RECORDS.precedes(key);
   }
 
@@ -97,6 +104,17 @@ public final class PartitionMetadata {
 
   Map<Long, PrunedFloor> getPrunedFloors() {
     return prunedFloors;
+  }
+
+  /** Returns whether a dot of this salvage repeats a batch that {@code cluster} has ended. */
+  Predicate<Dot> selectRepeatedDots(PartitionMetadata cluster, List<Fork> forks) {
+    List<RestartedCommit> repeated =
+        restartedCommits.stream()
+            .filter(commit -> forks.stream().anyMatch(fork -> commit.isSupersededIn(cluster, fork)))
+            .toList();
+    return repeated.isEmpty()
+        ? _ -> false
+        : dot -> repeated.stream().anyMatch(commit -> commit.containsDot(dot));
   }
 
   List<Removal> getRemovals() {

@@ -356,6 +356,10 @@ public final class PartitionState implements PartitionView {
     return Objects.requireNonNull(epoch, "a write precedes the partition's first epoch");
   }
 
+  RecordKey findInternalKey(InternalRecords<?> table, String prefix) {
+    return table.findKey(prefix, partition, partitionCount);
+  }
+
   boolean hasOutcome(WriteId id) {
     return idempotency.findOutcome(id) != null;
   }

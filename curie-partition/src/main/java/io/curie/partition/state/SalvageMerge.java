@@ -23,6 +23,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  * @param salvagedEpochs the epochs that the salvaged site had admitted
  * @param salvagedClosedActors the actors that the salvaged site had retired
  * @param replacedSuffix the salvaged replica's writes that a later leader replaced, if any
+ * @param isRepeated selects the dots that are dropped; see {@link RestartedCommit}
  */
 public record SalvageMerge(
     List<Fork> forks,
@@ -49,6 +51,7 @@ public record SalvageMerge(
     VersionVector salvagedEpochs,
     List<Integer> salvagedClosedActors,
     @Nullable ReplacedSuffix replacedSuffix,
+    Predicate<Dot> isRepeated,
     PartitionMetadata current) {
   /** The deltas of {@code actor} after {@code committedSequence} may have been replaced. */
   public record SalvageActor(int actor, long committedSequence) {}
@@ -178,7 +181,7 @@ public record SalvageMerge(
     if (SalvagedRemovals.RECORDS.contains(key) || isObsolete(salvaged)) {
       return null;
     }
-    RecordDiff diff = Fork.rename(forks, salvaged, existing, current.getPrunedFloors());
+    RecordDiff diff = Fork.rename(forks, salvaged, existing, current.getPrunedFloors(), isRepeated);
     if (HistoryRows.isRowKey(key)) {
       // Such a row never changes, and a salvage that lacks it has not removed it.
       return existing.isEmpty() && !salvaged.isEmpty() ? new Row(key, diff) : null;
