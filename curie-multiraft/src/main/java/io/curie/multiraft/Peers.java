@@ -29,6 +29,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Peers {
   private static final int MAX_BATCH_BYTES = 1 << 20;
+
+  /** Entries of this size are worth a frame of their own. */
+  private static final int MAX_HELD_BYTES = 16 << 10;
+
   private static final int MAX_QUEUED_MESSAGE_COUNT = 16_384;
 
   private final class Peer {
@@ -36,6 +40,7 @@ final class Peers {
     final StatusExchange statuses;
     final FailureDetector failureDetector = new FailureDetector();
     List<Envelope> outbox = new ArrayList<>();
+    long outboxBytes;
     LogMark observedMark;
     long generation;
     long generationDigest;
@@ -103,8 +108,14 @@ final class Peers {
     Peer peer = getPeer(node);
     if (peer.outbox.size() < MAX_QUEUED_MESSAGE_COUNT) {
       peer.outbox.add(new Envelope(groupId, message));
+      peer.outboxBytes += message.getSizeBytes();
     }
-    requestBatch(peer);
+    if (peer.outboxBytes <= MAX_HELD_BYTES
+        && (message instanceof RaftMessage.Append || message instanceof RaftMessage.AppendReply)) {
+      peer.statuses.requestBatchAfterReply();
+    } else {
+      requestBatch(peer);
+    }
   }
 
   /**
@@ -239,7 +250,7 @@ final class Peers {
 
   /** Drops the queued messages, which a shard that has found a rollback must not send. */
   void discardMessages() {
-    duePeers.forEach(peer -> peer.outbox.clear());
+    peers.values().forEach(peer -> peer.outbox.clear());
   }
 
   void flush() {
@@ -250,6 +261,7 @@ final class Peers {
     for (Peer peer : duePeers) {
       List<Envelope> envelopes = peer.outbox;
       peer.outbox = new ArrayList<>();
+      peer.outboxBytes = 0;
       StatusRequest request = peer.statuses.pollRequest();
       StatusReply reply = peer.statuses.pollReply(expiredReadTag.getAsLong());
       if (peer.isChecked && isLatestProcess(peer)) {

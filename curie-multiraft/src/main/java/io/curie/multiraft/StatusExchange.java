@@ -133,6 +133,7 @@ final class StatusExchange {
   private long answeredRound;
   private boolean isRequestDue;
   private boolean isBatchDue;
+  private boolean isBatchHeld;
   private boolean isSilent;
 
   /** The last round that was sent, or 0 once a tick has passed. */
@@ -229,21 +230,28 @@ final class StatusExchange {
   }
 
   /**
-   * Adds a request to the next batch. While a round is in flight, that waits for its reply, for a
-   * tick, or for other messages.
+   * Like {@link #requestBatch}, but while a round is in flight, waits for its reply, for a tick, or
+   * for a batch that cannot wait. A peer that is slow to reply would not have read it sooner.
    */
-  void requestRound() {
-    isRequestDue = true;
-    if (!isRoundInFlight()) {
+  void requestBatchAfterReply() {
+    if (isRoundInFlight()) {
+      isBatchHeld = true;
+    } else {
       requestBatch();
     }
+  }
+
+  /** Adds a request to the next batch. */
+  void requestRound() {
+    isRequestDue = true;
+    requestBatchAfterReply();
   }
 
   /** Stops waiting for the round in flight, whose messages may be lost. */
   void tick() {
     isSilent |= isRoundInFlight();
     sentRound = 0;
-    if (isRequestDue) {
+    if (isBatchHeld) {
       requestBatch();
     }
   }
@@ -251,6 +259,7 @@ final class StatusExchange {
   /** Starts a batch, and returns the request that is due. */
   @Nullable StatusRequest pollRequest() {
     isBatchDue = false;
+    isBatchHeld = false;
     if (!isRequestDue) {
       return null;
     }
@@ -322,8 +331,8 @@ final class StatusExchange {
       long sampleNanos = Math.min(nanoClock.getAsLong() - timedRoundNanos, Raft.TICK.toNanos());
       roundTripNanos += (sampleNanos - roundTripNanos) / SMOOTHED_ROUND_COUNT;
     }
-    if (isRequestDue) {
-      requestRound();
+    if (isBatchHeld) {
+      requestBatchAfterReply();
     }
   }
 
