@@ -9,7 +9,6 @@ import io.curie.storage.Store;
 import io.curie.storage.StoreTable;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -99,6 +98,8 @@ final class IdempotencyTable {
   OutcomeGroup openGroup(WriteId.Group group) {
     OutcomeGroup outcomes = openGroups.get(group);
     if (outcomes == null) {
+      // A source that has moved on would otherwise leave all its groups to one checkpoint's stall.
+      closeGroup(new WriteId.Group(group.high(), group.low(), group.block() - 1));
       closeGroups(MAX_OPEN_GROUP_COUNT - 1);
       outcomes = readGroup(group);
       openGroups.put(group, outcomes);
@@ -165,14 +166,15 @@ final class IdempotencyTable {
   /** Stores the least recently used groups, until {@code remainingCount} are open. */
   private void closeGroups(int remainingCount) {
     while (openGroups.size() > remainingCount) {
-      Map.Entry<WriteId.Group, OutcomeGroup> eldest = openGroups.pollFirstEntry();
-      if (!eldest.getValue().isEmpty()) {
-        store.put(
-            StoreTable.IDEMPOTENCY,
-            getRowKey(generation, eldest.getKey()),
-            eldest.getValue().toBytes());
-        hasCurrentRecords = true;
-      }
+      closeGroup(openGroups.firstEntry().getKey());
+    }
+  }
+
+  private void closeGroup(WriteId.Group group) {
+    OutcomeGroup outcomes = openGroups.remove(group);
+    if (outcomes != null && !outcomes.isEmpty()) {
+      store.put(StoreTable.IDEMPOTENCY, getRowKey(generation, group), outcomes.toBytes());
+      hasCurrentRecords = true;
     }
   }
 
