@@ -101,4 +101,4 @@ Shares are of the shard's thread with 256 partitions, from one profile.
   The follower's status must then also say that it has its state, its entries and disk space. A one-way batch must not count as contact: a follower that cannot reach its former leader would keep a stale copy and refuse pre-votes.
   We estimate 2% to 3%, and did not build it.
 
-The number of rounds is [limited per peer](frames-per-operation.md), and a leader asks only one follower.
+Slow rounds are [limited to one per peer](frames-per-operation.md). That entry also has the attempt to ask only one follower.

@@ -94,7 +94,7 @@ public final class GroupHost {
     this.work = work;
     this.factory = factory;
     this.log = new ShardLog(environment, log, store);
-    peers = new Peers(environment, this.log, expiredReadTag, this::requestRun);
+    peers = new Peers(environment, this.log, expiredReadTag);
     sharedRounds = new SharedRounds(peers, expiredReadTag);
     driver = new ReplicaDriver(environment, work, this.log, sharedRounds, this::flush);
     delayProbe = new DelayProbe(environment.clock(), this.log);
@@ -492,10 +492,6 @@ public final class GroupHost {
     if (batch.statusReply() != null) {
       peers.getStatusExchange(node).onReply(batch.statusReply(), this::confirmReads);
     }
-  }
-
-  private void requestRun() {
-    driver.requestRun();
   }
 
   private void confirmReads(int groupId) {

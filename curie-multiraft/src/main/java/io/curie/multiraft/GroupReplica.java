@@ -500,12 +500,6 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   }
 
   @Override
-  public void requestRoundOfEither(int firstNode, int secondNode) {
-    peers.hedgedRounds.requestRound(
-        statusRows.getRow(firstNode).awaitRound(), statusRows.getRow(secondNode).awaitRound());
-  }
-
-  @Override
   public long persist(LogUpdate update) {
     if (stateMachine != null) {
       reportTruncatedCommands();

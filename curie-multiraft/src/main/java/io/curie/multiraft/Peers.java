@@ -64,7 +64,6 @@ final class Peers {
   }
 
   final LineageExchange lineageExchange;
-  final HedgedRounds hedgedRounds;
 
   private final Environment environment;
   private final ShardLog log;
@@ -78,10 +77,7 @@ final class Peers {
   private boolean isRecovering;
   private long nextRound;
 
-  /** {@code flushRequester} causes a call of {@link #flush} in the current iteration. */
-  Peers(
-      Environment environment, ShardLog log, LongSupplier expiredReadTag, Runnable flushRequester) {
-    hedgedRounds = new HedgedRounds(environment.clock(), environment.scheduler(), flushRequester);
+  Peers(Environment environment, ShardLog log, LongSupplier expiredReadTag) {
     this.expiredReadTag = expiredReadTag;
     // No reply to an earlier process of this node may confirm a round of this one.
     nextRound = environment.random().nextLong(1, 1L << 62);
@@ -257,7 +253,6 @@ final class Peers {
     if (!log.isStructureDurable()) {
       return;
     }
-    hedgedRounds.startRound(nextRound);
     for (Peer peer : duePeers) {
       List<Envelope> envelopes = peer.outbox;
       peer.outbox = new ArrayList<>();

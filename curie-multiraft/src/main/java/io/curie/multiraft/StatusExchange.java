@@ -91,18 +91,19 @@ final class StatusExchange {
 
     @Override
     public void requestRound() {
-      awaitRound().requestRound();
-    }
-
-    /** Makes the answer to the next round, if that asks this peer, reach the group. */
-    StatusExchange awaitRound() {
       if (awaitedRound == 0) {
         waitingRows.add(this);
       }
       awaitedRound = nextRound.getAsLong();
-      return StatusExchange.this;
+      StatusExchange.this.requestRound();
     }
   }
+
+  /**
+   * A longer round trip means a slow network or busy shards. Below it, holding batches saves hardly
+   * any CPU time and raises the p99; see journal/frames-per-operation.md.
+   */
+  private static final long MIN_PACED_ROUND_TRIP_NANOS = 1_500_000;
 
   private static final int SMOOTHED_ROUND_COUNT = 8;
 
@@ -134,7 +135,6 @@ final class StatusExchange {
   private boolean isRequestDue;
   private boolean isBatchDue;
   private boolean isBatchHeld;
-  private boolean isSilent;
 
   /** The last round that was sent, or 0 once a tick has passed. */
   private long sentRound;
@@ -199,29 +199,6 @@ final class StatusExchange {
     return answeredRound;
   }
 
-  /** Returns the smoothed time from a request to its reply. */
-  long getRoundTripNanos() {
-    return roundTripNanos;
-  }
-
-  boolean isRoundInFlight() {
-    return sentRound > answeredRound;
-  }
-
-  /** Returns whether no reply has arrived since a tick found a round in flight. */
-  boolean isSilent() {
-    return isSilent;
-  }
-
-  boolean isRequestDue() {
-    return isRequestDue;
-  }
-
-  /** Returns whether the next flush sends a batch to the peer. */
-  boolean isBatchDue() {
-    return isBatchDue;
-  }
-
   void requestBatch() {
     if (!isBatchDue) {
       isBatchDue = true;
@@ -230,11 +207,11 @@ final class StatusExchange {
   }
 
   /**
-   * Like {@link #requestBatch}, but while a round is in flight, waits for its reply, for a tick, or
-   * for a batch that cannot wait. A peer that is slow to reply would not have read it sooner.
+   * Like {@link #requestBatch}, but while a slow round is in flight, waits for its reply, for a
+   * tick, or for a batch that cannot wait.
    */
   void requestBatchAfterReply() {
-    if (isRoundInFlight()) {
+    if (sentRound > answeredRound && roundTripNanos >= MIN_PACED_ROUND_TRIP_NANOS) {
       isBatchHeld = true;
     } else {
       requestBatch();
@@ -249,7 +226,6 @@ final class StatusExchange {
 
   /** Stops waiting for the round in flight, whose messages may be lost. */
   void tick() {
-    isSilent |= isRoundInFlight();
     sentRound = 0;
     if (isBatchHeld) {
       requestBatch();
@@ -325,7 +301,6 @@ final class StatusExchange {
   }
 
   private void finishRound() {
-    isSilent = false;
     if (timedRound != 0 && timedRound <= answeredRound) {
       timedRound = 0;
       long sampleNanos = Math.min(nanoClock.getAsLong() - timedRoundNanos, Raft.TICK.toNanos());

@@ -38,47 +38,42 @@ final class ReadRoundTest {
   }
 
   @Test
-  void readOfLeaderAsksOneFollower() {
-    pollAllGroups(first);
-    cluster.runFor(10);
-    long startCount = cluster.statusRequestCount;
-    for (int count = 0; count < 100; count++) {
-      measureReadMicros(first);
+  void readsAndWritesShareOneBatchPerSlowRoundTrip() {
+    setDelay(5_000);
+    long startCount = cluster.messageCount;
+    List<TestCluster.Outcome> outcomes = new ArrayList<>();
+    for (int count = 0; count < 200; count++) {
+      outcomes.add(cluster.read(first, count % GROUP_COUNT));
+      outcomes.add(cluster.propose(first, count % GROUP_COUNT));
+      cluster.runFor(1);
     }
-    assertThat(cluster.statusRequestCount - startCount).isEqualTo(100);
-  }
+    long messageCount = cluster.messageCount - startCount;
+    cluster.runUntil(200, () -> outcomes.stream().allMatch(outcome -> outcome.isSuccess));
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void leaderHedgesAndThenAvoidsSilentFollower(int silentNode) {
-    pollAllGroups(first);
-    cluster.runFor(10);
-    cluster.setIsolated(silentNode, true);
-    for (int count = 0; count < 20; count++) {
-      assertThat(measureReadMicros(first)).isLessThanOrEqualTo(2_000 + 2L * cluster.maxDelayMicros);
-      cluster.runFor(5);
-    }
-    for (int count = 0; count < 20; count++) {
-      assertThat(measureReadMicros(first)).isLessThanOrEqualTo(2L * cluster.maxDelayMicros);
-      cluster.runFor(5);
-    }
+    // Each follower also acknowledges its syncs. Unpaced, the leader alone sends 800 batches.
+    assertThat(messageCount).isLessThan(300);
   }
 
   @Test
-  void readsDuringRoundShareTheNextOne() {
-    cluster.minDelayMicros = 5_000;
-    cluster.maxDelayMicros = 5_001;
+  void fastRoundTripHoldsNoRead() {
+    setDelay(200);
+    cluster.read(second, 0);
     long startCount = cluster.statusRequestCount;
-    List<TestCluster.Outcome> outcomes = new ArrayList<>();
-    for (int count = 0; count < 9; count++) {
-      outcomes.add(cluster.read(second, count));
-      cluster.runFor(1);
-    }
-    cluster.runFor(12);
+    cluster.read(second, 1);
+    cluster.read(second, 2);
 
-    assertThat(outcomes).allMatch(outcome -> outcome.isSuccess);
-    // A tick may send the second request early, so that the last reads need a third.
-    assertThat(cluster.statusRequestCount - startCount).isBetween(2L, 3L);
+    assertThat(cluster.statusRequestCount - startCount).isEqualTo(2);
+  }
+
+  @Test
+  void tickReleasesReadsBehindLostRequest() {
+    setDelay(5_000);
+    cluster.setIsolated(second.id, true);
+    TestCluster.Outcome lost = cluster.read(second, 0);
+    cluster.setIsolated(second.id, false);
+    TestCluster.Outcome held = cluster.read(second, 1);
+
+    assertThat(cluster.runUntil(200, () -> lost.isSuccess && held.isSuccess)).isLessThan(65_000);
   }
 
   @Test
@@ -149,23 +144,14 @@ final class ReadRoundTest {
     assertThat(listChangedGroups(second)).hasSize(GROUP_COUNT);
   }
 
-  /** Returns the duration of a successful barrier of one group. */
-  private long measureReadMicros(TestNode node) {
-    var outcome = new TestCluster.Outcome();
-    var listener =
-        new BarrierListener() {
-          @Override
-          public void onReady(long readTag) {
-            outcome.complete(true);
-          }
-
-          @Override
-          public void onFailed() {
-            outcome.complete(false);
-          }
-        };
-    node.runNow(() -> node.getGroup(7).awaitReadBarrier(listener));
-    return cluster.runUntil(200, () -> outcome.isSuccess);
+  /** Sets the one-way delay, and lets the first two nodes measure it. */
+  private void setDelay(int delayMicros) {
+    cluster.minDelayMicros = delayMicros;
+    cluster.maxDelayMicros = delayMicros + 1;
+    for (int count = 0; count < 10; count++) {
+      pollAllGroups(first);
+      pollAllGroups(second);
+    }
   }
 
   private List<Integer> listChangedGroups(TestNode node) {

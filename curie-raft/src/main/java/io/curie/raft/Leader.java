@@ -232,7 +232,9 @@ public final class Leader implements Role {
       replicator.flush(sendableIndex, needsFullVoter);
     }
     if (reads.pollSendDue()) {
-      requestRound();
+      for (Replicator voter : otherVoters) {
+        voter.status.requestRound();
+      }
       reads.confirmRounds(this);
     }
     answerForwardedReads();
@@ -285,24 +287,6 @@ public final class Leader implements Role {
     if (knowsEveryCommit()) {
       local.readableTerm = term;
     }
-  }
-
-  private void requestRound() {
-    if (otherVoters.size() == 2
-        && !reads.isOverdue()
-        && mayConfirmAlone(otherVoters.getFirst())
-        && mayConfirmAlone(otherVoters.getLast())) {
-      local.host.requestRoundOfEither(otherVoters.getFirst().node, otherVoters.getLast().node);
-    } else {
-      for (Replicator voter : otherVoters) {
-        voter.status.requestRound();
-      }
-    }
-  }
-
-  /** Returns whether the last answer of {@code voter} sufficed to confirm a read. */
-  private boolean mayConfirmAlone(Replicator voter) {
-    return voter.isMajorityWithLeader && voter.getConfirmedRound() != 0;
   }
 
   private long findInheritedIndex() {

@@ -21,14 +21,6 @@ public interface RaftHost {
   /** Returns a view of {@code node}'s status, and reports this replica's to it from now on. */
   MemberStatus getMemberStatus(int node);
 
-  /**
-   * Like {@link MemberStatus#requestRound}, for a round that the answer of either node confirms.
-   */
-  default void requestRoundOfEither(int firstNode, int secondNode) {
-    getMemberStatus(firstNode).requestRound();
-    getMemberStatus(secondNode).requestRound();
-  }
-
   /** Returns the factor for the election timeout of a follower of {@code leaderNode}. */
   default int getElectionBackoff(int leaderNode) {
     return 1;

@@ -59,12 +59,7 @@ final class ReadRounds {
     while (getOldestAgeTicks() >= Timeouts.RESPONSE_TICKS) {
       rounds.remove().fail();
     }
-    isSendDue |= isOverdue();
-  }
-
-  /** Returns whether a round has waited for at least one whole tick. */
-  boolean isOverdue() {
-    return getOldestAgeTicks() > 1;
+    isSendDue |= getOldestAgeTicks() > 1;
   }
 
   void failAll() {

@@ -1,5 +1,9 @@
 package io.curie.server;
 
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.Arena;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import com.google.common.base.Splitter;
@@ -21,6 +25,9 @@ import java.util.regex.Pattern;
 /**
  * Lowers the Linux scheduling priority of the threads that no request waits for. At equal priority
  * a flush or a compilation takes half of a shard's core; see journal/tail-latency.md.
+ *
+ * <p>The log's thread instead gets a short time slice, with which Linux 6.12 and later let it
+ * preempt a shard on its core. Each commit wakes it about five times.
  *
  * <p>The JVM and RocksDB start such threads by themselves, so they are found by name.
  */
@@ -53,10 +60,27 @@ final class BackgroundThreads {
           "audit|curie-(?!wal-write|reader|loader|worker|priority)|rocksdb:|G1 (Conc|Refine)");
 
   private static final Pattern COMPILER_NAME = Pattern.compile("C[12] Compiler");
+  private static final String LOG_WRITER_NAME = "curie-wal-write";
+  private static final long LOG_WRITER_SLICE_NANOS = 100_000;
   private static final int PRIO_PROCESS = 0;
+
+  /** The numbers of {@code sched_setattr} by architecture. Most C libraries have no wrapper. */
+  private static final Map<String, Long> SCHED_SETATTR = Map.of("amd64", 314L, "aarch64", 274L);
+
+  // The layout of struct sched_attr. The other fields are 0 under the default policy.
+  private static final int SCHED_ATTR_BYTES = 48;
+  private static final int SCHED_FLAGS_OFFSET = 8;
+  private static final int SCHED_NICE_OFFSET = 16;
+  private static final int SCHED_RUNTIME_OFFSET = 24;
+  private static final long SCHED_FLAG_KEEP_POLICY = 0x08;
 
   private final MethodHandle getPriority = findFunction("getpriority", 2);
   private final MethodHandle setPriority = findFunction("setpriority", 3);
+  private final MethodHandle systemCall =
+      findFunction(
+          "syscall",
+          FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG),
+          Linker.Option.firstVariadicArg(1));
   private final Set<String> classifiedThreadIds = new HashSet<>();
   private final Set<String> compilerThreadIds = new HashSet<>();
 
@@ -136,6 +160,8 @@ final class BackgroundThreads {
         compilerThreadIds.add(threadId);
       } else if (BACKGROUND_NAME.matcher(name).lookingAt()) {
         setNiceIncrement(threadId, NICE_INCREMENT);
+      } else if (name.startsWith(LOG_WRITER_NAME)) {
+        shortenSlice(threadId);
       }
     }
     compilerThreadIds.forEach(id -> setNiceIncrement(id, lowersCompilers ? NICE_INCREMENT : 0));
@@ -168,14 +194,40 @@ final class BackgroundThreads {
     }
   }
 
+  /** Older kernels ignore the slice, and a refusal only costs latency. */
+  private void shortenSlice(String threadId) {
+    Long callNumber = SCHED_SETATTR.get(System.getProperty("os.arch"));
+    if (callNumber == null) {
+      return;
+    }
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment attributes = arena.allocate(SCHED_ATTR_BYTES, Long.BYTES);
+      attributes.set(JAVA_INT, 0, SCHED_ATTR_BYTES);
+      attributes.set(JAVA_LONG, SCHED_FLAGS_OFFSET, SCHED_FLAG_KEEP_POLICY);
+      attributes.set(JAVA_INT, SCHED_NICE_OFFSET, (int) getPriority.invokeExact(PRIO_PROCESS, 0));
+      attributes.set(JAVA_LONG, SCHED_RUNTIME_OFFSET, LOG_WRITER_SLICE_NANOS);
+      long _ =
+          (long)
+              systemCall.invokeExact(
+                  callNumber.longValue(), Long.parseLong(threadId), attributes, /* flags */ 0L);
+    } catch (Throwable e) {
+      throw new IllegalStateException("sched_setattr failed for threadId=" + threadId, e);
+    }
+  }
+
   /** Returns a function of the C library whose parameters and result are all {@code int}. */
-  @SuppressWarnings("restricted")
   private static MethodHandle findFunction(String name, int parameterCount) {
     var descriptor = FunctionDescriptor.of(JAVA_INT);
     for (int index = 0; index < parameterCount; index++) {
       descriptor = descriptor.appendArgumentLayouts(JAVA_INT);
     }
+    return findFunction(name, descriptor);
+  }
+
+  @SuppressWarnings("restricted")
+  private static MethodHandle findFunction(
+      String name, FunctionDescriptor descriptor, Linker.Option... options) {
     Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
+    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor, options);
   }
 }

@@ -1,5 +1,6 @@
 package io.curie.server;
 
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.security.auth.module.UnixSystem;
@@ -51,6 +52,18 @@ class BackgroundThreadsTest {
       if (new UnixSystem().getUid() == 0) {
         assertThat(readNice(compiler)).isEqualTo(normalNice);
       }
+    }
+  }
+
+  @Test
+  void shortensOnlyTheSliceOfTheLogWriter() throws Exception {
+    assumeTrue(readOwnSlice() != null, "the kernel has no slice per thread");
+    try (ExecutorService shard = startThread("shard0");
+        ExecutorService writer = startThread("curie-wal-writer")) {
+      new BackgroundThreads().setPriorities(/* lowersCompilers= */ false);
+
+      assertThat(writer.submit(BackgroundThreadsTest::readOwnSlice).get()).endsWith(" 100000");
+      assertThat(shard.submit(BackgroundThreadsTest::readOwnSlice).get()).isEqualTo(readOwnSlice());
     }
   }
 
@@ -111,6 +124,15 @@ class BackgroundThreadsTest {
 
   private static int readNice(ExecutorService thread) throws Exception {
     return thread.submit(BackgroundThreadsTest::readOwnNice).get();
+  }
+
+  /** Returns null before Linux 6.12, or if the kernel does not show the slice. */
+  private static String readOwnSlice() throws IOException {
+    String[] release = System.getProperty("os.version").split("\\D", -1);
+    Path file = Path.of("/proc/thread-self/sched");
+    return Integer.parseInt(release[0]) * 100 + Integer.parseInt(release[1]) < 612 || !Files.exists(file)
+        ? null
+        : Files.readAllLines(file).stream().filter(line -> line.startsWith("se.slice")).findFirst().orElse(null);
   }
 
   private static int readOwnNice() throws IOException {
