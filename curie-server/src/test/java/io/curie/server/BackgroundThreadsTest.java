@@ -1,7 +1,7 @@
 package io.curie.server;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.security.auth.module.UnixSystem;
 import java.io.IOException;
@@ -130,9 +130,13 @@ class BackgroundThreadsTest {
   private static String readOwnSlice() throws IOException {
     String[] release = System.getProperty("os.version").split("\\D", -1);
     Path file = Path.of("/proc/thread-self/sched");
-    return Integer.parseInt(release[0]) * 100 + Integer.parseInt(release[1]) < 612 || !Files.exists(file)
+    return Integer.parseInt(release[0]) * 100 + Integer.parseInt(release[1]) < 612
+            || !Files.exists(file)
         ? null
-        : Files.readAllLines(file).stream().filter(line -> line.startsWith("se.slice")).findFirst().orElse(null);
+        : Files.readAllLines(file).stream()
+            .filter(line -> line.startsWith("se.slice"))
+            .findFirst()
+            .orElse(null);
   }
 
   private static int readOwnNice() throws IOException {
