@@ -1,5 +1,12 @@
 package io.curie.control.layout;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.curie.control.api.HostStatus;
@@ -20,17 +27,26 @@ public final class PlacementRisks {
   /** The disks of {@code targetIds} have no room for their share of {@code nodeId}'s replicas. */
   public record Shortage(int nodeId, List<Integer> targetIds) {}
 
+  private record Target(Node node, int replicaCount) {
+    static final Comparator<Target> BY_LOAD =
+        Comparator.comparingInt(Target::replicaCount).thenComparingInt(target -> target.node.id());
+  }
+
   /** Covers the space below which a node accepts no writes. */
   private static final long RESERVED_BYTES = 256L << 20;
 
   private final SiteLayout layout;
   private final Map<Integer, String> zones = new HashMap<>();
   private final Multiset<Integer> replicaCounts = HashMultiset.create();
+  private final ListMultimap<Integer, List<Integer>> replicaSetsByNode = ArrayListMultimap.create();
 
   public PlacementRisks(SiteLayout layout) {
     this.layout = layout;
     layout.nodes().forEach(node -> zones.put(node.id(), node.zone()));
-    layout.replicas().forEach(replicaCounts::addAll);
+    for (List<Integer> replicas : layout.replicas()) {
+      replicaCounts.addAll(replicas);
+      replicas.forEach(id -> replicaSetsByNode.put(id, replicas));
+    }
   }
 
   /**
@@ -92,17 +108,32 @@ public final class PlacementRisks {
             .filter(node -> node.id() != lostId && !layout.drainedNodeIds().contains(node.id()))
             .toList();
     int zoneLimit = Placement.getZoneLimit(survivors);
+    // Every status plans the loss of every node, so a replica must not cost a pass over the nodes.
     Multiset<Integer> gains = HashMultiset.create();
-    for (List<Integer> replicas : layout.replicas()) {
-      if (replicas.contains(lostId)) {
-        List<String> usedZones = listZones(replicas.stream().filter(id -> id != lostId).toList());
-        survivors.stream()
-            .filter(node -> !replicas.contains(node.id()))
-            .filter(node -> Collections.frequency(usedZones, node.zone()) < zoneLimit)
-            .map(Node::id)
-            .min(Comparator.comparingInt(id -> replicaCounts.count(id) + gains.count(id)))
-            .ifPresent(gains::add);
-      }
+    Map<String, NavigableSet<Target>> targetsByZone = new TreeMap<>();
+    for (Node node : survivors) {
+      targetsByZone
+          .computeIfAbsent(node.zone(), _ -> new TreeSet<>(Target.BY_LOAD))
+          .add(new Target(node, replicaCounts.count(node.id())));
+    }
+    for (List<Integer> replicas : replicaSetsByNode.get(lostId)) {
+      List<String> usedZones = listZones(replicas.stream().filter(id -> id != lostId).toList());
+      targetsByZone.entrySet().stream()
+          .filter(zone -> Collections.frequency(usedZones, zone.getKey()) < zoneLimit)
+          .flatMap(
+              zone ->
+                  zone.getValue().stream()
+                      .filter(target -> !replicas.contains(target.node().id()))
+                      .findFirst()
+                      .stream())
+          .min(Target.BY_LOAD)
+          .ifPresent(
+              target -> {
+                Set<Target> targets = requireNonNull(targetsByZone.get(target.node().zone()));
+                targets.remove(target);
+                targets.add(new Target(target.node(), target.replicaCount() + 1));
+                gains.add(target.node().id());
+              });
     }
     return gains;
   }
