@@ -268,3 +268,42 @@ would spool what it compacts while a member lacks it, up to a budget of disk spa
 Question: does a site load, serve, refill and verify the brief's whole data set? Three replicas take 2.3 TB, so 105 nodes of 2 cores fill 85% of their root disks.
 At the 1,850 records per core-second of the first trial, the load takes 17 minutes and the whole run about 145 core-hours. The slowest machine sets the pace of a load, so
 120 are started, and a loop of 8 s selects the fastest 105.
+
+**The run reached 239 million records, and did not serve its share of the peak.** Commit `f66831c3`, 1,680 partitions, 2 shards and 3 GiB of heap on 8 GB per node,
+eight clients of 4 cores, one run of 154 core-hours. The machines' scores in the selection ranged from under 5,000 to 23,400, and the slowest kept had 6,900.
+
+| Step | Result |
+| --- | --- |
+| Load | 239 million records in 1,365 s, or 175,000 a second, with no failure. The rate stayed near that from the second minute on. It was stopped there to leave budget for the other steps. |
+| Disk | 12.5 GB per node, or 1.83 KB per replica |
+| Snapshots during the load | None, although some machines lost 0.9 of their 2 cores. This was the first use of the paced bulks; there is no run without them. |
+| The mix, rising from 18,000 to 90,000 operations/s, from cold, with one node destroyed | **Collapsed.** About 9,000 a second succeeded, at a p99 of 14 s, and 1.26 million failed in 115 s. The phase at 150,000 was not started. |
+| The mix at 18,000 a second, three minutes later | No failure. Write p50/p99 209/666 ms, read 91/343, page 596/3,215. An operation caused 48 messages, against 1.9 on 5 x 9. |
+| Refill of the destroyed node | About 530 s for 12.5 GB. It ran at 10 MB/s during the collapse and 30 to 50 afterward, beside a `curie verify` and lighter loads. |
+| `curie verify` | 115 s during the refill, and 106 s after it, with all replicas compared. No difference. |
+
+The first client reported no wrong answer in any phase. The benchmark's final reads were skipped. By extrapolation, 400 million records take 21 GB per node, 38 minutes to load and 3 minutes to verify.
+
+**The projection of the load was wrong by half.** The median node's shards were only 45% busy, but those of the five control members were 85% busy. They received 21,000 packets a second against 8,300,
+probably reads of the epoch register, and every bulk waits for its slowest part. The coordinator changed about eight times a minute throughout; whether by elections or by reduced weights was not examined.
+A site of 210 shards needs larger control members, or control members without partitions. Neither was tried.
+
+**Pages are the likely cause of the collapse.** All shards were 85% busy with about 18,000 packets a second and hardly any disk reads, and applying took 1% of their time.
+
+- A cover has 70 shards. Postcode pages alone, at 1,500 a second, caused 317 messages each, the idle traffic included. With one postcode per 1,000 cases, most have too few open cases to fill a page from a few shards.
+- Lookups by patient ask the whole cover until the [directory](term-routing.md) is built. Every directory scans every source's index, and only as fast as lookups arrive. Those scans took 8 to 15% of two
+  profiled nodes, and the phase of lookups alone was slower than that of postcode pages. No metric shows the build's progress, so it is not known that it ended.
+- Requests that wait for seconds are retried, so an overloaded site completed half of what it served at 18,000 a second.
+- The coordinator spent 25% of its process's time in `PlacementRisks`. Once the disks are half full, every status planned the loss of each node with a pass over all nodes per replica. It now keeps each zone's
+  nodes ordered by load. That change was not timed.
+
+This set-up is a poor model of the brief's site: it has 2.6 times the nodes and shards of 40 nodes with 2 shards, on small machines, only because their disks are small. Release 0.1.0 had shown that 100 such nodes serve no more than 40, so
+the miss was predictable. It does show that **throughput per core does not stay within 20% at 100 nodes**, and it leaves open whether 40 nodes serve 400 million records.
+
+### What remains
+
+- The directory's build should not repeat each scan for every subscriber. A source could scan once, and keep the hashes by slice until all directories have fetched them. It also needs a metric.
+- Pages of small terms need fewer shards than a cover. The options are in [page-fan-out.md](page-fan-out.md).
+- Two busy partitions of one leader are still separated only once that leader is slow. A shard sees the log growth of all its replicas, so it could hand its second busy partition to a follower that leads none, and
+  ask for it back only when it leads none itself. On 5 x 9, the busiest shards' loads followed steal time and the down node, so this was not built.
+- A site's replicas fall out of the log under deltas from other sites, as in the load of 5 x 9, and after any restart at the peak. See [above](#a-follower-that-lags-gets-snapshots).
