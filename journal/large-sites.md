@@ -242,7 +242,7 @@ No checked answer was wrong. Only the last phase was followed by the final reads
 - **At twice the share the two shard threads are the limit.** They were 87% busy at the median, while the machine used 2.6 of its 4 cores. The site with two slow machines fell
   15 s behind and refused most of the failed requests. Its healthy neighbor of those two had taken nearly all their leaderships.
 - **The heal of 6.75 million keys, with writes stopped and all nodes up, converged in 122.5 s**, and was written back after 165 s. A row cost 143 µs and 3.9 KB of disk writes.
-  The nodes used 3.1 to 3.7 cores, so the processors limited it and not the links. The slowest site had 90% after 90 s, and all after 115 s. The heal under load was not run.
+  The nodes used 3.1 to 3.7 cores, so the processors limited it and not the links. The slowest site had 90% after 90 s, and 98% after 113 s. The heal under load was not run.
 - **The load was acknowledged at 104,000 records a second, but took 176 s until all sites had it.** Site 1 fell 110 s behind and needed a catch-up.
 - **The comparison took 133 s.** The median node was done in about 45 s. One slow machine was still installing snapshots then, and took the rest.
 
