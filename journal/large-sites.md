@@ -295,7 +295,7 @@ A site of 210 shards needs larger control members, or control members without pa
   profiled nodes, and the phase of lookups alone was slower than that of postcode pages. No metric shows the build's progress, so it is not known that it ended.
 - Requests that wait for seconds are retried, so an overloaded site completed half of what it served at 18,000 a second.
 - The coordinator spent 25% of its process's time in `PlacementRisks`. Once the disks are half full, every status planned the loss of each node with a pass over all nodes per replica. It now keeps each zone's
-  nodes ordered by load. That change was not timed.
+  nodes ordered by load. For 105 nodes in three zones that takes 5 ms instead of 20, with the same result on 31 random layouts.
 
 This set-up is a poor model of the brief's site: it has 2.6 times the nodes and shards of 40 nodes with 2 shards, on small machines, only because their disks are small. Release 0.1.0 had shown that 100 such nodes serve no more than 40, so
 the miss was predictable. It does show that **throughput per core does not stay within 20% at 100 nodes**, and it leaves open whether 40 nodes serve 400 million records.

@@ -3,11 +3,8 @@ package io.curie.control.layout;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
-import java.util.NavigableSet;
-import java.util.Set;
-import java.util.TreeSet;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multiset;
 import io.curie.control.api.HostStatus;
 import io.curie.control.api.SiteLayout;
@@ -19,7 +16,10 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /** Finds the single failures that a layout would not survive, or could not repair. */
