@@ -50,4 +50,7 @@ but an independent reading found a second wait, for the snapshots that read the 
 
 A later seed found that a node which is not yet in the layout could not open one: it waited for an announcement of the pin, and such a node gets none, and knows no coordinator. It now asks all control members, and reads the register.
 
+In a rolling restart, two replicas had lost a snapshot, the third did not answer, and the read got `overloaded`, which a client retries in vain. That is now `snapshot_expired`.
+Only that seed showed it; two scripted scenarios passed without the change, and were not kept.
+
 The first test of a catch-up passed without the code for staged erasures: its writes fit the backlog, so no catch-up happened. Two mutations now guard that code and the setting back.

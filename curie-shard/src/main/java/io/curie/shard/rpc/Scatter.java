@@ -52,9 +52,9 @@ public final class Scatter<R extends ReplicaReply> {
   private final BitSet unanswered;
   private final Map<Address, BitSet> excluded;
   private final Map<Address, BitSet> buildingByShard = new HashMap<>();
+  private final Map<Address, BitSet> withoutSnapshotByShard = new HashMap<>(0);
   private final Set<Address> shardsWithoutHistory = new HashSet<>();
   private final BitSet refusedForNow = new BitSet();
-  private final BitSet withoutSnapshot = new BitSet();
   private int retryCount;
   private boolean hasFailed;
 
@@ -185,7 +185,7 @@ public final class Scatter<R extends ReplicaReply> {
     // A replica that has refused may have the index.
     if (isBuilding(partitions) && !partitions.intersects(refusedForNow)) {
       fail(INDEX_BUILDING);
-    } else if (isSnapshotLost(partitions) && retryCount >= MIN_SNAPSHOT_RETRY_COUNT) {
+    } else if (retryCount >= MIN_SNAPSHOT_RETRY_COUNT && isSnapshotLost(partitions)) {
       fail(SnapshotRef.LOST);
     } else {
       excluded.values().forEach(refused -> refused.andNot(partitions));
@@ -194,21 +194,22 @@ public final class Scatter<R extends ReplicaReply> {
     }
   }
 
-  /** Returns whether a replica lacks the snapshot of a partition, and none has asked for time. */
+  /** Returns whether two replicas lack a partition's snapshot, or one while none asks for time. */
   private boolean isSnapshotLost(BitSet partitions) {
     return partitions.stream()
-        .anyMatch(partition -> withoutSnapshot.get(partition) && !refusedForNow.get(partition));
+        .anyMatch(
+            partition ->
+                countShards(withoutSnapshotByShard, partition)
+                    > (refusedForNow.get(partition) ? 1 : 0));
+  }
+
+  private static long countShards(Map<Address, BitSet> partitionsByShard, int partition) {
+    return partitionsByShard.values().stream().filter(listed -> listed.get(partition)).count();
   }
 
   /** One replica's answer proves nothing, because a refilled node builds its indexes alone. */
   private boolean isBuilding(BitSet partitions) {
-    return partitions.stream()
-        .anyMatch(
-            partition ->
-                buildingByShard.values().stream()
-                        .filter(building -> building.get(partition))
-                        .count()
-                    > 1);
+    return partitions.stream().anyMatch(partition -> countShards(buildingByShard, partition) > 1);
   }
 
   private void onReply(Assignment assignment, ReplicaReply reply) {
@@ -230,7 +231,7 @@ public final class Scatter<R extends ReplicaReply> {
       case ReplicaReply.Unreadable(BitSet refused) -> onRefusal(assignment, refused);
       case ReplicaReply.TimedOut(BitSet refused) -> onRefusal(assignment, refused);
       case ReplicaReply.SnapshotMissing(BitSet missing) -> {
-        withoutSnapshot.or(missing);
+        withoutSnapshotByShard.computeIfAbsent(assignment.shard(), _ -> new BitSet()).or(missing);
         reassign(assignment, missing);
       }
       case ReplicaReply.Unknown _, ReplicaReply.NotSent _ ->
