@@ -74,3 +74,29 @@ An independent test then ran one job in two sites of a split, which our property
 A property test with a concurrent job found three more such cases in 3,000 seeds, such as a counter left at 0 and an empty record that vanished.
 
 Subtractions are idempotent increments whose id is that of the write. A concurrent assignment in another site is lowered by them. Giving each of a job's increments a run of its own would fix that, and would grow the record with each one.
+
+## Cost
+
+The target for a write with history was 1.4 times the CPU. **It is met only with one replica.** We ran `curie bench --workload registry --mix write` in a closed loop of 200, on tables
+with and without history in turn, for 12 s each. All nodes and the client shared three cores of a busy machine, so the JIT was not fully warm in the larger cluster.
+
+| Cluster | Server CPU per write, without; with | Ratio | Allocation | Store writes | Bytes to peers |
+| --- | --- | --- | --- | --- | --- |
+| 2 sites of 1 node | 95, 99 µs; 133, 130, 138 µs | 1.38 | 24; 70 kB | 2.7; 8.1 | 0.16; 0.32 kB |
+| 2 sites of 3 nodes | 247, 258 µs; 450, 405 µs | 1.7 | 57; 189 kB | 8.7; 22 | 1.6; 3.0 kB |
+
+In a profile of 530 samples in the smaller cluster, `RecordedWrite.appendDelta` had 10% and `HistoryLog.addDelta` 11%. We have tried none of these remedies:
+
+- `appendDelta` applies the deltas to a copy of the record, and the write then applies them again. That copy is 16% of the allocation. Computing the effect after the real apply would save it.
+- Each replica stores a row, an index row and a feed entry for each write, while it merges a hot record's writes in its cache. One index row and one feed entry for a run of sequences would remove most of two of the three.
+- `convertToRow` builds a whole `CrdtRecord` only to encode it, which is 6% of the allocation.
+
+For tables without history, `StreamCostBenchmark 3 12 15000` allocated 41,045 bytes per request before the feature and 41,261 after it (means of three runs, +0.5%).
+Its CPU time varied from 161 to 226 µs, which hides any difference.
+
+In two new sites of one node on those cores, `curie import` changed one field of 50,000 small records in 10.7 s. The dry run of its revert took 5.5 s, the revert 11.2 s, and a repetition 6.2 s.
+
+## Simulation
+
+Of 310 seeds with history, two failed because of it, as told above. Three others failed the check of availability after the faults, with a change feed, a snapshot read and a batch.
+The mutations `history-follows-catch-up` and `erasure-removes-history` fail seeds 1 and 3.
