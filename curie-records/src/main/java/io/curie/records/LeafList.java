@@ -13,8 +13,8 @@ import java.util.List;
 final class LeafList {
   private static final int LEAF_OVERHEAD_BYTES = 128;
 
-  /** Two references and an abbreviation. */
-  private static final int COPIED_BYTES_PER_LEAF = 3 * Long.BYTES;
+  /** Two compressed references and an abbreviation. */
+  private static final int COPIED_BYTES_PER_LEAF = 4 * Long.BYTES;
 
   private final List<Leaf> leaves;
 

@@ -1,5 +1,8 @@
 package io.curie.storage;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -8,11 +11,17 @@ import org.jspecify.annotations.Nullable;
  * not be modified. Not thread-safe, but any number of threads may read it.
  *
  * <p>Consecutive keys form groups, whose first keys are in another such list. All keys in a group's
- * range have the prefix that its first key shares with the next group's. A search compares the
- * eight bytes after that prefix, and reads a key only if those are equal.
+ * range have the prefix that its first key shares with the next group's. A search compares the 24
+ * bytes after that prefix, and reads a key only if those are equal.
  */
 public final class SortedKeys {
   private static final int MAX_GROUP_SIZE = 24;
+
+  /** The length of an abbreviation. With one word, most keys of a composite index are equal. */
+  private static final int WORD_COUNT = 3;
+
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   private byte[][] keys;
   private long[] abbreviations;
@@ -26,7 +35,7 @@ public final class SortedKeys {
 
   public SortedKeys() {
     keys = new byte[][] {{}};
-    abbreviations = new long[1];
+    abbreviations = new long[WORD_COUNT];
     size = 1;
     groups = new int[] {0, 0, 1};
   }
@@ -34,7 +43,7 @@ public final class SortedKeys {
   private SortedKeys(SortedKeys source) {
     size = source.size;
     keys = Arrays.copyOf(source.keys, size);
-    abbreviations = Arrays.copyOf(source.abbreviations, size);
+    abbreviations = Arrays.copyOf(source.abbreviations, WORD_COUNT * size);
     groups = source.groups.clone();
     groupKeys = source.groupKeys == null ? null : source.groupKeys.copy();
   }
@@ -55,24 +64,21 @@ public final class SortedKeys {
   /** Returns the index of the last key that is not above {@code key}. */
   public int findFloor(byte[] key) {
     int group = groupKeys == null ? 0 : groupKeys.findFloor(key);
-    long abbreviation = abbreviate(key, groups[2 * group + 1]);
+    int prefixLength = groups[2 * group + 1];
+    long first = readWord(key, prefixLength);
+    long second = readWord(key, prefixLength + Long.BYTES);
+    long third = readWord(key, prefixLength + 2 * Long.BYTES);
     int low = getStart(group);
-    int end = getStart(group + 1);
-    // Unlike a binary search, these loads overlap, and no branch depends on them.
-    int belowCount = 0;
-    int equalCount = 0;
-    for (int index = low + 1; index < end; index++) {
-      belowCount += abbreviations[index] < abbreviation ? 1 : 0;
-      equalCount += abbreviations[index] == abbreviation ? 1 : 0;
-    }
-    low += belowCount;
-    for (int high = low + equalCount; low < high; ) {
+    for (int high = getStart(group + 1) - 1; low < high; ) {
       int middle = (low + high + 1) >>> 1;
-      if (Arrays.compareUnsigned(keys[middle], key) <= 0) {
-        low = middle;
-      } else {
-        high = middle - 1;
-      }
+      int cell = WORD_COUNT * middle;
+      int order =
+          4 * Long.compare(abbreviations[cell], first)
+              + 2 * Long.compare(abbreviations[cell + 1], second)
+              + Long.compare(abbreviations[cell + 2], third);
+      boolean isAbove = (order != 0 ? order : Arrays.compareUnsigned(keys[middle], key)) > 0;
+      low = isAbove ? low : middle;
+      high = isAbove ? middle - 1 : high;
     }
     return low;
   }
@@ -84,11 +90,11 @@ public final class SortedKeys {
     int group = groupKeys == null ? 0 : groupKeys.findFloor(key);
     if (size == keys.length) {
       keys = Arrays.copyOf(keys, size + 2 + size / 2);
-      abbreviations = Arrays.copyOf(abbreviations, keys.length);
+      abbreviations = Arrays.copyOf(abbreviations, WORD_COUNT * keys.length);
     }
     moveKeys(index, index + 1, group);
     keys[index] = key;
-    abbreviations[index] = abbreviate(key, groups[2 * group + 1]);
+    abbreviateKey(index, groups[2 * group + 1]);
     splitIfLarge(group);
   }
 
@@ -115,7 +121,12 @@ public final class SortedKeys {
   /** Moves all keys from {@code fromIndex}, by which {@code group} grows or shrinks. */
   private void moveKeys(int fromIndex, int toIndex, int group) {
     System.arraycopy(keys, fromIndex, keys, toIndex, size - fromIndex);
-    System.arraycopy(abbreviations, fromIndex, abbreviations, toIndex, size - fromIndex);
+    System.arraycopy(
+        abbreviations,
+        WORD_COUNT * fromIndex,
+        abbreviations,
+        WORD_COUNT * toIndex,
+        WORD_COUNT * (size - fromIndex));
     size += toIndex - fromIndex;
     for (int cell = 2 * group + 2; cell < groups.length; cell += 2) {
       groups[cell] += toIndex - fromIndex;
@@ -145,16 +156,27 @@ public final class SortedKeys {
     int prefixLength = end == size ? 0 : Arrays.mismatch(keys[start], keys[end]);
     groups[2 * group + 1] = prefixLength;
     for (int index = start; index < end; index++) {
-      abbreviations[index] = abbreviate(keys[index], prefixLength);
+      abbreviateKey(index, prefixLength);
     }
   }
 
-  /** Orders keys as signed numbers, except that different keys may be equal. */
-  private static long abbreviate(byte[] key, int offset) {
-    long abbreviation = 0;
-    for (int index = offset; index < offset + Long.BYTES; index++) {
-      abbreviation = abbreviation << Byte.SIZE | (index < key.length ? key[index] & 0xFF : 0);
+  private void abbreviateKey(int index, int prefixLength) {
+    for (int word = 0; word < WORD_COUNT; word++) {
+      abbreviations[WORD_COUNT * index + word] =
+          readWord(keys[index], prefixLength + word * Long.BYTES);
     }
-    return abbreviation ^ Long.MIN_VALUE;
+  }
+
+  /** Returns eight bytes, padded with zeros, as a signed number that has their order. */
+  private static long readWord(byte[] key, int offset) {
+    long word = 0;
+    if (offset + Long.BYTES <= key.length) {
+      word = (long) LONG_VIEW.get(key, offset);
+    } else {
+      for (int index = offset; index < key.length; index++) {
+        word |= (key[index] & 0xFFL) << (Byte.SIZE * (offset + Long.BYTES - 1 - index));
+      }
+    }
+    return word ^ Long.MIN_VALUE;
   }
 }

@@ -47,7 +47,7 @@ final class SortedKeysTest {
   private static byte[] drawKey(Random random, List<byte[]> present) {
     byte[] base = present.get(random.nextInt(present.size()));
     int keptLength = Math.max(0, base.length - random.nextInt(8));
-    byte[] key = Arrays.copyOf(base, keptLength + random.nextInt(10));
+    byte[] key = Arrays.copyOf(base, keptLength + random.nextInt(random.nextInt(8) == 0 ? 40 : 6));
     for (int index = keptLength; index < key.length; index++) {
       key[index] = ALPHABET[random.nextInt(ALPHABET.length)];
     }
