@@ -49,6 +49,7 @@ while still taking 4% to 7% of a core. A C program showed the effect. One thread
 | At nice 10, with a scheduler slice of 0.1 or 0.3 ms for either thread or both | 3.2 to 3.8 |
 
 We had expected short slices to help. They made it worse. The compilers now yield once they have run for 10 s, and were neither running nor waiting for a third of a 5 s scan.
+That [slowed the reference run](flat-profile.md#the-regression-was-the-compiler), until they regained their priority with each new backlog.
 
 The collector of value files was missing from the list of background threads too. That list now names the threads that requests wait for, so a new thread is lowered by default.
 

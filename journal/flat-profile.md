@@ -28,9 +28,9 @@ The workload's first seconds discard about 230 methods at uncommon traps, and ne
 that phase had at most 20 traps in 15 s. The same would happen to a server whose load changes at its peak.
 
 `BackgroundThreads` now restores the compilers' priority when they are runnable for a whole scan period. That needs root or `RLIMIT_NICE`, which `ops/curie.service` grants. Without it, they stay lowered.
-With the profiler, the compilers then took a tenth of the CPU in one run, against 13% and 14%. Only 3% of the shards' time was in code that C2 had not compiled. What remains is a long tail of about 12 methods a second.
+Without the profiler, the compilers then took 8% to 11% of the CPU in the measured phase, instead of 13% to 17%. In a profile, only 3% of the shards' time was in code that C2 had not compiled. What remains is a long tail of about 12 methods a second.
 
-**The profiler overstates this stage.** Sampling allocations switches off the intrinsic of `Unsafe.allocateInstance`, through which each capturing lambda is allocated. Its slow path and the sampler took 4.5 µs.
+**The profiler overstates the total.** Sampling allocations appears to switch off the intrinsic of `Unsafe.allocateInstance`, through which each capturing lambda is allocated. Its slow path and the sampler took 4.5 µs.
 
 ### Compiler options that gained nothing
 
@@ -58,12 +58,27 @@ None changes a stored format or a token. The first five rows compare the profile
 | A merge renumbers an entry's stamp in place, and copies runs of entries with their headers. | None measurable |
 | A page keeps its rows, hashes a key only on demand, and preloads blocks only for several ranges. | Queries allocate 3.8 KB instead of 4.5. |
 | Short strings are written without a copy, and checked without two. A `where` is decoded into one map. | The client codec allocates 0.7 KB instead of 1.1. |
-| `SortedKeys` finds a leaf, or a block of the write buffer, by eight-byte abbreviations in groups of 24. | The two searches had taken 4.3 µs. They were not profiled again. |
+| `SortedKeys` finds a leaf, or a block of the write buffer, by abbreviations of 24 bytes after a group's prefix. | The two searches had taken 4.3 µs. In a loop with 64 KB of other work between searches, one took 173, 239 and 626 ns among 300, 3,000 and 40,000 leaves, against 196, 368 and 1,136. |
 | A leaf keeps its counts by prefix with its changes. A block's reader repeats no comparison that a shared prefix decides. An ordered page inserts its hits. | See the patterns below. |
 | A multi-get borrows its records, and stamps them with their entries' ids instead of a digest of all values. | Those digests had been 14 of 340 µs. |
 | A large record searches its segments from the last position, and parses each once per merge. | Not measured. The searches and the second parse had been 9 of 93 µs of a large set's edit. |
 
 Guava's streaming SipHash took 0.60 µs per operation and the new one 0.27, in two profiles on four shared cores. A test compares both hashes with Guava's, because tokens and logged contexts depend on them.
+
+**A failed first version** of `SortedKeys` had abbreviations of eight bytes. Terms such as `disease-12` share those, so most comparisons read a key, and a profile showed the search at twice its former cost.
+The patterns below ran with that version.
+
+## Result
+
+The reference run's saturation, on 32 idle cores and without the profiler. The baseline is 20090ca4 without the compilers' change, and the other has only this entry's changes besides. Each ran twice, alternately.
+
+| | Before | After |
+| --- | --- | --- |
+| Server CPU µs per operation | 234; 213 | 178; 203 |
+| Operations/s | 63,265; 70,352 | 79,646; 70,621 |
+| KB allocated per operation | 43.4; 43.0 | 35.6; 37.1 |
+
+No request failed and no answer was wrong. The mean fell to 0.85, but the two pairs gave 0.76 and 0.95, so that figure is rough. The compilers explain about half of it.
 
 ## Other workloads
 

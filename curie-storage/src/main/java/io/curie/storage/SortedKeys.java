@@ -73,9 +73,9 @@ public final class SortedKeys {
       int middle = (low + high + 1) >>> 1;
       int cell = WORD_COUNT * middle;
       int order =
-          4 * Long.compare(abbreviations[cell], first)
-              + 2 * Long.compare(abbreviations[cell + 1], second)
-              + Long.compare(abbreviations[cell + 2], third);
+          4 * Integer.signum(Long.compare(abbreviations[cell], first))
+              + 2 * Integer.signum(Long.compare(abbreviations[cell + 1], second))
+              + Integer.signum(Long.compare(abbreviations[cell + 2], third));
       boolean isAbove = (order != 0 ? order : Arrays.compareUnsigned(keys[middle], key)) > 0;
       low = isAbove ? low : middle;
       high = isAbove ? middle - 1 : high;
