@@ -131,3 +131,31 @@ No refused write appeared. The test's write buffer has 3 KB, so production sizes
 | `ResumedCommandTest`, `SequenceLogTest`, `HeapEstimator` | The deleted cases tested code that was deleted with them. `LargeAdmissionTest` bounds the growth of the buffers instead of their size, and more tightly. |
 | `FatalErrorTest`, `DamagedSiteTest` | As strict. They damage value files now, and `RocksStorageTest` still damages RocksDB's. |
 | `RecoveryTest.erasedValuesLeaveEveryFile` | Unchanged, but weaker: its record is too small for a value file. It now also erases a large one, in a bulk. |
+
+## Snapshots, batches and history
+
+The same model read each feature for ways to break a promise, and ran it on two sites of three or seven processes, with cuts, kills, pauses, wipes, restarts of a site and node changes.
+Kills and second cuts also fell inside catch-ups of about 20,000 keys.
+
+| Trial | Result |
+| --- | --- |
+| Over 900 reports, each on a new or a minute-old snapshot. Counts, sums, pages and multi-gets were compared with its scan. | No difference, and no erased record |
+| 20,571 atomic transfers among 10 hot keys, with retries. Multi-gets, pairs of gets, snapshots, backups and the final state had to hold whole batches, and each refused one had to be absent. | No violation |
+| The histories of those keys in both sites, and after a restore of all sites from a chain of backups | Equal, with one entry per write |
+| 14,700 records reverted in one site, and in two during a split, against a table that never got the job | Led to the last finds below |
+
+| Find, all before a release | Why the authors' tests missed it |
+| --- | --- |
+| An erasure left history in value files, although the site said `purged` | The simulator has no value files, and the purge looked only for rows that remain |
+| A batch's check `"require": "absent"` created an empty record | Only `exists` and `unchanged` were tested as pure checks |
+| A revert doubled a counter that the job had removed in two sites, and kept half of a record that it had created in two | The job wrote a record in one site at a time |
+| A revert subtracted from a counter that had been replaced while the history was off | Only registers were compared with the record |
+| A revert did not restore a record that a user and the job had created concurrently, and the job had then deleted | 4 of 1,500 random cases |
+
+One wrong alarm: a site that had purged during a cut still said `purged` just before the other site's concurrent writes reached its log. It then purged again, as the manual says.
+
+The changed `OutageScenarioTest` tested only a busy site, and now tests an idle one again. The changes to `ExamplesTest`, `RecoveryTest` and `InterruptedBatchTest` keep their strictness.
+
+**Open:** one node with a heap of 300 MiB exited with `OutOfMemoryError` around a catch-up, in 1 of about 18 such heals. Others needed full collections, which left 181 and 207 MiB. In a dump of one of those runs,
+two clients' snapshots retained 80 MiB of write buffers, the cache had 60, the live buffers 25, and 29 were the unused ends of regions. The exit itself has no dump, and no control ran without snapshots.
+A snapshot could give its buffers up once they are checkpointed, but only if a checkpoint ended exactly at its instant.
