@@ -98,5 +98,5 @@ In two new sites of one node on those cores, `curie import` changed one field of
 
 ## Simulation
 
-Of 310 seeds with history, two failed because of it, as told above. Three others failed the check of availability after the faults, with a change feed, a snapshot read and a batch.
+Of 340 seeds with history, two failed because of it, as told above. Four others failed the check of availability after the faults, with a change feed, a snapshot read and two batches.
 The mutations `history-follows-catch-up` and `erasure-removes-history` fail seeds 1 and 3.
