@@ -33,7 +33,7 @@ These costs expand into idle time and shrink under load, so **a core that is bus
 ## What was changed
 
 With the first three of these changes, and others to the store and the streams, three shortened reference runs had a p99 of 10.2 to 11.6 ms at 9,000/s and of 29 to 31 ms at 45,000/s.
-**The target is missed**, and what makes that remaining p99 has not been traced on an idle machine. No reference run separates the changes. The figures below are from a shared machine or from the simulator.
+**The target is missed**, and [a later trace](traced-tail.md) shows why. No reference run separates the changes. The figures below are from a shared machine or from the simulator.
 
 ### Compilers yield once their backlog has ended
 
@@ -111,8 +111,7 @@ Those medians include checkpoints that a caller awaited, which were not spread. 
 | Idea | Expected gain | Obstacle |
 | --- | --- | --- |
 | Keep the delta logs' chunks in reused buffers | About 2 ms of a 9 ms pause | `SequenceLog.read` returns views of a chunk. Each holder must first be shown to end before the chunk's truncation. |
-| Close idle groups of idempotency records between checkpoints | Part of a stall of 5 to 15 ms every 30 s | None known |
 | No heartbeat and no tick for an [idle group](read-barriers.md#what-remains) | About 1%. With 80 groups and 3,000 operations/s per node, ticks took 0.4% of the CPU, and all of Raft 4%. | It changes failure detection. |
-| A leader's read asks one follower | An estimated quarter of the frames at 9,000/s, and an eighth at 45,000/s | Reads would wait for that follower's pauses. |
-| One read round in flight per peer | Fewer frames near saturation | A held request reaches a busy peer just after its poll, and waits for another whole iteration. |
 | Binary audit records | At most 4 µs | Operators read the files with `zstdcat`. |
+
+Asking one follower, and one round in flight per peer, [were built later](frames-per-operation.md).

@@ -29,6 +29,9 @@ None of them changes what confirms a read: they only decide when, and whom, to a
 | One round in flight, and one follower | 3.96 | 1.99 | 3.9/12.2 | 3.1/11.1 | 8.0/19.2 | 2.72 |
 | Appends wait | 2.78 | 0.80 | 6.2/14.4 | 3.6/13.1 | 8.6/21.3 | 1.99 |
 | Queries take turns | 2.08 | 0.84 | 6.0/12.7 | 3.5/11.2 | 9.1/21.2 | 1.16 |
+| **Both followers again, and only slow round trips** | 2.07 | 0.83 | 6.0/13.4 | 3.4/12.3 | 9.1/22.2 | 1.19 |
+
+The last row's code has 0.62 frames per request with 3 nodes, and 1.17 with 9. So a site of 40 still needs 1.8 times the frames of a site of 9, mostly for the replies to pages.
 
 ## Processes
 
@@ -50,7 +53,8 @@ Here every round trip counted as slow. CPU time is that of the shard's thread. T
 ## Decision
 
 **On loopback, a third fewer frames saved 1% to 2%, and below saturation raised the p99 by about 1 ms.** So batches are held only while the smoothed round trip to that peer is at least 1.5 ms,
-which means a slow network or busy shards. Faster peers are asked at once, as before.
+which means a slow network or busy shards. Faster peers are asked at once, as before. With that rule, the reference run had 1.40 frames per operation at 45,000/s, and 0.24 at saturation.
+A site of 24 nodes on loopback held next to nothing at any rate. **The gain on a slow network is shown only in the simulator.**
 
 Asking one follower was removed. Behind slow round trips both followers are asked all the time anyway. On loopback the iterations hardly fell with the frames, probably because the hedge's timer woke the shard instead.
 

@@ -32,6 +32,17 @@ One client sends at most 32 queries in a row to a shard, so a burst or a stopped
 
 The calls batch well, but the replies less so, because each leaves when its own barrier ends. A longer cycle saves little more, and would make the bursts of a workload of only queries long.
 
+**Processes.** One site of 24 nodes, each with one core and one shard, had 312 partitions, 300,000 records and TLS. Six clients on the same machine switched between random gateways and turns every second, for 7 s each in all.
+A page calls at most 8 nodes there. CPU time is that of the shards' threads. No request failed, and no answer was wrong.
+
+| Random gateways / turns | Frames per operation | µs per operation | Median page, ms |
+| --- | --- | --- | --- |
+| 45,000/s | 4.39 / 3.63 | 346 / 314 | 2.7 / 4.2 |
+| 70,000/s | 2.76 / 2.20 | 229 / 210 | 7.8 / 8.6 |
+| Closed loop, about 95,000/s | 1.94 / 1.33 | 177 / 151 | 15.1 / 15.7 |
+
+The p99 was 40 to 100 ms with either variant. The load generator had only 8 cores, and probably set both that and the closed loop's rate. No run on separate machines has used turns.
+
 ## Limits
 
 HTTP and Python clients gain nothing. With 80 shards a turn lasts 0.6 ms, so clients whose clocks differ by more batch only their own queries.
