@@ -52,7 +52,9 @@ With skewed keys, windows of 10 s had a write p99 from 5.5 ms, when the machine 
 | A young generation of 4% instead of 15% | 23; 18. Pauses were still 8 to 20 ms, and five times as frequent. |
 | ZGC | 23; 17, while the host took 0.8 cores |
 
-These differ by less than the machine's noise, so no option was changed.
+A second load, followed by 18 minutes at the peak, gave the figures of sizing.md. Twice the peak with skewed keys had a write p99 of 24 ms in one run and 41 in the other. The process grew from 1.5 GiB beyond its heap and cache after the first load to 3.2 GiB after the second run. Its native caches fill slowly, but a leak was not ruled out.
+
+The experiments differ by less than the machine's noise, so no option was changed.
 
 ## Scans
 
