@@ -133,6 +133,16 @@ A run in between lost a third of its cores to the host's other tenants, so its t
 
 **The lost leaderships** of idle heals are probably planned transfers. The bulk writes just before each such heal made the coordinator log slow nodes and move their load, which returns within a minute. After a split of 45 s, none was lost.
 
+## A hot term and a mass delete
+
+Commit 63350b93 ran on two sites of one node, which shared four busy cores with the generator. These figures do not compare with those of other releases.
+
+`--workload hot-term --records 5000000 --duration 5 --split 10`, two runs. The term takes writes as fast as cold terms do: 66,000 and 72,000 a second, against 70,000 and 64,000. Both heals took 12 s.
+**In the next 5 s, 1,000 pages and counts a second overloaded the shards:** their median was about 200 ms and their p99 2 s, against 2 ms and 0.4 to 0.6 s before the split. A query took 1.8 ms of CPU instead of 0.6.
+We suspect that a count resolves the tags of many leaves until the sweep has passed; that was not profiled. The final comparisons had not ended after 207 and 432 s, so the removal did not run. With 400,000 records, all phases passed, and a comparison took 20 s.
+
+`--workload mass-delete --records 300000 --duration 30`, one run. The 270,000 deletes took 21 s, and none failed. After 30 s more, the disk had fallen from 1.6 to 0.58 GB, and 23,683 tombstones remained.
+
 ## What remains
 
 - **The p99 under load is ten times normal,** against a target of 1.5. The nodes used 85% of their cores, so a lower share would trade time for latency. The worst windows are those of the drain and the admission.
