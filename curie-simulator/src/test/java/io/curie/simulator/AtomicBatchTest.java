@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -155,6 +156,23 @@ final class AtomicBatchTest {
         .hasSize(150)
         .allSatisfy(read -> assertThat(Set.copyOf(BatchScript.listCounts(read))).hasSize(1));
     assertThat(sites.awaitTotalCount()).isEqualTo(150 * 5);
+  }
+
+  /** An aborted attempt that still waited for a lock would take it later, and delay the others. */
+  @Test
+  void burstsOfOverlappingBatchesOnSlowDisksLeaveNoBacklog() {
+    sites.cluster.getNodes(0).forEach(node -> node.setSyncNanos(13_000_000));
+    var random = new Random(1);
+    List<Response> responses = new ArrayList<>();
+    for (int index = 0; index < 200; index++) {
+      List<String> batchKeys =
+          random.ints(0, 6).distinct().limit(3).mapToObj(id -> "k" + id).toList();
+      sites.cluster.submit(0, BatchScript.createIncrements(null, batchKeys), responses::add);
+      sites.runSeconds(index % 25 == 24 ? 0.5 : 0.001);
+    }
+    sites.runSeconds(2);
+
+    assertThat(responses).hasSize(200).noneMatch(Response.Failure.class::isInstance);
   }
 
   @Test

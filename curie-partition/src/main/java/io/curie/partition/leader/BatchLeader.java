@@ -12,6 +12,7 @@ import io.curie.partition.state.WriteId;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Response.Failure;
 import io.curie.runtime.Clock;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -36,6 +37,10 @@ public final class BatchLeader {
   private final WriteHolds writeHolds;
   private final LockWaiters lockWaiters;
   private final EpochHolds epochHolds;
+
+  /** The attempts whose {@link BatchCommand.Prepare} has no result yet, unless they are aborted. */
+  private final Set<WriteId> preparingAttempts = new HashSet<>();
+
   private Set<WriteId> polledAttempts = Set.of();
   private boolean isClosed;
 
@@ -78,6 +83,28 @@ public final class BatchLeader {
    */
   public void runCommand(
       BatchCommand command, long deadlineNanos, long catalogEpoch, Consumer<ApplyResult> callback) {
+    if (command instanceof BatchCommand.Prepare(BatchIntent intent)) {
+      preparingAttempts.add(intent.attempt());
+      proposeCommand(
+          command,
+          deadlineNanos,
+          catalogEpoch,
+          result -> {
+            preparingAttempts.remove(intent.attempt());
+            callback.accept(result);
+          });
+    } else {
+      proposeCommand(command, deadlineNanos, catalogEpoch, callback);
+    }
+  }
+
+  /** Keeps an aborted attempt that waits for a lock from taking it. */
+  public void cancelPrepare(WriteId attempt) {
+    preparingAttempts.remove(attempt);
+  }
+
+  private void proposeCommand(
+      BatchCommand command, long deadlineNanos, long catalogEpoch, Consumer<ApplyResult> callback) {
     var write =
         new PendingWrite(
             _ -> new Command.Batch(command).toBytes(), deadlineNanos, catalogEpoch, callback);
@@ -104,9 +131,12 @@ public final class BatchLeader {
   private void prepareIntent(BatchCommand.Prepare prepare, PendingWrite write) {
     BatchIntent intent = prepare.intent();
     Runnable retry =
-        () -> runCommand(prepare, write.deadlineNanos(), write.catalogEpoch(), write.callback());
+        () ->
+            proposeCommand(prepare, write.deadlineNanos(), write.catalogEpoch(), write.callback());
     RecordKey lockedKey = table.findLockedKey(intent);
-    if (isHeld(intent) || (lockedKey != null && !mayWait(intent, lockedKey, write))) {
+    if (!preparingAttempts.contains(intent.attempt())
+        || isHeld(intent)
+        || (lockedKey != null && !mayWait(intent, lockedKey, write))) {
       write.complete(ApplyResult.reject(BatchTable.CONFLICT));
       return;
     }

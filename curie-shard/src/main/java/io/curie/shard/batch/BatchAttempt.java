@@ -10,8 +10,6 @@ import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Response;
 import io.curie.protocol.Response.Failure;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -36,7 +34,6 @@ final class BatchAttempt {
   private final long timestampMillis;
   private final WriteId id;
   private final BatchManifest manifest;
-  private final List<Integer> answeredPartitions = new ArrayList<>();
   private Phase phase = Phase.VOTING;
   private int voteCount;
   private boolean hasHold = true;
@@ -92,9 +89,8 @@ final class BatchAttempt {
   }
 
   private void onVote(int partition, Response.WriteResult vote) {
-    answeredPartitions.add(partition);
-    if (phase == Phase.ABORTED) {
-      sendAbort(partition);
+    if (phase == Phase.ABORTED && !vote.equals(BatchTable.CONFLICT)) {
+      sendAbort(partition); // The first abort may have preceded the intent.
     }
     if (phase != Phase.VOTING) {
       return;
@@ -138,6 +134,7 @@ final class BatchAttempt {
   }
 
   private void abortInHome(Consumer<Boolean> callback) {
+    leader.cancelPrepare(id);
     run.runInHome(
         leader,
         new BatchCommand.Abort(id),
@@ -153,7 +150,7 @@ final class BatchAttempt {
   private void abortOtherPartitions() {
     phase = Phase.ABORTED;
     coordinator.removeAttempt(id);
-    answeredPartitions.forEach(this::sendAbort);
+    manifest.partitions().stream().filter(each -> each != run.getHome()).forEach(this::sendAbort);
   }
 
   /** Leaves the attempt to the recovery, which may commit it. */

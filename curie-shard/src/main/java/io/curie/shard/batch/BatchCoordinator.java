@@ -79,6 +79,7 @@ public final class BatchCoordinator {
       callback.accept(new ReplicaReply.Failed(BatchTable.UNFINISHED));
     } else if (request.command() instanceof BatchCommand.Abort(WriteId attempt)
         && !leader.hasIntent(attempt)) {
+      leader.cancelPrepare(attempt);
       callback.accept(records.toReply(replica, new ApplyResult.Acknowledged()));
     } else {
       leader.runCommand(
