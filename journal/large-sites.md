@@ -285,14 +285,17 @@ eight clients of 4 cores, one run of 154 core-hours. The machines' scores in the
 The first client reported no wrong answer in any phase. The benchmark's final reads were skipped. By extrapolation, 400 million records take 21 GB per node, 38 minutes to load and 3 minutes to verify.
 
 **The projection of the load was wrong by half.** The median node's shards were only 45% busy, but those of the five control members were 85% busy. They received 21,000 packets a second against 8,300,
-probably reads of the epoch register, and every bulk waits for its slowest part. The coordinator changed about eight times a minute throughout; whether by elections or by reduced weights was not examined.
+and every bulk waits for its slowest part. A lone site starts one epoch a second and a grant lasts at most 250 ms, so most of its writes read the epoch register. But the members sent only 1,700 more frames a second
+than other nodes, and the register had 3% of their profile, so that explains under half of the packets. The rest is unexplained. The coordinator changed about eight times a minute throughout; whether by elections or by reduced weights was not examined.
 A site of 210 shards needs larger control members, or control members without partitions. Neither was tried.
 
 **Pages are the likely cause of the collapse.** All shards were 85% busy with about 18,000 packets a second and hardly any disk reads, and applying took 1% of their time.
 
 - A cover has 70 shards. Postcode pages alone, at 1,500 a second, caused 317 messages each, the idle traffic included. With one postcode per 1,000 cases, most have too few open cases to fill a page from a few shards.
 - Lookups by patient ask the whole cover until the [directory](term-routing.md) is built. Every directory scans every source's index, and only as fast as lookups arrive. Those scans took 8 to 15% of two
-  profiled nodes, and the phase of lookups alone was slower than that of postcode pages. No metric shows the build's progress, so it is not known that it ended.
+  profiled nodes, and the phase of lookups alone was slower than that of postcode pages. No metric shows the build's progress, but by arithmetic it never ended. A step scans 8,192 postings, and follows the last after 3 ms per source. A source's 3.4 million
+  postings thus take 417 steps and at least 88 s, at 1,000 lookups a second or more. The site never had that long: five polls that time out move a subscription to another source, where it starts again, and the later
+  phases without failures add up to about 250 steps. So the overload that the missing directory caused also kept it from being built. On 80 shards the same arithmetic gives 12 s for 30 million records, and 154 s for 400 million.
 - Requests that wait for seconds are retried, so an overloaded site completed half of what it served at 18,000 a second.
 - The coordinator spent 25% of its process's time in `PlacementRisks`. Once the disks are half full, every status planned the loss of each node with a pass over all nodes per replica. It now keeps each zone's
   nodes ordered by load. For 105 nodes in three zones that takes 5 ms instead of 20, with the same result on 31 random layouts.
@@ -302,7 +305,8 @@ the miss was predictable. It does show that **throughput per core does not stay 
 
 ### What remains
 
-- The directory's build should not repeat each scan for every subscriber. A source could scan once, and keep the hashes by slice until all directories have fetched them. It also needs a metric.
+- The directory's build should not repeat each scan for every subscriber. A source could scan once, and keep the hashes by slice until all directories have fetched them. A subscriber must then follow the term log from the time of that
+  scan. The build also needs a metric. Until then, a large site needs minutes of light lookups before its full load, after a bulk load or a restart of all nodes.
 - Pages of small terms need fewer shards than a cover. The options are in [page-fan-out.md](page-fan-out.md).
 - Two busy partitions of one leader are still separated only once that leader is slow. A shard sees the log growth of all its replicas, so it could hand its second busy partition to a follower that leads none, and
   ask for it back only when it leads none itself. On 5 x 9, the busiest shards' loads followed steal time and the down node, so this was not built.
