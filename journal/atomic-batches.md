@@ -1,0 +1,96 @@
+# Atomic batches: a two-phase commit inside one epoch
+
+## Problem
+
+A bulk could apply in part. The examples merged two duplicate cases in separate steps, and opposite merges in two sites marked both cases `duplicate`, with no conflict.
+The goal was a batch of up to 100 keys that works during a split, is never seen in part, and has at most three times a single write's p99 with five keys.
+
+## One epoch makes the other sites free
+
+Admissions, catch-ups, backups and snapshots all cut at the end of an epoch. If all parts carry one epoch, only the origin needs a protocol.
+
+| Option | Verdict |
+| --- | --- |
+| Participants keep their own epoch back while they hold an intent | A home without a majority would block all writes of healthy partitions |
+| Parts may carry `e` or `e + 1`, and `e` is marked as no cut | Changes admissions, pins and backups |
+| Prepare at any time, and take the grant only for the decision | An admission can change a record between its check and its commit. The commit must not fail, so each mutation would need a second meaning. |
+| **Take the grant first, and keep the epoch open until all have committed** | No admission happens during an attempt, so the commit evaluates the same write against the same record |
+
+The price is that a batch which arrives between two epochs waits for the next, and that a running batch delays the next epoch by its own duration. A release that a batch has delayed is reported at once,
+not after the report interval of 10 to 100 ms.
+
+## The protocol
+
+The **home** is the partition of the smallest key. Its leader runs each attempt:
+
+1. It takes a hold under its grant, and sends `Prepare` to all partitions. Each checks its writes and stores an **intent**, which locks their keys. The home's has a **manifest** of the partitions, which withholds the release, also under a successor.
+2. With all votes it sends `Commit`. Only then do the writes get their dots, so sequences have no gaps. All share one timestamp, so the same batch wins on every key.
+3. It answers once all have applied their parts, so that a query finds them, and drops the manifest.
+
+No log holds the decision: the attempt is committed once all intents exist. A successor **probes** each partition. A probe of an unknown attempt aborts it there for good, and then the successor aborts it everywhere. The leader that started an attempt may also
+abort it on a timeout, but must log that in the home first. A participant with an old intent probes the home. A batch within one partition is one log entry.
+
+- **Idempotency.** The home stores the outcome. A failed check is logged there too, because it may have failed only because an earlier attempt was applied, and a delayed attempt must not succeed after a refusal.
+- **Deadlocks.** Conflicts follow wait-die, with the batch's first start as its age. A loser retries after a random delay of up to 2 to 64 ms.
+- **Single writes** are refused by the state machine if their key is locked, and the leader proposes them again after the unlock. So the leader needs no lock table of its own.
+- **Gets** wait for the one intent that their barrier finds. The optimistic multi-get then needs no change.
+- **Held multi-gets** did: a batch could be prepared before the hold on one key and after the read of another. A hold now waits for existing locks, and an intent that appears during a hold neither votes nor confirms a probe.
+- **Salvage.** Stopped replicas are asked for their intents. An attempt is committed if any partition has committed it, or all have prepared it. The new deltas get a branch of their own, because a lost replica may have used their dots.
+
+## The first protocol
+
+The first version (378a3f9e) prepared the home last, and its intent was the decision. That needs no probes, but three commits in sequence. Simulated latencies in ms, from `BatchLatencyBenchmark`, one run each:
+
+| Nodes; batches/s | Single write p50, p99 | Home last: p50, p99 | All at once: p50, p99 |
+| --- | --- | --- | --- |
+| 3; 50 | 1.4, 2.6 | 5.9, 9.3 | 4.5, 6.7 |
+| 3; 400 | 1.7, 3.0 | 6.2, 13.4 | 4.6, 9.8 |
+| 10; 100 | 1.5, 4.1 | 6.6, 15.6 | 5.3, 12.7, with a prototype |
+| 40; 400, through any node | 1.5, 4.1 | 7.0, 21.1 | Not measured |
+
+The tail is the wait for the next epoch, which includes the batches that still run in the last one. So the target is met at 50 batches a second, and **missed at 400, and in larger sites** (3.4x and 3.1x).
+
+## Model
+
+`models/atomic-batch.pml` has two partitions, two overlapping attempts, two leader changes, three epochs, duplicated and delayed messages, timeouts at any time, and one optimistic or held multi-get.
+Spin finds no violation in 11.7 million states, and catches all 14 mutations. It does not cover wait-die, salvages or rollbacks. Both protocols were checked before they were coded.
+
+The simulator's random workload sends batches and races multi-gets against them. Each protocol passed 300 seeds at its first run, of which 50 and 40 had a restore, rollback or lost majority in every round. Seed 0 catches a read that ignores locks, and seed 4 a home that releases its epoch early.
+
+## Traps
+
+- **A commit could fail after all.** After a restart of all replicas an increment starts a new run, which can push a record over 4 MiB. The check now assumes a new run. Pruning skips locked keys.
+- **Outcomes expire, but an attempt need not end.** A home without a majority may probe hours later. Each partition therefore keeps the commits of its current epoch, which that home holds open.
+- **Large records.** Parts are evaluated on the shard's thread, and a delete of a record of 3.5 MB takes 50 to 80 ms. One partition's records are limited to 4 MiB together.
+- **`require: absent` created its record**, as an empty update does. In a batch it now only checks.
+- **A rollback committed twice.** A write in a disk image has the same dot in both histories, but an intent has none yet. A commit after a restart of all replicas now records its dots in the internal table `_batches`,
+  and a rejoin drops them if the cluster has the original's epoch. Our first condition would have lost a batch when the *original* history is the salvaged one, so a branch's id now tells whether it follows a restart.
+  Still open: the restored site's later edits do not replace the original's values, and an original that arrives through another salvage counts twice. Mapping the second commit's dots to the first's would fix both.
+  The random workload takes its images between batches for that reason.
+- A batch's version has the branch of its home only. If the home's operation changes nothing, a rollback to an image from the same epoch does not refuse that version.
+
+## Cost
+
+`BatchBenchmark` ran one site of three nodes with 48 partitions and a Java client, all on three cores of a machine with a load average of 40 to 70. It sent 400 single writes a second beside the batches.
+Cells are ranges in ms over three rounds of 6 s, or 10 s for the first protocol. Every acknowledged increment was stored once.
+
+| Batches | Single write p99 | Batch p50 | Batch p99 | Ratio of p99s | Ratio with the home last |
+| --- | --- | --- | --- | --- | --- |
+| 5 keys, 100/s | 6.0 to 9.4 | 4.1 to 6.1 | 12.6 to 22.6 | 2.1 to 2.5 | 2.6 to 2.8 |
+| 100 keys, 10/s | 6.0 to 14.6 | 8.8 to 16.0 | 19.7 to 52.3 | 3.3 to 3.6 | 3.6 to 5.7 |
+| 5 keys, one of 10 hot ones, 100/s | 5.9 to 6.9 | 3.9 to 4.9 | 13.6 to 16.0 | 2.3 to 2.6 | 2.9 to 4.1 |
+| 5 keys, one shared by all, 50/s | 6.3 to 7.0 | 4.3 to 5.5 | 18.7 to 29.1 | 2.9 to 4.2 | 5.0 to 9.2 |
+
+No request of these rounds failed. In the warm-up, 846 requests to the cold JVMs did, and none of them was applied. With the first protocol, 128 clients in a closed loop got 116 batches a second through one key, with no failure.
+
+Unused, batches cost a write and a get one test of an empty map each, and no message or store access. `RegistryMixBenchmark 3 2000` allocated 66,014 bytes per request against 65,998 before, with only the first compiler.
+With both compilers it showed 2,000 to 2,700 bytes more in one run on a starved core; we suspect a later escape analysis, but did not confirm that.
+
+## Contention
+
+An aborted attempt used to keep waiting for its locks in other partitions, took them later, and was aborted again. With 13 ms syncs and bursts of 25 batches on six keys every 0.5 s, cancelling those waits cut the longest batch
+from 3.4 to 1.9 s. With a burst every 0.2 s, no batch of 200 failed instead of 38.
+
+**Still open:** seeds 2133 with `-DrecordHistory=true`, and 3001 with `-DsiteOperationProbability=1 -DsiteOperations='MAJORITY_LOSS|ROLLBACK|DIVERGENCE'`, get `overloaded` in a healthy site at b46ad0fc. Both have six or seven keys, 13 ms syncs,
+10 to 30 batches a second and racing multi-gets. No answer is wrong. An attempt also holds its epoch for up to a second while it waits for a lock, which delays the site's replication.
+We suspect that holds starve old batches, since any hold refuses any batch. The next steps would be to give holds an age in wait-die, and to let a loser queue for the contended key without the epoch instead of retrying blindly.
