@@ -64,6 +64,24 @@ finds the keys. A cache would have to be invalidated before each write is visibl
 ([built and measured](page-fan-out.md)).
 The directory could skip the shards without a match, which helps only below about one match per shard.
 
+## Building the directory in a large site
+
+A site of [105 nodes](large-sites.md) collapsed from cold. This account comes from the code and arithmetic; no metric of that run confirms it.
+
+- A step of a scan reads about 6,000 postings, and a subscription takes one every 3 ms per source. With 239 million records on 70 sources that is 570 steps and at least 120 s.
+  With 80 shards it is at least 15 s for 30 million records, and 200 s for 400 million.
+- Only a lookup triggered a step, and until the scans end each lookup calls the whole cover. So the load that built the directory also overloaded the site, which made each step's barrier take seconds.
+- Five polls in a row that time out after 2 s end a subscription, and its successor starts the scan again. At that run's p99 of 14 s, some scans probably did.
+
+A scan now goes on by itself for 10 s after its directory's last lookup, so a few lookups per shard and 10 s build it at full speed. It stops after that, because the term logs of an unused directory expire and the scan would be wasted.
+`scanOfSeveralStepsGoesOnBetweenLookups` covers that. It was not measured in a large site.
+
+**A cold site under its full load can still collapse.** These would prevent it, and are not built:
+
+- A source scans once for all its subscribers, and keeps the hashes by slice until they are fetched. That divides the work by the size of the cover.
+- A subscription keeps its source while that answers at all, since a timeout under overload says nothing about the source.
+- A gateway limits its concurrent lookups without a route, and refuses the rest, so that other requests and the scans keep their share.
+
 ## Routing rules
 
 | Request | Shards asked | May miss |

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Order;
+import io.curie.protocol.Partitioner;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
@@ -157,6 +158,32 @@ final class TermDirectoryTest {
       assertThat(site.execute(secondLookup.apply(patient), Response.QueryPage.class).keys())
           .containsExactly("case" + patient);
     }
+  }
+
+  /** Until it ends, each lookup scatters, so the load that would drive it can overload a site. */
+  @Test
+  void scanOfSeveralStepsGoesOnBetweenLookups() {
+    site.putIndex("large", "codes");
+    site.update("match", Update.builder().set("codes", "a"));
+    int largePartition = (Partitioner.getPartition(TABLE, "match", 90) + 45) % 90;
+    IntStream.range(0, Integer.MAX_VALUE)
+        .mapToObj(id -> "large" + id)
+        .filter(key -> Partitioner.getPartition(TABLE, key, 90) == largePartition)
+        .limit(60)
+        .forEach(
+            key ->
+                site.update(
+                    key, Update.builder().set("codes", IntStream.range(0, 500).boxed().toList())));
+    var lookup =
+        new Request.Query(TABLE, "large", Where.equal("codes", "a"), Order.ANY, 9, null, null);
+    // The first result makes the index selective, and the second lookup starts the scans.
+    site.execute(0, lookup);
+    site.execute(0, lookup);
+    site.runFor(Duration.ofMillis(400));
+
+    site.callCount = 0;
+    assertThat(((Response.QueryPage) site.execute(0, lookup)).keys()).containsExactly("match");
+    assertThat(site.callCount).isLessThanOrEqualTo(2);
   }
 
   @Test

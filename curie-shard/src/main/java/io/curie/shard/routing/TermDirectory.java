@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * This shard's slices of the site's terms. It subscribes to one replica of every partition: a
  * subscription scans each prefix once, and follows the source's {@link TermLog} from before the
- * scan. Only lookups drive the polls, so an unused directory costs nothing.
+ * scan. Only lookups start polls and scans, so an unused directory costs nothing.
  */
 public final class TermDirectory {
   private static final Duration POLL_INTERVAL =
@@ -34,6 +34,12 @@ public final class TermDirectory {
    * directory has sources. So scans take a sixth of a shard's time at most.
    */
   private static final Duration SCAN_INTERVAL_PER_SOURCE = Duration.ofMillis(3);
+
+  /**
+   * A scan goes on for this long after a lookup. Lookups scatter until it ends, so a rate that is
+   * high enough to trigger every step can overload a large site.
+   */
+  private static final Duration SCAN_IDLE_TIMEOUT = Duration.ofSeconds(10);
 
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
 
@@ -77,6 +83,7 @@ public final class TermDirectory {
     final Map<IndexPrefix, Integer> prefixIds = new HashMap<>();
     final List<Subscription> subscriptions = new ArrayList<>();
     final BitSet unsubscribed = siteClient.getAllPartitions();
+    long scanDeadlineNanos;
 
     Generation(BitSet slices) {
       this.slices = (BitSet) slices.clone();
@@ -98,6 +105,7 @@ public final class TermDirectory {
 
     Route findRoute(IndexPrefix prefix, long hash) {
       subscribe(Map.of());
+      scanDeadlineNanos = siteClient.getDeadlineNanos(SCAN_IDLE_TIMEOUT);
       int prefixId = getPrefixId(prefix);
       long nowNanos = getNowNanos();
       BitSet partitions = filter.findPartitions(hash);
@@ -163,10 +171,26 @@ public final class TermDirectory {
                   subscription.freshUntilNanos =
                       nowNanos + SiteClient.MAX_STALENESS.toNanos() - terms.ageNanos();
                   subscription.asOfMillis = terms.asOfMillis();
+                  scheduleScanStep(subscription, prefix, prefixId);
                 } else {
                   recordFailure(subscription);
                 }
               });
+    }
+
+    void scheduleScanStep(Subscription subscription, IndexPrefix prefix, int prefixId) {
+      if (subscription.scan == null && subscription.scannedPrefixIds.get(prefixId)) {
+        return;
+      }
+      siteClient.schedule(
+          Duration.ofNanos(subscription.nextScanNanos - getNowNanos()),
+          () -> {
+            if (equals(generation)
+                && subscriptions.contains(subscription)
+                && !siteClient.hasPassed(scanDeadlineNanos)) {
+              pollIfDue(subscription, prefix, prefixId, getNowNanos());
+            }
+          });
     }
 
     void addTerms(Subscription subscription, ReplicaReply.Terms terms) {
