@@ -36,6 +36,10 @@ Each `bug-*.md` file records a bug: who found it, how it showed, its cause, the 
 | | [node-changes](node-changes.md) | Restarting, adding and draining nodes under load |
 | | [tail-latency](tail-latency.md) | Thread priorities, pinning, the collector and pacing, against a p99 of 10 ms |
 | | [fixed-costs-and-tail](fixed-costs-and-tail.md) | The reference run's stage table, thread priorities and merge slices |
+| | [flat-profile](flat-profile.md) | The compilers' priority, reads in place, and options that gained nothing |
+| | [frames-per-operation](frames-per-operation.md) | Reads and appends share one batch per slow round trip |
+| | [query-rotation](query-rotation.md) | Clients send queries to one shard at a time |
+| | [traced-tail](traced-tail.md) | What makes the p99 of the reference run |
 | | [idle-cpu](idle-cpu.md) | Fewer wake-ups on an idle node |
 | | [scrub](scrub.md) | Comparing replicas while they change |
 | | [one-pass-verify](one-pass-verify.md) | Verifying in one scan, with progress and cancellation |
@@ -49,6 +53,7 @@ Each `bug-*.md` file records a bug: who found it, how it showed, its cause, the 
 | | [leaf-merges](leaf-merges.md) | Rewriting posting blocks on reader threads |
 | | [bounded-admissions](bounded-admissions.md) | An oversized epoch or a long lag is a gap that a catch-up closes |
 | | [heal-budget](heal-budget.md) | What a heal costs now, and the remaining steps |
+| | [tag-spool](tag-spool.md) | One pass for a catch-up's postings |
 | | [heal-flow-control](heal-flow-control.md) | Sharing the link and the CPU between a heal and live traffic |
 | | [work-scheduler](work-scheduler.md) | One scheduler for a shard's work, with credit from followers |
 | | [background-disturbances](background-disturbances.md) | Why heals, replays, backups and refills still disturbed requests |
@@ -70,6 +75,7 @@ Each `bug-*.md` file records a bug: who found it, how it showed, its cause, the 
 | | [key-filter](key-filter.md) | A filter of all record keys, so that a create reads nothing |
 | | [cold-apply-path](cold-apply-path.md) | Why off-heap cells were not built, and what trimming each stage gained |
 | | [value-layout](value-layout.md) | Large records in append-only value files |
+| | [full-size-node](full-size-node.md) | One node with 30 million records |
 | | [memory-bounds](memory-bounds.md) | Bounding the memory of a shard, and the size of an update |
 | | [admission-memory](admission-memory.md) | A large admission indexes its keys in the store, so the write buffer bounds its memory |
 | | [products-of-sizes](products-of-sizes.md) | Small requests that expanded, one memory budget, and overload |
@@ -94,6 +100,8 @@ Each `bug-*.md` file records a bug: who found it, how it showed, its cause, the 
 | Interfaces | [client-io](client-io.md) | The Java client's I/O and retries |
 | | [python-client](python-client.md) | A client in the standard library, without a permanent thread |
 | | [parallel-feed](parallel-feed.md) | Segments, retention, shared waits, and cursors that move between sites |
+| | [atomic-batches](atomic-batches.md) | Two-phase commit inside one epoch |
+| | [record-history](record-history.md) | Where the history's rows live, and how a revert is planned |
 | | [snapshots](snapshots.md) | One copy-on-write frame per shard, set back to each partition's pin |
 | | [http-cost](http-cost.md) | The cost of HTTP against the binary protocol |
 | | [generated-codecs](generated-codecs.md) | A record's declaration generates its codec |

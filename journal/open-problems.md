@@ -7,17 +7,22 @@ The manual lists the [reproduced bugs](../docs/known-issues.md).
 No run of 100,000 seeds has passed yet. The two seeds that [failed](simulation-checker.md#large-runs) at `69b58546` have been traced, but the runs on
 the fixes of 0.2.0 were smaller, and the mutations were not all run again.
 
+These seeds fail a check of availability, not of an answer:
+
+- 2133 with `-DrecordHistory=true`, and 3001 with site operations, both at b46ad0fc: [contended batches](atomic-batches.md#contention) get `overloaded` in a healthy site.
+- 1149 with history and site operations, on an unmerged build: the change feed answered `no_quorum` right after a retirement.
+- 8810050 at 4bdd175e: a snapshot expired without a fault.
+
 ## Weak tests
 
 - `curie check` excuses a catch-up's first second in queries, because its clients cannot tell which changes came in one; `PromisesTest` checks that instead. The heal benchmark waits a second before it checks its cohort.
 - The simulator limits the time of an event and the number of events, but not a seed's total time.
 - No test fails if `AdmissionWindow` ignores the sealed epoch. `SiteRestoreTest` passes if the command sends no `closed_actors`.
-- The simulator's random workload sends no `keep` and no imports, and `curie check` no imports; scripted scenarios do.
 - The simulator has no corrupt or unreadable store, so it does not cover the [quarantine rule](damaged-files.md).
 - No fixture of an earlier release holds a restore or a rejoin in progress, or a heal of more than two sites.
-- `SlowStoreTest.longerWriteBacklogFailsNoRequest` [fails](apply-backpressure.md) for 4 of 100 seeds, because a snapshot's retained buffers shrink the sender's write buffer.
+- `SlowStoreTest.longerWriteBacklogFailsNoRequest` [fails](apply-backpressure.md) for 19 of 100 seeds, because a snapshot's retained buffers shrink the sender's write buffer.
 - `curie check` cannot detect a needless `cursor_expired`, and neither it nor the simulator sends `omit_context`.
-- Bulk erasure has only a test of its validation, and `backup assist` none. The simulator has no value files. No test runs the faults `site_failover` and `site_drain` of `curie check`.
+- The simulator has no value files. No test runs the faults `site_failover` and `site_drain` of `curie check`.
 - `ScrubDuringHealTest` also passes without the drain of [deferred joins](deferred-joins.md) before a scrub step.
 
 ## Suspected from the code
@@ -42,7 +47,6 @@ None of these has been reproduced with a control, and none has a test.
 Each counts as a bug until its cause is known.
 
 - `LargeRequestsTest` twice got 503 instead of 429 on a saturated machine. Pauses of the node reproduced that in one of four runs, and in none of six after [a fix](bug-slow-read-gets-no-quorum.md). The original failures may have had another cause.
-- After a restore of 3 million records into a site of one node and a restart, `curie verify` failed once: the indexes were still building, and 26 of 39 partitions counted as down or behind. `bin/bench-size DIR 3000000 load backup restore verify` was the run.
 - One heal without load lost two leaderships.
 - One failover took 6.7 s on cold, overloaded cores.
 - On saturated cores, once each: two sites served almost nothing for 200 s after one's restart, `curie check` reported 4 violations of availability, and a diverged node gave no status for 60 s.
@@ -69,7 +73,9 @@ Each counts as a bug until its cause is known.
 
 ## Cost of a healed row
 
-- A healed row and the p99 of a loaded heal still [miss their targets](heal-budget.md#what-remains).
+- In single runs at a shard's full size on two sites, a heal takes 77 s with writes stopped and 179 s at the peak. A row costs 163 µs against 80, and the p99 under load is 10x against 1.5x ([what remains](heal-budget.md#what-remains)). Those runs skipped the final comparison.
+- The reference run's heal had a [p99 of 1.4 s](reference-runs.md) in one run, against 164 ms before the catch-up's share was raised.
+- After a heal, the final comparison of a term of 5 million records did not end within 432 s.
 - A JVM's first heal takes 1.5 times as long as its second, with larger spikes. Deoptimization is suspected.
 - A purge waits until its partition's catch-up is written back.
 
@@ -84,14 +90,13 @@ Each counts as a bug until its cause is known.
 ## Dashboard queries
 
 - Two conditions cannot be tied to one object of an array, and date buckets take no time zone.
-- A sum examines each distinct value, and a page with a filter on indexed fields each index entry. A node's first weekly count of 500,000 timestamps takes about a second.
+- A page with a filter on indexed fields, or of the `null` group of dates, examines each index entry. A node's first weekly count of 500,000 timestamps takes about a second.
 - A restricted count whose `where` does not fix the token's field reads each matching record. Such a token's feed delivers one deletion for each change of any other record.
-- OpenID Connect was tested only against a mock provider. No test backs up restrictions, event times or field types.
+- OpenID Connect was tested only against a mock provider.
 
 ## Outages
 
 - If a site loses its control majority, other sites show only a link that is down, and cannot name the nodes to start.
-- With two of a site's three nodes killed, the Java client failed over after 3.5 s, against 3 s.
 - The Ansible playbooks have run only with local connections and a mock of `systemctl`.
 - In an upgrade that changes the wire version, the last site needs `site drain --force`, and its clients get `CHANGES_MISSING`.
 
@@ -136,22 +141,35 @@ The [measurements](background-disturbances.md#real-processes) miss these targets
 - In a [failover](failover.md#waiting-for-the-election) at 70% load, other partitions' p99 is 1.3x to 4.1x. A pause leaves little of the second: 2 of 11 had a query just above it.
 - A whole site [serves 69%](load-balance.md#measurements) of its warm throughput 20 s after its start, against 80%.
 
+## A node at full size
+
+- At [30 million records](../docs/sizing.md#one-node), a node misses its targets for the p99, the load, exports and backups. No run lasted over 9 minutes, so the collection of value files never reached a steady state.
+- A restore has run with only 6 million records, and a refill and an upgrade with 4 million.
+- A node's process reached 3.2 GiB beyond its heap and cache. A native leak is not ruled out.
+- [Dropping a table with records](full-size-node.md#not-built-dropping-a-table-that-has-records) is not built.
+
+## History, batches and snapshots
+
+- A write with history costs 1.7 times the CPU with three replicas, against 1.4; [record-history.md](record-history.md) has three untried remedies. The fetch after a catch-up was not measured on a saturated link.
+- A restore of an old backup after a retirement may leave one site with history entries that the others lack. No seed has shown it.
+- A batch of five keys has 2.1 to 2.5 times a write's p99 on shared cores, but 3.4 times in the simulator, against 3.
+- Two snapshots retained 80 MiB of write buffers in a heap of 300 MiB, and [one such node ran out of memory](fault-audit.md). Nothing closes a snapshot for that.
+
 ## Cost of applying
 
-- Applying, reads and queries take 81 µs per operation, and an operation allocates 42 KB, against targets of 100 µs and 15 KB for the whole server. [The remaining steps](cold-apply-path.md#what-remains) add up to at most 26 µs.
-- In one short run, hot records and large sets cost about as much as in 0.2.0, scans 1.4x, spread edits 1.2x, and multi-gets and grouped counts 1.1x. These are not traced.
-- No node has been [measured](../docs/sizing.md) with over 3 million records since the value files, and no refill at all.
+- An operation takes 178 µs and allocates 36 KB, against 100 µs and 15 KB. [The profile is flat](flat-profile.md).
+- Multi-gets (1.08), the large set (0.94), range pages (0.90), spread edits (0.83) and ordered pages (0.80) miss 0.7 of the CPU of 0.2.0, in one run. The multi-gets' rate also fell from 16,800 to 11,700 a second, which is unexplained. HTTP costs 1.64 times the binary protocol, against 1.5.
 - A peer frame costs about 50 µs and a log commit 200 µs, whatever their size. The [remaining p99](fixed-costs-and-tail.md#what-remains) is not traced.
 - [Loading every miss](reads-from-disk.md) on other threads frees the shards, but takes about 15% more CPU. It has single runs at 5 million records; it and the [key filter](key-filter.md) have none at a node's full size.
 - [Read rounds per peer shard](read-barriers.md) removed most messages, but no gain in CPU is established. Each group still sends its own heartbeats.
 - Contexts and audit records [miss their CPU targets](read-costs.md#what-remains).
-- [Bulk load](caches-and-followers.md#bulk-load) reaches 22,000/s against 65,000, with half of the cores idle. It is [no faster than in 0.1.0](speed-against-0.1.0.md#bulk-load), and its limit is unknown.
 - The high p99 after a load into [warm nodes](heap-and-collector.md#after-a-bulk-load), and one collapse of 4f79e36 to 12,000 operations/s,
   were not reproduced.
-- Chunks of the backlog and of the change feed, and a few other rows, are [read from disk](reads-from-disk.md#reads-whose-keys-are-not-known-in-advance) on the shard's thread.
+- A reader's first chunk of the backlog or of the change feed, and a few other rows, are [read from disk](reads-from-disk.md#reads-whose-keys-are-not-known-in-advance) on the shard's thread.
 
 ## Large sites
 
+- A site of 105 nodes [collapsed from cold](large-sites.md). Probably overload keeps the [term directory](term-routing.md) from being built, and reads of the register between two grants saturate the control members. Neither is confirmed.
 - 5 x 40 nodes have [no steady phase, highest rate or heal](large-sites.md#with-weights-and-two-way-connections) since 0.1.0. From cold, 750,000 operations/s failed 2.7% of the requests and
   raised the lag to 26 s within 30 s. Throughput per core by site size was not measured again.
 - 5 x 9 nodes miss the p99 target, at 8 to 12 times the echo's. Their heal lost 386 leaderships, and its final comparison was not finished.
@@ -159,11 +177,11 @@ The [measurements](background-disturbances.md#real-processes) miss these targets
 - Nothing separates two busy partitions of one leader unless its shard is [slow](load-balance.md).
 - A page of a rare term still [asks a third of the site](page-fan-out.md), so messages per request [double from 9 to 40 nodes](large-sites.md#cost-by-site-size), and grow another 1.7x to 100.
 - With 256 partitions at saturation, remote visibility had a [p99 of up to 1.0 s](stream-cost.md#results). Epochs were shortened afterward, but not measured again on processes.
-- `bin/bench-cluster` has run only on one machine, with 20,000 records.
 - Shared counts and directory polls still wait for the running admission. Counts had the worst p99 on 2 x 7 saturated nodes: 206 ms, against 160 for pages.
 - The fix for [scrapes that deposed coordinators](large-sites.md#scrapes-deposed-the-coordinators) was tried on one machine only. 5 of the 62 changes at 5 x 40 had another cause.
 - With several processes, `curie bench` checks the 256 hottest cases only weakly.
 
 ## Checks on separate machines
 
-- `curie check` has no complete [run](history-check.md#runs-with-safe-writes) under faults on separate machines since `bf941249`.
+- The last `curie check` with power losses predates atomic batches, history and snapshots.
+- The heal under load has not run on five sites, and no run on separate machines has the [paced frames](frames-per-operation.md).

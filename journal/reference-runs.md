@@ -58,3 +58,20 @@ No request failed and no answer was wrong. The first run of f551215d also had a 
 
 The p99 at 45,000/s is half that of fa9fb8b8. But the CPU at saturation is 0.81x that of 0.2.0, where fa9fb8b8 had 0.74x, and at 9,000/s it is higher than in 0.2.0.
 At saturation the cause was [the compilers' priority](flat-profile.md#the-regression-was-the-compiler).
+
+## Reads in place, and the compilers' priority
+
+The cause was none of those candidates, but [starved compilers](flat-profile.md). Commit 1820f7f6 also has atomic batches, history and snapshots, all unused, and the changes for [fewer frames](frames-per-operation.md).
+
+| | 32b119a3 | 1820f7f6 |
+| --- | --- | --- |
+| Operations/s at saturation | 54,326; 55,626; 54,537 | 80,616; 81,235; 79,221 |
+| Server CPU µs per operation | 263; 256; 261 | 178; 177; 181 |
+| The same at 9,000/s | 870; 786; 860 | 744; 748; 780 |
+| The same at 45,000/s | 308; 313; 312 | 300; 301; 300 |
+| p99 at 9,000/s, ms | 13; 12; 14 | 9.2; 8.5; 8.7 |
+| At 25,000/s | 30; 35; 32 | 12; 11; 9.7 |
+| At 45,000/s | 262; 89; 97 | 20; 23; 18 |
+
+No request failed and no answer was wrong. The first run of 1820f7f6 also had a split of 10 s at 40,000 operations/s. It converged in 18.1 s with a **p99 of 1.4 s**,
+where f551215d had taken 12.6 s with 164 ms at 35,000/s. Each is one run. The higher rate and the catch-up's [larger share](heal-budget.md) are candidates; the cause is not traced.
