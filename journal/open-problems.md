@@ -11,7 +11,7 @@ These seeds fail a check of availability, not of an answer:
 
 - 2133 with `-DrecordHistory=true`, and 3001 with site operations, both at b46ad0fc: [contended batches](atomic-batches.md#contention) get `overloaded` in a healthy site.
 - 1149 with history and site operations, on an unmerged build: the change feed answered `no_quorum` right after a retirement.
-- 8810050 at 4bdd175e: a snapshot expired without a fault.
+- 8810050 at 45ccabb2: a snapshot [expired during a catch-up](snapshots.md#a-snapshot-lost-in-a-catch-up), with no local fault.
 
 ## Weak tests
 

@@ -54,3 +54,12 @@ In a rolling restart, two replicas had lost a snapshot, the third did not answer
 Only that seed showed it; two scripted scenarios passed without the change, and were not kept.
 
 The first test of a catch-up passed without the code for staged erasures: its writes fit the backlog, so no catch-up happened. Two mutations now guard that code and the setting back.
+
+## A snapshot lost in a catch-up
+
+Seed 8810050 fails at 45ccabb2, and is not fixed. The first guess was another rolling restart, but the restart was in a different site. The memory limit was not the cause either.
+
+All twelve replicas kept the snapshot at 36.5 s. In the next 3 s, nine closed their state with no fault in their site, presumably to install Raft snapshots under the simulator's low log bounds.
+At 40.2 s a catch-up was admitted. Seven replicas did not know all of its staged erasures, because their state had been opened after its staging began, and so they gave the snapshot up. That included all three of partition 0.
+
+The reads failed, and returned no other data. A replica could instead find the staged erasures in its store when it opens. That would remove the second loss, but not the first.
