@@ -58,6 +58,9 @@ An entry does not store the fields of every possible `where`, so the reader prov
 The walk continues from the value that a write replaced. We first accepted each older write that had observed that value. The simulator failed 5 of the first 40 seeds: another site had concurrently
 moved the record out, and its later writes had observed the value too. An anchor now also carries what the replacing site had applied.
 
+A cursor had the same flaw, which seed 9310063 found at 45ccabb2. Its anchors said that the record has the value now, but another site's writes can merge between two pages, and sort after the cursor.
+The next page then showed writes that were made outside the `where`. Such an anchor now carries what the replica had applied at its page.
+
 ## Revert
 
 | Option | Verdict |

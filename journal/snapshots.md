@@ -44,6 +44,11 @@ so a replica remembers those keys. One that restarted in between lacks them, and
 The purge waits for open snapshots, as it does for a backup. Each shard enforces the age limit of six hours without the coordinator. We took that for the bound of the delay,
 but an independent reading found a second wait, for the snapshots that read the replaced value files, and an erasure can queue behind a running purge. So the bound is a day.
 
+## Measurements
+
+In a rehearsal of `bin/bench-snapshots` at 500 operations/s on shared cores, an opening took 65 ms in the median, and 112 ms at most.
+The one full run, at 25,000 operations/s with snapshots held for ten minutes, exceeded its timeout of 900 s and left no output. Whether it stalled or only needed longer is unknown, so the p99 with a snapshot is not measured.
+
 ## Tests
 
 `SnapshotChecker` runs in every random simulation. Of its first 100 seeds, two failed with an expiry that no fault explained. Both were planned restarts of all nodes, which do lose a snapshot.

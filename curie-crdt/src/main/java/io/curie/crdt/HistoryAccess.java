@@ -27,6 +27,10 @@ public final class HistoryAccess {
       return dot.isCoveredBy(write.sequences())
           && (presentSequences == null || presentSequences.covers(write.sequences()));
     }
+
+    Anchor limitTo(VersionVector appliedSequences) {
+      return presentSequences == null ? new Anchor(dot, appliedSequences) : this;
+    }
   }
 
   private final Restriction restriction;
@@ -53,8 +57,14 @@ public final class HistoryAccess {
     }
   }
 
-  public List<List<Anchor>> getAnchors() {
-    return anchorsByLimit;
+  /**
+   * Returns the anchors for the next page. Writes beyond {@code appliedSequences} can merge before
+   * that page is read, and may have followed the removal of a value that the record has now.
+   */
+  public List<List<Anchor>> getAnchors(VersionVector appliedSequences) {
+    return anchorsByLimit.stream()
+        .map(anchors -> anchors.stream().map(anchor -> anchor.limitTo(appliedSequences)).toList())
+        .toList();
   }
 
   /** Returns whether no older write can be visible. */

@@ -150,7 +150,7 @@ public record HistoryExecutor(
       }
       HistoryPosition next =
           rows.hasMore() && !access.isExhausted()
-              ? new HistoryPosition(lastId, access.getAnchors())
+              ? new HistoryPosition(lastId, access.getAnchors(rows.sequences()))
               : null;
       return new ReplicaReply.History(entries, next, rows.pendingSites(), rows.sizeBytes());
     }
