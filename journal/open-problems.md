@@ -13,6 +13,8 @@ These seeds fail a check of availability, not of an answer:
 - 1149 with history and site operations, on an unmerged build: the change feed answered `no_quorum` right after a retirement.
 - 8810050 at 45ccabb2: a snapshot [expired during a catch-up](snapshots.md#a-snapshot-lost-in-a-catch-up), with no local fault.
 
+Seed 9310063 at 638c19e4 fails a check of an answer: the history of a very busy key lacks an early write. It is untraced. The checker's final read follows no cursor, so it may only have reached a page's size limit.
+
 ## Weak tests
 
 - `curie check` excuses a catch-up's first second in queries, because its clients cannot tell which changes came in one; `PromisesTest` checks that instead. The heal benchmark waits a second before it checks its cohort.
