@@ -5,7 +5,7 @@ This mechanism was replaced by [bounded admissions](bounded-admissions.md).
 ## Problem
 
 While one partition of a site has no majority, all writes to its other partitions share one epoch. The other sites admit that epoch whole, in all partitions at once.
-An [earlier fix](bug-large-epoch-exhausts-heap.md) left the deltas on the disk, but not their keys. An independent fault test then stopped every node of a healthy site with
+An [earlier fix](bugs/large-epoch-exhausts-heap.md) left the deltas on the disk, but not their keys. An independent fault test then stopped every node of a healthy site with
 `OutOfMemoryError`, and again at each restart: with 260,000 keys of 1,000 bytes, and with 2.4 million of 36 bytes, on 256 MiB of heap.
 
 Heap histograms named the first two holders below. A read of everything that an admission touches found the others.

@@ -18,7 +18,7 @@ the displayed value of a register, as the truth:
 | Refuse until the first read after a start | Fixes the restart. A paused or cut-off node has the same window. |
 | Read the system table for each request | One more round trip, and every request of a site on one partition |
 | A copy expires after 2 s | The loss of partition 0 would stop the whole site |
-| It expires, but unbroken contact with the control group extends it | Wrong: [a node that cannot read the table missed revocations](bug-revoked-token-in-partial-cut.md) |
+| It expires, but unbroken contact with the control group extends it | Wrong: [a node that cannot read the table missed revocations](bugs/revoked-token-in-partial-cut.md) |
 | **It expires, and a majority of the control members holds each acknowledged change** | Chosen |
 
 The 2 s are on the monotonic clock, and decide only how long a revocation can take, never what data survives. Other sites' changes follow the [catalog epoch](catalog-epoch.md).
@@ -34,7 +34,7 @@ record needs nothing permanent, but that record could never be deleted after its
 
 For restores, leaving the credentials out does not work: absence means deletion, so the other sites would delete their valid tokens. A flag
 in the restored site's control state does not reach the empty sites that copy from it. A suspension is therefore a replicated record too,
-written before the backup is admitted. A site that [already accepted the token](bug-restore-suspends-wrong-tokens.md) deletes it. Causal
+written before the backup is admitted. A site that [already accepted the token](bugs/restore-suspends-wrong-tokens.md) deletes it. Causal
 order then puts that site's revocations before the confirmation.
 
 A site that is rolled back as a whole has the same gap, but merges nothing, so no site can confirm its tokens. Suspension records would

@@ -3,11 +3,11 @@
 ## Problem
 
 A shard authorizes requests with its copy of the catalog, and could not tell whether an admission had changed the system table. It guessed from the
-span of wall time that the admission covered, with six constants that [five fixes](bug-remote-restriction-follows-its-effects.md) had added. The guess failed in both directions:
+span of wall time that the admission covered, with six constants that [five fixes](bugs/remote-restriction-follows-its-effects.md) had added. The guess failed in both directions:
 
 - After a split of under 10 s, a site that lost partition 0 at the heal went on accepting tokens that the other side had revoked.
-- With 150 ms between a site's nodes, leaders [took ordinary epochs for heals](bug-slow-site-resends-writes.md), and refused about 60% of writes.
-- A request [could not be released](bug-request-after-pause-needs-system-partition.md) by the control members' copies, since nothing said whether they sufficed.
+- With 150 ms between a site's nodes, leaders [took ordinary epochs for heals](bugs/slow-site-resends-writes.md), and refused about 60% of writes.
+- A request [could not be released](bugs/request-after-pause-needs-system-partition.md) by the control members' copies, since nothing said whether they sufficed.
 
 ## Design
 
@@ -41,11 +41,11 @@ change that some shard has not confirmed is acknowledged only after that time. T
 | --- | --- |
 | The guess | 96 |
 | Catalog epoch | 30 |
-| Also [timeouts that include the round trip](bug-slow-site-resends-writes.md) | 0 |
+| Also [timeouts that include the round trip](bugs/slow-site-resends-writes.md) | 0 |
 
 Revocations, rotations and `require_context: true` no longer wait 2 s in a cluster of several sites. Throughput was not measured.
 
-The simulator's new `revocation` check failed in 1 of its first 60 seeds, with [an older bug](bug-new-node-misses-revocation.md) that this wait had hidden.
+The simulator's new `revocation` check failed in 1 of its first 60 seeds, with [an older bug](bugs/new-node-misses-revocation.md) that this wait had hidden.
 `RevocationTest` crashes partition 0 at the announcement of a heal, after splits with and without a catch-up.
 
 `SlowStoreTest.backlogThatShedsWritesRefusesNoRead` failed after this change, which looked like a regression. Its reads exceeded 500 ms in 3 of 20 seeds

@@ -19,5 +19,5 @@ bin/curie bench -d /tmp/curie --workload registry --records 50000 --seed 7 --war
 | Write p99 in the split, ms | 15.6; 22.3; 20.8 | 29.0; 36.5; 89.1 | 1.75 |
 
 No run had a wrong answer or a failed request, and each final comparison passed. The host withheld 47 s of CPU time from the first run of 480df3e4, and 2 to 10 s from the others.
-The phases are short, and the figures do not separate one fix from another. The likely causes are the log's [second sync](bug-garbled-tail-needs-third-replica.md)
-and the [history of index terms](bug-moved-key-missed-by-pages.md).
+The phases are short, and the figures do not separate one fix from another. The likely causes are the log's [second sync](bugs/garbled-tail-needs-third-replica.md)
+and the [history of index terms](bugs/moved-key-missed-by-pages.md).

@@ -3,7 +3,7 @@
 ## Problem
 
 An independent tester failed the reads of all three nodes' data files for 2 s, as a path failover of shared storage does. No byte was damaged, but two nodes restarted
-empty and the site needed a salvage, in 3 of 3 runs. [An earlier fix](bug-unreadable-file-crash-loop.md) had made every failed read of the store count as corruption. It had also made unreadable
+empty and the site needed a salvage, in 3 of 3 runs. [An earlier fix](bugs/unreadable-file-crash-loop.md) had made every failed read of the store count as corruption. It had also made unreadable
 log blocks read as zeros, so by the code the same outage during a start would have cost every node its log. The same tester found the opposite fault in the small files: an unreadable
 `log/end0` or `log/owner` failed every start. Each kind of file had its own rule, and none asked whether another copy existed.
 
@@ -41,7 +41,7 @@ None of the rejected options was built.
 
 ## Bad sectors in the log
 
-The log survives a few garbled frames [on several nodes](bug-two-bad-frames-stop-site.md), and one garbled end mark. Quarantining for a bad sector would lose that. So if exactly one segment or end mark has
+The log survives a few garbled frames [on several nodes](bugs/two-bad-frames-stop-site.md), and one garbled end mark. Quarantining for a bad sector would lose that. So if exactly one segment or end mark has
 at most 8 unreadable blocks after the 10 s, and the same ones in two successive attempts, a copy with zeros in those blocks replaces it, and the original is kept. That needs no peer: an outage fails more
 than that, or fails the synced copy. `FileDisk` no longer hides any read error. The node's `identity` file only repeats the owner files, so it is written again after the 10 s.
 

@@ -40,7 +40,7 @@ rejoins.
 A candidate can count a vote, and stay paused while that voter is wiped and recovers without it. That looked unsafe, but the recovery's entry needs all three
 other voters, which then refuse the candidate's older log. `FiveVotersTest` shows it.
 
-A replica that knows what it lost [keeps its vote](bug-two-bad-frames-stop-site.md).
+A replica that knows what it lost [keeps its vote](bugs/two-bad-frames-stop-site.md).
 
 ## A full follower blocked reads
 

@@ -46,7 +46,7 @@ minimum group size: a grouping by day would list birth dates.
 
 ## Groups
 
-Equal dates under one prefix are summed from the leaves' summaries; each distinct timestamp is [validated](bug-date-bucket-free-text.md). The postings' flags
+Equal dates under one prefix are summed from the leaves' summaries; each distinct timestamp is [validated](bugs/date-bucket-free-text.md). The postings' flags
 tell whether a record has an earlier value, but not whether that is in the same week. So a record with several dates is read once, and
 adds its distinct groups. The pairs of one record are a new product of sizes, limited to 100,000 and 16 MiB.
 
@@ -103,7 +103,7 @@ Timestamps were one case of a wider kind: many distinct terms fall into few grou
 | Option | Result |
 | --- | --- |
 | A posting flag for a valid timestamp | Not built. It needs a rebuild of all indexes, and helps only timestamps. |
-| Labels from the first 11 characters | [Counts free text](bug-date-bucket-free-text.md) |
+| Labels from the first 11 characters | [Counts free text](bugs/date-bucket-free-text.md) |
 | **Each leaf caches its counts by group** | Chosen. For 500,000 timestamps, the first count takes 985 ms and later ones 12; for dates, 109 and 19. |
 
 A leaf keeps the summaries of two groupings. A third that alternates with them pays the first count's price each time.

@@ -2,9 +2,9 @@
 
 ## Problem
 
-No bounded [term history](bug-moved-key-missed-by-pages.md) can both list each key once and keep every cursor valid. Release 0.2.0 kept the second promise: a page that lacked the history
+No bounded [term history](bugs/moved-key-missed-by-pages.md) can both list each key once and keep every cursor valid. Release 0.2.0 kept the second promise: a page that lacked the history
 set `indexing`, and could miss or repeat keys. A program that ignored the flag got a wrong list; in one test it missed 99 of 200 keys. A page with
-[very many moved keys](bug-old-cursor-times-out.md) timed out instead, and each retry added a read that ran on after its client had left.
+[very many moved keys](bugs/old-cursor-times-out.md) timed out instead, and each retry added a read that ran on after its client had left.
 
 ## Decision
 

@@ -113,7 +113,7 @@ so its hot records probably had more conflicts, and the generator may have been 
 | A multi-get without its second round, if all its records precede the epoch known at its start | A third of a multi-get | Its values would be causally consistent, but no longer of one instant. Each partition must keep its sequences at recent epochs. |
 | The origin ships a write's effects on flags and postings, for a replica that has no concurrent change of the key | Up to 20, and a disk read per remote edit | A new stream format. Hot keys are mostly concurrent. This is the only step that we know of which removes the merge itself. |
 
-A large update still [delays its partition's writes](bug-large-update-stalls-shard.md).
+A large update still [delays its partition's writes](bugs/large-update-stalls-shard.md).
 
 ## Tests
 

@@ -14,7 +14,7 @@ identity of the files, so the existing confirmation of copies applies. The id ex
 power failure that one node does not survive would then stop the site, and images are an operator's choice while power failures are not.
 
 An image from the last second before B crashed is never noticed. B's disk then equals one with an uncommitted entry, which Raft must overwrite. Only a second round of syncs before each acknowledgment changes that, and
-[two builds of it failed](bug-old-or-cloned-disk.md#discovery). The setting closes this case too, since B's log takes part in the election (`UndetectedRollbackTest.imageOrCloneThatStartsUnconfirmedLosesNoWrite`).
+[two builds of it failed](bugs/old-or-cloned-disk.md#discovery). The setting closes this case too, since B's log takes part in the election (`UndetectedRollbackTest.imageOrCloneThatStartsUnconfirmedLosesNoWrite`).
 
 ## A cloned node
 
@@ -46,7 +46,7 @@ carries the write's version in `Curie-After`, because the gateway then knows tha
 **Argument.** An entry that only the surviving healthy replica holds may have been acknowledged, so a read cannot hide it. It may also be on no other disk, so a read cannot show it.
 
 **Check.** It holds for the keys of such entries after a restart. It is no proof for other keys, or for a pending admission, whose deltas and epoch are already on a majority. Serving those needs a second read path that merges staged deltas,
-with no postings for queries; see [the options](bug-full-disks-stop-reads.md). That was not built. Two of three replicas can store nothing in this state, so it is a lost majority, and the refusal gives no wrong answer.
+with no postings for queries; see [the options](bugs/full-disks-stop-reads.md). That was not built. Two of three replicas can store nothing in this state, so it is a lost majority, and the refusal gives no wrong answer.
 
 ## A caller's idempotency key cannot fail over
 
@@ -59,6 +59,6 @@ a process is the purpose of such a key.
 
 | Issue | Argument | Check |
 | --- | --- | --- |
-| [Increments after a floor that 0.1.0 pruned](bug-floor-pruned-by-old-release.md) | A total of 105 may be 100 removed and 5 new, or the reverse. | It holds. Deltas hold totals too, so no file has the amount. |
-| [A backup with a trimmed history](bug-rejoin-after-many-leaders.md) | An ancestor and a lost branch leave the same last 128 branches. | It holds in general. The records could decide some backups, as in a rejoin, but the refusal loses nothing. |
-| [A rejoin marks a kept record](bug-rejoin-marks-kept-record.md) | Once pruned, an unset equals a delete, and an image has any age. | It holds, also with a tombstone for every delete, unless tombstones are permanent. |
+| [Increments after a floor that 0.1.0 pruned](bugs/floor-pruned-by-old-release.md) | A total of 105 may be 100 removed and 5 new, or the reverse. | It holds. Deltas hold totals too, so no file has the amount. |
+| [A backup with a trimmed history](bugs/rejoin-after-many-leaders.md) | An ancestor and a lost branch leave the same last 128 branches. | It holds in general. The records could decide some backups, as in a rejoin, but the refusal loses nothing. |
+| [A rejoin marks a kept record](bugs/rejoin-marks-kept-record.md) | Once pruned, an unset equals a delete, and an image has any age. | It holds, also with a tombstone for every delete, unless tombstones are permanent. |

@@ -18,7 +18,7 @@ bad tail damage is not possible: after a power loss all three replicas would rec
 | --- | --- |
 | Write each frame twice in one sync | Not built. It doubles the bytes, and a truncation or deletion takes both copies. |
 | Record the intent beside the frame, and let peers resolve a bad tail | Not built. After a power loss, a restart would need all three replicas. |
-| Sync an end mark after the frame, then acknowledge | Exact, but it nearly doubles the time of a commit. [Adopted later](bug-garbled-tail-needs-third-replica.md). |
+| Sync an end mark after the frame, then acknowledge | Exact, but it nearly doubles the time of a commit. [Adopted later](bugs/garbled-tail-needs-third-replica.md). |
 | Write the end mark to the page cache, acknowledge, and sync it every 200 ms | Chosen at first. Exact after a process crash, and at most 200 ms behind after a power loss. |
 
 Three alternating runs of 3,000 commits of one record, on ext4 in a virtual machine with a load average of 11 to 14 on 32 cores:

@@ -37,7 +37,7 @@ None of these has been reproduced with a control, and none has a test.
 - Sites of a chain may keep selecting each other as relays if a link fails during their catch-up. [Eight seeds](suspected-recovery-bugs.md) did not show it.
 - If a key is recreated while only some sites have pruned its tombstone, its ETag may differ between sites, so `If-Match` in another site gets a needless 412.
 - `backup.check` is [not atomic](unchecked-restores.md#limits) with the restore, so a simultaneous retirement in a cut-off site shows only at the heal.
-- A removed node that reaches the replicas, but never learns the layout that lacks it, [could accept](bug-new-node-misses-revocation.md) a revoked token for 2 s.
+- A removed node that reaches the replicas, but never learns the layout that lacks it, [could accept](bugs/new-node-misses-revocation.md) a revoked token for 2 s.
 - A start replaces up to 8 unreadable blocks of one log file by zeros after 10 s, without asking its peers. That was not tried with blocks of segments on two nodes at once.
 - A pin right after a stalled epoch writes one partition's unpruned keys to the change index in one step (`ChangeIndex.indexWholeBacklog`).
 - `DetachedWrites` counts one dot for each lost log entry, but an imported row with conflicts takes several. That can affect only the listed estimates after a log gap.
@@ -48,19 +48,19 @@ None of these has been reproduced with a control, and none has a test.
 
 Each counts as a bug until its cause is known.
 
-- `LargeRequestsTest` twice got 503 instead of 429 on a saturated machine. Pauses of the node reproduced that in one of four runs, and in none of six after [a fix](bug-slow-read-gets-no-quorum.md). The original failures may have had another cause.
+- `LargeRequestsTest` twice got 503 instead of 429 on a saturated machine. Pauses of the node reproduced that in one of four runs, and in none of six after [a fix](bugs/slow-read-gets-no-quorum.md). The original failures may have had another cause.
 - One heal without load lost two leaderships.
 - One failover took 6.7 s on cold, overloaded cores.
 - On saturated cores, once each: two sites served almost nothing for 200 s after one's restart, `curie check` reported 4 violations of availability, and a diverged node gave no status for 60 s.
-- On saturated cores, 700 writers of 40 KB [still get](bug-write-burst-is-shed.md) 74 to 1,264 `outcome_unknown` in 40 s, and up to 101 `no_quorum`. Nodes pause for full collections and lose leaderships meanwhile.
+- On saturated cores, 700 writers of 40 KB [still get](bugs/write-burst-is-shed.md) 74 to 1,264 `outcome_unknown` in 40 s, and up to 101 `no_quorum`. Nodes pause for full collections and lose leaderships meanwhile.
 - A load of 5 x 3 nodes on 6 cores had 60 `outcome_unknown` writes, a site of 40 nodes had 2,919 client timeouts, and one scheduler trial stalled for 5 s.
-- Epochs of 133,000 and 40,000 changes once took 69 s and 34 s to be admitted. [One cause](bug-large-epoch-waits-for-credit.md) is fixed, but those times were not reproduced.
+- Epochs of 133,000 and 40,000 changes once took 69 s and 34 s to be admitted. [One cause](bugs/large-epoch-waits-for-credit.md) is fixed, but those times were not reproduced.
 - Two loads of 5 x 7 nodes with 1,024 partitions on 9 cores each had 4 bulks end with `outcome_unknown`.
 - 13 of 663 copies of a counter's own number changed the record's ETag, with no wrong value.
 - Once, a node reported a second process that did not exist.
-- An independent history check of 8ef57f02 on a busy machine had 6 failed requests without a local fault. The four that were examined were queries that timed out. [Slow pages of old cursors](bug-old-cursor-times-out.md) are a likely cause.
+- An independent history check of 8ef57f02 on a busy machine had 6 failed requests without a local fault. The four that were examined were queries that timed out. [Slow pages of old cursors](bugs/old-cursor-times-out.md) are a likely cause.
 - Two paging loads under faults, on shared cores, had 123 and 77 failed or slow requests outside the recorded faults. A run without node faults had none.
-- Two queries about 50 s old reported `indexing` beside erasures and catch-ups. [Evicted history](bug-overflow-values-evict-history.md) may be the cause. Such queries now get `cursor_expired`.
+- Two queries about 50 s old reported `indexing` beside erasures and catch-ups. [Evicted history](bugs/overflow-values-evict-history.md) may be the cause. Such queries now get `cursor_expired`.
 
 ## Disks and misconfigured nodes
 

@@ -1,6 +1,6 @@
 # The Python client
 
-Epidemiologists work in Python, and each program had to repeat the rules for retries and failover. The example's 90 lines for that had [forgotten a version](bug-python-example-forgets-version.md) once.
+Epidemiologists work in Python, and each program had to repeat the rules for retries and failover. The example's 90 lines for that had [forgotten a version](bugs/python-example-forgets-version.md) once.
 
 | Decision | Rejected option | Reason |
 | --- | --- | --- |

@@ -15,8 +15,8 @@ cell meant "no value given", so no file could remove a wrong `outcome`.
 | Export a digest of each value and set element; merge three ways in the command | Released in 0.2.0 (32b119a3), and replaced. |
 | **Export the context, and let the partition save the row like a form** | Chosen for 0.3.0. |
 
-The digests made a second merge algorithm, which compared values instead of writes. It [removed a re-added element and counted a counter's edit twice](bug-import-overrides-repeated-value.md),
-[dropped a second export's edit](bug-equal-counter-edit-counts-as-unchanged.md), and [could not tell a selected member from a hidden one](bug-selected-member-edit-keeps-old-value.md).
+The digests made a second merge algorithm, which compared values instead of writes. It [removed a re-added element and counted a counter's edit twice](bugs/import-overrides-repeated-value.md),
+[dropped a second export's edit](bugs/equal-counter-edit-counts-as-unchanged.md), and [could not tell a selected member from a hidden one](bugs/selected-member-edit-keeps-old-value.md).
 No further digest could fix those, because a read does not show which write made a value. A row with conflicts also took several writes, which needed a
 simulation of the record in the command and a write-ahead log in the checkpoint.
 
@@ -37,7 +37,7 @@ The context had been rejected at first for three reasons:
 - **The command names the paths that a row removes.** `--skip` matches names in any spelling and after renames. Logging those rules would have frozen them, because a logged write keeps its meaning.
   The command resolves them against the previewed record, and the partition refuses a row that would remove any value that it does not name.
 - **Some digests stay in `_base`.** A context records neither the hidden values of a conflict nor the form of a text, and is valid only in its own table. Testing it in another table would let a token
-  test guesses about a table that it may not read. So the digests of conflicts and, in CSV, of cells and their traits remain, for the [spreadsheet checks](bug-spreadsheet-overwrites-values.md).
+  test guesses about a table that it may not read. So the digests of conflicts and, in CSV, of cells and their traits remain, for the [spreadsheet checks](bugs/spreadsheet-overwrites-values.md).
   They have 48 bits, and are keyed by cluster and key.
 - **A second copy of a row with another counter edit is rejected.** It may correct the first, or be another clerk's addition to it.
 - **`restore-table` still replays large records in several updates.** Five sites can merge a record of 20 MiB, and a request has at most 16.

@@ -45,7 +45,7 @@ Rendering a record and signing its context, in three alternating runs on a busy 
 - The context of a read with `fields` covers the whole record, so a blank input for an unread field erased it. A form or `set` now replaces only
   a field that has a fingerprint.
 - `set` of a changed object still writes it whole, so that two concurrent addresses are not mixed. `form` compares members. `form`
-  also leaves an unchanged field's conflict alone, which `set` resolves. `set` at first skipped an unchanged value too, which [lost edits](bug-equal-set-dropped.md).
+  also leaves an unchanged field's conflict alone, which `set` resolves. `set` at first skipped an unchanged value too, which [lost edits](bugs/equal-set-dropped.md).
 - A whole object can now increment a counter under its marker's dot. Hiding a losing object would have hidden that site's whole
   total, so sets and counters belong to all objects of a conflict.
 

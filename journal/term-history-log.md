@@ -2,7 +2,7 @@
 
 ## Problem
 
-A paged query needs the [former terms](bug-moved-key-missed-by-pages.md) of the keys that moved, by key and by term. The first history kept both orders on disk at all times: it was an LSM tree
+A paged query needs the [former terms](bugs/moved-key-missed-by-pages.md) of the keys that moved, by key and by term. The first history kept both orders on disk at all times: it was an LSM tree
 above RocksDB, whose merges ran cursors on the shard's thread. In a profile of the registry workload it took 26 of 353 µs and 12.7 of 104 KB per operation. Switching it off took the
 writes' p99 at 30% load from between 23 and 31 ms to 10 ms. A catch-up wrote 7 of its 13.5 rows per record for it. Almost no cursor is old enough to read any of that.
 
@@ -11,7 +11,7 @@ writes' p99 at 30% load from between 23 and 31 ms to 10 ms. A catch-up wrote 7 o
 Writes only append, and the rare old cursor pays for the sorting.
 
 - **Log.** Each index of a partition has its own log of 4 KiB blocks (`IndexHistory`, `ChangeBlock`), which names a key once per change. The oldest of about eight segments is deleted whole.
-  One log per index also ended the [eviction by another index's long values](bug-overflow-values-evict-history.md).
+  One log per index also ended the [eviction by another index's long values](bugs/overflow-values-evict-history.md).
 - **Young cursors** scan up to 32 blocks on the heap, in place, and take no snapshot.
 - **Old cursors** sort aligned ranges of 4, 16, 64 or 256 blocks on a reader thread. A `SortedRun` holds only hashes and addresses, about 10 bytes per change. All cursors share the runs through
   an LRU cache of a 64th of the heap, and nothing sorted is ever stored.

@@ -3,14 +3,14 @@
 ## Problem
 
 Only the delete of a marked or kept record left a tombstone. A first delete and an `unset` of the same fields could therefore leave
-[equal states](bug-keep-hides-concurrent-delete.md), and a concurrent `keep` had to get one of them wrong: it hid the delete, or the `unset` marked the record.
+[equal states](bugs/keep-hides-concurrent-delete.md), and a concurrent `keep` had to get one of them wrong: it hid the delete, or the `unset` marked the record.
 Two tests that were expected to fail showed both. Nothing but our own design required that a delete leave no trace.
 
 ## Options
 
 | Option | Result |
 | --- | --- |
-| Infer the delete from the fields that are gone, with [hash lists](bug-unsets-mark-kept-record.md) (0.2.0) | Wrong in the two cases above |
+| Infer the delete from the fields that are gone, with [hash lists](bugs/unsets-mark-kept-record.md) (0.2.0) | Wrong in the two cases above |
 | A trace of each `unset` instead | Shown to be insufficient |
 | Find the delete in the change index | Not built: the mark must be a function of the record alone, and the tombstone's cost gave no reason to |
 | A tombstone that is pruned apart from the counter floors | Not measured: it adds a log entry and a row write to those for each incrementing site |

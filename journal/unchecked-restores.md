@@ -4,9 +4,9 @@
 
 In 0.2.0, `backup restore` compared a backup with the sites that it reached, and only warned about the others. Tests that were expected to fail showed three results:
 
-- A cut-off site accepted [a retired incarnation's writes](bug-restore-revives-retired-writes.md), and became `rolled_back` at the heal.
-- It accepted [a lost branch](bug-idle-branch-restore-stops-merging.md), and a healthy site became `rolled_back`.
-- `site rejoin` merged [a trimmed history](bug-rejoin-after-many-leaders.md) of 0.1.0, and only then listed the counters that it might have doubled.
+- A cut-off site accepted [a retired incarnation's writes](bugs/restore-revives-retired-writes.md), and became `rolled_back` at the heal.
+- It accepted [a lost branch](bugs/idle-branch-restore-stops-merging.md), and a healthy site became `rolled_back`.
+- `site rejoin` merged [a trimmed history](bugs/rejoin-after-many-leaders.md) of 0.1.0, and only then listed the counters that it might have doubled.
 
 We had argued that the command cannot refuse, because a cut looks like the loss of all other sites. That shows only that the command cannot decide. The operator can.
 

@@ -1,0 +1,15 @@
+# A page of an old cursor took minutes
+
+- **Found by** an independent tester of the core. No release had this bug.
+- **Symptom:** An ordered query had 50 of 200,000 keys left when each record's indexed value moved past its cursor. Its last page took 78 s on an idle site, so every attempt of the Java client timed out.
+- **Cause:** For each present or former posting that it passed, a page searched the [term history](moved-key-missed-by-pages.md) for the key: a seek in each segment, a read of the record,
+  and an undo of each change. Most searches only showed that the key belongs to another page.
+- **Fix:** After 16 such misses, each further one pays for a step of a sequential scan of the history. That fills a `PlacementFilter` with the hash of each moved key and of the term that lists it,
+  so the key's other postings need no search. The same page now takes 0.74 s (one run, on busy cores).
+- **Failed attempt:** With a fixed limit of 4 MiB, which also stopped scans that needed no more memory, it took 11 s.
+- **What remains:**
+  - A page still passes every posting that has moved ahead of its cursor. After 1,024 steps of that, the [cursor expires](../expiring-cursors.md).
+  - Keys beyond the filter's memory need searches. So do those whose first change removed no first term, such as an addition to a set of several elements, once a later change moves them past the cursor.
+- **Cost:** 13 to 27 bytes for each moved key while such a page is read, up to a third of the response limit: at least 130,000 keys per shard, and 650,000 with 1 GiB of heap per shard.
+  Keys are compared by a 64-bit hash.
+- **Tests:** `OldCursorTest`. With sorted segments, before the [log](../term-history-log.md), additions to the sets of 10,000 keys took 441 steps. They take fewer than 78 if each removal precedes the addition.
