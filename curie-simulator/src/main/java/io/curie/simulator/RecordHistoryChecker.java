@@ -95,21 +95,36 @@ final class RecordHistoryChecker {
       List<HistoryEntry> expected = null;
       for (int site = 0; site < cluster.getSiteCount(); site++) {
         History.Read read = history.startConvergedRead(site);
-        Response response = cluster.call(site, new ReadHistory(Schema.TABLE, key, 10_000, null));
-        if (!(response instanceof HistoryPage page) || !page.isComplete()) {
+        List<HistoryEntry> entries = readCompleteHistory(site, key);
+        if (entries == null) {
           return "site=%d has no complete history of key=%s".formatted(site, key);
         }
-        checkEntries(read, key, page.entries(), Restriction.NONE);
-        checkCompleteness(read, key, page.entries());
-        if (expected != null && !expected.equals(page.entries())) {
+        checkEntries(read, key, entries, Restriction.NONE);
+        checkCompleteness(read, key, entries);
+        if (expected != null && !expected.equals(entries)) {
           return "the history of key=%s has users=%s in site=0 and users=%s in site=%d"
-              .formatted(key, listUsers(expected), listUsers(page.entries()), site);
+              .formatted(key, listUsers(expected), listUsers(entries), site);
         }
-        expected = page.entries();
+        expected = entries;
         checkErasure(site, read, key);
       }
     }
     return null;
+  }
+
+  /** Returns the entries of all pages, or null if a page fails or is incomplete. */
+  private @Nullable List<HistoryEntry> readCompleteHistory(int site, String key) {
+    List<HistoryEntry> entries = new ArrayList<>();
+    byte[] cursor = null;
+    do {
+      Response response = cluster.call(site, new ReadHistory(Schema.TABLE, key, 10_000, cursor));
+      if (!(response instanceof HistoryPage page) || !page.isComplete()) {
+        return null;
+      }
+      entries.addAll(page.entries());
+      cursor = page.cursor();
+    } while (cursor != null);
+    return entries;
   }
 
   private void checkEntries(
