@@ -3,6 +3,7 @@ package io.curie.control;
 import static java.util.Objects.requireNonNull;
 
 import io.curie.control.api.ControlMessage;
+import io.curie.control.api.CoordinatorTermMark;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.EpochService;
 import io.curie.control.api.HostStatus;
@@ -11,7 +12,6 @@ import io.curie.control.api.ScrubStatus;
 import io.curie.control.api.ShardWeight;
 import io.curie.control.api.SiteDirectory;
 import io.curie.control.api.SiteLayout;
-import io.curie.control.api.TermMark;
 import io.curie.control.coordinator.AdminClient;
 import io.curie.control.coordinator.AnnouncedTerms;
 import io.curie.control.coordinator.ControlReplica;
@@ -195,16 +195,16 @@ public final class ControlPlane implements EpochService {
   }
 
   @Override
-  public List<TermMark> listTermMarks(VersionVector epochs) {
+  public List<CoordinatorTermMark> listTermMarks(VersionVector epochs) {
     return terms.listMarks(epochs);
   }
 
   @Override
-  public TermMark.Match matchTermMark(TermMark mark) {
+  public CoordinatorTermMark.Match matchTermMark(CoordinatorTermMark mark) {
     return terms.matchMark(mark, () -> requestTerm(mark));
   }
 
-  private void requestTerm(TermMark mark) {
+  private void requestTerm(CoordinatorTermMark mark) {
     for (int nodeId : directory.getLayout().controlMembers()) {
       environment
           .network()
@@ -270,7 +270,7 @@ public final class ControlPlane implements EpochService {
       case RegisterResponse response -> registerClient.receive(source, response);
       case Announcement announcement -> receiveAnnouncement(source, announcement);
       case LayoutMessage layoutMessage -> receiveLayoutMessage(source, layoutMessage);
-      case TermRequest(TermMark mark) -> {
+      case TermRequest(CoordinatorTermMark mark) -> {
         TermReply reply = controlReplica == null ? null : controlReplica.matchMark(mark);
         if (reply != null) {
           environment.network().send(source, reply);

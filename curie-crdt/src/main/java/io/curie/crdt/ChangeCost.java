@@ -6,22 +6,22 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Estimates how many bytes of a segmented record a change or a read decodes, without decoding them.
- * No result depends on the estimates.
+ * Estimates how many bytes of a fragmented record a change or a read decodes, without decoding
+ * them. No result depends on the estimates.
  */
 public final class ChangeCost {
   private ChangeCost() {}
 
   /** Estimates evaluating {@code mutation} as {@code actor}, and applying its delta. */
   public static long estimateBytes(CrdtRecord record, Mutation mutation, int actor) {
-    if (!record.isSegmented()
+    if (!record.isFragmented()
         || mayRewrite(record, actor)
         || !(Mutation.withoutHistory(mutation) instanceof Mutation.Edit edit)
         || edit.keep()
         || edit.edits().stream().anyMatch(FieldEdit.Discard.class::isInstance)) {
       return record.getSizeBytes();
     }
-    return sumSegmentBytes(
+    return sumFragmentBytes(
         record,
         edit.edits().stream()
             .filter(each -> !(each instanceof FieldEdit.EditElements))
@@ -41,29 +41,29 @@ public final class ChangeCost {
   /** Estimates applying {@code delta}, whose own size is included. */
   public static long estimateBytes(CrdtRecord record, Delta delta) {
     boolean isRewritten =
-        !record.isSegmented()
+        !record.isFragmented()
             || mayRewrite(record, delta.getDot().actor())
             || delta.isErasure()
             || delta.hasKind(EntryKey.RESOLUTION);
     return delta.estimateSize()
         + (isRewritten
             ? record.getSizeBytes()
-            : sumSegmentBytes(record, delta.listClearedPrefixes()));
+            : sumFragmentBytes(record, delta.listClearedPrefixes()));
   }
 
   /** Estimates rendering {@code fields}, or all if that is null or empty. */
   public static long estimateReadBytes(CrdtRecord record, @Nullable List<FieldPath> fields) {
-    return fields == null || fields.isEmpty() || !record.isSegmented()
+    return fields == null || fields.isEmpty() || !record.isFragmented()
         ? record.getSizeBytes()
-        : sumSegmentBytes(record, fields.stream().map(EntryKey::encodePath).toList());
+        : sumFragmentBytes(record, fields.stream().map(EntryKey::encodePath).toList());
   }
 
-  /** Segments refer to actors by their index in the frontier. */
+  /** Fragments refer to actors by their index in the frontier. */
   private static boolean mayRewrite(CrdtRecord record, int actor) {
     return record.getFrontier().get(actor) == 0;
   }
 
-  private static long sumSegmentBytes(CrdtRecord record, List<byte[]> prefixes) {
+  private static long sumFragmentBytes(CrdtRecord record, List<byte[]> prefixes) {
     EntryReader reader = record.openReader();
     long sizeBytes = 0;
     for (byte[] prefix : prefixes) {
@@ -72,9 +72,9 @@ public final class ChangeCost {
       }
       int position = reader.findPosition(prefix, 0, prefix.length);
       while (reader.startsWith(position, prefix, 0, prefix.length)) {
-        int index = EntryReader.getSegmentIndex(position);
-        sizeBytes += reader.getSegment(index).getBytes().length;
-        position = (index + 1) * Segment.MAX_ENTRY_COUNT;
+        int index = EntryReader.getFragmentIndex(position);
+        sizeBytes += reader.getFragment(index).getBytes().length;
+        position = (index + 1) * Fragment.MAX_ENTRY_COUNT;
       }
     }
     return sizeBytes;

@@ -38,8 +38,8 @@ final class ContentDigest {
   /** Returns the sum over all entries, orphan floors included. */
   static long compute(EntryReader reader) {
     long sum = 0;
-    for (int segmentIndex = 0; segmentIndex < reader.getSegmentCount(); segmentIndex++) {
-      for (long hash : reader.getSegment(segmentIndex).getContentHashes()) {
+    for (int fragmentIndex = 0; fragmentIndex < reader.getFragmentCount(); fragmentIndex++) {
+      for (long hash : reader.getFragment(fragmentIndex).getContentHashes()) {
         sum += hash;
       }
     }

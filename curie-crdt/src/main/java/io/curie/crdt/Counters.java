@@ -199,15 +199,15 @@ final class Counters {
 
   /**
    * Like {@link #getValue}, for the {@link #isSmallTotal} entries in [start, end) of {@code
-   * segment}.
+   * fragment}.
    */
-  static long sumSmallTotals(Segment segment, int start, int end) {
-    byte[] bytes = segment.getBytes();
+  static long sumSmallTotals(Fragment fragment, int start, int end) {
+    byte[] bytes = fragment.getBytes();
     long sum = 0;
     for (int index = start; index < end; index++) {
-      int offset = segment.getValueOffset(index);
+      int offset = fragment.getValueOffset(index);
       long amount = bytes[offset];
-      while (++offset < segment.getEndOffset(index)) {
+      while (++offset < fragment.getEndOffset(index)) {
         amount = amount << Byte.SIZE | (bytes[offset] & 0xFF);
       }
       sum += amount;

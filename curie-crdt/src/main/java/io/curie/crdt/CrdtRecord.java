@@ -6,8 +6,8 @@ import static io.curie.crdt.RecordFlags.HAS_ORPHAN_FLOORS;
 import static io.curie.crdt.RecordFlags.HAS_OVERLAPS;
 import static io.curie.crdt.RecordFlags.HAS_RESOLUTIONS;
 import static io.curie.crdt.RecordFlags.IS_ERASED;
+import static io.curie.crdt.RecordFlags.IS_FRAGMENTED;
 import static io.curie.crdt.RecordFlags.IS_PRESENT;
-import static io.curie.crdt.RecordFlags.IS_SEGMENTED;
 
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
@@ -26,10 +26,10 @@ import org.jspecify.annotations.Nullable;
  * rules. Thread-safe.
  *
  * <p>An ordinary record is a single array, which is also its stored form. A larger one keeps its
- * entries in a {@link SegmentList}. The empty record has no bytes.
+ * entries in a {@link FragmentList}. The empty record has no bytes.
  *
  * <pre>
- * record = version flags vector(frontier) [bytes(suppressed entries)] (segment | segment list)
+ * record = version flags vector(frontier) [bytes(suppressed entries)] (fragment | fragment list)
  * </pre>
  */
 public final class CrdtRecord {
@@ -43,14 +43,14 @@ public final class CrdtRecord {
   private static final int FLAGS_OFFSET = 1;
   private static final int FRONTIER_OFFSET = 2;
 
-  /** The whole encoding, or with a {@code segmentList} its part before the segments. */
+  /** The whole encoding, or with a {@code fragmentList} its part before the fragments. */
   private final byte[] bytes;
 
   /** The used part of {@link #bytes}, which is all of it unless the record borrows a buffer. */
   private final int length;
 
   private final @Nullable RecordBuffer buffer;
-  private final @Nullable SegmentList segmentList;
+  private final @Nullable FragmentList fragmentList;
 
   /** Lets a successor refer to this record without retaining its bytes. */
   private final Object identity = new Object();
@@ -68,13 +68,13 @@ public final class CrdtRecord {
       byte[] bytes,
       int length,
       @Nullable RecordBuffer buffer,
-      @Nullable SegmentList segmentList,
+      @Nullable FragmentList fragmentList,
       @Nullable Object predecessorIdentity,
       long changedFieldMask) {
     this.bytes = bytes;
     this.length = length;
     this.buffer = buffer;
-    this.segmentList = segmentList;
+    this.fragmentList = fragmentList;
     this.predecessorIdentity = predecessorIdentity;
     this.changedFieldMask = changedFieldMask;
   }
@@ -90,32 +90,32 @@ public final class CrdtRecord {
     }
     var reader = new ByteReader(bytes, 0, length);
     Formats.checkVersion("record", reader);
-    if ((reader.readByte() & IS_SEGMENTED) == 0) {
+    if ((reader.readByte() & IS_FRAGMENTED) == 0) {
       return new CrdtRecord(bytes, length, buffer, null, null, 0);
     }
     readHeader(reader, bytes[FLAGS_OFFSET]);
     byte[] header = Arrays.copyOf(bytes, reader.position());
-    return new CrdtRecord(header, header.length, null, SegmentList.decode(reader), null, 0);
+    return new CrdtRecord(header, header.length, null, FragmentList.decode(reader), null, 0);
   }
 
-  /** Returns the encoding, which must not be modified. Only a segmented record assembles it. */
+  /** Returns the encoding, which must not be modified. Only a fragmented record assembles it. */
   public byte[] toBytes() {
-    if (segmentList == null) {
+    if (fragmentList == null) {
       return buffer == null ? bytes : Arrays.copyOf(bytes, length);
     }
-    var writer = new ByteWriter(getSizeBytes() + 4 * segmentList.segments().size() + 256);
-    segmentList.encode(writer.writeRaw(bytes));
+    var writer = new ByteWriter(getSizeBytes() + 4 * fragmentList.fragments().size() + 256);
+    fragmentList.encode(writer.writeRaw(bytes));
     return writer.toByteArray();
   }
 
   /** Returns a view of {@link #toBytes}, which spares a record that borrows a buffer the copy. */
   public ByteBuffer toByteBuffer() {
-    return segmentList == null ? ByteBuffer.wrap(bytes, 0, length) : ByteBuffer.wrap(toBytes());
+    return fragmentList == null ? ByteBuffer.wrap(bytes, 0, length) : ByteBuffer.wrap(toBytes());
   }
 
   /** Returns whether an update shares the unchanged parts of this record instead of copying it. */
-  public boolean isSegmented() {
-    return segmentList != null;
+  public boolean isFragmented() {
+    return fragmentList != null;
   }
 
   /** Returns whether there is nothing to store. */
@@ -178,15 +178,15 @@ public final class CrdtRecord {
 
   /** Like {@link #getSizeBytes}, but equal in all replicas. It decodes all entries. */
   public int computeLogicalSizeBytes() {
-    return Segments.estimateSize(listStoredEntries());
+    return Fragments.estimateSize(listStoredEntries());
   }
 
   /**
    * Returns the approximate length of {@link #toBytes}, in constant time. It can differ between
-   * replicas, which may split a record into different segments.
+   * replicas, which may split a record into different fragments.
    */
   public int getSizeBytes() {
-    return length + (segmentList == null ? 0 : segmentList.byteCount());
+    return length + (fragmentList == null ? 0 : fragmentList.byteCount());
   }
 
   /**
@@ -218,7 +218,7 @@ public final class CrdtRecord {
    * @param fields the fields that the read returns, or null for all
    */
   public ReadContext getContext(VersionVector sequences, @Nullable Projection fields) {
-    boolean mayHaveTotals = segmentList == null || segmentList.summary().totalCount() > 0;
+    boolean mayHaveTotals = fragmentList == null || fragmentList.summary().totalCount() > 0;
     List<Entry> counterEntries = mayHaveTotals ? openReader().listCounterEntries() : List.of();
     long stateDigest = getStateDigest();
     return new ReadContext(
@@ -289,7 +289,7 @@ public final class CrdtRecord {
       long timestampMillis,
       long restartSequence,
       VersionVector sequences) {
-    var stamp = new Stamp(dot, Math.clamp(timestampMillis, 0, Segment.MAX_TIMESTAMP));
+    var stamp = new Stamp(dot, Math.clamp(timestampMillis, 0, Fragment.MAX_TIMESTAMP));
     return MutationEvaluator.evaluate(this, mutation, context, stamp, restartSequence, sequences);
   }
 
@@ -360,7 +360,7 @@ public final class CrdtRecord {
             result.bytes,
             result.length,
             result.buffer,
-            result.segmentList,
+            result.fragmentList,
             identity,
             edit.getFieldMask());
     successor.reader = result.reader;
@@ -422,7 +422,7 @@ public final class CrdtRecord {
   @SuppressWarnings("ReferenceEquality") // Spares a shared list its encoding.
   boolean hasSameEncoding(CrdtRecord other) {
     return Arrays.equals(bytes, 0, length, other.bytes, 0, other.length)
-        && (segmentList == other.segmentList || Arrays.equals(toBytes(), other.toBytes()));
+        && (fragmentList == other.fragmentList || Arrays.equals(toBytes(), other.toBytes()));
   }
 
   /** Returns this record, or a copy if it borrows a buffer. */
@@ -498,14 +498,14 @@ public final class CrdtRecord {
   }
 
   Summary getSummary() {
-    return segmentList == null ? Summary.of(openReader().listAll()) : segmentList.summary();
+    return fragmentList == null ? Summary.of(openReader().listAll()) : fragmentList.summary();
   }
 
   /** Returns a hash of the visible entries' ids, which reads no value. */
   public long getIdDigest() {
-    return segmentList != null || openReader().getSegmentCount() == 0 || hasOrphanFloors()
+    return fragmentList != null || openReader().getFragmentCount() == 0 || hasOrphanFloors()
         ? getSummary().idDigest()
-        : Summary.sumIdHashes(openReader().getSegment(0));
+        : Summary.sumIdHashes(openReader().getFragment(0));
   }
 
   /**
@@ -517,9 +517,9 @@ public final class CrdtRecord {
 
     long digest =
         getIdDigest()
-            + (segmentList == null
+            + (fragmentList == null
                 ? ContentDigest.compute(entries)
-                : segmentList.contentDigest().getSum(entries));
+                : fragmentList.contentDigest().getSum(entries));
     if (hasOrphanFloors()) {
       List<Entry> outline = entries.listOutline();
       digest -=
@@ -537,12 +537,12 @@ public final class CrdtRecord {
   }
 
   private VersionVector getOldestSequences() {
-    if (segmentList != null) {
-      return segmentList.oldestSequences();
+    if (fragmentList != null) {
+      return fragmentList.oldestSequences();
     }
-    return openReader().getSegmentCount() == 0
+    return openReader().getFragmentCount() == 0
         ? VersionVector.EMPTY
-        : openReader().getSegment(0).getOldestSequences();
+        : openReader().getFragment(0).getOldestSequences();
   }
 
   private EntryReader createReader() {
@@ -551,12 +551,12 @@ public final class CrdtRecord {
     }
     ByteReader header = openHeader();
     VersionVector frontier = readHeader(header, bytes[FLAGS_OFFSET]);
-    if (segmentList != null) {
-      return new EntryReader(segmentList.segments(), frontier);
+    if (fragmentList != null) {
+      return new EntryReader(fragmentList.fragments(), frontier);
     }
     return header.hasRemaining()
-        ? new EntryReader(new Segment(header, frontier, buffer))
-        : new EntryReader(SegmentArray.EMPTY, frontier);
+        ? new EntryReader(new Fragment(header, frontier, buffer))
+        : new EntryReader(FragmentArray.EMPTY, frontier);
   }
 
   private ByteReader openHeader() {
@@ -572,14 +572,14 @@ public final class CrdtRecord {
     return frontier;
   }
 
-  @Nullable SegmentList getSegmentList() {
-    return segmentList;
+  @Nullable FragmentList getFragmentList() {
+    return fragmentList;
   }
 
-  /** Returns the next version of this segmented record. {@code frontier} has the same actors. */
-  CrdtRecord replaceSegments(
-      VersionVector frontier, SegmentList list, SuppressedEntries suppressed, long fieldMask) {
-    EntryReader newReader = openReader().replaceSegments(list.segments(), frontier);
+  /** Returns the next version of this fragmented record. {@code frontier} has the same actors. */
+  CrdtRecord replaceFragments(
+      VersionVector frontier, FragmentList list, SuppressedEntries suppressed, long fieldMask) {
+    EntryReader newReader = openReader().replaceFragments(list.fragments(), frontier);
     return list.isSmall()
         ? create(frontier, newReader.listAll(), suppressed, fieldMask)
         : create(list, newReader, suppressed, fieldMask);
@@ -604,11 +604,11 @@ public final class CrdtRecord {
 
   private CrdtRecord create(
       VersionVector frontier, List<Entry> visible, SuppressedEntries suppressed, long fieldMask) {
-    if (Segments.fitsInSegment(visible)) {
+    if (Fragments.fitsInFragment(visible)) {
       return createSuccessor(frontier, SlotTable.of(visible), suppressed, fieldMask, null);
     }
-    SegmentList list = SegmentList.of(visible, frontier);
-    return create(list, new EntryReader(list.segments(), frontier), suppressed, fieldMask);
+    FragmentList list = FragmentList.of(visible, frontier);
+    return create(list, new EntryReader(list.fragments(), frontier), suppressed, fieldMask);
   }
 
   /** Encodes the next version of this record, in {@code output} if that is given and suffices. */
@@ -621,7 +621,7 @@ public final class CrdtRecord {
     if (visible.size() == 0 && suppressed.isEmpty()) {
       return EMPTY;
     }
-    if (!visible.fitsInSegment()) {
+    if (!visible.fitsInFragment()) {
       return create(frontier, visible.listEntries(), suppressed, fieldMask);
     }
     boolean keepsFlags =
@@ -633,13 +633,13 @@ public final class CrdtRecord {
     // Only suppressed entries or hundreds of actors make a header large.
     boolean fits =
         suppressed.isEmpty()
-            && visible.getMaxSegmentBytes() + FRONTIER_OFFSET + frontier.getMaxSizeBytes()
+            && visible.getMaxFragmentBytes() + FRONTIER_OFFSET + frontier.getMaxSizeBytes()
                 <= RecordBuffer.CAPACITY_BYTES;
     RecordBuffer target = fits ? output : null;
     ByteWriter writer = target == null ? visible.openOutput() : target.openWriter();
     writeHeader(
         flags == RecordFlags.UNKNOWN ? 0 : flags | HAS_EXACT_FLAGS, frontier, suppressed, writer);
-    visible.writeSegment(frontier, writer);
+    visible.writeFragment(frontier, writer);
     byte[] encoded = target == null ? writer.toByteArray() : writer.array();
     var result = new CrdtRecord(encoded, writer.size(), target, null, identity, fieldMask);
     if (flags == RecordFlags.UNKNOWN) {
@@ -649,7 +649,7 @@ public final class CrdtRecord {
   }
 
   private CrdtRecord create(
-      SegmentList list, EntryReader listReader, SuppressedEntries suppressed, long fieldMask) {
+      FragmentList list, EntryReader listReader, SuppressedEntries suppressed, long fieldMask) {
     byte[] header =
         writeHeader(0, listReader.getActors(), suppressed, new ByteWriter()).toByteArray();
     var result = new CrdtRecord(header, header.length, null, list, identity, fieldMask);
@@ -670,7 +670,8 @@ public final class CrdtRecord {
 
   /** Completes a new record, before it is published. */
   private void initializeFlags() {
-    int layoutFlags = (bytes[FLAGS_OFFSET] & HAS_RESOLUTIONS) | (isSegmented() ? IS_SEGMENTED : 0);
+    int layoutFlags =
+        (bytes[FLAGS_OFFSET] & HAS_RESOLUTIONS) | (isFragmented() ? IS_FRAGMENTED : 0);
     bytes[FLAGS_OFFSET] =
         (byte)
             (layoutFlags

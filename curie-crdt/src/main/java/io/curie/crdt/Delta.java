@@ -89,7 +89,7 @@ public final class Delta {
       List<EntryId> sparedIds) {
     var writer =
         new ByteWriter(
-            Segments.getLength(entries) + 4 * entries.size() + 16 * clearedPrefixes.size() + 64);
+            Fragments.getLength(entries) + 4 * entries.size() + 16 * clearedPrefixes.size() + 64);
     DotCodec.encode(
         stamp.dot(), writer.writeByte(sparedIds.isEmpty() ? Formats.VERSION : SPARING_VERSION));
     clearedDots.encode(writer.writeVarLong(stamp.timestampMillis()));

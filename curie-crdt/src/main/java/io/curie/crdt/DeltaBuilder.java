@@ -256,7 +256,7 @@ final class DeltaBuilder {
   void advanceTimestamp() {
     for (Entry entry : reader.listAll()) {
       if (entry.stamp().compareTo(stamp) > 0) {
-        long timestampMillis = Math.min(entry.stamp().getTimeMillis() + 1, Segment.MAX_TIMESTAMP);
+        long timestampMillis = Math.min(entry.stamp().getTimeMillis() + 1, Fragment.MAX_TIMESTAMP);
         stamp = new Stamp(stamp.dot(), timestampMillis);
       }
     }
@@ -587,7 +587,7 @@ final class DeltaBuilder {
     return Entry.wrap(entry.array(), 0, keyLength, entry.size() - keyLength, stamp, 0);
   }
 
-  /** Returns the entries in key order, so that their lookups parse each segment only once. */
+  /** Returns the entries in key order, so that their lookups parse each fragment only once. */
   List<Entry> createElements(byte[] path, List<Value> elements) {
     byte[] prefix = EntryKey.appendKind(path, EntryKey.ELEMENT);
     List<Entry> entries = new ArrayList<>(elements.size());
@@ -603,7 +603,7 @@ final class DeltaBuilder {
     return entries;
   }
 
-  /** Replicas may split a record into different segments, so its encoded size can differ. */
+  /** Replicas may split a record into different fragments, so its encoded size can differ. */
   private int getStoredSize() {
     if (storedSize < 0) {
       storedSize =

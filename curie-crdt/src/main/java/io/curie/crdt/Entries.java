@@ -178,17 +178,17 @@ final class Entries {
   /** Like {@link #computeDigest(List)} of all entries of {@code reader}, but it decodes none. */
   static long computeDigest(EntryReader reader) {
     long digest = 0;
-    for (int segmentIndex = 0; segmentIndex < reader.getSegmentCount(); segmentIndex++) {
-      Segment segment = reader.getSegment(segmentIndex);
-      long[] hashes = segment.getContentHashes();
+    for (int fragmentIndex = 0; fragmentIndex < reader.getFragmentCount(); fragmentIndex++) {
+      Fragment fragment = reader.getFragment(fragmentIndex);
+      long[] hashes = fragment.getContentHashes();
       for (int index = 0; index < hashes.length; index++) {
-        int stamp = segment.getStampIndex(index);
+        int stamp = fragment.getStampIndex(index);
         digest =
             mixStamp(
                 digest + hashes[index],
-                segment.getActor(stamp),
-                segment.getSequence(stamp),
-                segment.getTimestamp(stamp));
+                fragment.getActor(stamp),
+                fragment.getSequence(stamp),
+                fragment.getTimestamp(stamp));
       }
     }
     return digest;
@@ -201,8 +201,8 @@ final class Entries {
 
   static boolean containsResolution(List<Entry> entries) {
     for (Entry entry :
-        entries instanceof Segment segment && !segment.isEmpty()
-            ? segment.selectNonPlain(segment.getPlainEntries())
+        entries instanceof Fragment fragment && !fragment.isEmpty()
+            ? fragment.selectNonPlain(fragment.getPlainEntries())
             : entries) {
       if (entry.isResolution()) {
         return true;

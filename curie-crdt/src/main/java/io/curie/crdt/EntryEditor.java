@@ -1,7 +1,7 @@
 package io.curie.crdt;
 
 /** Sorted entries that deltas change in place, with the results of {@link Delta#applyTo}. */
-abstract sealed class EntryEditor permits SlotTable, SegmentListEdit {
+abstract sealed class EntryEditor permits SlotTable, FragmentListEdit {
   /** Removes what {@code delta} clears under one prefix; returns whether there was any. */
   abstract boolean clearPrefix(Delta delta, int prefixIndex);
 

@@ -82,16 +82,16 @@ final class FieldTerms {
     for (int position = start;
         reader.startsWith(position, path, 0, path.length);
         position = reader.getNextPosition(position)) {
-      Segment segment = reader.getSegment(EntryReader.getSegmentIndex(position));
+      Fragment fragment = reader.getFragment(EntryReader.getFragmentIndex(position));
       int index = EntryReader.getEntryIndex(position);
-      int valueOffset = segment.getKeyOffset(index) + path.length + 1;
-      if (segment.getBytes()[valueOffset - 1] != EntryKey.REGISTER
-          || terms.length == Math.min(limit, Segment.MAX_ENTRY_COUNT)) {
+      int valueOffset = fragment.getKeyOffset(index) + path.length + 1;
+      if (fragment.getBytes()[valueOffset - 1] != EntryKey.REGISTER
+          || terms.length == Math.min(limit, Fragment.MAX_ENTRY_COUNT)) {
         return null;
       }
-      int valueLength = segment.getEndOffset(index) - valueOffset;
+      int valueLength = fragment.getEndOffset(index) - valueOffset;
       byte[] term =
-          TermCodec.encodeStored(new ByteReader(segment.getBytes(), valueOffset, valueLength));
+          TermCodec.encodeStored(new ByteReader(fragment.getBytes(), valueOffset, valueLength));
       if (term == null) {
         return null;
       }

@@ -4,21 +4,21 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Visits all top-level fields of a record in order. A field that lies in one segment and has a
- * single kind of its {@link SegmentShape} is passed as the range [start, end) of that segment, so
+ * Visits all top-level fields of a record in order. A field that lies in one fragment and has a
+ * single kind of its {@link FragmentShape} is passed as the range [start, end) of that fragment, so
  * that no {@link Entry} is decoded. That covers nearly all fields of ordinary records.
  */
 abstract class FieldVisitor {
-  abstract void visitRegisters(Segment segment, int start, int end);
+  abstract void visitRegisters(Fragment fragment, int start, int end);
 
-  abstract void visitElements(Segment segment, int start, int end);
+  abstract void visitElements(Fragment fragment, int start, int end);
 
-  abstract void visitIncrements(Segment segment, int start, int end);
+  abstract void visitIncrements(Fragment fragment, int start, int end);
 
   /** Visits consecutive fields of any other form, which are the members of {@code root}. */
   abstract void visitMembers(Field root);
 
-  /** Returns true to skip the remaining segments. */
+  /** Returns true to skip the remaining fragments. */
   boolean isFull() {
     return false;
   }
@@ -26,28 +26,28 @@ abstract class FieldVisitor {
   final void visitFields(EntryReader reader, boolean hasOrphanFloors) {
     List<Entry> others = null;
     boolean continuesField = false;
-    for (int segmentIndex = 0;
-        segmentIndex < reader.getSegmentCount() && !isFull();
-        segmentIndex++) {
-      Segment segment = reader.getSegment(segmentIndex);
-      SegmentShape shape = segment.getShape();
-      boolean isFieldContinued = reader.isLastFieldContinued(segmentIndex);
-      for (int start = 0, end; start < segment.size(); start = end) {
-        end = shape.findFieldEnd(start, segment.size());
+    for (int fragmentIndex = 0;
+        fragmentIndex < reader.getFragmentCount() && !isFull();
+        fragmentIndex++) {
+      Fragment fragment = reader.getFragment(fragmentIndex);
+      FragmentShape shape = fragment.getShape();
+      boolean isFieldContinued = reader.isLastFieldContinued(fragmentIndex);
+      for (int start = 0, end; start < fragment.size(); start = end) {
+        end = shape.findFieldEnd(start, fragment.size());
         long field = (-1L >>> (Long.SIZE - (end - start))) << start;
         boolean isWhole =
-            !(continuesField && start == 0) && !(isFieldContinued && end == segment.size());
+            !(continuesField && start == 0) && !(isFieldContinued && end == fragment.size());
         long kind = selectKind(shape, field);
         if (isWhole && kind != 0) {
           if (others != null) {
             visitOthers(others, hasOrphanFloors);
             others = null;
           }
-          visitField(segment, kind, start, end);
-        } else if (segment.getBytes()[segment.getKeyOffset(start)] == EntryKey.CHILD) {
+          visitField(fragment, kind, start, end);
+        } else if (fragment.getBytes()[fragment.getKeyOffset(start)] == EntryKey.CHILD) {
           others = others == null ? new ArrayList<>() : others;
           for (int index = start; index < end; index++) {
-            others.add(segment.get(index));
+            others.add(fragment.get(index));
           }
         }
       }
@@ -59,7 +59,7 @@ abstract class FieldVisitor {
   }
 
   /** Returns the component of {@code shape} that has all entries of {@code field}, or 0. */
-  private static long selectKind(SegmentShape shape, long field) {
+  private static long selectKind(FragmentShape shape, long field) {
     if ((field & ~shape.registers()) == 0) {
       return shape.registers();
     }
@@ -69,13 +69,13 @@ abstract class FieldVisitor {
     return (field & ~shape.increments()) == 0 ? shape.increments() : 0;
   }
 
-  private void visitField(Segment segment, long kind, int start, int end) {
-    if (kind == segment.getShape().registers()) {
-      visitRegisters(segment, start, end);
-    } else if (kind == segment.getShape().elements()) {
-      visitElements(segment, start, end);
+  private void visitField(Fragment fragment, long kind, int start, int end) {
+    if (kind == fragment.getShape().registers()) {
+      visitRegisters(fragment, start, end);
+    } else if (kind == fragment.getShape().elements()) {
+      visitElements(fragment, start, end);
     } else {
-      visitIncrements(segment, start, end);
+      visitIncrements(fragment, start, end);
     }
   }
 

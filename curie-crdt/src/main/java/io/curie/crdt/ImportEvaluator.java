@@ -55,7 +55,7 @@ public final class ImportEvaluator {
     this.mutation = mutation;
     this.context = context;
     this.firstDot = firstDot;
-    this.timestampMillis = Math.clamp(timestampMillis, 0, Segment.MAX_TIMESTAMP);
+    this.timestampMillis = Math.clamp(timestampMillis, 0, Fragment.MAX_TIMESTAMP);
     this.restartSequence = restartSequence;
     this.sequences = sequences;
     before = record;

@@ -252,39 +252,39 @@ final class ObservedValues {
     }
 
     @Override
-    void visitRegisters(Segment segment, int start, int end) {
+    void visitRegisters(Fragment fragment, int start, int end) {
       int differing = start + 1;
-      while (differing < end && segment.hasSameValue(start, differing)) {
+      while (differing < end && fragment.hasSameValue(start, differing)) {
         differing++;
       }
       if (differing < end && hasConflicts) {
-        addCounted(hashContent(hashPath(segment, start), CONFLICT));
+        addCounted(hashContent(hashPath(fragment, start), CONFLICT));
       }
-      int index = segment.findLatest(start, end);
-      addCounted(segment.getContentHashes()[index]);
+      int index = fragment.findLatest(start, end);
+      addCounted(fragment.getContentHashes()[index]);
       addRegisterDetails(
-          segment.getBytes(),
-          segment.getKeyOffset(index),
-          segment.getKeyLength(index),
-          segment.getEndOffset(index));
+          fragment.getBytes(),
+          fragment.getKeyOffset(index),
+          fragment.getKeyLength(index),
+          fragment.getEndOffset(index));
     }
 
     @Override
-    void visitElements(Segment segment, int start, int end) {
+    void visitElements(Fragment fragment, int start, int end) {
       var hashes = new long[end - start];
       for (int index = start; index < end; index++) {
-        int keyLength = segment.getKeyLength(index);
+        int keyLength = fragment.getKeyLength(index);
         hashes[index - start] =
-            segment.getValueOffset(index) == segment.getEndOffset(index)
-                ? segment.getContentHashes()[index]
-                : hashBytes(segment.getBytes(), segment.getKeyOffset(index), keyLength);
+            fragment.getValueOffset(index) == fragment.getEndOffset(index)
+                ? fragment.getContentHashes()[index]
+                : hashBytes(fragment.getBytes(), fragment.getKeyOffset(index), keyLength);
       }
-      addSet(addType(hashPath(segment, start), EntryKey.ELEMENT), removeRepeats(hashes));
+      addSet(addType(hashPath(fragment, start), EntryKey.ELEMENT), removeRepeats(hashes));
     }
 
     @Override
-    void visitIncrements(Segment segment, int start, int end) {
-      addType(hashPath(segment, start), EntryKey.COUNTER);
+    void visitIncrements(Fragment fragment, int start, int end) {
+      addType(hashPath(fragment, start), EntryKey.COUNTER);
     }
 
     @Override
@@ -292,9 +292,9 @@ final class ObservedValues {
       addMembers(root);
     }
 
-    private static long hashPath(Segment segment, int index) {
+    private static long hashPath(Fragment fragment, int index) {
       return hashBytes(
-          segment.getBytes(), segment.getKeyOffset(index), segment.getShortPathLength(index));
+          fragment.getBytes(), fragment.getKeyOffset(index), fragment.getShortPathLength(index));
     }
 
     private void addCounted(long fingerprint) {

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * context = version vector(frontier) vector(partition's sequences) vector(oldest sequences)
- *           long(state digest) list(bytes(segment of counter entries)) observed values
+ *           long(state digest) list(bytes(fragment of counter entries)) observed values
  *           list(long(branch id)) scope
  * </pre>
  *
@@ -181,7 +181,7 @@ public final class ReadContext {
     frontier.encode(writer.writeByte(VERSION));
     sequences.encode(writer);
     oldestSequences.encode(writer);
-    Segments.encodeList(counterEntries, frontier, writer.writeLong(stateDigest), tables);
+    Fragments.encodeList(counterEntries, frontier, writer.writeLong(stateDigest), tables);
     writer.writeNullable(values, ObservedValues::encode);
     writer.writeVarInt(branchIds.length);
     for (long id : branchIds) {
@@ -197,7 +197,7 @@ public final class ReadContext {
     VersionVector sequences = VersionVector.decode(reader);
     VersionVector oldestSequences = VersionVector.decode(reader);
     long stateDigest = reader.readLong();
-    List<Entry> counterEntries = Segments.decodeList(reader, frontier);
+    List<Entry> counterEntries = Fragments.decodeList(reader, frontier);
     ObservedValues values = version >= 2 ? reader.readNullable(ObservedValues::decode) : null;
     long[] branchIds =
         version >= 2 ? Longs.toArray(reader.readList(ByteReader::readLong)) : NO_BRANCH_IDS;

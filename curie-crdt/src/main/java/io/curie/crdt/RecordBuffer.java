@@ -10,7 +10,7 @@ public final class RecordBuffer {
   public static final int CAPACITY_BYTES = 16 << 10;
 
   private final ByteWriter writer = new ByteWriter(CAPACITY_BYTES);
-  private final int[] layout = Segment.allocateLayout(Segment.MAX_ENTRY_COUNT);
+  private final int[] layout = Fragment.allocateLayout(Fragment.MAX_ENTRY_COUNT);
 
   /** For the edits whose results borrow this buffer. */
   final SlotTablePool tables = new SlotTablePool();

@@ -16,7 +16,7 @@ import java.util.TreeMap;
  * not seen, and of the others only which ones survive.
  *
  * <pre>
- * diff   = version vector(frontier) list(bytes(segment of new entries)) list(actor)
+ * diff   = version vector(frontier) list(bytes(fragment of new entries)) list(actor)
  * actor  = int(actor) list(varint(sequence - previous sequence) bitmap)
  * bitmap = the surviving ordinals, 7 to a byte; the high bit means that another byte follows
  * </pre>
@@ -45,7 +45,7 @@ public final class RecordDiff {
   static RecordDiff create(List<Entry> entries, VersionVector frontier, VersionVector seen) {
     List<Entry> newEntries = entries;
     SortedMap<Dot, BitSet> oldOrdinals = new TreeMap<>();
-    if (!isUnseenSegment(entries, seen)) {
+    if (!isUnseenFragment(entries, seen)) {
       newEntries = new ArrayList<>();
       for (Entry entry : entries) {
         // A receiver may lack the history of a write that it has seen.
@@ -66,8 +66,8 @@ public final class RecordDiff {
   }
 
   /** Such entries, as in a full backup, pass from record to record without being decoded. */
-  private static boolean isUnseenSegment(List<Entry> entries, VersionVector seen) {
-    return entries instanceof Segment segment && !segment.hasDotIn(seen);
+  private static boolean isUnseenFragment(List<Entry> entries, VersionVector seen) {
+    return entries instanceof Fragment fragment && !fragment.hasDotIn(seen);
   }
 
   List<Entry> getNewEntries() {
@@ -83,7 +83,7 @@ public final class RecordDiff {
    * seen its dot. An erasure always stays, and so does a history row that was sent.
    */
   List<Entry> join(List<Entry> local, VersionVector localSequences, VersionVector remoteSequences) {
-    if (local.isEmpty() && isUnseenSegment(newEntries, localSequences)) {
+    if (local.isEmpty() && isUnseenFragment(newEntries, localSequences)) {
       return newEntries;
     }
     if (newEntries.size() == 1 && newEntries.getFirst().getKind() == EntryKey.HISTORY) {
@@ -111,13 +111,13 @@ public final class RecordDiff {
 
   /** Returns the approximate length of {@link #toBytes}. */
   public int estimateSize() {
-    return Segments.estimateSize(newEntries) + Long.BYTES * oldOrdinals.size();
+    return Fragments.estimateSize(newEntries) + Long.BYTES * oldOrdinals.size();
   }
 
   public byte[] toBytes() {
     var writer = new ByteWriter(estimateSize() + 64);
     frontier.encode(writer.writeByte(Formats.VERSION));
-    Segments.encodeList(newEntries, frontier, writer);
+    Fragments.encodeList(newEntries, frontier, writer);
     Map<Integer, List<Dot>> dotsByActor = new TreeMap<>();
     for (Dot dot : oldOrdinals.keySet()) {
       dotsByActor.computeIfAbsent(dot.actor(), _ -> new ArrayList<>()).add(dot);
@@ -139,11 +139,11 @@ public final class RecordDiff {
     var reader = new ByteReader(bytes);
     Formats.checkVersion("diff", reader);
     VersionVector frontier = VersionVector.decode(reader);
-    List<byte[]> segments = reader.readList(ByteReader::readBytes);
+    List<byte[]> fragments = reader.readList(ByteReader::readBytes);
     List<Entry> newEntries =
-        segments.size() == 1
-            ? new Segment(segments.getFirst(), 0, frontier)
-            : Segments.decodeSegments(segments, frontier);
+        fragments.size() == 1
+            ? new Fragment(fragments.getFirst(), 0, frontier)
+            : Fragments.decodeFragments(fragments, frontier);
     Formats.checkSorted("diff", newEntries);
     SortedMap<Dot, BitSet> oldOrdinals = new TreeMap<>();
     for (int actorCount = reader.readCount(); actorCount > 0; actorCount--) {

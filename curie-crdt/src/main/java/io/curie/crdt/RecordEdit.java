@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Applies a sequence of deltas to a record. Consecutive ordinary deltas share one {@link
- * EntryEditor}, so each segment is parsed and encoded once for all of them.
+ * EntryEditor}, so each fragment is parsed and encoded once for all of them.
  */
 final class RecordEdit {
   private final SlotTablePool pool;
@@ -53,8 +53,8 @@ final class RecordEdit {
   CrdtRecord finish(@Nullable RecordBuffer output) {
     if (editor instanceof SlotTable table) {
       record = record.createSuccessor(frontier, table, suppressed, fieldMask, output);
-    } else if (editor instanceof SegmentListEdit edit) {
-      record = record.replaceSegments(frontier, edit.finish(), suppressed, fieldMask);
+    } else if (editor instanceof FragmentListEdit edit) {
+      record = record.replaceFragments(frontier, edit.finish(), suppressed, fieldMask);
     }
     if (editor != null) {
       editor.releaseTables(pool);
@@ -69,28 +69,28 @@ final class RecordEdit {
   }
 
   private boolean needsRewrite(Delta delta) {
-    SegmentList list = record.getSegmentList();
+    FragmentList list = record.getFragmentList();
     return delta.isErasure()
         || delta.hasKind(EntryKey.RESOLUTION)
         || (list != null && !isEditable(list, delta))
         || (!suppressed.isEmpty()
-            && (record.openReader().getSegmentCount() == 0 || suppressed.mayChangeWith(delta)));
+            && (record.openReader().getFragmentCount() == 0 || suppressed.mayChangeWith(delta)));
   }
 
-  /** Segments refer to actors by their index in the frontier, so a new actor rewrites them all. */
-  private boolean isEditable(SegmentList list, Delta delta) {
+  /** Fragments refer to actors by their index in the frontier, so a new actor rewrites them all. */
+  private boolean isEditable(FragmentList list, Delta delta) {
     return record.getFrontier().indexOf(delta.getDot().actor()) >= 0
-        && delta.getKeyCount() <= Math.max(Segment.MAX_ENTRY_COUNT, list.getEntryCount() / 4);
+        && delta.getKeyCount() <= Math.max(Fragment.MAX_ENTRY_COUNT, list.getEntryCount() / 4);
   }
 
   private EntryEditor openEditor() {
     EntryReader reader = record.openReader();
-    SegmentList list = record.getSegmentList();
+    FragmentList list = record.getFragmentList();
     frontier = reader.getActors();
     if (list != null) {
-      return new SegmentListEdit(list, reader, pool);
+      return new FragmentListEdit(list, reader, pool);
     }
-    Segment source = reader.getSegmentCount() == 0 ? Segment.EMPTY : reader.getSegment(0);
+    Fragment source = reader.getFragmentCount() == 0 ? Fragment.EMPTY : reader.getFragment(0);
     return pool.openTable(source, /* tracksFlags= */ true);
   }
 

@@ -11,7 +11,7 @@ final class RecordFlags {
   static final int IS_ERASED = 1 << 1;
   static final int HAS_CONFLICTS = 1 << 2;
   static final int HAS_ORPHAN_FLOORS = 1 << 3;
-  static final int IS_SEGMENTED = 1 << 4;
+  static final int IS_FRAGMENTED = 1 << 4;
 
   /** Some field has several values, which may be equal. */
   static final int HAS_OVERLAPS = 1 << 5;
@@ -96,7 +96,7 @@ final class RecordFlags {
       return (hasResolutions ? IS_PRESENT | HAS_CONFLICTS : 0)
           | (summary.orphanCount() > 0 ? HAS_ORPHAN_FLOORS : 0);
     }
-    if (summary.visibleCount() == 1 && Entries.isErased(entries.getSegment(0))) {
+    if (summary.visibleCount() == 1 && Entries.isErased(entries.getFragment(0))) {
       return IS_ERASED;
     }
 

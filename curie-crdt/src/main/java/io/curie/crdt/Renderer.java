@@ -16,7 +16,7 @@ final class Renderer extends FieldVisitor {
   private sealed interface Conflict {}
 
   /** The top-level registers of a conflict, one for each distinct value, from the latest. */
-  private record RegisterConflict(Segment segment, int[] indexes) implements Conflict {}
+  private record RegisterConflict(Fragment fragment, int[] indexes) implements Conflict {}
 
   /**
    * A displayed field with several distinct values.
@@ -76,38 +76,38 @@ final class Renderer extends FieldVisitor {
   }
 
   @Override
-  void visitRegisters(Segment segment, int start, int end) {
-    writeName(segment, start);
-    writeStoredValue(segment, segment.findLatest(start, end));
+  void visitRegisters(Fragment fragment, int start, int end) {
+    writeName(fragment, start);
+    writeStoredValue(fragment, fragment.findLatest(start, end));
     if (end - start > 1 && collectsConflicts) {
-      int[] indexes = listDistinctRegisters(segment, start, end);
+      int[] indexes = listDistinctRegisters(fragment, start, end);
       if (indexes.length > 1) {
-        conflicts.add(new RegisterConflict(segment, indexes));
+        conflicts.add(new RegisterConflict(fragment, indexes));
       }
     }
   }
 
   @Override
-  void visitElements(Segment segment, int start, int end) {
-    writeName(segment, start);
+  void visitElements(Fragment fragment, int start, int end) {
+    writeName(fragment, start);
     writer.beginSet();
-    int termOffset = segment.getShortPathLength(start) + 1;
+    int termOffset = fragment.getShortPathLength(start) + 1;
     for (int index = start; index < end; index++) {
-      if (index + 1 == end || !segment.hasSameKey(index, index + 1)) {
+      if (index + 1 == end || !fragment.hasSameKey(index, index + 1)) {
         writeElement(
-            segment.getBytes(),
-            segment.getKeyOffset(index) + termOffset,
-            segment.getValueOffset(index),
-            segment.getEndOffset(index));
+            fragment.getBytes(),
+            fragment.getKeyOffset(index) + termOffset,
+            fragment.getValueOffset(index),
+            fragment.getEndOffset(index));
       }
     }
     writer.end();
   }
 
   @Override
-  void visitIncrements(Segment segment, int start, int end) {
-    writeName(segment, start);
-    writer.writeCounter(Counters.sumSmallTotals(segment, start, end));
+  void visitIncrements(Fragment fragment, int start, int end) {
+    writeName(fragment, start);
+    writer.writeCounter(Counters.sumSmallTotals(fragment, start, end));
   }
 
   @Override
@@ -116,11 +116,11 @@ final class Renderer extends FieldVisitor {
   }
 
   /** Like {@link Field#listDistinctValues}, for the registers in [start, end). */
-  private static int[] listDistinctRegisters(Segment segment, int start, int end) {
+  private static int[] listDistinctRegisters(Fragment fragment, int start, int end) {
     var indexes = new int[end - start];
     for (int index = start; index < end; index++) {
       int position = index - start;
-      for (; position > 0 && segment.compareStamps(indexes[position - 1], index) < 0; position--) {
+      for (; position > 0 && fragment.compareStamps(indexes[position - 1], index) < 0; position--) {
         indexes[position] = indexes[position - 1];
       }
       indexes[position] = index;
@@ -128,7 +128,7 @@ final class Renderer extends FieldVisitor {
     int count = 0;
     for (int index : indexes) {
       int equalPosition = 0;
-      while (equalPosition < count && !segment.hasSameValue(indexes[equalPosition], index)) {
+      while (equalPosition < count && !fragment.hasSameValue(indexes[equalPosition], index)) {
         equalPosition++;
       }
       if (equalPosition == count) {
@@ -144,16 +144,16 @@ final class Renderer extends FieldVisitor {
     collectsConflicts = false;
     List<String> candidateIds = new ArrayList<>();
     for (Conflict conflict : conflicts) {
-      if (conflict instanceof RegisterConflict(Segment segment, int[] indexes)) {
+      if (conflict instanceof RegisterConflict(Fragment fragment, int[] indexes)) {
         writer.beginConflict(
-            segment.getBytes(),
-            segment.getKeyOffset(indexes[0]) + EntryKey.SHORT_NAME_OFFSET,
-            segment.getShortPathLength(indexes[0]) - EntryKey.SHORT_NAME_OFFSET);
+            fragment.getBytes(),
+            fragment.getKeyOffset(indexes[0]) + EntryKey.SHORT_NAME_OFFSET,
+            fragment.getShortPathLength(indexes[0]) - EntryKey.SHORT_NAME_OFFSET);
         for (int index : indexes) {
-          Stamp stamp = segment.getStamp(index);
-          candidateIds.add(ValueIds.formatId(segment, index, stamp));
+          Stamp stamp = fragment.getStamp(index);
+          candidateIds.add(ValueIds.formatId(fragment, index, stamp));
           beginCandidate(stamp, siteNames);
-          writeStoredValue(segment, index);
+          writeStoredValue(fragment, index);
         }
       } else if (conflict instanceof FieldConflict fieldConflict) {
         writer.beginConflict(fieldConflict.field.getPath());
@@ -186,8 +186,8 @@ final class Renderer extends FieldVisitor {
     Field displayed = maps.getDisplayedValue();
     long objectCount = conflict.values.stream().filter(Field::isMap).count();
     long repeatedBytes =
-        (objectCount - 1) * Segments.getLength(maps.shared().entries())
-            + (conflict.isNested ? Segments.getLength(displayed.entries()) : 0);
+        (objectCount - 1) * Fragments.getLength(maps.shared().entries())
+            + (conflict.isNested ? Fragments.getLength(displayed.entries()) : 0);
 
     List<Field> candidates = new ArrayList<>(conflict.values);
     candidates.set(0, displayed);
@@ -226,11 +226,11 @@ final class Renderer extends FieldVisitor {
     }
   }
 
-  private void writeName(Segment segment, int index) {
+  private void writeName(Fragment fragment, int index) {
     writer.writeName(
-        segment.getBytes(),
-        segment.getKeyOffset(index) + EntryKey.SHORT_NAME_OFFSET,
-        segment.getShortPathLength(index) - EntryKey.SHORT_NAME_OFFSET);
+        fragment.getBytes(),
+        fragment.getKeyOffset(index) + EntryKey.SHORT_NAME_OFFSET,
+        fragment.getShortPathLength(index) - EntryKey.SHORT_NAME_OFFSET);
   }
 
   private void writeDisplayedValue(Field field) {
@@ -307,8 +307,8 @@ final class Renderer extends FieldVisitor {
         entry.bytes(), entry.offset() + entry.keyLength(), entry.valueLength());
   }
 
-  private void writeStoredValue(Segment segment, int index) {
-    int offset = segment.getValueOffset(index);
-    writer.writeEncodedValue(segment.getBytes(), offset, segment.getEndOffset(index) - offset);
+  private void writeStoredValue(Fragment fragment, int index) {
+    int offset = fragment.getValueOffset(index);
+    writer.writeEncodedValue(fragment.getBytes(), offset, fragment.getEndOffset(index) - offset);
   }
 }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * keeps every entry of the field that it observed and neither discards nor {@link #ignores}.
  *
  * <pre>
- * resolution = vector(observed) list(dot kind) list(bytes(segment of floors))
+ * resolution = vector(observed) list(dot kind) list(bytes(fragment of floors))
  *              [long(path hash of a source)* list(string(kept id))]
  * </pre>
  *
@@ -78,7 +78,7 @@ record Resolution(
     ByteReader reader = entry.readValue();
     VersionVector observed = VersionVector.decode(reader);
     List<Source> discarded = new ArrayList<>(reader.readList(Source::decode));
-    List<Entry> floors = Segments.decodeList(reader, observed);
+    List<Entry> floors = Fragments.decodeList(reader, observed);
     Set<String> keptIds = new LinkedHashSet<>();
     if (reader.hasRemaining()) {
       discarded.replaceAll(source -> source.withPathHash(reader.readLong()));
@@ -91,7 +91,7 @@ record Resolution(
     var writer = new ByteWriter();
     observed.encode(writer);
     writer.writeList(List.copyOf(discarded), Source::encode);
-    Segments.encodeList(floors, observed, writer);
+    Fragments.encodeList(floors, observed, writer);
     if (!keptIds.isEmpty()
         || discarded.stream().anyMatch(source -> source.pathHash != Source.ANY_PATH)) {
       discarded.forEach(source -> writer.writeLong(source.pathHash));

@@ -1,10 +1,10 @@
 package io.curie.crdt;
 
-import static io.curie.crdt.Segment.COLUMN_COUNT;
-import static io.curie.crdt.Segment.END_OFFSET;
-import static io.curie.crdt.Segment.ID;
-import static io.curie.crdt.Segment.KEY_OFFSET;
-import static io.curie.crdt.Segment.VALUE_OFFSET;
+import static io.curie.crdt.Fragment.COLUMN_COUNT;
+import static io.curie.crdt.Fragment.END_OFFSET;
+import static io.curie.crdt.Fragment.ID;
+import static io.curie.crdt.Fragment.KEY_OFFSET;
+import static io.curie.crdt.Fragment.VALUE_OFFSET;
 
 import io.curie.protocol.ByteWriter;
 import java.util.ArrayList;
@@ -12,15 +12,15 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * The sorted entries of a {@link Segment} while deltas change them: a copy of its bytes, to which
+ * The sorted entries of a {@link Fragment} while deltas change them: a copy of its bytes, to which
  * new keys and values are appended, and one slot per entry with the columns of its layout. A change
  * moves slots and decodes no entry. A table holds no references, and a reused one allocates
  * nothing. Not thread-safe.
  */
 final class SlotTable extends EntryEditor {
   private static final int SPARE_HEAP_BYTES = 256;
-  private static final int MAX_IDLE_HEAP_BYTES = 4 * Segments.MAX_BYTES;
-  private static final int MAX_IDLE_SLOT_COUNT = 2 * Segment.MAX_ENTRY_COUNT;
+  private static final int MAX_IDLE_HEAP_BYTES = 4 * Fragments.MAX_BYTES;
+  private static final int MAX_IDLE_SLOT_COUNT = 2 * Fragment.MAX_ENTRY_COUNT;
 
   private final StampTable stamps = new StampTable();
   private ByteWriter heap = new ByteWriter(0);
@@ -40,14 +40,14 @@ final class SlotTable extends EntryEditor {
   /** The index of the last change, at which the next search starts. */
   private int searchIndex;
 
-  /** Creates a table of the sorted {@code entries}, which must fit in a segment. */
+  /** Creates a table of the sorted {@code entries}, which must fit in a fragment. */
   static SlotTable of(List<Entry> entries) {
     var table = new SlotTable();
-    if (entries instanceof Segment segment) {
-      table.loadSegment(segment, /* tracksFlags= */ false);
+    if (entries instanceof Fragment fragment) {
+      table.loadFragment(fragment, /* tracksFlags= */ false);
       return table;
     }
-    table.heap = new ByteWriter(Segments.getLength(entries));
+    table.heap = new ByteWriter(Fragments.getLength(entries));
     return table.appendEntries(entries);
   }
 
@@ -56,28 +56,28 @@ final class SlotTable extends EntryEditor {
     reserveSlots(entries.size());
     mayChangeFlags = true;
     for (Entry entry : entries) {
-      int id = Segment.packId(stamps.findOrAdd(entry.stamp()), entry.ordinal());
+      int id = Fragment.packId(stamps.findOrAdd(entry.stamp()), entry.ordinal());
       setSlot(size++, entry.bytes(), entry.offset(), entry.keyLength(), entry.valueLength(), id);
     }
     return this;
   }
 
   /** Replaces the content; see {@link SlotTablePool#openTable}. */
-  void loadSegment(Segment source, boolean tracksFlags) {
+  void loadFragment(Fragment source, boolean tracksFlags) {
     size = source.size();
     sourceEnd = size == 0 ? 0 : source.getEndOffset(size - 1);
     heap =
         clearWriter(heap, sourceEnd + SPARE_HEAP_BYTES).writeRaw(source.getBytes(), 0, sourceEnd);
     reserveSlots(size + size / 8);
     source.copyLayout(slots);
-    stamps.loadSegment(source);
+    stamps.loadFragment(source);
     maxLength = sourceEnd;
     isChanged = false;
     mayChangeFlags = size == 0 || !tracksFlags;
     searchIndex = 0;
   }
 
-  /** Returns whether the table's memory is worth keeping for an ordinary segment. */
+  /** Returns whether the table's memory is worth keeping for an ordinary fragment. */
   boolean isSmall() {
     return Math.max(heap.array().length, output.array().length) <= MAX_IDLE_HEAP_BYTES
         && slots.length <= MAX_IDLE_SLOT_COUNT * COLUMN_COUNT;
@@ -135,7 +135,7 @@ final class SlotTable extends EntryEditor {
       reserveSlots(size + 1);
       moveSlots(index, index + 1, size++ - index);
     }
-    int id = Segment.packId(stamps.addUnlessLast(delta.getStamp()), ordinal);
+    int id = Fragment.packId(stamps.addUnlessLast(delta.getStamp()), ordinal);
     setSlot(index, key, offset, length, delta.getValueLength(ordinal), id);
     mayChangeFlags = mayChangeFlags || !isNeutral(index, index - 1, index + 1);
     searchIndex = index + 1;
@@ -144,12 +144,12 @@ final class SlotTable extends EntryEditor {
 
   @Override
   boolean needsEncoding() {
-    return size == 0 || isExhausted() || !fitsInSegment();
+    return size == 0 || isExhausted() || !fitsInFragment();
   }
 
   /** Returns whether the remains of replaced entries leave no room for another delta. */
   boolean isExhausted() {
-    return stamps.isFull() || heap.size() - sourceEnd > Segments.MAX_BYTES;
+    return stamps.isFull() || heap.size() - sourceEnd > Fragments.MAX_BYTES;
   }
 
   boolean isChanged() {
@@ -168,41 +168,41 @@ final class SlotTable extends EntryEditor {
         || getBytes()[getKeyOffset(0)] != EntryKey.MARKER;
   }
 
-  /** Like {@link Segments#fitsInSegment}. */
-  boolean fitsInSegment() {
-    if (size <= 1 || size > Segment.MAX_ENTRY_COUNT) {
+  /** Like {@link Fragments#fitsInFragment}. */
+  boolean fitsInFragment() {
+    if (size <= 1 || size > Fragment.MAX_ENTRY_COUNT) {
       return size <= 1;
     }
-    if (maxLength > Segments.MAX_BYTES) {
+    if (maxLength > Fragments.MAX_BYTES) {
       maxLength = 0;
       for (int index = 0; index < size; index++) {
         maxLength += getEndOffset(index) - getKeyOffset(index);
       }
     }
-    return maxLength <= Segments.MAX_BYTES;
+    return maxLength <= Fragments.MAX_BYTES;
   }
 
-  /** Returns an upper bound of what {@link #writeSegment} appends. */
-  long getMaxSegmentBytes() {
-    return maxLength + Segment.HEADER_BYTES + (long) size * Segment.MAX_ENTRY_OVERHEAD_BYTES;
+  /** Returns an upper bound of what {@link #writeFragment} appends. */
+  long getMaxFragmentBytes() {
+    return maxLength + Fragment.HEADER_BYTES + (long) size * Fragment.MAX_ENTRY_OVERHEAD_BYTES;
   }
 
   /** Returns an empty writer, whose content is valid until the table is released. */
   ByteWriter openOutput() {
-    output = clearWriter(output, Math.toIntExact(getMaxSegmentBytes()));
+    output = clearWriter(output, Math.toIntExact(getMaxFragmentBytes()));
     return output;
   }
 
-  /** Returns a table that {@link #fitsInSegment} and is not empty, as a segment. */
-  byte[] encodeSegment(VersionVector actors) {
-    return writeSegment(actors, openOutput()).toByteArray();
+  /** Returns a table that {@link #fitsInFragment} and is not empty, as a fragment. */
+  byte[] encodeFragment(VersionVector actors) {
+    return writeFragment(actors, openOutput()).toByteArray();
   }
 
   /**
-   * Appends a table that {@link #fitsInSegment} to {@code writer}, and returns that. An empty table
-   * has no bytes. Consecutive entries of the source are copied together, with their headers.
+   * Appends a table that {@link #fitsInFragment} to {@code writer}, and returns that. An empty
+   * table has no bytes. Consecutive entries of the source are copied together, with their headers.
    */
-  ByteWriter writeSegment(VersionVector actors, ByteWriter writer) {
+  ByteWriter writeFragment(VersionVector actors, ByteWriter writer) {
     if (size == 0) {
       return writer;
     }
@@ -214,14 +214,14 @@ final class SlotTable extends EntryEditor {
     int runEnd = 0;
     for (int row = 0; row < size * COLUMN_COUNT; row += COLUMN_COUNT) {
       int id = slots[row + ID];
-      boolean needsId = (id & ~Segment.HAS_ID) != nextId;
+      boolean needsId = (id & ~Fragment.HAS_ID) != nextId;
       if (!tryReuseHeader(row, needsId, runEnd)) {
         writer.writeRaw(getBytes(), runStart, runEnd - runStart);
         writeEntryHeader(row, needsId, writer);
         runStart = slots[row + KEY_OFFSET];
       }
       runEnd = slots[row + END_OFFSET];
-      nextId = Segment.getImpliedSuccessor(id);
+      nextId = Fragment.getImpliedSuccessor(id);
     }
     writer.writeRaw(getBytes(), runStart, runEnd - runStart);
     stamps.writeNumberedStamps(actors, writer, headerOffset);
@@ -234,13 +234,13 @@ final class SlotTable extends EntryEditor {
    */
   private boolean tryReuseHeader(int row, boolean needsId, int headerOffset) {
     int id = slots[row + ID];
-    int ordinal = Segment.unpackOrdinal(id);
-    int idLength = !needsId ? 0 : ordinal < Segment.EXTENDED_ORDINAL ? 1 : 2;
-    int idOffset = headerOffset + Segment.SHORT_ENTRY_HEADER_BYTES;
+    int ordinal = Fragment.unpackOrdinal(id);
+    int idLength = !needsId ? 0 : ordinal < Fragment.EXTENDED_ORDINAL ? 1 : 2;
+    int idOffset = headerOffset + Fragment.SHORT_ENTRY_HEADER_BYTES;
     int keyOffset = slots[row + KEY_OFFSET];
     if (keyOffset != idOffset + idLength
         || keyOffset >= sourceEnd
-        || needsId != ((id & Segment.HAS_ID) != 0)) {
+        || needsId != ((id & Fragment.HAS_ID) != 0)) {
       return false;
     }
     if (needsId) {
@@ -251,8 +251,8 @@ final class SlotTable extends EntryEditor {
 
   /** Returns the first byte of an entry's stored id. */
   private int encodeId(int id) {
-    return 4 * stamps.assignNumber(Segment.unpackStampIndex(id))
-        + Math.min(Segment.unpackOrdinal(id), Segment.EXTENDED_ORDINAL);
+    return 4 * stamps.assignNumber(Fragment.unpackStampIndex(id))
+        + Math.min(Fragment.unpackOrdinal(id), Fragment.EXTENDED_ORDINAL);
   }
 
   private void writeEntryHeader(int row, boolean needsId, ByteWriter writer) {
@@ -260,10 +260,10 @@ final class SlotTable extends EntryEditor {
     writer.writeVarInt(2 * (valueOffset - slots[row + KEY_OFFSET]) + (needsId ? 1 : 0));
     writer.writeVarInt(slots[row + END_OFFSET] - valueOffset);
     if (needsId) {
-      int ordinal = Segment.unpackOrdinal(slots[row + ID]);
+      int ordinal = Fragment.unpackOrdinal(slots[row + ID]);
       writer.writeByte(encodeId(slots[row + ID]));
-      if (ordinal >= Segment.EXTENDED_ORDINAL) {
-        writer.writeVarInt(ordinal - Segment.EXTENDED_ORDINAL);
+      if (ordinal >= Fragment.EXTENDED_ORDINAL) {
+        writer.writeVarInt(ordinal - Fragment.EXTENDED_ORDINAL);
       }
     }
   }
@@ -279,7 +279,7 @@ final class SlotTable extends EntryEditor {
         getKeyLength(index),
         getEndOffset(index) - getValueOffset(index),
         stamps.getStamp(getStampIndex(index)),
-        Segment.unpackOrdinal(slots[index * COLUMN_COUNT + ID]));
+        Fragment.unpackOrdinal(slots[index * COLUMN_COUNT + ID]));
   }
 
   List<Entry> listEntries() {
@@ -316,7 +316,7 @@ final class SlotTable extends EntryEditor {
   }
 
   private int getStampIndex(int index) {
-    return Segment.unpackStampIndex(slots[index * COLUMN_COUNT + ID]);
+    return Fragment.unpackStampIndex(slots[index * COLUMN_COUNT + ID]);
   }
 
   private int getPathLength(int index) {

@@ -10,9 +10,9 @@ final class SlotTablePool {
   private final List<SlotTable> idleTables = new ArrayList<>();
 
   /** Without {@code tracksFlags}, {@link SlotTable#mayChangeFlags} is always true. */
-  SlotTable openTable(Segment source, boolean tracksFlags) {
+  SlotTable openTable(Fragment source, boolean tracksFlags) {
     SlotTable table = idleTables.isEmpty() ? new SlotTable() : idleTables.removeLast();
-    table.loadSegment(source, tracksFlags);
+    table.loadFragment(source, tracksFlags);
     return table;
   }
 

@@ -5,8 +5,8 @@ import java.util.Arrays;
 
 /** The stamps of a {@link SlotTable}, including those of entries that it has lost. */
 final class StampTable {
-  /** The number of stamp indexes that {@link Segment#packId} can hold. */
-  private static final int CAPACITY = 2 * Segment.MAX_ENTRY_COUNT;
+  /** The number of stamp indexes that {@link Fragment#packId} can hold. */
+  private static final int CAPACITY = 2 * Fragment.MAX_ENTRY_COUNT;
 
   private static final int ACTOR = 0;
   private static final int SEQUENCE = 1;
@@ -16,16 +16,16 @@ final class StampTable {
 
   private long[] cells = new long[4 * COLUMN_COUNT];
 
-  /** For each stamp, its index in the segment that is being written. */
+  /** For each stamp, its index in the fragment that is being written. */
   private final byte[] numbers = new byte[CAPACITY];
 
   /** The inverse of {@link #numbers}. */
-  private final byte[] numberedStamps = new byte[Segment.MAX_ENTRY_COUNT];
+  private final byte[] numberedStamps = new byte[Fragment.MAX_ENTRY_COUNT];
 
   private int size;
   private int numberedCount;
 
-  void loadSegment(Segment source) {
+  void loadFragment(Fragment source) {
     size = 0;
     for (int index = 0; index < source.getStampCount(); index++) {
       add(source.getActor(index), source.getSequence(index), source.getTimestamp(index));
@@ -86,9 +86,9 @@ final class StampTable {
     return numbers[index];
   }
 
-  /** Ends the segment that starts at {@code headerOffset} of {@code writer}. */
+  /** Ends the fragment that starts at {@code headerOffset} of {@code writer}. */
   void writeNumberedStamps(VersionVector actors, ByteWriter writer, int headerOffset) {
-    int actorBits = Segment.getActorBits(actors);
+    int actorBits = Fragment.getActorBits(actors);
     long sequenceBits = 0;
     for (int number = 0; number < numberedCount; number++) {
       sequenceBits |= getSequence(numberedStamps[number]);
@@ -98,7 +98,7 @@ final class StampTable {
       int index = numberedStamps[number];
       writer.writeFixed(
           getSequence(index) << actorBits | actors.indexOf(getActor(index)), dotWidth);
-      writer.writeFixed(cells[index * COLUMN_COUNT + TIMESTAMP], Segment.TIMESTAMP_BYTES);
+      writer.writeFixed(cells[index * COLUMN_COUNT + TIMESTAMP], Fragment.TIMESTAMP_BYTES);
     }
     writer.array()[headerOffset + 1] = (byte) numberedCount;
     writer.array()[headerOffset + 2] = (byte) dotWidth;

@@ -33,18 +33,18 @@ record Summary(
     long idDigest = 0;
     Entry previous = null;
     List<Entry> decoded = entries;
-    if (entries instanceof Segment segment) {
-      decoded = segment.selectNonPlain(segment.getPlainEntries());
+    if (entries instanceof Fragment fragment) {
+      decoded = fragment.selectNonPlain(fragment.getPlainEntries());
       int stamp = -1;
       long dotHash = 0;
-      for (long plain = segment.getPlainEntries(); plain != 0; plain &= plain - 1) {
+      for (long plain = fragment.getPlainEntries(); plain != 0; plain &= plain - 1) {
         int index = Long.numberOfTrailingZeros(plain);
-        if (stamp != segment.getStampIndex(index)) {
-          stamp = segment.getStampIndex(index);
-          dotHash = hashDot(segment.getActor(stamp), segment.getSequence(stamp));
+        if (stamp != fragment.getStampIndex(index)) {
+          stamp = fragment.getStampIndex(index);
+          dotHash = hashDot(fragment.getActor(stamp), fragment.getSequence(stamp));
         }
-        dataSize += segment.getEndOffset(index) - segment.getKeyOffset(index);
-        idDigest += mixBits(dotHash + segment.getOrdinal(index));
+        dataSize += fragment.getEndOffset(index) - fragment.getKeyOffset(index);
+        idDigest += mixBits(dotHash + fragment.getOrdinal(index));
       }
     }
     for (Entry entry : decoded) {
@@ -66,17 +66,17 @@ record Summary(
         dataSize, visibleCount, totalCount, orphanCount, overlapCount, conflictCount, idDigest);
   }
 
-  /** Returns the {@link #idDigest} of a {@code segment} that has no orphan floor. */
-  static long sumIdHashes(Segment segment) {
+  /** Returns the {@link #idDigest} of a {@code fragment} that has no orphan floor. */
+  static long sumIdHashes(Fragment fragment) {
     long idDigest = 0;
     int stamp = -1;
     long dotHash = 0;
-    for (int index = 0; index < segment.size(); index++) {
-      if (stamp != segment.getStampIndex(index)) {
-        stamp = segment.getStampIndex(index);
-        dotHash = hashDot(segment.getActor(stamp), segment.getSequence(stamp));
+    for (int index = 0; index < fragment.size(); index++) {
+      if (stamp != fragment.getStampIndex(index)) {
+        stamp = fragment.getStampIndex(index);
+        dotHash = hashDot(fragment.getActor(stamp), fragment.getSequence(stamp));
       }
-      idDigest += mixBits(dotHash + segment.getOrdinal(index));
+      idDigest += mixBits(dotHash + fragment.getOrdinal(index));
     }
     return idDigest;
   }

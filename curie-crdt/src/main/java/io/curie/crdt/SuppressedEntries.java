@@ -15,7 +15,7 @@ record SuppressedEntries(List<Entry> entries) {
   static final SuppressedEntries NONE = new SuppressedEntries(List.of());
 
   static SuppressedEntries decode(ByteReader reader, VersionVector actors) {
-    return new SuppressedEntries(Segments.decodeList(new ByteReader(reader.readBytes()), actors));
+    return new SuppressedEntries(Fragments.decodeList(new ByteReader(reader.readBytes()), actors));
   }
 
   static void skip(ByteReader reader) {
@@ -24,7 +24,7 @@ record SuppressedEntries(List<Entry> entries) {
 
   void encode(ByteWriter writer, VersionVector actors) {
     var list = new ByteWriter();
-    Segments.encodeList(entries, actors, list);
+    Fragments.encodeList(entries, actors, list);
     writer.writeBytes(list.toByteArray());
   }
 

@@ -40,10 +40,10 @@ final class ValueIds {
   }
 
   /** Like {@link #formatId(Field)}, for the register at {@code index}, which has {@code stamp}. */
-  static String formatId(Segment segment, int index, Stamp stamp) {
+  static String formatId(Fragment fragment, int index, Stamp stamp) {
     var checksum = new CRC32C();
-    int offset = segment.getKeyOffset(index);
-    checksum.update(segment.getBytes(), offset, segment.getEndOffset(index) - offset);
+    int offset = fragment.getKeyOffset(index);
+    checksum.update(fragment.getBytes(), offset, fragment.getEndOffset(index) - offset);
     var id = new ByteWriter(Long.BYTES + Integer.BYTES).writeLong(hashWrite(stamp));
     return HexFormat.of().formatHex(id.writeInt(getIdBytes(checksum)).array());
   }

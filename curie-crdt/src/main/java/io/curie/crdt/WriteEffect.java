@@ -83,14 +83,14 @@ record WriteEffect(List<Entry> before, List<Entry> after, List<byte[]> clearedPr
 
   /** Returns the same number on all replicas. */
   long getSizeBytes() {
-    return (long) Segments.estimateSize(before) + Segments.estimateSize(after);
+    return (long) Fragments.estimateSize(before) + Fragments.estimateSize(after);
   }
 
   /** {@code sequences} must cover the dot of each entry. */
   byte[] toBytes(VersionVector sequences) {
     var writer = new ByteWriter((int) getSizeBytes());
-    Segments.encodeList(before, sequences, writer);
-    Segments.encodeList(after, sequences, writer);
+    Fragments.encodeList(before, sequences, writer);
+    Fragments.encodeList(after, sequences, writer);
     return writer
         .writeList(clearedPrefixes, (prefix, output) -> output.writeBytes(prefix))
         .toByteArray();
@@ -99,8 +99,8 @@ record WriteEffect(List<Entry> before, List<Entry> after, List<byte[]> clearedPr
   static WriteEffect fromBytes(byte[] bytes, VersionVector sequences) {
     var reader = new ByteReader(bytes);
     return new WriteEffect(
-        Segments.decodeList(reader, sequences),
-        Segments.decodeList(reader, sequences),
+        Fragments.decodeList(reader, sequences),
+        Fragments.decodeList(reader, sequences),
         reader.readList(ByteReader::readBytes));
   }
 

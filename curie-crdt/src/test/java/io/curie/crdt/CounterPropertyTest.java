@@ -103,7 +103,7 @@ final class CounterPropertyTest {
     private final boolean copiesDisplayedNumbers;
     private int incrementCount;
 
-    /** Every 16th seed starts with a segmented record. */
+    /** Every 16th seed starts with a fragmented record. */
     History(long seed, boolean copiesDisplayedNumbers) {
       this.copiesDisplayedNumbers = copiesDisplayedNumbers;
       random = new Random(seed * 0x9E3779B97F4A7C15L);

@@ -50,7 +50,7 @@ final class EncodingSizeTest {
   }
 
   @Test
-  void editOfLargeSetRewritesFewSegments() {
+  void editOfLargeSetRewritesFewFragments() {
     var replica = new Replica(0);
     replica.update(Update.builder().add("members", IntStream.range(0, 100_000).boxed().toArray()));
     for (int element = 0; element < 100_000; element += 997) {
@@ -91,6 +91,6 @@ final class EncodingSizeTest {
       excluded.writeVarInt(2 * entry.keyLength()).writeVarInt(entry.valueLength());
       excluded.writeRaw(new byte[keyLength + entry.valueLength()]);
     }
-    return record.toBytes().length - excluded.size() - (int) stampCount * Segment.TIMESTAMP_BYTES;
+    return record.toBytes().length - excluded.size() - (int) stampCount * Fragment.TIMESTAMP_BYTES;
   }
 }

@@ -154,17 +154,13 @@ final class ProtectedWritePropertyTest {
 
   /** Returns {@code value} with random leaves changed, and adds these changes to {@code edits}. */
   private static Value editLeaves(
-      List<String> segments,
-      Value value,
-      RecordContent content,
-      Update.Builder edits,
-      Random random) {
+      List<String> names, Value value, RecordContent content, Update.Builder edits, Random random) {
     if (value instanceof Value.ObjectValue object) {
       Map<String, Value> members = new HashMap<>(object.members());
       members.replaceAll(
           (name, member) ->
               editLeaves(
-                  Stream.concat(segments.stream(), Stream.of(name)).toList(),
+                  Stream.concat(names.stream(), Stream.of(name)).toList(),
                   member,
                   content,
                   edits,
@@ -174,7 +170,7 @@ final class ProtectedWritePropertyTest {
     if (random.nextBoolean()) {
       return value;
     }
-    var path = new FieldPath(segments);
+    var path = new FieldPath(names);
     Value input = Value.of("input");
     return switch (content.fields().getOrDefault(path, List.of()).getFirst().type()) {
       case PLAIN -> {

@@ -17,7 +17,7 @@ final class RandomMutations {
 
   private final Random random;
 
-  /** Whether to generate enough data to span several segments. */
+  /** Whether to generate enough data to span several fragments. */
   private final boolean isLarge;
 
   RandomMutations(Random random, boolean isLarge) {
@@ -42,11 +42,11 @@ final class RandomMutations {
   }
 
   FieldPath createPath() {
-    List<String> segments = new ArrayList<>();
+    List<String> names = new ArrayList<>();
     do {
-      segments.add(createName());
-    } while (segments.size() < 3 && random.nextInt(3) == 0);
-    return new FieldPath(segments);
+      names.add(createName());
+    } while (names.size() < 3 && random.nextInt(3) == 0);
+    return new FieldPath(names);
   }
 
   Value createElement() {

@@ -22,7 +22,7 @@ final class ReadCacheTest {
       }
       verifyRead(replica.record, replica.sequences.with(new Replica(1).actor, step));
     }
-    assertThat(replica.record.isSegmented()).isTrue();
+    assertThat(replica.record.isFragmented()).isTrue();
   }
 
   @Test

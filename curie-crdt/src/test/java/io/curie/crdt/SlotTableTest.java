@@ -126,8 +126,8 @@ class SlotTableTest {
     assertThat((change == null ? oldTerms : change.after()).hasSameTerms(terms.extract(expected)))
         .isTrue();
 
-    // A segmented record is retained by caches, so it must not refer to a buffer.
-    replica.record = after.isSegmented() ? after : CrdtRecord.fromBytes(after.toBytes());
+    // A fragmented record is retained by caches, so it must not refer to a buffer.
+    replica.record = after.isFragmented() ? after : CrdtRecord.fromBytes(after.toBytes());
     Arrays.fill(input.getArray(), (byte) -1);
     Arrays.fill(output.getArray(), (byte) -1);
     assertThat(replica.record.getDigest()).isEqualTo(expected.getDigest());
@@ -158,7 +158,7 @@ class SlotTableTest {
     if (!actual.isEmpty()) {
       int flags = actual.toBytes()[1] & 0xFF;
       boolean hasResolutions = !expected.getSuppressedEntries().isEmpty();
-      assertThat(flags & ~RecordFlags.IS_SEGMENTED)
+      assertThat(flags & ~RecordFlags.IS_FRAGMENTED)
           .isEqualTo(
               RecordFlags.compute(expected.openReader(), expected.getSummary(), hasResolutions)
                   | (hasResolutions ? RecordFlags.HAS_RESOLUTIONS : 0)

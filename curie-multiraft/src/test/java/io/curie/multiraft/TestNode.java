@@ -23,7 +23,7 @@ import java.util.Map;
 
 /** One simulated process with one shard, and the disk that outlives it. */
 final class TestNode implements Clock, Network {
-  private static final int SEGMENT_BYTES = 16 << 10;
+  private static final int LOG_FILE_BYTES = 16 << 10;
 
   record DiskImage(MemoryDisk disk, MemoryStorage storage) {}
 
@@ -138,7 +138,7 @@ final class TestNode implements Clock, Network {
   /** Leaves the end mark behind the log, as a power loss could before format version 3. */
   void rewindEndMark() {
     EndMark mark = disk.readEndMark();
-    disk.resetEndMark(new EndMark(0, mark.checkpointPosition(), mark.segmentId(), false));
+    disk.resetEndMark(new EndMark(0, mark.checkpointPosition(), mark.logFileId(), false));
   }
 
   /** Corrupts each frame that holds {@code command}, and returns whether there is one. */
@@ -221,7 +221,7 @@ final class TestNode implements Clock, Network {
   public void setEndpoint(int site, int node, String endpoint) {}
 
   private WriteAheadLog createLog(MemoryDisk logDisk) {
-    return new WriteAheadLog(logDisk, SEGMENT_BYTES, cluster.random);
+    return new WriteAheadLog(logDisk, LOG_FILE_BYTES, cluster.random);
   }
 
   private void completeIo(Runnable completion) {

@@ -17,7 +17,7 @@ abstract sealed class BlockRange {
   static final class Stored extends BlockRange {
     private final StoreReader snapshot;
     private final HistoryKeys keys;
-    private final ChangeSegment segment;
+    private final ChangeExtent extent;
     private final SortedRunCache cache;
     private final SortedRunCache.Key cacheKey;
     private final int firstNeededIndex;
@@ -25,13 +25,13 @@ abstract sealed class BlockRange {
     Stored(
         StoreReader snapshot,
         HistoryKeys keys,
-        ChangeSegment segment,
+        ChangeExtent extent,
         SortedRunCache cache,
         SortedRunCache.Key cacheKey,
         int firstNeededNumber) {
       this.snapshot = snapshot;
       this.keys = keys;
-      this.segment = segment;
+      this.extent = extent;
       this.cache = cache;
       this.cacheKey = cacheKey;
       firstNeededIndex = Math.max(0, firstNeededNumber - cacheKey.firstBlockNumber());
@@ -48,14 +48,14 @@ abstract sealed class BlockRange {
     }
 
     @Override
-    @Nullable ChangeSegment getCatchUp() {
-      return segment.isCatchUp() ? segment : null;
+    @Nullable ChangeExtent getCatchUp() {
+      return extent.isCatchUp() ? extent : null;
     }
 
     @Override
     byte @Nullable [] findBlock(int blockIndex, StepBudget budget) {
       int blockNumber = cacheKey.firstBlockNumber() + blockIndex;
-      byte[] block = snapshot.get(StoreTable.STREAMS, keys.encodeBlockKey(segment, blockNumber));
+      byte[] block = snapshot.get(StoreTable.STREAMS, keys.encodeBlockKey(extent, blockNumber));
       budget.chargeRow(block == null ? 0 : block.length / SCAN_COST_DIVISOR);
       return block;
     }
@@ -138,13 +138,13 @@ abstract sealed class BlockRange {
 
   abstract SortedRun getRun();
 
-  /** The blocks below this index have no change after the page's baseline. */
+  /** The blocks below this index have no change after the page's savepoint. */
   int getFirstNeededIndex() {
     return 0;
   }
 
-  /** Returns the segment of the blocks if that is a catch-up's. */
-  @Nullable ChangeSegment getCatchUp() {
+  /** Returns the extent of the blocks if that is a catch-up's. */
+  @Nullable ChangeExtent getCatchUp() {
     return null;
   }
 
@@ -163,7 +163,7 @@ abstract sealed class BlockRange {
 
   /** Returns the position at which {@code entry}, of one of the blocks, became visible. */
   final long getPosition(ChangeBlock entry) {
-    ChangeSegment catchUp = getCatchUp();
+    ChangeExtent catchUp = getCatchUp();
     return catchUp == null ? entry.getPosition() : catchUp.lastPosition();
   }
 

@@ -19,7 +19,7 @@ import java.util.function.Predicate;
  * </pre>
  *
  * <p>No change of an earlier block is above the base position. The key suffix is what follows the
- * term in the key of a {@link Posting}. Each entry starts below {@link ChangeSegment#BLOCK_BYTES}.
+ * term in the key of a {@link Posting}. Each entry starts below {@link ChangeExtent#BLOCK_BYTES}.
  */
 final class ChangeBlock {
   private final byte[] bytes;

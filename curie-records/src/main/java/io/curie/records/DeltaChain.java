@@ -18,12 +18,12 @@ import org.jspecify.annotations.Nullable;
  * A record's row: an earlier version, followed by the changes that were applied since. Appending a
  * change spares flushes and compactions the rest of the record; see journal/delta-chains.md.
  *
- * <p>A reader skips the prepared changes of a {@link Generation} that is not visible. The deltas
+ * <p>A reader skips the prepared changes of a {@link Revision} that is not visible. The deltas
  * apply to both versions of the record.
  *
  * <pre>
  * row      = bytes(record) (bytes(delta) | prepared)*
- * prepared = 0x00 varlong(generation) varlong(sequence) (0x00 bytes(record) | 0x01 bytes(join))
+ * prepared = 0x00 varlong(revision) varlong(sequence) (0x00 bytes(record) | 0x01 bytes(join))
  * </pre>
  *
  * @param record the result of the visible changes
@@ -41,11 +41,9 @@ record DeltaChain(CrdtRecord record, int weight, int preparedCount, boolean hasH
   private static final int MAX_RETAINED_JOIN_COUNT = 2;
 
   /** Identifies a prepared change. The ids in a row increase, except where the store repeats. */
-  private record ChangeId(long generation, long sequence) {
+  private record ChangeId(long revision, long sequence) {
     boolean follows(ChangeId other) {
-      return generation == other.generation
-          ? sequence > other.sequence
-          : generation > other.generation;
+      return revision == other.revision ? sequence > other.sequence : revision > other.revision;
     }
   }
 
@@ -57,8 +55,7 @@ record DeltaChain(CrdtRecord record, int weight, int preparedCount, boolean hasH
   /** Decodes the version of {@code row} that is visible in {@code reader}. */
   static DeltaChain decode(StoreReader reader, byte[] storeKey, byte @Nullable [] row) {
     return decode(
-        row,
-        () -> Generation.read(reader, StoreKeys.readPartition(storeKey, 0)).getVisibleNumber());
+        row, () -> Revision.read(reader, StoreKeys.readPartition(storeKey, 0)).getVisibleNumber());
   }
 
   /** Like {@link #decode(StoreReader, byte[], byte[])}, with the version that may be published. */
@@ -66,8 +63,8 @@ record DeltaChain(CrdtRecord record, int weight, int preparedCount, boolean hasH
     DeltaChain chain = decode(reader, storeKey, row);
     boolean isPrepared =
         chain.hasHiddenChange()
-            && Generation.read(reader, StoreKeys.readPartition(storeKey, 0)).phase()
-                == Generation.Phase.PREPARING;
+            && Revision.read(reader, StoreKeys.readPartition(storeKey, 0)).phase()
+                == Revision.Phase.PREPARING;
     return new RecordVersions(chain.record(), (isPrepared ? decodePrepared(row) : chain).record());
   }
 
@@ -77,7 +74,7 @@ record DeltaChain(CrdtRecord record, int weight, int preparedCount, boolean hasH
   }
 
   /** Decodes {@code row}, which is null for an empty record. */
-  static DeltaChain decode(byte @Nullable [] row, LongSupplier visibleGeneration) {
+  static DeltaChain decode(byte @Nullable [] row, LongSupplier visibleRevision) {
     if (row == null) {
       return of(CrdtRecord.EMPTY);
     }
@@ -98,8 +95,7 @@ record DeltaChain(CrdtRecord record, int weight, int preparedCount, boolean hasH
           chain =
               chain
                   .addDeltas(deltas)
-                  .addPreparedChange(
-                      id.generation > visibleGeneration.getAsLong(), isJoin, content);
+                  .addPreparedChange(id.revision > visibleRevision.getAsLong(), isJoin, content);
           deltas.clear();
         }
         continue;
@@ -126,8 +122,8 @@ record DeltaChain(CrdtRecord record, int weight, int preparedCount, boolean hasH
     return ByteBuffer.wrap(writer.array(), 0, writer.size());
   }
 
-  static byte[] encodeRow(RecordVersions versions, long generation) {
-    byte[] prepared = encodePreparedChange(generation, 0, false, versions.prepared().toBytes());
+  static byte[] encodeRow(RecordVersions versions, long revision) {
+    byte[] prepared = encodePreparedChange(revision, 0, false, versions.prepared().toBytes());
     return StoreKeys.concatenate(encodeRow(versions.current()), prepared);
   }
 
@@ -142,12 +138,12 @@ record DeltaChain(CrdtRecord record, int weight, int preparedCount, boolean hasH
 
   /**
    * {@code sequence} must be positive, and exceed those of the row's earlier joins in {@code
-   * generation}.
+   * revision}.
    */
-  static byte[] encodeSuffix(RecordJoin join, long generation, long sequence) {
+  static byte[] encodeSuffix(RecordJoin join, long revision, long sequence) {
     var content = new ByteWriter(join.diff().length + 128);
     join.encode(content);
-    return encodePreparedChange(generation, sequence, true, content.toByteArray());
+    return encodePreparedChange(revision, sequence, true, content.toByteArray());
   }
 
   /** Returns whether to replace the row by the record alone, for speed or to drop erased data. */
@@ -160,7 +156,7 @@ record DeltaChain(CrdtRecord record, int weight, int preparedCount, boolean hasH
   /** Like {@link #needsReplacement}, for a write-back, which would have to read the row first. */
   boolean needsRewrite() {
     return !record.isPresent()
-        || record.isSegmented()
+        || record.isFragmented()
         || preparedCount > MAX_RETAINED_JOIN_COUNT
         || weight > 2 * record.getSizeBytes();
   }
@@ -192,8 +188,8 @@ record DeltaChain(CrdtRecord record, int weight, int preparedCount, boolean hasH
   }
 
   private static byte[] encodePreparedChange(
-      long generation, long sequence, boolean isJoin, byte[] content) {
-    var writer = new ByteWriter(content.length + 16).writeByte(0).writeVarLong(generation);
+      long revision, long sequence, boolean isJoin, byte[] content) {
+    var writer = new ByteWriter(content.length + 16).writeByte(0).writeVarLong(revision);
     return writer.writeVarLong(sequence).writeBoolean(isJoin).writeBytes(content).toByteArray();
   }
 

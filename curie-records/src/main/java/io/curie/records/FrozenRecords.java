@@ -73,7 +73,7 @@ public final class FrozenRecords implements AutoCloseable {
 
   /**
    * Like {@link IndexStore#createQuery}, for an index that it {@linkplain #hasIndex has}. Its task
-   * needs no baselines, and any thread may run its steps.
+   * needs no savepoints, and any thread may run its steps.
    *
    * @param taskReader a result of {@link #openReader}
    */

@@ -9,7 +9,7 @@ import io.curie.protocol.ByteWriter;
  * <pre>
  * int16(partition) 'T'                                      : {@link TermHistory.Saved}
  * int16(partition) 'H' int64(index fingerprint)
- *                  varlong(segment id) int32(block number)  : {@link ChangeBlock}
+ *                  varlong(extent id) int32(block number)  : {@link ChangeBlock}
  * int16(partition) 'X' store key of an erased record        : varlong(position)
  * </pre>
  */
@@ -26,12 +26,12 @@ record HistoryKeys(int partition, long indexFingerprint) {
     return openKey().toByteArray();
   }
 
-  byte[] encodeSegmentPrefix(ChangeSegment segment) {
-    return openKey().writeVarLong(segment.id()).toByteArray();
+  byte[] encodeExtentPrefix(ChangeExtent extent) {
+    return openKey().writeVarLong(extent.id()).toByteArray();
   }
 
-  byte[] encodeBlockKey(ChangeSegment segment, int blockNumber) {
-    return openKey().writeVarLong(segment.id()).writeInt(blockNumber).toByteArray();
+  byte[] encodeBlockKey(ChangeExtent extent, int blockNumber) {
+    return openKey().writeVarLong(extent.id()).writeInt(blockNumber).toByteArray();
   }
 
   private ByteWriter openKey() {

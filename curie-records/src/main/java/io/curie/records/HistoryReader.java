@@ -11,20 +11,21 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 
 /**
- * One page's view of an {@link IndexHistory}: its changes after a baseline, as {@link BlockRange}s.
- * It is created on the store's thread, and may then be used on any one thread at a time.
+ * One page's view of an {@link IndexHistory}: its changes after a savepoint, as {@link
+ * BlockRange}s. It is created on the store's thread, and may then be used on any one thread at a
+ * time.
  */
 final class HistoryReader {
   /** The sizes of aligned ranges are its powers, so the pages of all cursors share their runs. */
   private static final int RANGE_SIZE_FACTOR = 4;
 
-  private final TermBaseline baseline;
+  private final TermSavepoint savepoint;
   private final HistoryKeys keys;
   private final Object contentVersion;
   private final SortedRunCache runCache;
 
   /** They precede {@link #cachedBlocks}. */
-  private final List<ChangeSegment> segments;
+  private final List<ChangeExtent> extents;
 
   private final List<byte[]> cachedBlocks;
 
@@ -33,19 +34,19 @@ final class HistoryReader {
 
   private int sortedRangeCount;
 
-  /** {@code history} must have changes above the merged position of {@code baseline}. */
-  HistoryReader(IndexHistory history, TermBaseline baseline, SortedRunCache runCache) {
-    this.baseline = baseline;
+  /** {@code history} must have changes above the merged position of {@code savepoint}. */
+  HistoryReader(IndexHistory history, TermSavepoint savepoint, SortedRunCache runCache) {
+    this.savepoint = savepoint;
     this.runCache = runCache;
     keys = history.getKeys();
     contentVersion = history.getContentVersion();
-    List<byte[]> blocks = history.findCachedBlocks(baseline.getMergedPosition());
-    segments = blocks == null ? history.listSegments(baseline.getMergedPosition()) : List.of();
+    List<byte[]> blocks = history.findCachedBlocks(savepoint.getMergedPosition());
+    extents = blocks == null ? history.listExtents(savepoint.getMergedPosition()) : List.of();
     cachedBlocks = blocks == null ? history.copyOpenBlock() : blocks;
   }
 
-  TermBaseline getBaseline() {
-    return baseline;
+  TermSavepoint getSavepoint() {
+    return savepoint;
   }
 
   int getPartition() {
@@ -54,7 +55,7 @@ final class HistoryReader {
 
   /** Returns whether {@link #sortStep} needs a snapshot from the moment of the construction. */
   boolean readsStore() {
-    return !segments.isEmpty();
+    return !extents.isEmpty();
   }
 
   boolean isSorted() {
@@ -64,15 +65,15 @@ final class HistoryReader {
   /** Sorts the next range; see {@link BlockRange#sortBlocks}. Reads need {@link #isSorted}. */
   long sortStep(StoreReader snapshot, TermRange removalKeys, StepBudget budget) {
     if (ranges.isEmpty()) {
-      for (int index = 0; index < segments.size(); index++) {
-        ChangeSegment segment = segments.get(index);
-        boolean isPartial = index == 0 && !segment.isCatchUp();
-        boolean mayGrow = index == segments.size() - 1 && !segment.isCatchUp();
+      for (int index = 0; index < extents.size(); index++) {
+        ChangeExtent extent = extents.get(index);
+        boolean isPartial = index == 0 && !extent.isCatchUp();
+        boolean mayGrow = index == extents.size() - 1 && !extent.isCatchUp();
         addRanges(
-            snapshot, segment, isPartial ? findFirstBlock(snapshot, segment, budget) : 0, mayGrow);
+            snapshot, extent, isPartial ? findFirstBlock(snapshot, extent, budget) : 0, mayGrow);
       }
       if (!cachedBlocks.isEmpty()) {
-        ranges.add(new BlockRange.Cached(cachedBlocks, baseline.getMergedPosition()));
+        ranges.add(new BlockRange.Cached(cachedBlocks, savepoint.getMergedPosition()));
       }
     }
     return ranges.get(sortedRangeCount++).sortBlocks(removalKeys, budget);
@@ -88,13 +89,13 @@ final class HistoryReader {
 
   /**
    * Visits a record's changes from the newest, while {@code visitor} returns true. They include all
-   * changes above the merged position of the baseline.
+   * changes above the merged position of the savepoint.
    */
   void visitChanges(byte[] keySuffix, Predicate<TermChange> visitor, StepBudget budget) {
     List<TermChange> catchUpEntries = new ArrayList<>();
     for (int index = ranges.size() - 1; index >= 0; index--) {
       BlockRange range = ranges.get(index);
-      ChangeSegment catchUp = range.getCatchUp();
+      ChangeExtent catchUp = range.getCatchUp();
       if (!visitEntries(
           range, keySuffix, catchUp == null ? visitor : catchUpEntries::add, budget)) {
         return;
@@ -157,10 +158,10 @@ final class HistoryReader {
   }
 
   /** Returns the number of the last block before which no change is above the merged position. */
-  private int findFirstBlock(StoreReader snapshot, ChangeSegment segment, StepBudget budget) {
+  private int findFirstBlock(StoreReader snapshot, ChangeExtent extent, StepBudget budget) {
     int firstNumber = 0;
     int low = 1;
-    int high = segment.endBlockNumber() - 1;
+    int high = extent.endBlockNumber() - 1;
     while (low <= high) {
       int middle = (low + high) >>> 1;
       int number = middle + 1;
@@ -170,9 +171,9 @@ final class HistoryReader {
           throw new StoreCorruptedException("the first block of a term history is missing", null);
         }
         budget.chargeRow(0);
-        block = snapshot.get(StoreTable.STREAMS, keys.encodeBlockKey(segment, number));
+        block = snapshot.get(StoreTable.STREAMS, keys.encodeBlockKey(extent, number));
       }
-      if (new ChangeBlock(block).getBasePosition() <= baseline.getMergedPosition()) {
+      if (new ChangeBlock(block).getBasePosition() <= savepoint.getMergedPosition()) {
         firstNumber = number;
         low = middle + 1;
       } else {
@@ -184,12 +185,12 @@ final class HistoryReader {
 
   /**
    * Covers the blocks from {@code firstNumber} on. The ranges start at most as many blocks earlier
-   * as are needed. They get smaller toward the end if the segment {@code mayGrow}, so that later
+   * as are needed. They get smaller toward the end if the extent {@code mayGrow}, so that later
    * pages sort each block only once for each size.
    */
   private void addRanges(
-      StoreReader snapshot, ChangeSegment segment, int firstNumber, boolean mayGrow) {
-    int end = segment.endBlockNumber();
+      StoreReader snapshot, ChangeExtent extent, int firstNumber, boolean mayGrow) {
+    int end = extent.endBlockNumber();
     int size = SortedRun.MAX_BLOCK_COUNT;
     while (size > end - firstNumber && size > RANGE_SIZE_FACTOR) {
       size /= RANGE_SIZE_FACTOR;
@@ -199,8 +200,8 @@ final class HistoryReader {
         size /= RANGE_SIZE_FACTOR;
       }
       var cacheKey =
-          new SortedRunCache.Key(contentVersion, segment.id(), start, Math.min(size, end - start));
-      ranges.add(new BlockRange.Stored(snapshot, keys, segment, runCache, cacheKey, firstNumber));
+          new SortedRunCache.Key(contentVersion, extent.id(), start, Math.min(size, end - start));
+      ranges.add(new BlockRange.Stored(snapshot, keys, extent, runCache, cacheKey, firstNumber));
     }
   }
 }

@@ -16,10 +16,10 @@ import org.jspecify.annotations.Nullable;
  * reads and sorts nothing. Not thread-safe.
  */
 final class IndexHistory {
-  private static final int SEGMENTS_PER_RETENTION = 8;
+  private static final int EXTENTS_PER_RETENTION = 8;
 
-  /** Bounds the saved state. Each catch-up adds up to two segments. */
-  private static final int MAX_SEGMENT_COUNT = 256;
+  /** Bounds the saved state. Each catch-up adds up to two extents. */
+  private static final int MAX_EXTENT_COUNT = 256;
 
   /** A catch-up may write this multiple of the retained bytes. */
   private static final int CATCH_UP_SIZE_FACTOR = 4;
@@ -29,7 +29,7 @@ final class IndexHistory {
   /** Each page scans the cached blocks that it needs, so more of them would not be faster. */
   private static final int MAX_CACHED_BLOCK_COUNT = 32;
 
-  /** Smaller segments are deleted without a range tombstone, which slows all reads. */
+  /** Smaller extents are deleted without a range tombstone, which slows all reads. */
   private static final int MIN_RANGE_DELETE_BLOCK_COUNT = 64;
 
   /**
@@ -41,23 +41,23 @@ final class IndexHistory {
       @Fixed long fingerprint,
       long floorPosition,
       boolean lacksPrepared,
-      long nextSegmentId,
-      List<ChangeSegment> segments,
-      @Nullable ChangeSegment prepared) {}
+      long nextExtentId,
+      List<ChangeExtent> extents,
+      @Nullable ChangeExtent prepared) {}
 
   private final Store store;
   private final HistoryKeys keys;
   private final long retainedBytes;
-  private final List<ChangeSegment> segments;
+  private final List<ChangeExtent> extents;
 
-  /** The last blocks of {@link #segments}, none of which is a catch-up's. */
+  /** The last blocks of {@link #extents}, none of which is a catch-up's. */
   private final Deque<byte[]> cachedBlocks = new ArrayDeque<>();
 
-  /** The block that follows {@link #segments}, or nothing. */
+  /** The block that follows {@link #extents}, or nothing. */
   private ByteWriter openBlock = new ByteWriter();
 
   private long openBasePosition;
-  private @Nullable ChangeSegment prepared;
+  private @Nullable ChangeExtent prepared;
   private ByteWriter preparedBlock = new ByteWriter();
   private boolean lacksPrepared;
   private long floorPosition;
@@ -65,7 +65,7 @@ final class IndexHistory {
   /** No retained change is above it. */
   private long lastPosition;
 
-  private long nextSegmentId;
+  private long nextExtentId;
   private long maxHeapBytes;
   private long cachedBytes;
 
@@ -76,12 +76,12 @@ final class IndexHistory {
     this.store = store;
     this.retainedBytes = retainedBytes;
     keys = new HistoryKeys(partition, saved.fingerprint());
-    segments = new ArrayList<>(saved.segments());
+    extents = new ArrayList<>(saved.extents());
     prepared = saved.prepared();
     lacksPrepared = saved.lacksPrepared();
     floorPosition = saved.floorPosition();
-    nextSegmentId = saved.nextSegmentId();
-    lastPosition = segments.isEmpty() ? 0 : segments.getLast().lastPosition();
+    nextExtentId = saved.nextExtentId();
+    lastPosition = extents.isEmpty() ? 0 : extents.getLast().lastPosition();
   }
 
   void setMaxHeapBytes(long byteCount) {
@@ -93,7 +93,7 @@ final class IndexHistory {
     writeOpenBlock();
     writePreparedBlock();
     return new Saved(
-        keys.indexFingerprint(), floorPosition, lacksPrepared, nextSegmentId, segments, prepared);
+        keys.indexFingerprint(), floorPosition, lacksPrepared, nextExtentId, extents, prepared);
   }
 
   void appendVisible(long position, byte[] keySuffix, List<Posting> postings) {
@@ -127,19 +127,19 @@ final class IndexHistory {
       floorPosition = position;
       lacksPrepared = false;
     } else if (prepared != null) {
-      ChangeSegment published = prepared.withLastPosition(position);
+      ChangeExtent published = prepared.withLastPosition(position);
       prepared = null;
       writeOpenBlock();
-      segments.add(published);
+      extents.add(published);
       lastPosition = position;
       clearCache();
-      deleteOldSegments();
+      deleteOldExtents();
     }
   }
 
   void discardPrepared() {
     if (prepared != null) {
-      deleteSegment(prepared);
+      deleteExtent(prepared);
       prepared = null;
     }
     preparedBlock = new ByteWriter();
@@ -172,12 +172,12 @@ final class IndexHistory {
     return lastPosition > position;
   }
 
-  /** Returns the segments with changes above {@code position}, from the oldest. */
-  List<ChangeSegment> listSegments(long position) {
-    return segments.stream().filter(segment -> segment.lastPosition() > position).toList();
+  /** Returns the extents with changes above {@code position}, from the oldest. */
+  List<ChangeExtent> listExtents(long position) {
+    return extents.stream().filter(extent -> extent.lastPosition() > position).toList();
   }
 
-  /** Returns a copy of the block that follows the segments, if there is one. */
+  /** Returns a copy of the block that follows the extents, if there is one. */
   List<byte[]> copyOpenBlock() {
     return openBlock.size() == 0 ? List.of() : List.of(openBlock.toByteArray());
   }
@@ -200,17 +200,17 @@ final class IndexHistory {
     return null;
   }
 
-  private long getSegmentBytes() {
-    return retainedBytes / SEGMENTS_PER_RETENTION;
+  private long getExtentBytes() {
+    return retainedBytes / EXTENTS_PER_RETENTION;
   }
 
   /** The heap has room for the open block and two full ones. */
   private int getBlockBytes() {
-    return Math.clamp(maxHeapBytes / 4, MIN_BLOCK_BYTES, ChangeSegment.BLOCK_BYTES);
+    return Math.clamp(maxHeapBytes / 4, MIN_BLOCK_BYTES, ChangeExtent.BLOCK_BYTES);
   }
 
   private boolean isFull(ByteWriter block) {
-    return block.size() >= Math.min(getBlockBytes(), getSegmentBytes());
+    return block.size() >= Math.min(getBlockBytes(), getExtentBytes());
   }
 
   private void writeOpenBlock() {
@@ -222,23 +222,23 @@ final class IndexHistory {
     if (block.length > 2 * getBlockBytes()) {
       openBlock = new ByteWriter();
     }
-    boolean startsSegment =
-        segments.isEmpty()
-            || segments.getLast().isCatchUp()
-            || segments.getLast().sizeBytes() >= getSegmentBytes();
-    ChangeSegment segment =
-        startsSegment ? createSegment(/* isCatchUp= */ false) : segments.removeLast();
-    segments.add(putBlock(segment, block));
+    boolean startsExtent =
+        extents.isEmpty()
+            || extents.getLast().isCatchUp()
+            || extents.getLast().sizeBytes() >= getExtentBytes();
+    ChangeExtent extent =
+        startsExtent ? createExtent(/* isCatchUp= */ false) : extents.removeLast();
+    extents.add(putBlock(extent, block));
     addToCache(block);
-    deleteOldSegments();
+    deleteOldExtents();
   }
 
   private void writePreparedBlock() {
     if (preparedBlock.size() == 0) {
       return;
     }
-    ChangeSegment segment = prepared == null ? createSegment(/* isCatchUp= */ true) : prepared;
-    prepared = putBlock(segment, preparedBlock.toByteArray());
+    ChangeExtent extent = prepared == null ? createExtent(/* isCatchUp= */ true) : prepared;
+    prepared = putBlock(extent, preparedBlock.toByteArray());
     preparedBlock = new ByteWriter();
     if (prepared.sizeBytes() > CATCH_UP_SIZE_FACTOR * retainedBytes) {
       discardPrepared();
@@ -246,13 +246,13 @@ final class IndexHistory {
     }
   }
 
-  private ChangeSegment createSegment(boolean isCatchUp) {
-    return new ChangeSegment(nextSegmentId++, isCatchUp, 0, 0, 0);
+  private ChangeExtent createExtent(boolean isCatchUp) {
+    return new ChangeExtent(nextExtentId++, isCatchUp, 0, 0, 0);
   }
 
-  private ChangeSegment putBlock(ChangeSegment segment, byte[] block) {
-    store.insert(StoreTable.STREAMS, keys.encodeBlockKey(segment, segment.endBlockNumber()), block);
-    return segment.addBlock(block.length, lastPosition);
+  private ChangeExtent putBlock(ChangeExtent extent, byte[] block) {
+    store.insert(StoreTable.STREAMS, keys.encodeBlockKey(extent, extent.endBlockNumber()), block);
+    return extent.addBlock(block.length, lastPosition);
   }
 
   private void addToCache(byte[] block) {
@@ -270,31 +270,31 @@ final class IndexHistory {
   }
 
   /** Catch-ups have a bound of their own, so that one does not shorten the life of a cursor. */
-  private void deleteOldSegments() {
-    while (segments.size() > MAX_SEGMENT_COUNT
+  private void deleteOldExtents() {
+    while (extents.size() > MAX_EXTENT_COUNT
         || sumBytesAfterOldest(/* isCatchUp= */ false) >= retainedBytes
         || sumBytesAfterOldest(/* isCatchUp= */ true) > CATCH_UP_SIZE_FACTOR * retainedBytes) {
-      ChangeSegment oldest = segments.removeFirst();
-      deleteSegment(oldest);
+      ChangeExtent oldest = extents.removeFirst();
+      deleteExtent(oldest);
       floorPosition = Math.max(floorPosition, oldest.lastPosition());
     }
   }
 
   private long sumBytesAfterOldest(boolean isCatchUp) {
     long sizeBytes = 0;
-    for (ChangeSegment segment : segments.subList(1, segments.size())) {
-      sizeBytes += segment.isCatchUp() == isCatchUp ? segment.sizeBytes() : 0;
+    for (ChangeExtent extent : extents.subList(1, extents.size())) {
+      sizeBytes += extent.isCatchUp() == isCatchUp ? extent.sizeBytes() : 0;
     }
     return sizeBytes;
   }
 
-  private void deleteSegment(ChangeSegment segment) {
-    if (segment.endBlockNumber() >= MIN_RANGE_DELETE_BLOCK_COUNT) {
-      store.deletePrefix(StoreTable.STREAMS, keys.encodeSegmentPrefix(segment));
+  private void deleteExtent(ChangeExtent extent) {
+    if (extent.endBlockNumber() >= MIN_RANGE_DELETE_BLOCK_COUNT) {
+      store.deletePrefix(StoreTable.STREAMS, keys.encodeExtentPrefix(extent));
       return;
     }
-    for (int blockNumber = 0; blockNumber < segment.endBlockNumber(); blockNumber++) {
-      store.delete(StoreTable.STREAMS, keys.encodeBlockKey(segment, blockNumber));
+    for (int blockNumber = 0; blockNumber < extent.endBlockNumber(); blockNumber++) {
+      store.delete(StoreTable.STREAMS, keys.encodeBlockKey(extent, blockNumber));
     }
   }
 }

@@ -45,7 +45,7 @@ public final class IndexQuery {
   private final IndexReader reader;
   private final IntFunction<@Nullable TermHistory> histories;
   private final SortedRunCache sortedRuns;
-  private final List<TermBaseline> baselines = new ArrayList<>();
+  private final List<TermSavepoint> savepoints = new ArrayList<>();
   private @Nullable NonBlockingReader firstStepReader;
   private long maxFilterBytes = Long.MAX_VALUE;
 
@@ -121,8 +121,8 @@ public final class IndexQuery {
   /**
    * Like the other overload, but lists the {@link MovedKeys} under their former terms.
    *
-   * @param cursorBaselines one for each partition in ascending order, none for the current ones, or
-   *     null to list each key under its current term
+   * @param cursorSavepoints one for each partition in ascending order, none for the current ones,
+   *     or null to list each key under its current term
    * @throws CurieException also for {@link #HISTORY_MISSING} or {@link #STEP_LIMIT_EXCEEDED}, as
    *     may each step
    */
@@ -130,7 +130,7 @@ public final class IndexQuery {
       HitOrder order,
       @Nullable IndexHit after,
       int limit,
-      @Nullable List<TermBaseline> cursorBaselines) {
+      @Nullable List<TermSavepoint> cursorSavepoints) {
     if (after != null && !reader.getLayout().isInTable(RecordKeys.encode(0, after.key()))) {
       throw CurieException.invalidRequest("cursor belongs to another table");
     }
@@ -138,16 +138,16 @@ public final class IndexQuery {
     if (reader.getMatchingRanges().size() > 1) {
       requireEndBlocks();
     }
-    MovedKeys movedKeys = cursorBaselines == null ? null : openMovedKeys(order, cursorBaselines);
+    MovedKeys movedKeys = cursorSavepoints == null ? null : openMovedKeys(order, cursorSavepoints);
     if (movedKeys != null && movedKeys.readsStore() && !hasSnapshot()) {
       switchToSnapshot();
     }
     return start(new IndexPage(reader, order, after, limit, movedKeys));
   }
 
-  /** Returns the baselines of the started page. */
-  public List<TermBaseline> getBaselines() {
-    return baselines;
+  /** Returns the savepoints of the started page. */
+  public List<TermSavepoint> getSavepoints() {
+    return savepoints;
   }
 
   /**
@@ -186,11 +186,11 @@ public final class IndexQuery {
     return start(new IndexCount(reader, termGroups, aggregatedField, access, maxFilteredCount));
   }
 
-  private MovedKeys openMovedKeys(HitOrder order, List<TermBaseline> cursorBaselines) {
-    if (!cursorBaselines.isEmpty()
-        && cursorBaselines.size() != reader.getPartitions().cardinality()) {
+  private MovedKeys openMovedKeys(HitOrder order, List<TermSavepoint> cursorSavepoints) {
+    if (!cursorSavepoints.isEmpty()
+        && cursorSavepoints.size() != reader.getPartitions().cardinality()) {
       reader.close();
-      throw CurieException.invalidRequest("cursor has baselines of other partitions");
+      throw CurieException.invalidRequest("cursor has savepoints of other partitions");
     }
     var movedKeys = new MovedKeys(reader, order, maxFilterBytes, sortedRuns);
     BitSet partitions = reader.getPartitions();
@@ -198,17 +198,17 @@ public final class IndexQuery {
         partition >= 0;
         partition = partitions.nextSetBit(partition + 1)) {
       TermHistory history = Objects.requireNonNull(histories.apply(partition));
-      TermBaseline baseline =
-          cursorBaselines.isEmpty()
-              ? history.createBaseline()
-              : cursorBaselines.get(baselines.size());
-      IndexHistory index = history.findIndexCovering(reader.getLayout(), baseline);
+      TermSavepoint savepoint =
+          cursorSavepoints.isEmpty()
+              ? history.createSavepoint()
+              : cursorSavepoints.get(savepoints.size());
+      IndexHistory index = history.findIndexCovering(reader.getLayout(), savepoint);
       if (index == null) {
         reader.close();
         throw HISTORY_MISSING.toException();
       }
-      baselines.add(baseline);
-      movedKeys.addPartition(index, baseline);
+      savepoints.add(savepoint);
+      movedKeys.addPartition(index, savepoint);
     }
     return movedKeys;
   }

@@ -38,9 +38,9 @@ final class IndexScan implements AutoCloseable {
   /**
    * The rows below {@code end}, which is null after the last one.
    *
-   * @param generations by partition, those under which the rows were decoded
+   * @param revisions by partition, those under which the rows were decoded
    */
-  record Batch(Queue<Row> rows, Map<Integer, Generation> generations, byte @Nullable [] end) {}
+  record Batch(Queue<Row> rows, Map<Integer, Revision> revisions, byte @Nullable [] end) {}
 
   private final List<IndexWriter> writers;
 
@@ -85,8 +85,8 @@ final class IndexScan implements AutoCloseable {
       return batchCount >= MAX_BATCH_COUNT;
     }
     // A publication changes the visible version of records without writing them.
-    for (Map.Entry<Integer, Generation> entry : batch.generations().entrySet()) {
-      Generation current = Generation.read(store, entry.getKey());
+    for (Map.Entry<Integer, Revision> entry : batch.revisions().entrySet()) {
+      Revision current = Revision.read(store, entry.getKey());
       if (current.number() != entry.getValue().number()
           || current.phase() != entry.getValue().phase()) {
         return true;
@@ -171,23 +171,23 @@ final class IndexScan implements AutoCloseable {
   /** Thread-safe. */
   private Batch readBatch(byte[] start) {
     Queue<Row> rows = new ArrayDeque<>();
-    Map<Integer, Generation> generations = new HashMap<>();
+    Map<Integer, Revision> revisions = new HashMap<>();
     byte[] position = start;
     long byteCount = 0;
     while (byteCount < batchBytes) {
       try (StoreCursor cursor = snapshot.openCursor(StoreTable.RECORDS, position, null, false)) {
         while (byteCount < batchBytes) {
           if (!cursor.next()) {
-            return new Batch(rows, generations, null);
+            return new Batch(rows, revisions, null);
           }
           byte[] storeKey = cursor.getKey();
           if (!layout.isInTable(storeKey)) {
             position = getNextTableStart(storeKey);
             break;
           }
-          generations.computeIfAbsent(
+          revisions.computeIfAbsent(
               StoreKeys.readPartition(storeKey, 0),
-              partition -> Generation.read(snapshot, partition));
+              partition -> Revision.read(snapshot, partition));
           byte[] value = cursor.getValue();
           Row row = decodeRow(snapshot, storeKey, value);
           rows.add(row);
@@ -199,7 +199,7 @@ final class IndexScan implements AutoCloseable {
         }
       }
     }
-    return new Batch(rows, generations, position);
+    return new Batch(rows, revisions, position);
   }
 
   private Row decodeRow(StoreReader reader, byte[] storeKey, byte[] value) {

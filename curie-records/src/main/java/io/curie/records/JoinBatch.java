@@ -19,7 +19,7 @@ public final class JoinBatch implements AutoCloseable {
   private final Store store;
   private final List<KeyedJoin> joins;
   private final List<byte[]> storeKeys;
-  private final long generation;
+  private final long revision;
   private final DerivedData derived;
   private final List<IndexLayout> shardLayouts;
   private final KeySnapshot snapshot;
@@ -29,7 +29,7 @@ public final class JoinBatch implements AutoCloseable {
     this.derived = derived;
     store = rows.store();
     storeKeys = joins.stream().map(join -> RecordKeys.encode(partition, join.key())).toList();
-    generation = rows.generations().get(partition).getVisibleNumber() + 1;
+    revision = rows.revisions().get(partition).getVisibleNumber() + 1;
     // An index that is being built here may be complete on another replica.
     shardLayouts = derived.indexes().listAllLayouts();
     snapshot = store.openSnapshot(StoreTable.RECORDS, storeKeys);
@@ -75,7 +75,7 @@ public final class JoinBatch implements AutoCloseable {
     byte[] storeKey = storeKeys.get(index);
     List<IndexLayout> tableLayouts = new ArrayList<>(layouts);
     tableLayouts.removeIf(layout -> !layout.isInTable(storeKey));
-    var target = new JoinPlan.Target(storeKey, generation, tableLayouts);
+    var target = new JoinPlan.Target(storeKey, revision, tableLayouts);
     return JoinPlans.encodePlan(
         JoinPlan.compute(target, row, joins.get(index).join(), derived), layouts);
   }

@@ -21,14 +21,14 @@ record JoinPlan(
   /**
    * The record that a join applies to.
    *
-   * @param generation the number of the {@link Generation} that is or will be prepared
+   * @param revision the number of the {@link Revision} that is or will be prepared
    * @param layouts the indexes whose postings the plan needs
    */
-  record Target(byte[] storeKey, long generation, List<IndexLayout> layouts) {}
+  record Target(byte[] storeKey, long revision, List<IndexLayout> layouts) {}
 
   static JoinPlan compute(
       Target target, byte @Nullable [] row, RecordJoin join, DerivedData derived) {
-    DeltaChain current = DeltaChain.decode(row, () -> target.generation - 1);
+    DeltaChain current = DeltaChain.decode(row, () -> target.revision - 1);
     DeltaChain prepared = current.hasHiddenChange() ? DeltaChain.decodePrepared(row) : current;
     CrdtRecord joined = join.applyTo(prepared.record());
     if (joined.equals(prepared.record())) {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class Leaf {
   private static final byte[] NO_CHANGES = {};
   private static final long NO_POSITION = -1;
-  private static final int DETACHED_GENERATION = -1;
+  private static final int DETACHED_REVISION = -1;
 
   /** Above all postings' flags: the lower bound is not a prefix of the block's first key. */
   private static final int HAS_ORPHAN_BOUND = 1 << 30;
@@ -49,7 +49,7 @@ final class Leaf {
   private long firstChangePosition = NO_POSITION;
 
   /** The number of snapshots that the tree had opened when it last owned this leaf alone. */
-  private int generation;
+  private int revision;
 
   /** It is immutable and can be recomputed, so readers of snapshots may race. */
   private PrefixCounter.@Nullable Summary prefixSummary;
@@ -187,9 +187,9 @@ final class Leaf {
     return PartitionCounts.sum(counts, partitions, publishedPartitions);
   }
 
-  /** Returns this leaf, or a copy if a snapshot from before {@code treeGeneration} may share it. */
-  Leaf toWritable(int treeGeneration) {
-    if (generation == treeGeneration) {
+  /** Returns this leaf, or a copy if a snapshot from before {@code treeRevision} may share it. */
+  Leaf toWritable(int treeRevision) {
+    if (revision == treeRevision) {
       return this;
     }
     var copy = new Leaf(blockPosition, blockBytes, flags, counts.clone());
@@ -200,13 +200,13 @@ final class Leaf {
     copy.prefixSummary = prefixSummary;
     copy.cellSummary = cellSummary;
     copy.merge = merge;
-    copy.generation = treeGeneration;
+    copy.revision = treeRevision;
     return copy;
   }
 
   /** Like {@link #toWritable}, for a snapshot that changes its own copy on any thread. */
   Leaf toDetached() {
-    Leaf copy = toWritable(DETACHED_GENERATION);
+    Leaf copy = toWritable(DETACHED_REVISION);
     copy.merge = null;
     return copy;
   }

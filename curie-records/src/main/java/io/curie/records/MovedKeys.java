@@ -24,7 +24,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The keys whose postings have changed since the {@link TermBaseline}s of a query. All pages list
+ * The keys whose postings have changed since the {@link TermSavepoint}s of a query. All pages list
  * such a key under the first matching term of its oldest matching version since then, so it cannot
  * cross the cursor. A key that no longer matches is not listed.
  */
@@ -92,10 +92,10 @@ final class MovedKeys {
     reverse = order == HitOrder.DESCENDING;
   }
 
-  /** Copies what it needs from {@code history}, which must cover {@code baseline}. */
-  void addPartition(IndexHistory history, TermBaseline baseline) {
-    if (history.hasChangesAbove(baseline.getMergedPosition())) {
-      var changed = new HistoryReader(history, baseline, sortedRuns);
+  /** Copies what it needs from {@code history}, which must cover {@code savepoint}. */
+  void addPartition(IndexHistory history, TermSavepoint savepoint) {
+    if (history.hasChangesAbove(savepoint.getMergedPosition())) {
+      var changed = new HistoryReader(history, savepoint, sortedRuns);
       partitions.put(changed.getPartition(), changed);
       unsortedPartitions.add(changed);
     }
@@ -147,7 +147,7 @@ final class MovedKeys {
   }
 
   /**
-   * Visits the matching postings that were removed after the baselines, within {@code budget}.
+   * Visits the matching postings that were removed after the savepoints, within {@code budget}.
    *
    * @param isNeeded returns false if the page ends before a posting
    */
@@ -161,7 +161,7 @@ final class MovedKeys {
             return false;
           }
           HistoryReader changed = Objects.requireNonNull(partitions.get(posting.getPartition()));
-          if (changed.getBaseline().precedes(position) && reader.mayMatch(removal)) {
+          if (changed.getSavepoint().precedes(position) && reader.mayMatch(removal)) {
             visitor.accept(posting);
           }
           return true;
@@ -278,7 +278,7 @@ final class MovedKeys {
             range.toExclusive());
   }
 
-  /** Undoes the changes of one key, from its current postings back to the baseline. */
+  /** Undoes the changes of one key, from its current postings back to the savepoint. */
   private final class VersionSearch {
     final Posting posting;
     final byte[] storeKey;
@@ -324,7 +324,7 @@ final class MovedKeys {
 
     /** Returns false if older changes do not matter. */
     boolean undoChange(TermChange change) {
-      if (!changed.getBaseline().precedes(change.position())) {
+      if (!changed.getSavepoint().precedes(change.position())) {
         return false;
       }
       boolean isNewest = position == 0;

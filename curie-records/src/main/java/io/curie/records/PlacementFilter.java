@@ -19,7 +19,7 @@ final class PlacementFilter {
   private static final short UNKNOWN_TERM = 2;
 
   private final IndexReader reader;
-  private final TermBaseline baseline;
+  private final TermSavepoint savepoint;
   private final int repetitionFlags;
 
   /** Oldest first. */
@@ -39,7 +39,7 @@ final class PlacementFilter {
 
   PlacementFilter(IndexReader reader, boolean reverse, HistoryReader history) {
     this.reader = reader;
-    baseline = history.getBaseline();
+    savepoint = history.getSavepoint();
     repetitionFlags = reader.getRepetitionFlags(reverse);
     remainingRanges = new ArrayDeque<>(history.getRanges());
     nextBlockIndex = remainingRanges.element().getFirstNeededIndex();
@@ -77,7 +77,7 @@ final class PlacementFilter {
       remainingRanges.remove();
       nextBlockIndex = 0;
     }
-    ChangeSegment catchUp = range.getCatchUp();
+    ChangeExtent catchUp = range.getCatchUp();
     isWithinCatchUp =
         catchUp != null
             && !remainingRanges.isEmpty()
@@ -89,7 +89,7 @@ final class PlacementFilter {
     for (var entry = new ChangeBlock(block); entry.nextEntry(); entryCount++) {
       var change = new TermChange(range.getPosition(entry), entry.readPostings());
       budget.chargePostings(change.postings().size());
-      if (baseline.precedes(change.position())) {
+      if (savepoint.precedes(change.position())) {
         addChange(hashKey(entry.copyKeySuffix()), change);
       }
     }
@@ -104,7 +104,7 @@ final class PlacementFilter {
     return (long) keyHashes.length * (Long.BYTES + Short.BYTES);
   }
 
-  /** The removals of a key's first change after the baseline are postings that it had at that. */
+  /** The removals of a key's first change after the savepoint are postings that it had at that. */
   private void addChange(long keyHash, TermChange change) {
     short known = termHashes[findSlot(keyHash)];
     if (known == EMPTY_SLOT && hasOmittedKeys) {
@@ -113,8 +113,8 @@ final class PlacementFilter {
     if (known == hashPosition(change.position()) || cancelsRemoval(change)) {
       putTermHash(keyHash, UNKNOWN_TERM);
     } else if (known == EMPTY_SLOT || isPositionHash(known)) {
-      // A write before the baseline may follow the merge of its admission.
-      boolean isFirstChange = change.position() > baseline.position();
+      // A write before the savepoint may follow the merge of its admission.
+      boolean isFirstChange = change.position() > savepoint.position();
       short termHash = isFirstChange ? findTermHash(change) : UNKNOWN_TERM;
       if (termHash != EMPTY_SLOT) {
         putTermHash(keyHash, termHash);

@@ -95,7 +95,7 @@ final class PostingTree {
   /** The flush has yet to check the bounds up to this key; empty once it has checked all. */
   private byte[] sweepKey = {};
 
-  private int generation;
+  private int revision;
 
   /** Opens the tree whose keys start with {@code idPrefix}, as the last checkpoint left it. */
   PostingTree(
@@ -150,7 +150,7 @@ final class PostingTree {
 
   /** Like {@link #openSnapshot()}, with a {@code snapshot} of the store from this moment. */
   PostingView openSnapshot(StoreSnapshot snapshot) {
-    generation++;
+    revision++;
     return new PostingView(snapshot, null, view.idPrefix(), leaves.copy(), view.tagStates().copy());
   }
 
@@ -224,7 +224,7 @@ final class PostingTree {
   }
 
   /**
-   * Merges the next few leaves from {@code position} that have tags of an ended generation. Then it
+   * Merges the next few leaves from {@code position} that have tags of an ended revision. Then it
    * passes the next position to {@code onMerged}, or an empty one after the last leaf.
    */
   void mergeTaggedLeaves(byte[] position, TagSweep.Pacer pacer, Consumer<byte[]> onMerged) {
@@ -280,8 +280,7 @@ final class PostingTree {
 
   /**
    * Moves some selected changes from the log to the blocks, then resolves the tags of ended
-   * generations and replaces the bounds that removed postings left. Returns true if nothing is
-   * left.
+   * revisions and replaces the bounds that removed postings left. Returns true if nothing is left.
    */
   boolean flushStep() {
     if (hasChangeBelow(flushPosition)) {
@@ -305,8 +304,8 @@ final class PostingTree {
   }
 
   /**
-   * Resolves the tags of {@code partition}, whose generation has ended, in up to {@code
-   * maxLeafCount} leaves. Returns true if none is left.
+   * Resolves the tags of {@code partition}, whose revision has ended, in up to {@code maxLeafCount}
+   * leaves. Returns true if none is left.
    */
   boolean resolveTags(int partition, int maxLeafCount) {
     int leafCount = 0;
@@ -448,7 +447,7 @@ final class PostingTree {
   /** Returns the leaf, which must then get a change at {@code position} of the log. */
   private Leaf getWritableLeaf(int leafIndex, long position) {
     Leaf current = leaves.get(leafIndex);
-    Leaf leaf = current.toWritable(generation);
+    Leaf leaf = current.toWritable(revision);
     if (!leaf.equals(current)) {
       leaves.set(leafIndex, leaf);
     }
@@ -483,7 +482,7 @@ final class PostingTree {
     return oldestPosition < position;
   }
 
-  /** Rewrites a leaf, and returns true, if it has tags of an ended generation. */
+  /** Rewrites a leaf, and returns true, if it has tags of an ended revision. */
   private boolean resolveLeaf(int leafIndex) {
     boolean hasEndedTags = view.hasEndedTags(leafIndex);
     if (hasEndedTags) {

@@ -3,7 +3,7 @@ package io.curie.records;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Delta;
 import io.curie.crdt.RecordKey;
-import io.curie.records.Generation.Phase;
+import io.curie.records.Revision.Phase;
 import io.curie.storage.Store;
 import io.curie.storage.StoreKeys;
 import io.curie.storage.StoreTable;
@@ -16,9 +16,9 @@ import java.util.function.UnaryOperator;
  * together with their postings and list entries. See journal/prepared-records.md.
  *
  * <p>A prepared version is part of its record's {@link DeltaChain}. A posting or list entry that
- * only one version has carries a tag. The partition's {@link Generation} tells readers which
- * version and which tags apply. The {@link TagSweep} and the {@link WriteBack} then remove the
- * tags, and must end before the next version is prepared.
+ * only one version has carries a tag. The partition's {@link Revision} tells readers which version
+ * and which tags apply. The {@link TagSweep} and the {@link WriteBack} then remove the tags, and
+ * must end before the next version is prepared.
  */
 public final class PreparedRecords {
   /** Whether a join has changed the prepared version, and whether that is erased. */
@@ -28,7 +28,7 @@ public final class PreparedRecords {
 
   private final Store store;
   private final RecordCache cache;
-  private final Generations generations;
+  private final Revisions revisions;
   private final RecordRows rows;
   private final DerivedData derived;
   private final TagSweep sweep;
@@ -39,13 +39,13 @@ public final class PreparedRecords {
     this.derived = derived;
     store = rows.store();
     cache = rows.cache();
-    generations = rows.generations();
+    revisions = rows.revisions();
   }
 
   /** Does a part of the sweep that a {@link #join} would finish; returns true if none is left. */
   public boolean resolveEarlierTags(int partition) {
     return !sweep.isRunning()
-        || generations.get(partition).phase() != Phase.COMPLETE
+        || revisions.get(partition).phase() != Phase.COMPLETE
         || derived.indexes().resolveTags(partition, RESOLUTION_STEP_LEAF_COUNT);
   }
 
@@ -57,15 +57,15 @@ public final class PreparedRecords {
   /**
    * Applies {@code join} to the prepared version of its record. It does not fill the cache.
    *
-   * @param sequence positive, and higher than in the record's earlier joins of this generation
+   * @param sequence positive, and higher than in the record's earlier joins of this revision
    * @param plans may have a plan at {@code planIndex} only if the record has not changed since its
    *     {@link #openBatch}
    */
   public JoinResult join(
       int partition, long sequence, KeyedJoin join, JoinPlans plans, int planIndex) {
-    long generation = generations.get(partition).getVisibleNumber() + 1;
+    long revision = revisions.get(partition).getVisibleNumber() + 1;
     byte[] storeKey = RecordKeys.encode(partition, join.key());
-    var target = new JoinPlan.Target(storeKey, generation, derived.indexes().listLayouts(storeKey));
+    var target = new JoinPlan.Target(storeKey, revision, derived.indexes().listLayouts(storeKey));
     JoinPlan plan = plans.findPlan(planIndex, target);
     if (plan == null) {
       byte[] row = plans.isRowAbsent(planIndex) ? null : store.get(StoreTable.RECORDS, storeKey);
@@ -73,12 +73,12 @@ public final class PreparedRecords {
     }
     DerivedChange change = plan.change();
     if (change != null) {
-      startGeneration(partition);
+      startRevision(partition);
       if (plan.newRecord() == null) {
-        appendToRow(storeKey, DeltaChain.encodeSuffix(join.join(), generation, sequence));
+        appendToRow(storeKey, DeltaChain.encodeSuffix(join.join(), revision, sequence));
       } else {
         var versions = new RecordVersions(CrdtRecord.EMPTY, plan.newRecord());
-        store.insert(StoreTable.RECORDS, storeKey, DeltaChain.encodeRow(versions, generation));
+        store.insert(StoreTable.RECORDS, storeKey, DeltaChain.encodeRow(versions, revision));
       }
       cache.markPrepared(join.key(), join.join());
       derived.applyJoin(storeKey, plan, change);
@@ -120,13 +120,13 @@ public final class PreparedRecords {
     while (!drainSpooledTags(partition)) {
       // Readers need all tags from now on.
     }
-    endGeneration(partition, Phase.PUBLISHED);
+    endRevision(partition, Phase.PUBLISHED);
   }
 
   /** Leaves the prepared versions hidden for good, in constant time. */
   public void discard(int partition) {
     derived.indexes().getWriters().forEach(writer -> writer.getSpool().dropPartition(partition));
-    endGeneration(partition, Phase.DISCARDED);
+    endRevision(partition, Phase.DISCARDED);
     TermHistory history = derived.indexes().findHistory(partition);
     if (history != null) {
       history.discardPrepared();
@@ -135,7 +135,7 @@ public final class PreparedRecords {
 
   /** Returns whether {@code key} has a prepared version that may still be published. */
   boolean contains(int partition, RecordKey key) {
-    if (generations.get(partition).phase() != Phase.PREPARING) {
+    if (revisions.get(partition).phase() != Phase.PREPARING) {
       return false;
     }
     return cache.contains(key)
@@ -204,12 +204,12 @@ public final class PreparedRecords {
 
   private void replaceRow(int partition, RecordKey key, CrdtRecord before, RecordVersions after) {
     byte[] storeKey = RecordKeys.encode(partition, key);
-    long generation = startGeneration(partition);
+    long revision = startRevision(partition);
     int currentBytes = after.current().getSizeBytes();
     store.putDeferred(
         StoreTable.RECORDS,
         storeKey,
-        () -> DeltaChain.encodeRow(after, generation),
+        () -> DeltaChain.encodeRow(after, revision),
         currentBytes + after.prepared().getSizeBytes(),
         false);
     cache.update(key, before, new DeltaChain(after.current(), currentBytes, 1, true));
@@ -224,26 +224,26 @@ public final class PreparedRecords {
     store.put(StoreTable.STAGING, storeKey, change.toWriteBackEntry(needsRewrite).toBytes());
   }
 
-  /** Returns the number of the generation that is being prepared, and starts it if necessary. */
-  private long startGeneration(int partition) {
-    Generation generation = generations.get(partition);
-    if (generation.isWritingBack()) {
+  /** Returns the number of the revision that is being prepared, and starts it if necessary. */
+  private long startRevision(int partition) {
+    Revision revision = revisions.get(partition);
+    if (revision.isWritingBack()) {
       throw new IllegalStateException(
-          "partition=%d prepares a record in phase=%s".formatted(partition, generation.phase()));
+          "partition=%d prepares a record in phase=%s".formatted(partition, revision.phase()));
     }
-    if (generation.phase() == Phase.COMPLETE) {
+    if (revision.phase() == Phase.COMPLETE) {
       // Only a replica whose sweep is far behind its leader's has any left.
       derived.indexes().resolveTags(partition, Integer.MAX_VALUE);
-      generation = generation.withPhase(Phase.PREPARING);
-      generations.put(partition, generation);
+      revision = revision.withPhase(Phase.PREPARING);
+      revisions.put(partition, revision);
     }
-    return generation.number();
+    return revision.number();
   }
 
-  private void endGeneration(int partition, Phase phase) {
-    Generation generation = generations.get(partition);
-    if (generation.phase() == Phase.PREPARING) {
-      generations.put(partition, generation.withPhase(phase));
+  private void endRevision(int partition, Phase phase) {
+    Revision revision = revisions.get(partition);
+    if (revision.phase() == Phase.PREPARING) {
+      revisions.put(partition, revision.withPhase(phase));
       sweep.start();
     }
   }

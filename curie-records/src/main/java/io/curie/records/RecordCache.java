@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Recently used records. Most are cached as bytes, which cost the garbage collector nothing. A
- * segmented record can be cached as an object, so that an update shares its unchanged segments
+ * fragmented record can be cached as an object, so that an update shares its unchanged fragments
  * instead of copying them.
  *
  * <p>The entry of a record that has a hidden {@linkplain PreparedRecords prepared} version is
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class RecordCache {
   private static final int MAX_COPIED_BYTES = RecordBuffer.CAPACITY_BYTES;
 
-  /** The heap that an object may need beyond its encoding, for its parsed segments. */
+  /** The heap that an object may need beyond its encoding, for its parsed fragments. */
   private static final int OBJECT_OVERHEAD_BYTES = 8 << 10;
 
   private static final int IS_PREPARED = Integer.MIN_VALUE;
@@ -52,9 +52,9 @@ final class RecordCache {
     this.maxObjectBytes = maxObjectBytes;
   }
 
-  /** A segmented record that is being edited is neither encoded nor decoded for each edit. */
+  /** A fragmented record that is being edited is neither encoded nor decoded for each edit. */
   static boolean isKeptAsObject(CrdtRecord before, CrdtRecord after) {
-    return isLarge(after) || (before.isSegmented() && after.isSegmented());
+    return isLarge(after) || (before.isFragmented() && after.isFragmented());
   }
 
   @Nullable CrdtRecord get(RecordKey key) {

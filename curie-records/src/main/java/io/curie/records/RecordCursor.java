@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class RecordCursor implements AutoCloseable {
   private final StoreReader reader;
   private final int partition;
-  private final Generation generation;
+  private final Revision revision;
   private StoreCursor cursor;
 
   /** A null {@code table} means all tables, and a null {@code after} starts at the first key. */
@@ -26,7 +26,7 @@ public final class RecordCursor implements AutoCloseable {
     KeyRange range = RecordKeys.getRange(new byte[0], partition, table, after);
     this.reader = reader;
     this.partition = partition;
-    generation = Generation.read(reader, partition);
+    revision = Revision.read(reader, partition);
     cursor = range.openCursor(reader, StoreTable.RECORDS, false);
   }
 
@@ -59,7 +59,7 @@ public final class RecordCursor implements AutoCloseable {
   }
 
   public CrdtRecord getRecord() {
-    return DeltaChain.decode(cursor.getValue(), generation::getVisibleNumber).record();
+    return DeltaChain.decode(cursor.getValue(), revision::getVisibleNumber).record();
   }
 
   @Override

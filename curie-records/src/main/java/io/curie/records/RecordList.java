@@ -127,15 +127,15 @@ final class RecordList {
     return CACHED_KEY_OVERHEAD_BYTES + key.getSizeBytes();
   }
 
-  /** Returns the first keys that are visible in {@code generation}, in order. */
+  /** Returns the first keys that are visible in {@code revision}, in order. */
   List<RecordKey> listKeys(
       StoreReader reader,
       int partition,
-      Generation generation,
+      Revision revision,
       @Nullable String table,
       @Nullable RecordKey after,
       int limit) {
-    boolean isPublished = generation.phase() == Generation.Phase.PUBLISHED;
+    boolean isPublished = revision.phase() == Revision.Phase.PUBLISHED;
     List<Visibility> visible =
         listVisibilities(isPublished).stream()
             .filter(visibility -> entryCounts.contains(new Sublist(partition, visibility)))
@@ -145,30 +145,25 @@ final class RecordList {
 
   /** Like {@link #listKeys} for all tables of the live store, but mostly without reading it. */
   List<RecordKey> listLiveKeys(
-      StoreReader reader,
-      int partition,
-      Generation generation,
-      @Nullable RecordKey after,
-      int limit) {
+      StoreReader reader, int partition, Revision revision, @Nullable RecordKey after, int limit) {
     List<RecordKey> keys = new ArrayList<>();
-    for (Visibility visibility :
-        listVisibilities(generation.phase() == Generation.Phase.PUBLISHED)) {
+    for (Visibility visibility : listVisibilities(revision.phase() == Revision.Phase.PUBLISHED)) {
       var sublist = new Sublist(partition, visibility);
       NavigableSet<RecordKey> cached = cachedKeys.get(sublist);
       if (cached != null) {
         Iterables.addAll(
             keys, Iterables.limit(after == null ? cached : cached.tailSet(after, false), limit));
       } else if (entryCounts.contains(sublist)) {
-        return listKeys(reader, partition, generation, null, after, limit);
+        return listKeys(reader, partition, revision, null, after, limit);
       }
     }
     keys.sort(null);
     return keys.subList(0, Math.min(limit, keys.size()));
   }
 
-  /** Returns the number of keys of users' tables that are visible in {@code generation}. */
-  int countKeys(int partition, Generation generation) {
-    return listVisibilities(generation.phase() == Generation.Phase.PUBLISHED).stream()
+  /** Returns the number of keys of users' tables that are visible in {@code revision}. */
+  int countKeys(int partition, Revision revision) {
+    return listVisibilities(revision.phase() == Revision.Phase.PUBLISHED).stream()
         .map(visibility -> new Sublist(partition, visibility))
         .mapToInt(sublist -> entryCounts.count(sublist) - internalCounts.count(sublist))
         .sum();

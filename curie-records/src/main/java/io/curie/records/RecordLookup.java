@@ -21,12 +21,12 @@ public final class RecordLookup {
         reader.getAll(
             StoreTable.RECORDS,
             keys.stream().map(key -> RecordKeys.encode(partition, key)).toList());
-    LongSupplier generation = Generation.read(reader, partition)::getVisibleNumber;
+    LongSupplier revision = Revision.read(reader, partition)::getVisibleNumber;
     return IntStream.range(0, keys.size())
         .mapToObj(
             index ->
                 new KeyedRecord(
-                    keys.get(index), DeltaChain.decode(rows.apply(index), generation).record()))
+                    keys.get(index), DeltaChain.decode(rows.apply(index), revision).record()))
         .iterator();
   }
 }

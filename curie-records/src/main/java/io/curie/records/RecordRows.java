@@ -11,9 +11,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and writes the rows of {@link StoreTable#RECORDS} through the cache. */
-record RecordRows(Store store, RecordCache cache, Generations generations, ByteWriter rowWriter) {
-  RecordRows(Store store, RecordCache cache, Generations generations) {
-    this(store, cache, generations, new ByteWriter());
+record RecordRows(Store store, RecordCache cache, Revisions revisions, ByteWriter rowWriter) {
+  RecordRows(Store store, RecordCache cache, Revisions revisions) {
+    this(store, cache, revisions, new ByteWriter());
   }
 
   /**
@@ -21,13 +21,13 @@ record RecordRows(Store store, RecordCache cache, Generations generations, ByteW
    * also serves the prepared version.
    */
   CrdtRecord get(int partition, RecordKey key, boolean cachesPrepared) {
-    Generation generation = generations.get(partition);
-    refreshEntry(generation, key);
+    Revision revision = revisions.get(partition);
+    refreshEntry(revision, key);
     CrdtRecord record = cache.get(key);
     if (record == null) {
       byte[] row = store.get(StoreTable.RECORDS, RecordKeys.encode(partition, key));
       DeltaChain chain = decode(partition, row);
-      if (cachesPrepared && chain.hasHiddenChange() && !generation.isWritingBack()) {
+      if (cachesPrepared && chain.hasHiddenChange() && !revision.isWritingBack()) {
         cache.putPrepared(key, DeltaChain.decodePrepared(row).record());
       }
       record = chain.record();
@@ -38,25 +38,25 @@ record RecordRows(Store store, RecordCache cache, Generations generations, ByteW
 
   /** Returns whether a {@link #get} needs no row. */
   boolean isCached(int partition, RecordKey key) {
-    refreshEntry(generations.get(partition), key);
+    refreshEntry(revisions.get(partition), key);
     return cache.contains(key);
   }
 
   /** Returns whether a change of the record, which reaches both its versions, needs no row. */
   boolean isCachedForUpdate(int partition, RecordKey key) {
     return isCached(partition, key)
-        && !(generations.get(partition).phase() == Generation.Phase.PREPARING
+        && !(revisions.get(partition).phase() == Revision.Phase.PREPARING
             && cache.lacksPrepared(key));
   }
 
-  private void refreshEntry(Generation generation, RecordKey key) {
-    if (generation.phase() == Generation.Phase.PUBLISHED) {
+  private void refreshEntry(Revision revision, RecordKey key) {
+    if (revision.phase() == Revision.Phase.PUBLISHED) {
       cache.promoteIfPrepared(key);
     }
   }
 
   DeltaChain decode(int partition, byte @Nullable [] row) {
-    return DeltaChain.decode(row, generations.get(partition)::getVisibleNumber);
+    return DeltaChain.decode(row, revisions.get(partition)::getVisibleNumber);
   }
 
   /** Appends {@code deltas}; returns false, without any effect, if the row must be replaced. */
@@ -84,7 +84,7 @@ record RecordRows(Store store, RecordCache cache, Generations generations, ByteW
   void replace(byte[] storeKey, RecordKey key, CrdtRecord before, CrdtRecord after) {
     // A record that a publication has deleted keeps its row until the write-back.
     boolean isAbsent =
-        before.isEmpty() && !generations.get(StoreKeys.readPartition(storeKey, 0)).isWritingBack();
+        before.isEmpty() && !revisions.get(StoreKeys.readPartition(storeKey, 0)).isWritingBack();
     if (RecordCache.isKeptAsObject(before, after)) {
       store.putDeferred(
           StoreTable.RECORDS,

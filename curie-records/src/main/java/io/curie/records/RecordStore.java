@@ -33,7 +33,7 @@ public final class RecordStore {
   private final Store store;
   private final ValueCache values;
   private final RecordCache cache;
-  private final Generations generations;
+  private final Revisions revisions;
   private final RecordRows rows;
   private final DerivedData derived;
   private final PreparedRecords prepared;
@@ -54,15 +54,15 @@ public final class RecordStore {
     values =
         new ValueCache(memory.getEncodedBytes(), memory.nativeBytes(), EXPECTED_CACHE_ENTRY_BYTES);
     cache = new RecordCache(values, memory.getObjectBytes());
-    generations = new Generations(store);
-    rows = new RecordRows(store, cache, generations);
+    revisions = new Revisions(store);
+    rows = new RecordRows(store, cache, revisions);
     var migration = IndexMigration.start(store, IndexStore.STATE_KEY);
     var indexes =
         new IndexStore(
             store,
             new BlockCache(values),
             memory.getPostingBufferBytes(),
-            generations.getTagStates());
+            revisions.getTagStates());
     derived = new DerivedData(store, indexes);
     tagSweep = new TagSweep(derived.indexes());
     prepared = new PreparedRecords(rows, derived, tagSweep);
@@ -76,9 +76,9 @@ public final class RecordStore {
     return DeltaChain.decode(reader, storeKey, reader.get(StoreTable.RECORDS, storeKey)).record();
   }
 
-  /** Returns the key in {@link StoreTable#METADATA} of the row for {@link #installGeneration}. */
-  public static byte[] getGenerationKey(int partition) {
-    return Generation.encodeKey(partition);
+  /** Returns the key in {@link StoreTable#METADATA} of the row for {@link #installRevision}. */
+  public static byte[] getRevisionKey(int partition) {
+    return Revision.encodeKey(partition);
   }
 
   public Store getStore() {
@@ -266,7 +266,7 @@ public final class RecordStore {
   }
 
   private boolean hasOneVersion(int partition) {
-    return generations.get(partition).phase() == Generation.Phase.COMPLETE;
+    return revisions.get(partition).phase() == Revision.Phase.COMPLETE;
   }
 
   /** Returns a thread-safe function that plans an {@link #apply} to {@code before}. */
@@ -324,12 +324,12 @@ public final class RecordStore {
       StoreReader reader, int partition, String table, @Nullable RecordKey after, int limit) {
     return derived
         .conflicts()
-        .listKeys(reader, partition, generations.get(partition), table, after, limit);
+        .listKeys(reader, partition, revisions.get(partition), table, after, limit);
   }
 
   /** Returns the number of records with conflicts in {@code partition}, in constant time. */
   public int countConflicts(int partition) {
-    return derived.conflicts().countKeys(partition, generations.get(partition));
+    return derived.conflicts().countKeys(partition, revisions.get(partition));
   }
 
   /**
@@ -340,16 +340,16 @@ public final class RecordStore {
       StoreReader reader, int partition, @Nullable RecordKey after, int limit) {
     return derived
         .orphanFloors()
-        .listLiveKeys(reader, partition, generations.get(partition), after, limit);
+        .listLiveKeys(reader, partition, revisions.get(partition), after, limit);
   }
 
-  /** Starts to fill a cleared partition from a replica; see {@link #getGenerationKey}. */
-  public void installGeneration(int partition, byte[] row) {
-    generations.put(partition, Generation.fromBytes(row));
+  /** Starts to fill a cleared partition from a replica; see {@link #getRevisionKey}. */
+  public void installRevision(int partition, byte[] row) {
+    revisions.put(partition, Revision.fromBytes(row));
   }
 
   /**
-   * Adds a replica's row of {@link StoreTable#RECORDS}, after its generation.
+   * Adds a replica's row of {@link StoreTable#RECORDS}, after its revision.
    *
    * @return whether a version of the record is erased
    */
@@ -372,7 +372,7 @@ public final class RecordStore {
 
   /** Adds a replica's row of {@link StoreTable#STAGING}, after its records. */
   public void installStagingRow(int partition, byte[] storeKey, byte[] row) {
-    switch (generations.get(partition).phase()) {
+    switch (revisions.get(partition).phase()) {
       case PREPARING -> {} // Installing the record has written an entry for this shard's indexes.
       case PUBLISHED, DISCARDED -> {
         var entry = WriteBackEntry.withoutTags(WriteBackEntry.fromBytes(row).needsRewrite());
@@ -413,7 +413,7 @@ public final class RecordStore {
     if (budget.isExhausted() || !getIndexes().resolveTags(partition, CLEAR_STEP_LEAF_COUNT)) {
       return false;
     }
-    generations.remove(partition);
+    revisions.remove(partition);
     return true;
   }
 

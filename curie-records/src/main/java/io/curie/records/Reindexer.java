@@ -66,7 +66,7 @@ final class Reindexer implements IndexMigration.Target {
         .conflicts()
         .moveEntry(storeKey, derived.conflicts().readVisibility(storeKey), visibility);
     byte[] stagingRow =
-        rows.generations().get(partition).phase() == Generation.Phase.PREPARING
+        rows.revisions().get(partition).phase() == Revision.Phase.PREPARING
             ? store.get(StoreTable.STAGING, storeKey)
             : null;
     if (stagingRow != null) {

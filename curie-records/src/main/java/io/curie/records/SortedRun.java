@@ -20,7 +20,7 @@ final class SortedRun {
   private static final int BLOCK_INDEX_BITS = 8;
 
   /** Next in an address is the offset of the entry. */
-  private static final int OFFSET_BITS = Integer.numberOfTrailingZeros(ChangeSegment.BLOCK_BYTES);
+  private static final int OFFSET_BITS = Integer.numberOfTrailingZeros(ChangeExtent.BLOCK_BYTES);
 
   /**
    * The rest counts the entry's earlier removals: at most 1,024 displayed and 1,024 conflicting.
@@ -166,7 +166,7 @@ final class SortedRun {
   ChangeBlock openRemoval(int removalIndex, byte[] block) {
     int address = removalAddresses[removalIndex];
     var entry = new ChangeBlock(block);
-    entry.skipToEntry((address >>> BLOCK_INDEX_BITS) % ChangeSegment.BLOCK_BYTES);
+    entry.skipToEntry((address >>> BLOCK_INDEX_BITS) % ChangeExtent.BLOCK_BYTES);
     for (int ordinal = 0; ordinal <= address >>> ORDINAL_SHIFT; ordinal++) {
       entry.nextRemoval();
     }

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** The {@link SortedRun}s that a shard's old cursors have used most recently. Thread-safe. */
 final class SortedRunCache {
   /** See {@link IndexHistory#getContentVersion} for {@code contentVersion}. */
-  record Key(Object contentVersion, long segmentId, int firstBlockNumber, int blockCount) {}
+  record Key(Object contentVersion, long extentId, int firstBlockNumber, int blockCount) {}
 
   private final long capacityBytes;
   private final Cache<Key, SortedRun> runs;
@@ -16,7 +16,7 @@ final class SortedRunCache {
     this.capacityBytes = capacityBytes;
     runs =
         CacheBuilder.newBuilder()
-            .concurrencyLevel(1) // More segments would evict before the capacity is reached.
+            .concurrencyLevel(1) // More extents would evict before the capacity is reached.
             .maximumWeight(capacityBytes)
             .<Key, SortedRun>weigher((_, run) -> run.getSizeBytes())
             .build();

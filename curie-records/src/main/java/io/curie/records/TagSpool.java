@@ -108,7 +108,7 @@ final class TagSpool {
 
   private final BitSet partitions = new BitSet();
 
-  /** Their spooled changes are of a discarded generation, and their later ones are not spooled. */
+  /** Their spooled changes are of a discarded revision, and their later ones are not spooled. */
   private final BitSet droppedPartitions = new BitSet();
 
   private long sampledBytes;
@@ -145,7 +145,7 @@ final class TagSpool {
     return buckets.isEmpty();
   }
 
-  /** Spools a change with a tag of a generation that is being prepared, or passes it on. */
+  /** Spools a change with a tag of a revision that is being prepared, or passes it on. */
   void addChange(Posting change) {
     int partition = change.getPartition();
     Bucket bucket = droppedPartitions.get(partition) ? null : findBucket(change.key());
@@ -163,7 +163,7 @@ final class TagSpool {
     }
   }
 
-  /** Must accompany the discard of the generation of {@code partition}. */
+  /** Must accompany the discard of the revision of {@code partition}. */
   void dropPartition(int partition) {
     if (partitions.get(partition)) {
       partitions.clear(partition);

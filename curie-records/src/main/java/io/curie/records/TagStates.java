@@ -6,8 +6,8 @@ import java.util.List;
 
 /**
  * What the {@linkplain Posting#TAGS tagged} postings of each partition mean. While its {@link
- * Generation} is being prepared, readers skip them. Once that has <em>ended</em>, they are changes
- * to the untagged postings if it was published, and nothing otherwise.
+ * Revision} is being prepared, readers skip them. Once that has <em>ended</em>, they are changes to
+ * the untagged postings if it was published, and nothing otherwise.
  *
  * <p>A writer never needs to know whether a leaf has been {@linkplain #resolve resolved}. The
  * changes to one posting alternate, so they cancel in pairs in any order.
@@ -26,7 +26,7 @@ record TagStates(BitSet preparingPartitions, BitSet publishedPartitions) {
     return !preparingPartitions.get(partition);
   }
 
-  /** Returns {@code postings} with the tags of ended generations applied or dropped. */
+  /** Returns {@code postings} with the tags of ended revisions applied or dropped. */
   BlockMerger resolve(BlockMerger postings, int expectedBytes) {
     var others = new BlockWriter(expectedBytes);
     List<Posting> published = new ArrayList<>();

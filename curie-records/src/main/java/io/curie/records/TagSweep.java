@@ -7,8 +7,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Resolves the tagged postings of ended generations in the background, by merging each leaf that
- * has any. All partitions of a shard share its leaves, so this is local work, outside their logs.
+ * Resolves the tagged postings of ended revisions in the background, by merging each leaf that has
+ * any. All partitions of a shard share its leaves, so this is local work, outside their logs.
  */
 public final class TagSweep {
   /** Paces the sweep. */
@@ -26,7 +26,7 @@ public final class TagSweep {
   private @Nullable Pacer pacer;
   private boolean isRunning;
 
-  /** Whether a generation has ended since the last pass began. */
+  /** Whether a revision has ended since the last pass began. */
   private boolean needsPass;
 
   TagSweep(IndexStore indexes) {

@@ -63,7 +63,7 @@ public final class TermHistory {
     byte[] row = store.get(StoreTable.STREAMS, HistoryKeys.encodeStateKey(partition));
     if (row == null) {
       Version3History.deleteRows(store, partition);
-      // This history covers no baseline within an admission that started before it.
+      // This history covers no savepoint within an admission that started before it.
       admissionPosition = feedPosition.getAsLong();
     } else {
       Saved saved = FORMAT.fromBytes(row);
@@ -175,8 +175,8 @@ public final class TermHistory {
         new ByteWriter().writeVarLong(feedPosition.getAsLong()).toByteArray());
   }
 
-  TermBaseline createBaseline() {
-    return new TermBaseline(
+  TermSavepoint createSavepoint() {
+    return new TermSavepoint(
         feedPosition.getAsLong(), hasUnmergedKeys.getAsBoolean() ? admissionPosition : 0);
   }
 
@@ -185,13 +185,13 @@ public final class TermHistory {
   }
 
   /**
-   * Returns null unless this replica has reached {@code baseline}, and retains all later changes.
+   * Returns null unless this replica has reached {@code savepoint}, and retains all later changes.
    */
-  @Nullable IndexHistory findIndexCovering(IndexLayout layout, TermBaseline baseline) {
+  @Nullable IndexHistory findIndexCovering(IndexLayout layout, TermSavepoint savepoint) {
     IndexHistory index = findIndex(layout);
     return index != null
-            && index.retainsChangesAbove(baseline.getMergedPosition())
-            && createBaseline().includes(baseline)
+            && index.retainsChangesAbove(savepoint.getMergedPosition())
+            && createSavepoint().includes(savepoint)
         ? index
         : null;
   }

@@ -2,7 +2,7 @@ package io.curie.records;
 
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
-import io.curie.records.Generation.Phase;
+import io.curie.records.Revision.Phase;
 import io.curie.storage.KeyRange;
 import io.curie.storage.Store;
 import io.curie.storage.StoreCursor;
@@ -23,7 +23,7 @@ public final class WriteBack {
   private record PendingRecord(byte[] storeKey, WriteBackEntry entry) {}
 
   private final Store store;
-  private final Generations generations;
+  private final Revisions revisions;
   private final RecordRows rows;
   private final DerivedData derived;
   private final TagSweep sweep;
@@ -33,12 +33,12 @@ public final class WriteBack {
     this.rows = rows;
     this.derived = derived;
     store = rows.store();
-    generations = rows.generations();
+    revisions = rows.revisions();
   }
 
   /** Returns whether {@link #writeNext} has work. It is the same on all replicas. */
   public boolean isPending(int partition) {
-    return generations.get(partition).isWritingBack();
+    return revisions.get(partition).isWritingBack();
   }
 
   /** Returns whether a {@link #writeNext} of {@code keyCount} records would leave work pending. */
@@ -52,8 +52,8 @@ public final class WriteBack {
    * @return the part of {@code keyCount} that the budget has left for another call
    */
   public int writeNext(int partition, int keyCount, BooleanSupplier hasBudget) {
-    Generation generation = generations.get(partition);
-    if (!generation.isWritingBack()) {
+    Revision revision = revisions.get(partition);
+    if (!revision.isWritingBack()) {
       return 0;
     }
     List<PendingRecord> pending = listNext(partition, keyCount);
@@ -61,12 +61,12 @@ public final class WriteBack {
     for (PendingRecord record : pending) {
       writeRecord(partition, record);
       if (++writtenCount == keyCount || !hasBudget.getAsBoolean()) {
-        generations.put(partition, generation.withWriteBackPosition(record.storeKey()));
+        revisions.put(partition, revision.withWriteBackPosition(record.storeKey()));
         return keyCount - writtenCount;
       }
     }
     store.deletePrefix(StoreTable.STAGING, StoreKeys.getPartitionPrefix(partition));
-    generations.put(partition, generation.withPhase(Phase.COMPLETE));
+    revisions.put(partition, revision.withPhase(Phase.COMPLETE));
     return 0;
   }
 
@@ -101,9 +101,8 @@ public final class WriteBack {
 
   /** Removes the tags of a record's list entries, unless the write-back has passed it. */
   void removeListTags(int partition, byte[] storeKey) {
-    Generation generation = generations.get(partition);
-    if (!generation.isWritingBack()
-        || !StoreKeys.isBelow(generation.writeBackPosition(), storeKey)) {
+    Revision revision = revisions.get(partition);
+    if (!revision.isWritingBack() || !StoreKeys.isBelow(revision.writeBackPosition(), storeKey)) {
       return;
     }
     byte[] row = store.get(StoreTable.STAGING, storeKey);
@@ -131,13 +130,13 @@ public final class WriteBack {
     }
   }
 
-  /** A discarded change would become visible when its generation is complete. */
+  /** A discarded change would become visible when its revision is complete. */
   private boolean needsRewrite(int partition, PendingRecord record) {
     return record.entry().needsRewrite() || !isPublished(partition);
   }
 
   private boolean isPublished(int partition) {
-    return generations.get(partition).phase() == Phase.PUBLISHED;
+    return revisions.get(partition).phase() == Phase.PUBLISHED;
   }
 
   private List<byte[]> listRewrittenKeys(int partition, int keyCount) {
@@ -161,6 +160,6 @@ public final class WriteBack {
 
   private KeyRange getRemainingRange(int partition) {
     return KeyRange.ofPrefix(StoreKeys.getPartitionPrefix(partition))
-        .startAfter(generations.get(partition).writeBackPosition());
+        .startAfter(revisions.get(partition).writeBackPosition());
   }
 }

@@ -124,7 +124,7 @@ final class IndexModelTest {
     assertThat(verifiedHitCount).isPositive();
   }
 
-  /** Without a sweep, the tags stay until the next generation. */
+  /** Without a sweep, the tags stay until the next revision. */
   private void enableSweep(int seed) {
     pacer = new QueuedPacer();
     if (seed >= 32) {
@@ -148,7 +148,7 @@ final class IndexModelTest {
     } else if (records.getWriteBack().isPending(partition)) {
       records.getWriteBack().writeNext(partition, 1 + random.nextInt(2), () -> choice % 2 == 0);
     } else if (choice < 425) {
-      endGeneration(partition, random.nextInt(3) > 0);
+      endRevision(partition, random.nextInt(3) > 0);
     } else if (choice < 500) {
       Delta delta = writer.evaluate(before, createMutation());
       model.put(key, records.getPrepared().applyToCurrent(partition, key, before, delta));
@@ -200,7 +200,7 @@ final class IndexModelTest {
     preparedModel.computeIfPresent(key, (_, record) -> record.applyAll(deltas));
   }
 
-  private void endGeneration(int partition, boolean isPublished) {
+  private void endRevision(int partition, boolean isPublished) {
     Map<RecordKey, CrdtRecord> versions =
         Maps.filterKeys(preparedModel, key -> writer.getPartition(key) == partition);
     if (isPublished) {
@@ -236,9 +236,9 @@ final class IndexModelTest {
     while (!records.clearPartitionStep(partition)) {
       records.getIndexes().buildStep();
     }
-    byte[] generation = snapshot.get(StoreTable.METADATA, RecordStore.getGenerationKey(partition));
-    if (generation != null) {
-      records.installGeneration(partition, generation);
+    byte[] revision = snapshot.get(StoreTable.METADATA, RecordStore.getRevisionKey(partition));
+    if (revision != null) {
+      records.installRevision(partition, revision);
     }
     try (StoreCursor rows =
         snapshot.openPrefixCursor(StoreTable.RECORDS, StoreKeys.getPartitionPrefix(partition))) {

@@ -23,7 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Pages of a query whose keys have moved so often that their history is in several segments. */
+/** Pages of a query whose keys have moved so often that their history is in several extents. */
 final class OldCursorTest {
   private static final IndexDefinition INDEX = RecordWriter.defineIndex("updated");
 
@@ -99,14 +99,14 @@ final class OldCursorTest {
             HitOrder.ASCENDING,
             null,
             100);
-    List<TermBaseline> baselines = List.of(new TermBaseline(position, 0));
+    List<TermSavepoint> savepoints = List.of(new TermSavepoint(position, 0));
     for (int number = 0; number < moveCount * keyCount; number++) {
       termWriter.accept(number % keyCount, keyCount + number);
     }
 
     IndexQuery query = createQuery(Where.ALL);
     query.setMemoryLimit(maxHeldBytes);
-    try (IndexPage page = query.startPage(HitOrder.ASCENDING, hits.getFirst(), 100, baselines)) {
+    try (IndexPage page = query.startPage(HitOrder.ASCENDING, hits.getFirst(), 100, savepoints)) {
       stepCount = 1;
       while (!page.step()) {
         stepCount++;
@@ -124,7 +124,7 @@ final class OldCursorTest {
     for (int number = 0; number < 1000; number++) {
       versions.put(createKey(number), new ArrayList<>(List.of(writeValue(number, drawValue()))));
     }
-    List<TermBaseline> baselines = List.of(new TermBaseline(position + 2000, 0));
+    List<TermSavepoint> savepoints = List.of(new TermSavepoint(position + 2000, 0));
     for (int count = 0; count < 6000; count++) {
       int number = random.nextInt(1000);
       if (count < 2000) {
@@ -148,7 +148,7 @@ final class OldCursorTest {
     IndexHit end = null;
     do {
       IndexPage page =
-          RecordWriter.runTask(createQuery(where).startPage(order, end, 50, baselines));
+          RecordWriter.runTask(createQuery(where).startPage(order, end, 50, savepoints));
       hits.addAll(page.getHits());
       end = page.getEnd();
     } while (end != null);

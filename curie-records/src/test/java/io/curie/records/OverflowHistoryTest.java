@@ -45,20 +45,20 @@ final class OverflowHistoryTest {
     writeValue("first", "text", "x".repeat(9000));
     writeValue("second", "text", "y");
     rewriteText("text", /* writeCount= */ 1000, /* textLength= */ 9000);
-    var baseline = new TermBaseline(position, 0);
+    var savepoint = new TermSavepoint(position, 0);
     writeValue("first", "text", "z".repeat(9000));
 
-    assertThat(listKeys(TEXT_INDEX, baseline)).containsExactly("note", "first", "second");
+    assertThat(listKeys(TEXT_INDEX, savepoint)).containsExactly("note", "first", "second");
   }
 
   private void verifyOrderAcrossRewrites(String field) {
     writeValue("first", "status", "a");
     writeValue("second", "status", "b");
-    var baseline = new TermBaseline(position, 0);
+    var savepoint = new TermSavepoint(position, 0);
     writeValue("first", "status", "c");
     rewriteText(field, /* writeCount= */ 120, /* textLength= */ 100_000);
 
-    assertThat(listKeys(STATUS_INDEX, baseline)).containsExactly("first", "second");
+    assertThat(listKeys(STATUS_INDEX, savepoint)).containsExactly("first", "second");
   }
 
   private void rewriteText(String field, int writeCount, int textLength) {
@@ -75,11 +75,11 @@ final class OverflowHistoryTest {
     position++;
   }
 
-  private List<String> listKeys(IndexDefinition index, TermBaseline baseline) {
+  private List<String> listKeys(IndexDefinition index, TermSavepoint savepoint) {
     IndexQuery query =
         records.getIndexes().createQuery(index, Where.ALL, writer.getAllPartitions());
     IndexPage page =
-        RecordWriter.runTask(query.startPage(HitOrder.ASCENDING, null, 10, List.of(baseline)));
+        RecordWriter.runTask(query.startPage(HitOrder.ASCENDING, null, 10, List.of(savepoint)));
     return page.getHits().stream().map(hit -> hit.key().getKey()).toList();
   }
 }

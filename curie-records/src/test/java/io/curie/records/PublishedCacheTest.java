@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A cached record gets joins and deltas until its generation ends. */
+/** A cached record gets joins and deltas until its revision ends. */
 final class PublishedCacheTest {
   private static final RecordKey KEY = RecordKey.of(RecordWriter.TABLE, "case");
 

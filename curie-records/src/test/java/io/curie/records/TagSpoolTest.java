@@ -66,7 +66,7 @@ final class TagSpoolTest {
 
   @ParameterizedTest(name = "isPublished={0}")
   @ValueSource(booleans = {false, true})
-  void generationMayEndBeforeTheDrain(boolean isPublished) {
+  void revisionMayEndBeforeTheDrain(boolean isPublished) {
     verifyEnd(isPublished);
   }
 

@@ -19,7 +19,7 @@ import java.util.function.Supplier;
 
 /**
  * Prints what the {@link TermHistory} costs one shard: for each write that changes two indexes, and
- * for a page by the number of such writes since its cursor's baseline. The arguments are an empty
+ * for a page by the number of such writes since its cursor's savepoint. The arguments are an empty
  * directory, the write count, and the retained MiB, or 0 for no history.
  */
 final class TermHistoryBenchmark {
@@ -40,7 +40,7 @@ final class TermHistoryBenchmark {
   private final SplittableRandom random = new SplittableRandom(1);
   private final long[] positions = new long[PARTITION_COUNT];
   private final List<TermHistory> histories = new ArrayList<>();
-  private final Map<Integer, List<TermBaseline>> baselinesByAge = new TreeMap<>();
+  private final Map<Integer, List<TermSavepoint>> savepointsByAge = new TreeMap<>();
 
   private TermHistoryBenchmark(Store store, long retainedBytes) {
     this.store = store;
@@ -84,8 +84,8 @@ final class TermHistoryBenchmark {
     for (int age = writeCount; age > 0; age--) {
       if (!histories.isEmpty()
           && (age == writeCount || age == 300 || age == 3000 || age == 20_000 || age == 200_000)) {
-        baselinesByAge.put(
-            age, Arrays.stream(positions).mapToObj(each -> new TermBaseline(each, 0)).toList());
+        savepointsByAge.put(
+            age, Arrays.stream(positions).mapToObj(each -> new TermSavepoint(each, 0)).toList());
       }
       // A power with a uniform exponent approximates the registry's Zipf distribution.
       int id =
@@ -112,7 +112,7 @@ final class TermHistoryBenchmark {
   }
 
   private void measurePages() {
-    for (int age : baselinesByAge.keySet()) {
+    for (int age : savepointsByAge.keySet()) {
       measurePages(
           age,
           BY_POSTCODE,
@@ -134,7 +134,7 @@ final class TermHistoryBenchmark {
         IndexQuery query =
             records.getIndexes().createQuery(index, filters.get(), writer.getAllPartitions());
         RecordWriter.runTask(
-            query.startPage(HitOrder.ASCENDING, null, 100, baselinesByAge.get(age)));
+            query.startPage(HitOrder.ASCENDING, null, 100, savepointsByAge.get(age)));
       } catch (CurieException _) {
         failedCount++;
       }

@@ -30,7 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Compares pages with the first matching term that each key has had since their baseline. */
+/** Compares pages with the first matching term that each key has had since their savepoint. */
 final class TermHistoryTest {
   private static final int KEY_COUNT = 400;
   private static final IndexDefinition INDEX = RecordWriter.defineIndex("status");
@@ -53,7 +53,7 @@ final class TermHistoryTest {
   void pagesAreExactAcrossCatchUpsRestartsAndPurges(int seed) {
     random = new Random(seed);
     bounds = new TermHistory.Bounds(16 << 20, List.of(0, 4 << 10, 1 << 20).get(seed % 3));
-    paddingLength = seed % 2 * 200; // Such changes fill several segments and runs.
+    paddingLength = seed % 2 * 200; // Such changes fill several extents and runs.
     createRecords();
     for (int round = 0; round < 80; round++) {
       switch (random.nextInt(8)) {
@@ -200,12 +200,12 @@ final class TermHistoryTest {
   void upgradeDeletesTheRowsOfVersion3() {
     store = storage.openStore(Runnable::run);
     store.put(StoreTable.STREAMS, new byte[] {0, 0, 't'}, "state".getBytes(ISO_8859_1));
-    store.put(StoreTable.STREAMS, new byte[] {0, 0, 'u', 7}, "segment".getBytes(ISO_8859_1));
+    store.put(StoreTable.STREAMS, new byte[] {0, 0, 'u', 7}, "extent".getBytes(ISO_8859_1));
     store.checkpointAndWait();
 
     openStore();
 
-    assertThat(readStoredText()).doesNotContain("state", "segment");
+    assertThat(readStoredText()).doesNotContain("state", "extent");
   }
 
   private static void verifyFailure(ThrowingCallable read, ErrorCode expectedCode) {
@@ -348,9 +348,9 @@ final class TermHistoryTest {
     return text.toString();
   }
 
-  /** A random query whose baseline is the moment of its construction. */
+  /** A random query whose savepoint is the moment of its construction. */
   private final class ModelQuery {
-    final TermBaseline baseline = new TermBaseline(position, 0);
+    final TermSavepoint savepoint = new TermSavepoint(position, 0);
     final HitOrder order = HitOrder.values()[random.nextInt(3)];
     final Map<RecordKey, byte[]> firstTerms = new HashMap<>();
     final Where where;
@@ -397,7 +397,7 @@ final class TermHistoryTest {
     }
 
     IndexPage startPage(IndexHit after, int limit) {
-      return createQuery().startPage(order, after, limit, List.of(baseline));
+      return createQuery().startPage(order, after, limit, List.of(savepoint));
     }
 
     IndexQuery createQuery() {

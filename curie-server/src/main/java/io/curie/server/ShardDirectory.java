@@ -149,7 +149,7 @@ final class ShardDirectory {
     }
   }
 
-  /** Reads the log's segments and end marks, and returns those with a failed read. */
+  /** Reads the log's log files and end marks, and returns those with a failed read. */
   List<UnreadableBlocks> scanLogFiles() throws IOException {
     List<UnreadableBlocks> results = new ArrayList<>();
     for (Path file : listFiles(getLogPath(), "{*.wal,end0,end1}")) {

@@ -70,7 +70,7 @@ final class ShardHost implements Backend {
             random,
             network,
             loop.getWorker());
-    var log = new WriteAheadLog(storage.logDisk(), WriteAheadLog.DEFAULT_SEGMENT_BYTES, random);
+    var log = new WriteAheadLog(storage.logDisk(), WriteAheadLog.DEFAULT_LOG_FILE_BYTES, random);
     var caches =
         CacheBudget.forShard(memory, config.getCacheBytes(), config.cluster().shardCount());
     shard = new Shard(environment, log, storage.store(), caches);

@@ -35,7 +35,7 @@ final class DataDirectoryTest {
   private static final byte[] KEY = {1};
   private static final int CHECKPOINT_COUNT = 2;
   private static final int RECORD_COUNT = 5;
-  private static final int SEGMENT_BYTES = 8192;
+  private static final int LOG_FILE_BYTES = 8192;
 
   private enum Damage {
     DELETED,
@@ -164,7 +164,7 @@ final class DataDirectoryTest {
   private void writeShard(NodeConfig config, int shard) throws Exception {
     try (var data = DataDirectory.open(config);
         var storage = ShardStorage.open(data.getShard(shard), rocks, completions::add)) {
-      var log = new WriteAheadLog(storage.logDisk(), SEGMENT_BYTES, random);
+      var log = new WriteAheadLog(storage.logDisk(), LOG_FILE_BYTES, random);
       assertThat(log.recover(0, _ -> {})).isTrue();
       for (int index = 0; index < RECORD_COUNT; index++) {
         long position = log.append(writer -> writer.writeByte((int) log.getEndPosition()));
@@ -200,7 +200,7 @@ final class DataDirectoryTest {
       byte[] row = storage.store().get(StoreTable.METADATA, KEY);
       List<Integer> records = new ArrayList<>();
       boolean isLogIntact =
-          new WriteAheadLog(storage.logDisk(), SEGMENT_BYTES, random)
+          new WriteAheadLog(storage.logDisk(), LOG_FILE_BYTES, random)
               .recover(row == null ? 0 : row[0], reader -> records.add(reader.readByte()));
       if (quarantined.iterator().hasNext()) {
         assertThat(row).isNull();

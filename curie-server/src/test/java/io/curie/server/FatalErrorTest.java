@@ -29,11 +29,11 @@ final class FatalErrorTest extends ChildNodeFixture {
   @Test
   void haltsAfterAFailedSync() throws Exception {
     Path logDirectory = getDataDirectory().resolve("shard0/log");
-    waitUntil("a spare segment exists", () -> listFiles(logDirectory, ".wal").size() > 1);
+    waitUntil("a spare log file exists", () -> listFiles(logDirectory, ".wal").size() > 1);
     // Linux accepts a write to the null device, and fails its fdatasync with EINVAL.
-    for (Path segment : listFiles(logDirectory, ".wal")) {
-      Files.delete(segment);
-      Files.createSymbolicLink(segment, Path.of("/dev/null"));
+    for (Path logFile : listFiles(logDirectory, ".wal")) {
+      Files.delete(logFile);
+      Files.createSymbolicLink(logFile, Path.of("/dev/null"));
     }
 
     waitUntil("a write gets no response", () -> writeRecord() == NO_RESPONSE);
@@ -45,11 +45,11 @@ final class FatalErrorTest extends ChildNodeFixture {
   }
 
   @Test
-  void logsTheCauseOfAFailedSegmentAllocation() throws Exception {
+  void logsTheCauseOfAFailedLogFileAllocation() throws Exception {
     var limit = new ProcessBuilder("prlimit", "--pid=" + process.pid(), "--fsize=" + (6 << 20));
     assertThat(limit.start().waitFor()).isZero();
 
-    // The purge after an erasure replaces the segments.
+    // The purge after an erasure replaces the log files.
     waitUntil(
         "the record is erased", () -> send("POST", TABLE_PATH + "/records/case/erase", "") == 200);
 

@@ -12,9 +12,9 @@ import io.curie.protocol.Response.Failure;
 import io.curie.protocol.Value;
 import io.curie.runtime.Clock;
 import io.curie.shard.access.AccessPolicy;
-import io.curie.shard.admission.AdmissionControl;
-import io.curie.shard.admission.RequestSize;
 import io.curie.shard.catalog.cache.CatalogCache;
+import io.curie.shard.overload.LoadShedder;
+import io.curie.shard.overload.RequestSize;
 import io.curie.shard.replica.Tokens;
 import io.curie.shard.replica.Version;
 import io.curie.shard.rpc.ClientCallback;
@@ -142,7 +142,7 @@ final class RequestGateway {
   }
 
   private void respondToAdmittedRequest(ClientRequest origin, Response response) {
-    AdmissionControl admission = siteClient.admission();
+    LoadShedder admission = siteClient.admission();
     admission.release(origin.size().getInFlightBytes(), isWrite(origin));
     boolean isSampled =
         origin.request() instanceof Request.RecordRequest

@@ -23,12 +23,12 @@ import io.curie.shard.admin.ChunkUploads;
 import io.curie.shard.admin.MaintenanceExecutor;
 import io.curie.shard.admin.ShardVerifier;
 import io.curie.shard.admin.SiteBarrier;
-import io.curie.shard.admission.AdmissionControl;
 import io.curie.shard.batch.BatchCoordinator;
 import io.curie.shard.catalog.Catalog;
 import io.curie.shard.catalog.cache.CatalogCache;
 import io.curie.shard.catalog.cache.FirstBuildReporter;
 import io.curie.shard.catalog.cache.IndexBuilder;
+import io.curie.shard.overload.LoadShedder;
 import io.curie.shard.query.SiteCounter;
 import io.curie.shard.replica.CatalogExecutor;
 import io.curie.shard.replica.ChangeExecutor;
@@ -116,7 +116,7 @@ public final class RequestRouter {
             calls,
             new ReplicaSelector(environment, directory, partitions, calls),
             new ReplyBudget(limits, memory.getGatewayReadLimit()),
-            new AdmissionControl(memory.getRequestLimit()));
+            new LoadShedder(memory.getRequestLimit()));
     indexBuilder = new IndexBuilder(siteClient, work, records.getIndexes());
     catalogs =
         new CatalogCache(

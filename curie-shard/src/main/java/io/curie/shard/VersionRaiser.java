@@ -1,7 +1,7 @@
 package io.curie.shard;
 
+import io.curie.control.api.CoordinatorTermMark;
 import io.curie.control.api.EpochService;
-import io.curie.control.api.TermMark;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.stream.BranchTip;
 import io.curie.protocol.CurieException;
@@ -95,7 +95,7 @@ final class VersionRaiser {
       return token; // The replica is ahead of this node in a rotation of the secret.
     }
     VersionVector raisedEpochs = version.epochs();
-    List<TermMark> marks = version.termMarks();
+    List<CoordinatorTermMark> marks = version.termMarks();
     if (!raisedEpochs.covers(minEpochs)) {
       raisedEpochs = minEpochs;
       marks = version.tip() == null ? List.of() : epochs.listTermMarks(minEpochs);

@@ -1,8 +1,8 @@
 package io.curie.shard;
 
+import io.curie.control.api.CoordinatorTermMark;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.EpochService;
-import io.curie.control.api.TermMark;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Partitioner;
@@ -96,16 +96,16 @@ final class VersionWaiter {
       long deadlineNanos,
       Runnable onCovered,
       Consumer<Response> onFailure) {
-    TermMark.Match match =
+    CoordinatorTermMark.Match match =
         versions.stream()
             .flatMap(version -> version.termMarks().stream())
             .map(epochs::matchTermMark)
             .max(Comparator.naturalOrder())
-            .orElse(TermMark.Match.SAME_BRANCH);
-    if (match == TermMark.Match.SAME_BRANCH) {
+            .orElse(CoordinatorTermMark.Match.SAME_BRANCH);
+    if (match == CoordinatorTermMark.Match.SAME_BRANCH) {
       checkTips(
           versions.stream().flatMap(Version::listTips).distinct().iterator(), onCovered, onFailure);
-    } else if (match == TermMark.Match.OTHER_BRANCH) {
+    } else if (match == CoordinatorTermMark.Match.OTHER_BRANCH) {
       onFailure.accept(OTHER_BRANCH);
     } else if (siteClient.getDeadlineNanos(TERM_POLL_INTERVAL) > deadlineNanos) {
       onFailure.accept(EPOCH_UNREADABLE);

@@ -2,6 +2,7 @@ package io.curie.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.control.api.CoordinatorTermMark;
 import io.curie.control.api.EndedActors;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.EpochService;
@@ -11,7 +12,6 @@ import io.curie.control.api.ShardWeight;
 import io.curie.control.api.SiteDirectory;
 import io.curie.control.api.SiteEpochs;
 import io.curie.control.api.SiteLayout;
-import io.curie.control.api.TermMark;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.Partition;
 import io.curie.protocol.AdminOperation;
@@ -70,7 +70,7 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
   /** Pairs of source and destination node whose messages are lost. */
   final Set<List<Integer>> cutLinks = new HashSet<>();
 
-  TermMark.Match termMatch = TermMark.Match.SAME_BRANCH;
+  CoordinatorTermMark.Match termMatch = CoordinatorTermMark.Match.SAME_BRANCH;
   double lossProbability;
   double duplicateProbability;
   double leadershipLossProbability;
@@ -340,7 +340,7 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
   }
 
   @Override
-  public TermMark.Match matchTermMark(TermMark mark) {
+  public CoordinatorTermMark.Match matchTermMark(CoordinatorTermMark mark) {
     return termMatch;
   }
 

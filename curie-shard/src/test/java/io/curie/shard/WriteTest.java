@@ -3,7 +3,7 @@ package io.curie.shard;
 import static io.curie.shard.FakeSite.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.curie.control.api.TermMark;
+import io.curie.control.api.CoordinatorTermMark;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.stream.BranchTip;
 import io.curie.protocol.ErrorCode;
@@ -13,7 +13,7 @@ import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
-import io.curie.shard.admission.AdmissionControl;
+import io.curie.shard.overload.LoadShedder;
 import io.curie.shard.replica.RecordExecutor;
 import io.curie.shard.replica.Tokens;
 import io.curie.shard.replica.Version;
@@ -266,12 +266,16 @@ final class WriteTest {
   void afterWaitsForTheTermsOfAnEpochThatArrivesJustInTime() {
     VersionVector remote = VersionVector.EMPTY.with(1 << 27, 7);
     var version =
-        new Version(remote, 0, new BranchTip(1 << 27, 0, 0), List.of(new TermMark(1 << 27, 7, 1)));
+        new Version(
+            remote,
+            0,
+            new BranchTip(1 << 27, 0, 0),
+            List.of(new CoordinatorTermMark(1 << 27, 7, 1)));
     byte[] token = new Tokens(site.cluster.secrets().current()).signVersion(version);
-    site.termMatch = TermMark.Match.UNDECIDED;
+    site.termMatch = CoordinatorTermMark.Match.UNDECIDED;
     site.scheduler.schedule(Duration.ofMillis(2950), () -> site.remoteEpochs = remote);
     site.scheduler.schedule(
-        Duration.ofMillis(3500), () -> site.termMatch = TermMark.Match.SAME_BRANCH);
+        Duration.ofMillis(3500), () -> site.termMatch = CoordinatorTermMark.Match.SAME_BRANCH);
 
     assertThat(
             site.executeFailing(
@@ -313,7 +317,7 @@ final class WriteTest {
   void shedWritesAreNotApplied() {
     var small = new FakeSite(3, 1, 4, 1);
     List<List<Response>> responses = new ArrayList<>();
-    for (int index = 0; index < AdmissionControl.MAX_COUNT_LIMIT + 100; index++) {
+    for (int index = 0; index < LoadShedder.MAX_COUNT_LIMIT + 100; index++) {
       responses.add(small.submit(0, increment("key", 1, null)));
     }
     small.runFor(Duration.ofSeconds(10));
@@ -321,7 +325,6 @@ final class WriteTest {
     assertThat(responses.stream().map(List::getFirst).filter(Response.Failure.class::isInstance))
         .hasSize(100)
         .allMatch(response -> ((Response.Failure) response).code() == ErrorCode.OVERLOADED);
-    assertThat(getField(small, "key", "count"))
-        .isEqualTo(Value.of(AdmissionControl.MAX_COUNT_LIMIT));
+    assertThat(getField(small, "key", "count")).isEqualTo(Value.of(LoadShedder.MAX_COUNT_LIMIT));
   }
 }

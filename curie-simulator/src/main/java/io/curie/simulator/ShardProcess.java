@@ -29,7 +29,7 @@ import java.util.function.Consumer;
 
 /** One run of a shard, from its start to its crash. It is the shard's clock, network and thread. */
 final class ShardProcess implements Clock, Network {
-  private static final int SEGMENT_BYTES = 64 * Disk.BLOCK_BYTES;
+  private static final int LOG_FILE_BYTES = 64 * Disk.BLOCK_BYTES;
   private static final long MAX_WAKE_UP_DELAY_NANOS = 50_000;
 
   private final SimulatedCluster cluster;
@@ -90,7 +90,7 @@ final class ShardProcess implements Clock, Network {
                 cluster.getSettings().largeInputBytes(),
                 ShardProcess::runOnWorkerThread,
                 this::completeWorkerTask));
-    var log = new WriteAheadLog(disk, SEGMENT_BYTES, random);
+    var log = new WriteAheadLog(disk, LOG_FILE_BYTES, random);
     shard = new Shard(environment, log, store, new CacheBudget(cluster.getRecordCacheBytes(), 0));
     execute(() -> shard.start(node.getLocation(), _ -> false));
   }

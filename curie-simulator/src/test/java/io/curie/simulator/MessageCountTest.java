@@ -133,15 +133,15 @@ final class MessageCountTest {
     return counts;
   }
 
-  /** Prints and returns the messages beyond {@code baseline}, divided by {@code divisor}. */
+  /** Prints and returns the messages beyond {@code reference}, divided by {@code divisor}. */
   private static double printCounts(
-      int nodeCount, String name, Counts counts, Map<String, Integer> baseline, double divisor) {
+      int nodeCount, String name, Counts counts, Map<String, Integer> reference, double divisor) {
     double total =
-        (counts.sentCount - baseline.values().stream().mapToInt(count -> count).sum()) / divisor;
+        (counts.sentCount - reference.values().stream().mapToInt(count -> count).sum()) / divisor;
     var line = new StringBuilder();
     counts.sentByType.forEach(
         (type, count) -> {
-          double share = (count - baseline.getOrDefault(type, 0)) / divisor;
+          double share = (count - reference.getOrDefault(type, 0)) / divisor;
           if (share >= total / 100) {
             line.append(" %s=%.2f".formatted(type, share));
           }

@@ -60,7 +60,7 @@ final class RowLoader implements StoreReader {
   private final class Batch {
     final List<RowKey> keys = new ArrayList<>();
     final List<Load> loads = new ArrayList<>();
-    final int startGeneration = generation;
+    final int startRevision = revision;
 
     /** Takes keys of {@code load} until this batch is full. */
     void takeKeys(Load load) {
@@ -77,7 +77,7 @@ final class RowLoader implements StoreReader {
     void finish(List<byte @Nullable []> results) {
       batchCount++;
       loadedKeyCount += keys.size();
-      for (int index = 0; index < results.size() && generation == startGeneration; index++) {
+      for (int index = 0; index < results.size() && revision == startRevision; index++) {
         putValue(keys.get(index), results.get(index));
       }
       for (Load load : loads) {
@@ -91,7 +91,7 @@ final class RowLoader implements StoreReader {
   private final Engine engine;
   private final Queue<Load> queuedLoads = new ArrayDeque<>();
 
-  /** An entry's tag is its generation, negated if the key is absent. */
+  /** An entry's tag is its revision, negated if the key is absent. */
   private final Supplier<ValueCache> values =
       Suppliers.memoize(() -> new ValueCache(VALUE_CAPACITY_BYTES, EXPECTED_VALUE_BYTES));
 
@@ -105,7 +105,7 @@ final class RowLoader implements StoreReader {
   private boolean isStartScheduled;
   private int queuedKeyCount;
   private int runningBatchCount;
-  private int generation = 1;
+  private int revision = 1;
   private boolean hasValues;
   private long rangeBytes;
   private boolean isReadingAhead;
@@ -123,7 +123,7 @@ final class RowLoader implements StoreReader {
 
   /** Returns whether a {@link #get} of {@code key} would read no file. */
   boolean isInMemory(StoreTable table, byte[] key) {
-    return (hasValues && Math.abs(values.get().getTag(getCacheKey(table, key))) == generation)
+    return (hasValues && Math.abs(values.get().getTag(getCacheKey(table, key))) == revision)
         || engine.isInMemory(table, key);
   }
 
@@ -175,11 +175,11 @@ final class RowLoader implements StoreReader {
   }
 
   private void loadRange(Supplier<LoadedRange> read, Consumer<KeyRange> onLoaded) {
-    int startGeneration = generation;
+    int startRevision = revision;
     engine.readInBackground(
         read,
         loaded -> {
-          if (generation == startGeneration) {
+          if (revision == startRevision) {
             putRange(loaded);
           }
           onLoaded.accept(loaded.bounds());
@@ -204,7 +204,7 @@ final class RowLoader implements StoreReader {
    * because on a busy shard many requests wait across a checkpoint, and each would then block it.
    */
   void invalidate() {
-    generation++;
+    revision++;
     hasValues = false;
     ranges.clear();
     rangeBytes = 0;
@@ -222,7 +222,7 @@ final class RowLoader implements StoreReader {
     if (hasValues) {
       byte[] cacheKey = getCacheKey(table, key);
       int tag = values.get().getTag(cacheKey);
-      if (Math.abs(tag) == generation) {
+      if (Math.abs(tag) == revision) {
         awaitedKeys.remove(ByteBuffer.wrap(cacheKey));
         return tag < 0 ? null : values.get().get(cacheKey);
       }
@@ -285,9 +285,9 @@ final class RowLoader implements StoreReader {
     hasValues = true;
     byte[] cacheKey = getCacheKey(key.table(), key.key());
     if (value == null) {
-      values.get().put(cacheKey, new byte[0], -generation);
+      values.get().put(cacheKey, new byte[0], -revision);
     } else {
-      values.get().put(cacheKey, value, generation);
+      values.get().put(cacheKey, value, revision);
     }
   }
 

@@ -40,7 +40,7 @@ public final class Phase {
   private final Map<OperationClass, Histogram> totals = new EnumMap<>(OperationClass.class);
   private final List<PhaseResult.Window> windows = new ArrayList<>();
   private final Map<String, Object> figures = new LinkedHashMap<>();
-  private Map<OperationClass, Double> baselineP99Millis = Map.of();
+  private Map<OperationClass, Double> referenceP99Millis = Map.of();
   private double excludedSeconds;
   private double excludedCpuSeconds;
   private long windowStartNanos;
@@ -105,9 +105,9 @@ public final class Phase {
     figures.put(figure, value);
   }
 
-  /** Adds {@code worst_p99_ratio}: per class, the highest p99 of a window over the baseline's. */
-  public synchronized void setBaseline(PhaseResult baseline) {
-    baselineP99Millis = baseline.p99Ms();
+  /** Adds {@code worst_p99_ratio}: per class, the highest p99 of a window over the reference's. */
+  public synchronized void setReference(PhaseResult reference) {
+    referenceP99Millis = reference.p99Ms();
   }
 
   /** Leaves time and server CPU that did not serve the operations out of the result. */
@@ -154,7 +154,7 @@ public final class Phase {
     Map<OperationClass, Latency> latencies = new EnumMap<>(OperationClass.class);
     tally.latencies().forEach((type, buckets) -> latencies.put(type, buckets.summarize()));
     latencies.forEach((type, latency) -> p99Millis.put(type, latency.p99()));
-    if (!baselineP99Millis.isEmpty()) {
+    if (!referenceP99Millis.isEmpty()) {
       figures.put("worst_p99_ratio", computeWorstP99Ratios());
     }
     long successCount = tally.operationCount();
@@ -195,10 +195,10 @@ public final class Phase {
 
   private Map<OperationClass, Double> computeWorstP99Ratios() {
     Map<OperationClass, Double> ratios = new EnumMap<>(OperationClass.class);
-    baselineP99Millis.forEach(
-        (type, baseline) -> {
+    referenceP99Millis.forEach(
+        (type, reference) -> {
           for (PhaseResult.Window window : windows) {
-            double ratio = window.p99Ms().getOrDefault(type, 0.0) / baseline;
+            double ratio = window.p99Ms().getOrDefault(type, 0.0) / reference;
             ratios.merge(type, Math.round(100 * ratio) / 100.0, Math::max);
           }
         });

@@ -84,7 +84,7 @@ public final class HealWorkload implements Workload {
       Steps.measureHealOnce(run, () -> measureHeal(run, hasLiveTraffic, changeBytes));
     }
     if (steady != null && hasLiveTraffic) {
-      run.getPhase().setBaseline(steady);
+      run.getPhase().setReference(steady);
     }
     Steps.runVerification(run, options);
   }

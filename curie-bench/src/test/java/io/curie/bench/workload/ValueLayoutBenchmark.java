@@ -51,13 +51,13 @@ final class ValueLayoutBenchmark {
   private static final int POINTER_BYTES = 12;
 
   /** An append-only file of compressed values, each after its length and its record's id. */
-  private static final class Segment {
+  private static final class ValueFile {
     final int number;
     final FileChannel channel;
     long sizeBytes;
     long garbageBytes;
 
-    Segment(int number, FileChannel channel) {
+    ValueFile(int number, FileChannel channel) {
       this.number = number;
       this.channel = channel;
     }
@@ -67,16 +67,16 @@ final class ValueLayoutBenchmark {
 
   private final RocksDB database;
   private final Path directory;
-  private final boolean usesSegments;
+  private final boolean usesValueFiles;
   private final List<byte[]> sampleValues = new ArrayList<>();
   private final Map<byte[], Write> buffer = new TreeMap<>(Arrays::compareUnsigned);
-  private final Map<Integer, Segment> segments = new HashMap<>();
+  private final Map<Integer, ValueFile> valueFiles = new HashMap<>();
   private final SplittableRandom random = new SplittableRandom(1);
   private final ZstdCompressCtx compressor = new ZstdCompressCtx().setLevel(-1);
   private final ZstdDecompressCtx decompressor = new ZstdDecompressCtx();
-  private final ByteBuffer segmentBuffer = ByteBuffer.allocateDirect(2 * CHECKPOINT_BYTES);
+  private final ByteBuffer valueFileBuffer = ByteBuffer.allocateDirect(2 * CHECKPOINT_BYTES);
   private final WriteBatch batch = new WriteBatch();
-  private int segmentCount;
+  private int valueFileCount;
   private long bufferedBytes;
   private long getNanos;
   private long startCpuNanos;
@@ -84,7 +84,7 @@ final class ValueLayoutBenchmark {
 
   private ValueLayoutBenchmark(String layout, Path directory) throws RocksDBException {
     this.directory = directory;
-    usesSegments = layout.equals("segments");
+    usesValueFiles = layout.equals("value files");
     database = RocksDB.open(createOptions(layout), directory.toString());
     var trace = new DeltaTrace(20_000, false);
     for (int id = 0; id < 20_000; id++) {
@@ -187,19 +187,19 @@ final class ValueLayoutBenchmark {
   }
 
   private byte[] readValue(byte[] row) throws IOException {
-    if (!usesSegments) {
+    if (!usesValueFiles) {
       return row;
     }
     ByteBuffer pointer = ByteBuffer.wrap(row);
     ByteBuffer value = ByteBuffer.allocate(pointer.getInt(8));
-    segments.get(pointer.getInt(0)).channel.read(value, pointer.getInt(4));
+    valueFiles.get(pointer.getInt(0)).channel.read(value, pointer.getInt(4));
     return decompressor.decompress(value.array(), 4096);
   }
 
   private void countGarbage(byte[] row) {
-    if (usesSegments) {
+    if (usesValueFiles) {
       ByteBuffer pointer = ByteBuffer.wrap(row);
-      segments.get(pointer.getInt(0)).garbageBytes += pointer.getInt(8);
+      valueFiles.get(pointer.getInt(0)).garbageBytes += pointer.getInt(8);
     }
   }
 
@@ -222,7 +222,7 @@ final class ValueLayoutBenchmark {
         batch.delete(entry.getKey());
       } else if (write.isSuffix) {
         batch.merge(entry.getKey(), write.value);
-      } else if (usesSegments) {
+      } else if (usesValueFiles) {
         appendValue(write.id, compressor.compress(write.value), new byte[POINTER_BYTES]);
       } else {
         batch.put(entry.getKey(), write.value);
@@ -231,9 +231,9 @@ final class ValueLayoutBenchmark {
     buffer.clear();
     bufferedBytes = 0;
     flushBatch();
-    while (4 * segments.values().stream().mapToLong(segment -> segment.garbageBytes).sum()
-        > segments.values().stream().mapToLong(segment -> segment.sizeBytes).sum()) {
-      collectSegment();
+    while (4 * valueFiles.values().stream().mapToLong(valueFile -> valueFile.garbageBytes).sum()
+        > valueFiles.values().stream().mapToLong(valueFile -> valueFile.sizeBytes).sum()) {
+      collectValueFile();
     }
     // No compaction backlog is left for a later phase.
     while (database.getLongProperty("rocksdb.num-running-compactions") > 0) {
@@ -242,23 +242,24 @@ final class ValueLayoutBenchmark {
   }
 
   private void appendValue(int id, byte[] compressed, byte[] row) throws RocksDBException {
-    segmentBuffer.putInt(compressed.length).putInt(id);
+    valueFileBuffer.putInt(compressed.length).putInt(id);
     ByteBuffer.wrap(row)
-        .putInt(segmentCount)
-        .putInt(segmentBuffer.position())
+        .putInt(valueFileCount)
+        .putInt(valueFileBuffer.position())
         .putInt(compressed.length);
-    segmentBuffer.put(compressed);
+    valueFileBuffer.put(compressed);
     batch.put(createKey(id), row);
   }
 
   private void flushBatch() throws Exception {
-    if (segmentBuffer.position() > 0) {
-      Path path = directory.resolve(segmentCount + ".segment");
-      var segment = new Segment(segmentCount++, FileChannel.open(path, CREATE_NEW, READ, WRITE));
-      segment.sizeBytes = segment.channel.write(segmentBuffer.flip());
-      segment.channel.force(false);
-      segments.put(segment.number, segment);
-      segmentBuffer.clear();
+    if (valueFileBuffer.position() > 0) {
+      Path path = directory.resolve(valueFileCount + ".valueFile");
+      var valueFile =
+          new ValueFile(valueFileCount++, FileChannel.open(path, CREATE_NEW, READ, WRITE));
+      valueFile.sizeBytes = valueFile.channel.write(valueFileBuffer.flip());
+      valueFile.channel.force(false);
+      valueFiles.put(valueFile.number, valueFile);
+      valueFileBuffer.clear();
     }
     try (var writeOptions = new WriteOptions();
         var flushOptions = new FlushOptions()) {
@@ -268,13 +269,13 @@ final class ValueLayoutBenchmark {
     batch.clear();
   }
 
-  private void collectSegment() throws Exception {
-    Segment victim =
+  private void collectValueFile() throws Exception {
+    ValueFile victim =
         Collections.max(
-            segments.values(),
+            valueFiles.values(),
             Comparator.comparingDouble(
-                segment -> (double) segment.garbageBytes / segment.sizeBytes));
-    Path path = directory.resolve(victim.number + ".segment");
+                valueFile -> (double) valueFile.garbageBytes / valueFile.sizeBytes));
+    Path path = directory.resolve(victim.number + ".valueFile");
     ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(path));
     while (content.hasRemaining()) {
       var compressed = new byte[content.getInt()];
@@ -287,7 +288,7 @@ final class ValueLayoutBenchmark {
       }
     }
     flushBatch();
-    segments.remove(victim.number).channel.close();
+    valueFiles.remove(victim.number).channel.close();
     Files.delete(path);
   }
 

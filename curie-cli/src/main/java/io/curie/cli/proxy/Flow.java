@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One direction of one connection. It stops reading from the source while its buffer is full, and
  * stops transmitting while the target does not read, so backpressure reaches the sender. The end of
- * the stream travels over the link as an empty segment. Confined to the link's event loop.
+ * the stream travels over the link as an empty packet. Confined to the link's event loop.
  */
 final class Flow {
   private static final int MAX_BUFFERED_BYTES = 256 << 10;
@@ -46,33 +46,33 @@ final class Flow {
     }
   }
 
-  /** Returns the link's virtual time, in bytes, at which this flow's last segment ended. */
+  /** Returns the link's virtual time, in bytes, at which this flow's last packet ended. */
   long getVirtualFinish() {
     return virtualFinish;
   }
 
-  /** Returns the next segment, or null to give up the turn until {@link #requestTurn}. */
-  @Nullable ByteBuf takeSegment(int maxBytes, long virtualStart) {
+  /** Returns the next packet, or null to give up the turn until {@link #requestTurn}. */
+  @Nullable ByteBuf takePacket(int maxBytes, long virtualStart) {
     if (buffers.isEmpty() || (target.isOpen() && !target.isWritable())) {
       hasTurn = false;
       return null;
     }
-    ByteBuf segment =
+    ByteBuf packet =
         buffers.element().readableBytes() > maxBytes
             ? buffers.element().readRetainedSlice(maxBytes)
             : buffers.remove();
-    virtualFinish = virtualStart + segment.readableBytes();
-    bufferedBytes -= segment.readableBytes();
+    virtualFinish = virtualStart + packet.readableBytes();
+    bufferedBytes -= packet.readableBytes();
     source.config().setAutoRead(bufferedBytes < MAX_BUFFERED_BYTES);
-    return segment;
+    return packet;
   }
 
-  /** Writes a segment that has crossed the link. A closed target discards it. */
-  void deliver(ByteBuf segment) {
+  /** Writes a packet that has crossed the link. A closed target discards it. */
+  void deliver(ByteBuf packet) {
     if (!target.isOpen()) {
-      segment.release();
-    } else if (segment.isReadable()) {
-      target.writeAndFlush(segment).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+      packet.release();
+    } else if (packet.isReadable()) {
+      target.writeAndFlush(packet).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     } else {
       target.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
     }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * One direction between two sites: a transmitter of limited bandwidth followed by a fixed delay.
  *
  * <p>Flows share the bandwidth by start-time fair queueing (Goyal, Vin and Cheng, 1996), so a flow
- * that was idle waits for about one segment, however much the other flows have buffered.
+ * that was idle waits for about one packet, however much the other flows have buffered.
  *
  * <p>A cut stops transmission and delivery and signals nothing. Bytes are retained, as a TCP sender
  * retains them, so a connection that outlives the cut continues without a gap.
@@ -25,23 +25,23 @@ final class Link {
   /** Idle time that may be made up for afterwards; it compensates for timers that fire late. */
   private static final long MAX_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
-  private static final int MIN_SEGMENT_BYTES = 1500;
-  private static final int MAX_SEGMENT_BYTES = 64 << 10;
+  private static final int MIN_PACKET_BYTES = 1500;
+  private static final int MAX_PACKET_BYTES = 64 << 10;
 
   private record Turn(long virtualStart, Flow flow) {}
 
-  private record Segment(long deliveryNanos, Flow flow, ByteBuf bytes) {}
+  private record Packet(long deliveryNanos, Flow flow, ByteBuf bytes) {}
 
   private final EventLoop eventLoop;
   private final Queue<Turn> turns =
       new PriorityQueue<>(Comparator.comparingLong(Turn::virtualStart));
 
   /** Bounded by the product of bandwidth and delay. */
-  private final Queue<Segment> segmentsInFlight = new ArrayDeque<>();
+  private final Queue<Packet> packetsInFlight = new ArrayDeque<>();
 
   private long delayNanos;
   private double nanosPerByte;
-  private int segmentBytes;
+  private int packetBytes;
   private boolean isCut;
   private long virtualTime;
   private long transmitterIdleNanos = System.nanoTime();
@@ -58,7 +58,7 @@ final class Link {
     delayNanos = (long) (config.roundTripMillis() * 1e6 / 2);
     nanosPerByte = 8e3 / config.linkMbit();
     long bytesPerMillisecond = (long) (1e6 / nanosPerByte);
-    segmentBytes = Math.clamp(bytesPerMillisecond, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
+    packetBytes = Math.clamp(bytesPerMillisecond, MIN_PACKET_BYTES, MAX_PACKET_BYTES);
     advance();
   }
 
@@ -85,36 +85,36 @@ final class Link {
       return;
     }
     long nowNanos = System.nanoTime();
-    transmitSegments(nowNanos);
-    deliverSegments(nowNanos);
+    transmitPackets(nowNanos);
+    deliverPackets(nowNanos);
     if (!turns.isEmpty()) {
       scheduleAdvance(transmitterIdleNanos);
     }
-    if (!segmentsInFlight.isEmpty()) {
-      scheduleAdvance(segmentsInFlight.element().deliveryNanos());
+    if (!packetsInFlight.isEmpty()) {
+      scheduleAdvance(packetsInFlight.element().deliveryNanos());
     }
   }
 
-  private void transmitSegments(long nowNanos) {
+  private void transmitPackets(long nowNanos) {
     transmitterIdleNanos = Math.max(transmitterIdleNanos, nowNanos - MAX_BURST_NANOS);
     while (!turns.isEmpty() && transmitterIdleNanos <= nowNanos) {
       Turn turn = turns.remove();
       Flow flow = turn.flow();
-      ByteBuf bytes = flow.takeSegment(segmentBytes, turn.virtualStart());
+      ByteBuf bytes = flow.takePacket(packetBytes, turn.virtualStart());
       if (bytes != null) {
         virtualTime = turn.virtualStart();
         transmitterIdleNanos += (long) (bytes.readableBytes() * nanosPerByte);
-        segmentsInFlight.add(new Segment(nowNanos + delayNanos, flow, bytes));
+        packetsInFlight.add(new Packet(nowNanos + delayNanos, flow, bytes));
         enqueueTurn(flow);
       }
     }
   }
 
-  private void deliverSegments(long nowNanos) {
-    while (!segmentsInFlight.isEmpty() && segmentsInFlight.element().deliveryNanos() <= nowNanos) {
-      Segment segment = segmentsInFlight.remove();
-      deliveredBytes += segment.bytes().readableBytes();
-      segment.flow().deliver(segment.bytes());
+  private void deliverPackets(long nowNanos) {
+    while (!packetsInFlight.isEmpty() && packetsInFlight.element().deliveryNanos() <= nowNanos) {
+      Packet packet = packetsInFlight.remove();
+      deliveredBytes += packet.bytes().readableBytes();
+      packet.flow().deliver(packet.bytes());
     }
   }
 

@@ -239,14 +239,14 @@ final class RecordJson {
     JsonValues.write(Value.from(members), json);
   }
 
-  private interface Generation {
+  private interface JsonContent {
     void writeTo(JsonGenerator json) throws IOException;
   }
 
-  private static String generate(Generation generation) {
+  private static String generate(JsonContent jsonContent) {
     var output = new ByteArrayOutputStream();
     try (JsonGenerator json = JsonValues.createGenerator(output)) {
-      generation.writeTo(json);
+      jsonContent.writeTo(json);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

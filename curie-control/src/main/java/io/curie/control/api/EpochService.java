@@ -26,7 +26,7 @@ public interface EpochService {
   void readCurrentEpoch(Consumer<@Nullable Epoch> callback);
 
   /** Returns, per actor, the mark of the last epoch of {@code epochs} whose term is known here. */
-  default List<TermMark> listTermMarks(VersionVector epochs) {
+  default List<CoordinatorTermMark> listTermMarks(VersionVector epochs) {
     return List.of();
   }
 
@@ -34,8 +34,8 @@ public interface EpochService {
    * Compares a mark of an admitted epoch. The result is undecided for about a second at most, if
    * there is a coordinator.
    */
-  default TermMark.Match matchTermMark(TermMark mark) {
-    return TermMark.Match.SAME_BRANCH;
+  default CoordinatorTermMark.Match matchTermMark(CoordinatorTermMark mark) {
+    return CoordinatorTermMark.Match.SAME_BRANCH;
   }
 
   /** Registers {@code listener} for each newer published epoch. Epochs may be skipped. */

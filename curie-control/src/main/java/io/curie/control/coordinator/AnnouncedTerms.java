@@ -1,7 +1,7 @@
 package io.curie.control.coordinator;
 
-import io.curie.control.api.TermMark;
-import io.curie.control.api.TermMark.Match;
+import io.curie.control.api.CoordinatorTermMark;
+import io.curie.control.api.CoordinatorTermMark.Match;
 import io.curie.control.coordinator.CoordinatorMessage.Announcement;
 import io.curie.control.coordinator.CoordinatorMessage.ForwardedTerms;
 import io.curie.crdt.VersionVector;
@@ -12,23 +12,25 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
-/** What the coordinator has told one shard of the site's {@link TermHistory}. */
+/** What the coordinator has told one shard of the site's {@link CoordinatorTermHistory}. */
 public final class AnnouncedTerms {
-  private record View(VersionVector vector, TermHistory terms) {
+  private record View(VersionVector vector, CoordinatorTermHistory terms) {
     int getTermId(int actor, long epoch) {
-      return epoch <= vector.get(actor) ? terms.getTermId(actor, epoch) : TermHistory.UNKNOWN;
+      return epoch <= vector.get(actor)
+          ? terms.getTermId(actor, epoch)
+          : CoordinatorTermHistory.UNKNOWN;
     }
   }
 
   private static final int MAX_REPLY_COUNT = 4096;
 
-  private final SequencedMap<TermMark, Match> repliedMatches = new LinkedHashMap<>();
-  private View latest = new View(VersionVector.EMPTY, TermHistory.EMPTY);
+  private final SequencedMap<CoordinatorTermMark, Match> repliedMatches = new LinkedHashMap<>();
+  private View latest = new View(VersionVector.EMPTY, CoordinatorTermHistory.EMPTY);
   private View complete = latest;
 
   // The last call of listMarks, whose argument all reads in an epoch share.
   private @Nullable VersionVector cachedEpochs;
-  private List<TermMark> cachedMarks = List.of();
+  private List<CoordinatorTermMark> cachedMarks = List.of();
 
   public void recordAnnouncement(Announcement announcement) {
     recordTerms(
@@ -53,15 +55,15 @@ public final class AnnouncedTerms {
   }
 
   /** Implements {@link io.curie.control.api.EpochService#listTermMarks}. */
-  public List<TermMark> listMarks(VersionVector epochs) {
+  public List<CoordinatorTermMark> listMarks(VersionVector epochs) {
     if (!Objects.equals(epochs, cachedEpochs)) {
       VersionVector announced = epochs.min(latest.vector());
-      List<TermMark> marks = new ArrayList<>();
+      List<CoordinatorTermMark> marks = new ArrayList<>();
       for (int index = 0; index < announced.size(); index++) {
         int actor = announced.getActor(index);
         int termId = getTermId(actor, announced.get(actor));
-        if (termId != TermHistory.UNKNOWN) {
-          marks.add(new TermMark(actor, announced.get(actor), termId));
+        if (termId != CoordinatorTermHistory.UNKNOWN) {
+          marks.add(new CoordinatorTermMark(actor, announced.get(actor), termId));
         }
       }
       cachedEpochs = epochs;
@@ -79,9 +81,9 @@ public final class AnnouncedTerms {
   }
 
   /** Runs {@code sendRequest} if only the control group can tell. */
-  public Match matchMark(TermMark mark, Runnable sendRequest) {
+  public Match matchMark(CoordinatorTermMark mark, Runnable sendRequest) {
     int termId = getTermId(mark.actor(), mark.epoch());
-    if (termId != TermHistory.UNKNOWN) {
+    if (termId != CoordinatorTermHistory.UNKNOWN) {
       return termId == mark.termId() ? Match.SAME_BRANCH : Match.OTHER_BRANCH;
     }
     if (latest.terms().getTermId(mark.actor(), mark.epoch()) == mark.termId()) {
@@ -95,6 +97,6 @@ public final class AnnouncedTerms {
 
   private int getTermId(int actor, long epoch) {
     int termId = latest.getTermId(actor, epoch);
-    return termId == TermHistory.UNKNOWN ? complete.getTermId(actor, epoch) : termId;
+    return termId == CoordinatorTermHistory.UNKNOWN ? complete.getTermId(actor, epoch) : termId;
   }
 }

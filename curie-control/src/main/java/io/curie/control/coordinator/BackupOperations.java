@@ -2,10 +2,10 @@ package io.curie.control.coordinator;
 
 import io.curie.control.api.AdminArguments;
 import io.curie.control.api.CatchUp;
+import io.curie.control.api.CoordinatorTermMark;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.PartitionProgress;
 import io.curie.control.api.Pin;
-import io.curie.control.api.TermMark;
 import io.curie.control.coordinator.ControlCommand.SetIdleTimes;
 import io.curie.crdt.Actor;
 import io.curie.crdt.VersionVector;
@@ -33,7 +33,7 @@ final class BackupOperations {
 
   /** The epochs of a backup, the actors that its site had closed at them, and their terms. */
   private record RestoreSource(
-      VersionVector vector, List<Integer> closedActors, TermHistory terms) {}
+      VersionVector vector, List<Integer> closedActors, CoordinatorTermHistory terms) {}
 
   private final Environment environment;
   private final ControlState state;
@@ -142,7 +142,7 @@ final class BackupOperations {
   }
 
   /** Returns the terms of the backup whose restore is being admitted. */
-  TermHistory getBackupTerms() {
+  CoordinatorTermHistory getBackupTerms() {
     return Objects.requireNonNull(restoreSource).terms;
   }
 
@@ -184,7 +184,8 @@ final class BackupOperations {
             .filter(actor -> pin.vector().get(actor) == state.getEpoch().vector().get(actor))
             .toList(),
         "terms",
-        AdminArguments.encode(writer -> TermHistoryCodec.encode(state.getTerms(), writer)),
+        AdminArguments.encode(
+            writer -> CoordinatorTermHistoryCodec.encode(state.getTerms(), writer)),
         "partition_count",
         cluster.partitionCount());
   }
@@ -200,7 +201,7 @@ final class BackupOperations {
   private Map<String, ?> checkBackup(AdminArguments arguments, Retirements retirements) {
     VersionVector vector = arguments.decode("vector", VersionVector::decode);
     VersionVector admitted = state.getEpoch().vector();
-    TermHistory terms = getTerms(arguments);
+    CoordinatorTermHistory terms = getTerms(arguments);
     return Map.of(
         "site",
         environment.cluster().sites().get(environment.address().site()).name(),
@@ -224,29 +225,31 @@ final class BackupOperations {
   }
 
   /** Compares the last epoch that both sides have of each incarnation, running or not. */
-  private boolean hasOtherBranch(VersionVector vector, TermHistory terms) {
+  private boolean hasOtherBranch(VersionVector vector, CoordinatorTermHistory terms) {
     return listLastSharedEpochs(vector).stream()
         .anyMatch(mark -> terms.hasOtherTerm(mark.actor(), mark.epoch(), mark.termId()));
   }
 
   /** An incarnation that ended before terms were kept has the same last epoch on both sides. */
-  private boolean hasUnknownBranch(VersionVector vector, TermHistory terms) {
+  private boolean hasUnknownBranch(VersionVector vector, CoordinatorTermHistory terms) {
     return listLastSharedEpochs(vector).stream()
         .filter(mark -> vector.get(mark.actor()) != state.getEpoch().vector().get(mark.actor()))
         .anyMatch(
             mark ->
-                mark.termId() == TermHistory.UNKNOWN
-                    || terms.getTermId(mark.actor(), mark.epoch()) == TermHistory.UNKNOWN);
+                mark.termId() == CoordinatorTermHistory.UNKNOWN
+                    || terms.getTermId(mark.actor(), mark.epoch())
+                        == CoordinatorTermHistory.UNKNOWN);
   }
 
   /** Returns this site's term of each actor's last admitted epoch that {@code vector} covers. */
-  private List<TermMark> listLastSharedEpochs(VersionVector vector) {
+  private List<CoordinatorTermMark> listLastSharedEpochs(VersionVector vector) {
     VersionVector shared = vector.min(state.getEpoch().vector());
     return IntStream.range(0, shared.size())
         .map(shared::getActor)
         .mapToObj(
             actor ->
-                new TermMark(actor, shared.get(actor), state.getTermId(actor, shared.get(actor))))
+                new CoordinatorTermMark(
+                    actor, shared.get(actor), state.getTermId(actor, shared.get(actor))))
         .toList();
   }
 
@@ -261,10 +264,10 @@ final class BackupOperations {
     return state.getLayout().endedActors().isFencedAhead(vector, replicated);
   }
 
-  private static TermHistory getTerms(AdminArguments arguments) {
+  private static CoordinatorTermHistory getTerms(AdminArguments arguments) {
     return arguments.contains("terms")
-        ? arguments.decode("terms", TermHistoryCodec::decode)
-        : TermHistory.EMPTY;
+        ? arguments.decode("terms", CoordinatorTermHistoryCodec::decode)
+        : CoordinatorTermHistory.EMPTY;
   }
 
   private static List<Integer> getClosedActors(AdminArguments arguments) {
@@ -304,7 +307,7 @@ final class BackupOperations {
     }
 
     List<Integer> closedActors = getClosedActors(arguments);
-    TermHistory terms = getTerms(arguments);
+    CoordinatorTermHistory terms = getTerms(arguments);
     if (retirements.continuesClosedActor(closedActors, vector)) {
       throw createConflict(
           "the backup's site had retired an incarnation of which this site has later writes; merge the backup with `curie site rejoin --id`");

@@ -121,13 +121,13 @@ final class CatchUpPlanner {
   }
 
   /** Returns the source's terms for the listed catch-up, or none if it has dropped them. */
-  TermHistory getSourceTerms() {
+  CoordinatorTermHistory getSourceTerms() {
     CatchUp catchUp = state.getEpoch().catchUp();
     SiteLink source = catchUp == null ? null : findSource(catchUp);
     PeerUpdate update = source == null ? null : source.findLastUpdate();
     return catchUp != null && update != null && update.catchUp().coversPinOf(catchUp)
         ? update.catchUp().terms()
-        : TermHistory.EMPTY;
+        : CoordinatorTermHistory.EMPTY;
   }
 
   /** Returns the id of the outstanding request for a pin from {@code site}, or 0. */

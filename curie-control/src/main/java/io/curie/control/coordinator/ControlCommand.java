@@ -26,13 +26,16 @@ sealed interface ControlCommand {
   /**
    * Starts {@code epoch}.
    *
-   * @param segments its own summary, and those of the epochs that it admits from streams
+   * @param spans its own summary, and those of the epochs that it admits from streams
    * @param floors per actor, the last epoch whose summary is dropped
    * @param terms null if they are unchanged
    */
   @Tag(0)
   record StartEpoch(
-      Epoch epoch, List<HistorySegment> segments, VersionVector floors, @Nullable TermHistory terms)
+      Epoch epoch,
+      List<HistorySpan> spans,
+      VersionVector floors,
+      @Nullable CoordinatorTermHistory terms)
       implements ControlCommand {}
 
   @Tag(1)

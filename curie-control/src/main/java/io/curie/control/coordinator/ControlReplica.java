@@ -1,8 +1,8 @@
 package io.curie.control.coordinator;
 
+import io.curie.control.api.CoordinatorTermMark;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.SiteLayout;
-import io.curie.control.api.TermMark;
 import io.curie.control.layout.LocalDirectory;
 import io.curie.control.register.RegisterClient;
 import io.curie.control.register.RegisterMember;
@@ -89,7 +89,7 @@ public final class ControlReplica implements StateMachine<Boolean> {
   }
 
   /** Returns null unless this replica has applied the epoch of {@code mark}. */
-  public CoordinatorMessage.@Nullable TermReply matchMark(TermMark mark) {
+  public CoordinatorMessage.@Nullable TermReply matchMark(CoordinatorTermMark mark) {
     Epoch epoch = group.hasState() ? state.findEpoch() : null;
     return epoch == null || epoch.vector().get(mark.actor()) < mark.epoch()
         ? null

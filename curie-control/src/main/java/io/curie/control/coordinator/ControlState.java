@@ -3,9 +3,9 @@ package io.curie.control.coordinator;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.EvictingQueue;
+import io.curie.control.api.CoordinatorTermMark;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.SiteLayout;
-import io.curie.control.api.TermMark;
 import io.curie.control.coordinator.ControlCommand.MarkRolledBack;
 import io.curie.control.coordinator.ControlCommand.SetIdleTimes;
 import io.curie.control.coordinator.ControlCommand.SetLayout;
@@ -58,7 +58,7 @@ final class ControlState {
       @Nullable SiteLayout layout,
       @Nullable Epoch epoch,
       boolean isRolledBack,
-      TermHistory terms,
+      CoordinatorTermHistory terms,
       List<@Signed Integer> completeActors,
       List<@Fixed Long> requestIds,
       SetIdleTimes idleTimes,
@@ -72,7 +72,7 @@ final class ControlState {
   private @Nullable Epoch epoch;
   private boolean isRolledBack;
   private long lastBackupMillis;
-  private TermHistory terms = TermHistory.EMPTY;
+  private CoordinatorTermHistory terms = CoordinatorTermHistory.EMPTY;
   private SetIdleTimes idleTimes = SetIdleTimes.createEmpty();
 
   /** Creates an empty state; {@link #load} reads the stored one. */
@@ -164,21 +164,25 @@ final class ControlState {
     return idleTimes;
   }
 
-  /** Like {@link TermHistory#getTermId}, but also finds the terms that the history has dropped. */
+  /**
+   * Like {@link CoordinatorTermHistory#getTermId}, but also finds the terms that the history has
+   * dropped.
+   */
   int getTermId(int actor, long epochNumber) {
     return terms.getTerms(actor).stream().allMatch(term -> term.firstEpoch() > epochNumber)
-        ? new TermArchive(store).getTermId(actor, epochNumber)
+        ? new CoordinatorTermArchive(store).getTermId(actor, epochNumber)
         : terms.getTermId(actor, epochNumber);
   }
 
-  boolean isOtherBranch(TermMark mark) {
+  boolean isOtherBranch(CoordinatorTermMark mark) {
     int termId = getTermId(mark.actor(), mark.epoch());
     // A catch-up does not bring its source's archive.
     return termId != mark.termId()
-        && (termId != TermHistory.UNKNOWN || terms.mayHaveTrimmed(mark.actor(), mark.epoch()));
+        && (termId != CoordinatorTermHistory.UNKNOWN
+            || terms.mayHaveTrimmed(mark.actor(), mark.epoch()));
   }
 
-  TermHistory getTerms() {
+  CoordinatorTermHistory getTerms() {
     return terms;
   }
 
@@ -198,7 +202,7 @@ final class ControlState {
   /**
    * Returns up to {@code limit} summaries from {@code firstEpoch} on; none if that one is not held.
    */
-  HistorySegment readSegment(int actor, long firstEpoch, int limit) {
+  HistorySpan readSpan(int actor, long firstEpoch, int limit) {
     List<byte[]> summaries = new ArrayList<>();
     if (getEpoch().vector().get(actor) >= firstEpoch) {
       SequenceLog history = getHistory(actor);
@@ -207,7 +211,7 @@ final class ControlState {
         summaries.add(history.get(number));
       }
     }
-    return new HistorySegment(actor, firstEpoch, summaries);
+    return new HistorySpan(actor, firstEpoch, summaries);
   }
 
   private void startEpoch(StartEpoch command) {
@@ -219,13 +223,13 @@ final class ControlState {
     }
     epoch = command.epoch();
     if (command.terms() != null) {
-      new TermArchive(store).addDroppedTerms(terms, command.terms());
+      new CoordinatorTermArchive(store).addDroppedTerms(terms, command.terms());
       terms = command.terms();
     }
-    for (HistorySegment segment : command.segments()) {
-      long number = segment.firstEpoch();
-      for (byte[] summary : segment.summaries()) {
-        getHistory(segment.actor()).append(number++, summary);
+    for (HistorySpan span : command.spans()) {
+      long number = span.firstEpoch();
+      for (byte[] summary : span.summaries()) {
+        getHistory(span.actor()).append(number++, summary);
       }
     }
     VersionVector floors = command.floors();

@@ -512,9 +512,9 @@ public final class Coordinator {
     if (!update.isRolledBack()) {
       asOfPlanner.recordClaims(update);
     }
-    boolean hasLongSegment = exchange.receiveSegments(update);
+    boolean hasLongSpan = exchange.receiveSpans(update);
     boolean hasConnected = !wasHeard || (previous == null && link.findLiveUpdate() != null);
-    if (hasLongSegment || hasConnected || exchange.hasUnservedRequest(previous, update)) {
+    if (hasLongSpan || hasConnected || exchange.hasUnservedRequest(previous, update)) {
       peerUpdateTrigger.run();
     }
   }

@@ -1,13 +1,13 @@
 package io.curie.control.coordinator;
 
 import io.curie.control.api.ControlMessage;
+import io.curie.control.api.CoordinatorTermMark;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.HostStatus;
 import io.curie.control.api.PartitionProgress;
 import io.curie.control.api.ScrubStatus;
 import io.curie.control.api.ShardWeight;
 import io.curie.control.api.SiteHealth;
-import io.curie.control.api.TermMark;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.CurieException;
@@ -38,7 +38,7 @@ public sealed interface CoordinatorMessage extends ControlMessage {
   record Announcement(
       Epoch epoch,
       long grantMillis,
-      TermHistory terms,
+      CoordinatorTermHistory terms,
       boolean hasAllTerms,
       long layoutVersion,
       Map<Integer, Integer> leaderHints,
@@ -93,7 +93,7 @@ public sealed interface CoordinatorMessage extends ControlMessage {
    * layout.
    */
   @Tag(13)
-  record ForwardedTerms(VersionVector vector, TermHistory terms, boolean hasAllTerms)
+  record ForwardedTerms(VersionVector vector, CoordinatorTermHistory terms, boolean hasAllTerms)
       implements CoordinatorMessage {}
 
   /** Asks whether a node runs, or answers that. Shards send it while they have no coordinator. */
@@ -102,10 +102,10 @@ public sealed interface CoordinatorMessage extends ControlMessage {
 
   /** Asks a member of the control group about a mark that is older than the announced terms. */
   @Tag(20)
-  record TermRequest(TermMark mark) implements CoordinatorMessage {}
+  record TermRequest(CoordinatorTermMark mark) implements CoordinatorMessage {}
 
   @Tag(21)
-  record TermReply(TermMark mark, boolean isOtherBranch) implements CoordinatorMessage {}
+  record TermReply(CoordinatorTermMark mark, boolean isOtherBranch) implements CoordinatorMessage {}
 
   /** Asks the sender of the {@link AdminRequest} {@code id} to repeat it with {@code nonce}. */
   @Tag(12)

@@ -58,7 +58,7 @@ final class EpochPlanner {
   /** Returns whether so many epochs wait that one admission a second would lag for long. */
   boolean hasLargeAdmission() {
     return getAdmissibleVector().getSum() - state.getEpoch().vector().getSum()
-        >= HistorySegment.MAX_EPOCH_COUNT / 4;
+        >= HistorySpan.MAX_EPOCH_COUNT / 4;
   }
 
   /** Returns whether the next epoch would list other pins or another catch-up than the last. */
@@ -86,7 +86,7 @@ final class EpochPlanner {
     }
     VersionVector closed = getAdmissibleVector();
     return createCommand(
-        actor, closed.with(actor, number), pins, catchUp, listSegments(current.vector(), closed));
+        actor, closed.with(actor, number), pins, catchUp, listSpans(current.vector(), closed));
   }
 
   /** A new coordinator admits a restore only once its client has named the closed actors again. */
@@ -133,8 +133,8 @@ final class EpochPlanner {
     return pins;
   }
 
-  private List<HistorySegment> listSegments(VersionVector before, VersionVector after) {
-    List<HistorySegment> segments = new ArrayList<>();
+  private List<HistorySpan> listSpans(VersionVector before, VersionVector after) {
+    List<HistorySpan> spans = new ArrayList<>();
     for (int index = 0; index < after.size(); index++) {
       int actor = after.getActor(index);
       List<byte[]> summaries = new ArrayList<>();
@@ -142,10 +142,10 @@ final class EpochPlanner {
         summaries.add(received.getSummary(actor, epoch).toBytes());
       }
       if (!summaries.isEmpty()) {
-        segments.add(new HistorySegment(actor, before.get(actor) + 1, summaries));
+        spans.add(new HistorySpan(actor, before.get(actor) + 1, summaries));
       }
     }
-    return segments;
+    return spans;
   }
 
   /** Every catch-up or restore counts as a change, because its keys are not reported. */
@@ -161,16 +161,17 @@ final class EpochPlanner {
       VersionVector vector,
       List<Pin> pins,
       @Nullable CatchUp catchUp,
-      List<HistorySegment> admitted) {
+      List<HistorySpan> admitted) {
     long number = vector.get(actor);
     long wallMillis = Math.max(0, environment.clock().getWallMillis());
-    List<HistorySegment> segments = new ArrayList<>(admitted);
-    segments.add(
-        new HistorySegment(
+    List<HistorySpan> spans = new ArrayList<>(admitted);
+    spans.add(
+        new HistorySpan(
             actor, number, List.of(new EpochSummary(vector, wallMillis, termId).toBytes())));
-    TermHistory terms = state.getTerms().trimAcknowledged(exchange.getAdmittedEverywhere(vector));
-    for (HistorySegment segment : segments) {
-      terms = terms.append(segment);
+    CoordinatorTermHistory terms =
+        state.getTerms().trimAcknowledged(exchange.getAdmittedEverywhere(vector));
+    for (HistorySpan span : spans) {
+      terms = terms.append(span);
     }
     VersionVector floors = exchange.planFloors(vector);
     List<Integer> inheritedActors = List.of();
@@ -202,6 +203,6 @@ final class EpochPlanner {
             number == 1 ? List.of() : retirements.planClosedActors(inheritedActors),
             asOfPlanner.planAsOfMillis(number, vector, wallMillis),
             number == 1 ? 0 : planCatalogEpoch(number, vector, catchUp));
-    return new StartEpoch(epoch, segments, floors, terms.equals(state.getTerms()) ? null : terms);
+    return new StartEpoch(epoch, spans, floors, terms.equals(state.getTerms()) ? null : terms);
   }
 }

@@ -21,21 +21,21 @@ import org.jspecify.annotations.Nullable;
  * keeps no cursor; each update carries what follows the recipient's last request.
  */
 final class HistoryExchange {
-  /** A longer segment is repeated only after {@link #RESEND_INTERVAL_NANOS}. */
+  /** A longer span is repeated only after {@link #RESEND_INTERVAL_NANOS}. */
   private static final int MAX_REPEATED_EPOCH_COUNT = 32;
 
   private static final long RESEND_INTERVAL_NANOS = Duration.ofMillis(240).toNanos();
 
   private record Transfer(int site, int actor) {}
 
-  private record SentSegment(long firstEpoch, long sentNanos) {}
+  private record SentSpan(long firstEpoch, long sentNanos) {}
 
   private final Environment environment;
   private final ControlState state;
   private final ProgressTable progress;
   private final ReceivedHistory received;
   private final List<SiteLink> links;
-  private final Map<Transfer, SentSegment> longSegments = new HashMap<>();
+  private final Map<Transfer, SentSpan> longSpans = new HashMap<>();
 
   HistoryExchange(
       Environment environment,
@@ -50,17 +50,17 @@ final class HistoryExchange {
     this.links = links;
   }
 
-  /** Stores the segments of {@code update}; returns whether the sender waits for a new request. */
-  boolean receiveSegments(PeerUpdate update) {
+  /** Stores the spans of {@code update}; returns whether the sender waits for a new request. */
+  boolean receiveSpans(PeerUpdate update) {
     if (!update.isRolledBack()) {
       listActorsWithOtherSummaries(update).forEach(received::dropActor);
     }
-    boolean hasLongSegment = false;
-    for (HistorySegment segment : update.history().segments()) {
-      received.addSegment(segment, state.getEpoch().vector().get(segment.actor()));
-      hasLongSegment |= segment.summaries().size() > MAX_REPEATED_EPOCH_COUNT;
+    boolean hasLongSpan = false;
+    for (HistorySpan span : update.history().spans()) {
+      received.addSpan(span, state.getEpoch().vector().get(span.actor()));
+      hasLongSpan |= span.summaries().size() > MAX_REPEATED_EPOCH_COUNT;
     }
-    return hasLongSegment;
+    return hasLongSpan;
   }
 
   /**
@@ -175,7 +175,7 @@ final class HistoryExchange {
   /** Returns the history part of the next update for {@code link}. */
   PeerUpdate.History createHistory(SiteLink link, VersionVector requests) {
     VersionVector vector = state.getEpoch().vector();
-    List<HistorySegment> segments = new ArrayList<>();
+    List<HistorySpan> spans = new ArrayList<>();
     PeerUpdate update = link.findLiveUpdate();
     if (update != null && !state.isRolledBack()) {
       VersionVector requested = update.history().requests();
@@ -184,9 +184,8 @@ final class HistoryExchange {
         long firstEpoch = requested.getCounter(index);
         long epochCount = vector.get(actor) - firstEpoch + 1;
         if (epochCount > 0
-            && (epochCount <= MAX_REPEATED_EPOCH_COUNT
-                || startLongSegment(link, actor, firstEpoch))) {
-          segments.add(state.readSegment(actor, firstEpoch, HistorySegment.MAX_EPOCH_COUNT));
+            && (epochCount <= MAX_REPEATED_EPOCH_COUNT || startLongSpan(link, actor, firstEpoch))) {
+          spans.add(state.readSpan(actor, firstEpoch, HistorySpan.MAX_EPOCH_COUNT));
         }
       }
     }
@@ -196,7 +195,7 @@ final class HistoryExchange {
         state.getTerms().dropBefore(last == null ? vector : last.vector()),
         last != null && progress.isMatched(last.actor()),
         requests,
-        segments);
+        spans);
   }
 
   /** Returns the epochs of {@code vector} that every site which is not retired has admitted. */
@@ -264,16 +263,16 @@ final class HistoryExchange {
     return best;
   }
 
-  private boolean startLongSegment(SiteLink link, int actor, long firstEpoch) {
+  private boolean startLongSpan(SiteLink link, int actor, long firstEpoch) {
     long nowNanos = environment.clock().getMonotonicNanos();
     var transfer = new Transfer(link.getSite(), actor);
-    SentSegment sent = longSegments.get(transfer);
+    SentSpan sent = longSpans.get(transfer);
     if (sent != null
         && sent.firstEpoch() == firstEpoch
         && nowNanos - sent.sentNanos() < RESEND_INTERVAL_NANOS) {
       return false;
     }
-    longSegments.put(transfer, new SentSegment(firstEpoch, nowNanos));
+    longSpans.put(transfer, new SentSpan(firstEpoch, nowNanos));
     return true;
   }
 

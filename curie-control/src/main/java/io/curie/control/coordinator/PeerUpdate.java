@@ -72,10 +72,10 @@ public record PeerUpdate(
    */
   public record History(
       VersionVector floors,
-      TermHistory terms,
+      CoordinatorTermHistory terms,
       boolean isMatched,
       VersionVector requests,
-      List<HistorySegment> segments) {}
+      List<HistorySpan> spans) {}
 
   /**
    * The sender's part in catch-ups.
@@ -94,7 +94,7 @@ public record PeerUpdate(
       RoundStatus rounds,
       VersionVector admissibleEpochs,
       @Nullable Pin grantedPin,
-      TermHistory terms,
+      CoordinatorTermHistory terms,
       List<Integer> relayedSites) {
     /** Returns whether {@code grantedPin} holds all epochs of the pin that is in transfer. */
     boolean coversPinOf(CatchUp catchUp) {

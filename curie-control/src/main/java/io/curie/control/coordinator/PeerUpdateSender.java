@@ -100,7 +100,7 @@ final class PeerUpdateSender {
                   catchUpPlanner.getRoundStatus(site),
                   admissibleEpochs,
                   pin,
-                  pin == null ? TermHistory.EMPTY : state.getTerms(),
+                  pin == null ? CoordinatorTermHistory.EMPTY : state.getTerms(),
                   catchUpPlanner.listRelayedSites(site)),
               retirements.getAnnounced(),
               epoch.closedActors(),

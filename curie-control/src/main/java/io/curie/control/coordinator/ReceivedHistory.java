@@ -17,22 +17,20 @@ final class ReceivedHistory {
   /** Per actor, runs of consecutive summaries by first epoch. Runs neither overlap nor touch. */
   private final Map<Integer, TreeMap<Long, List<EpochSummary>>> runsByActor = new TreeMap<>();
 
-  /** Adds the summaries of {@code segment} that lie above {@code admittedEpoch} and are new. */
-  void addSegment(HistorySegment segment, long admittedEpoch) {
+  /** Adds the summaries of {@code span} that lie above {@code admittedEpoch} and are new. */
+  void addSpan(HistorySpan span, long admittedEpoch) {
     TreeMap<Long, List<EpochSummary>> runs =
-        runsByActor.computeIfAbsent(segment.actor(), _ -> new TreeMap<>());
-    long lastEpoch = segment.firstEpoch() + segment.summaries().size() - 1;
-    long epoch =
-        getContiguousEnd(segment.actor(), Math.max(admittedEpoch, segment.firstEpoch() - 1));
+        runsByActor.computeIfAbsent(span.actor(), _ -> new TreeMap<>());
+    long lastEpoch = span.firstEpoch() + span.summaries().size() - 1;
+    long epoch = getContiguousEnd(span.actor(), Math.max(admittedEpoch, span.firstEpoch() - 1));
     while (epoch < lastEpoch) {
-      Map.Entry<Long, List<EpochSummary>> previous = findRun(segment.actor(), epoch);
+      Map.Entry<Long, List<EpochSummary>> previous = findRun(span.actor(), epoch);
       List<EpochSummary> run =
           previous != null
               ? previous.getValue()
               : runs.computeIfAbsent(epoch + 1, _ -> new ArrayList<>());
       epoch++;
-      run.add(
-          EpochSummary.fromBytes(segment.summaries().get((int) (epoch - segment.firstEpoch()))));
+      run.add(EpochSummary.fromBytes(span.summaries().get((int) (epoch - span.firstEpoch()))));
       List<EpochSummary> following = runs.remove(epoch + 1);
       if (following != null) {
         run.addAll(following);
@@ -54,7 +52,7 @@ final class ReceivedHistory {
   }
 
   /** Returns whether a summary up to {@code lastEpoch} has another term than in {@code terms}. */
-  boolean hasOtherBranch(int actor, long lastEpoch, TermHistory terms) {
+  boolean hasOtherBranch(int actor, long lastEpoch, CoordinatorTermHistory terms) {
     TreeMap<Long, List<EpochSummary>> runs = runsByActor.get(actor);
     return runs != null
         && runs.headMap(lastEpoch, true).keySet().stream()
@@ -90,7 +88,7 @@ final class ReceivedHistory {
       int actor = staged.getActor(index);
       long admitted = current.get(actor);
       long limit =
-          Math.min(getContiguousEnd(actor, admitted), admitted + HistorySegment.MAX_EPOCH_COUNT);
+          Math.min(getContiguousEnd(actor, admitted), admitted + HistorySpan.MAX_EPOCH_COUNT);
       if (actor != localActor && staged.getCounter(index) > admitted) {
         bounds = bounds.with(actor, Math.min(staged.getCounter(index), limit));
       }

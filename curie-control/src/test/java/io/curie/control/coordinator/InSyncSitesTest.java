@@ -126,7 +126,8 @@ final class InSyncSitesTest implements Clock {
   private PeerUpdate createUpdate(VersionVector vector) {
     RoundStatus rounds = isTransferring ? new RoundStatus(0, 1, 0) : RoundStatus.IDLE;
     var catchUp =
-        new PeerUpdate.CatchUpState(0, 0, rounds, stagedByPeer, null, TermHistory.EMPTY, List.of());
+        new PeerUpdate.CatchUpState(
+            0, 0, rounds, stagedByPeer, null, CoordinatorTermHistory.EMPTY, List.of());
     return new PeerUpdate(
         CURRENT,
         0,

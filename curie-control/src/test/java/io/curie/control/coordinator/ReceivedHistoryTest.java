@@ -35,7 +35,7 @@ final class ReceivedHistoryTest {
       int origin = random.nextInt(ORIGIN_COUNT);
       int firstEpoch = 1 + random.nextInt(EPOCH_COUNT);
       int lastEpoch = Math.min(EPOCH_COUNT, firstEpoch + random.nextInt(5));
-      history.addSegment(createSegment(origin, firstEpoch, lastEpoch), admitted.get(origin));
+      history.addSpan(createSpan(origin, firstEpoch, lastEpoch), admitted.get(origin));
       VersionVector staged = VersionVector.EMPTY;
       for (int actor = 0; actor < ORIGIN_COUNT; actor++) {
         staged = staged.with(actor, random.nextInt(EPOCH_COUNT + 6));
@@ -63,13 +63,13 @@ final class ReceivedHistoryTest {
     }
   }
 
-  private HistorySegment createSegment(int origin, int firstEpoch, int lastEpoch) {
+  private HistorySpan createSpan(int origin, int firstEpoch, int lastEpoch) {
     List<byte[]> summaries = new ArrayList<>();
     for (int epoch = firstEpoch; epoch <= lastEpoch; epoch++) {
       summaries.add(new EpochSummary(vectors.get(origin).get(epoch), 0, 1).toBytes());
       isReceived[origin][epoch] = true;
     }
-    return new HistorySegment(origin, firstEpoch, summaries);
+    return new HistorySpan(origin, firstEpoch, summaries);
   }
 
   /**

@@ -76,7 +76,8 @@ final class ReplacedPeerTest implements Clock {
     nowNanos += 1_000_000_000;
     VersionVector vector = createVector(actor);
     var history =
-        new PeerUpdate.History(vector, TermHistory.EMPTY, true, VersionVector.EMPTY, List.of());
+        new PeerUpdate.History(
+            vector, CoordinatorTermHistory.EMPTY, true, VersionVector.EMPTY, List.of());
     link.recordUpdate(
         new PeerUpdate(
             actor,

@@ -35,7 +35,7 @@ public sealed interface CatchUpMessage extends PartitionMessage {
 
   /**
    * Acknowledges the chunks up to {@code stagedSequence}, a {@link Position#getSequence}. With a
-   * new {@code generation}, it also restarts the transfer at {@code position}.
+   * new {@code attempt}, it also restarts the transfer at {@code position}.
    *
    * @param sequences what the receiver has applied
    * @param coverage what the receiver has staged from earlier pins
@@ -46,7 +46,7 @@ public sealed interface CatchUpMessage extends PartitionMessage {
       int partition,
       @Fixed long catchUpId,
       @Fixed long pinId,
-      long generation,
+      long attempt,
       VersionVector sequences,
       Coverage coverage,
       Position position,
@@ -65,7 +65,7 @@ public sealed interface CatchUpMessage extends PartitionMessage {
       int partition,
       long catchUpId,
       long pinId,
-      long generation,
+      long attempt,
       @Nullable VersionVector pinSequences,
       @Nullable RecordKey afterKey,
       Position end,
@@ -128,7 +128,7 @@ public sealed interface CatchUpMessage extends PartitionMessage {
         writer.writeLong(pinId);
       }
       writer
-          .writeVarLong(generation)
+          .writeVarLong(attempt)
           .writeNullable(pinSequences, VersionVector::encode)
           .writeNullable(afterKey, RecordKey::encode);
       CatchUpMessagePositionCodec.encode(end, writer);
@@ -141,7 +141,7 @@ public sealed interface CatchUpMessage extends PartitionMessage {
    * acknowledgment. A receiver that lacks one of them has lost it, however slow the link is.
    */
   @Tag(4)
-  record RowProbe(int partition, @Fixed long pinId, long generation, Position sentPosition)
+  record RowProbe(int partition, @Fixed long pinId, long attempt, Position sentPosition)
       implements CatchUpMessage {
     @Override
     public boolean isBulk() {

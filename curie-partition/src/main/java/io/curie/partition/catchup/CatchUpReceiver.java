@@ -36,7 +36,7 @@ public final class CatchUpReceiver {
   private final Queue<Long> arrivalNanos = new ArrayDeque<>();
 
   private @Nullable Long stagedArrivalNanos;
-  private long generation;
+  private long attempt;
   private Position proposedPosition;
   private long remainingRowCount = -1;
 
@@ -70,7 +70,7 @@ public final class CatchUpReceiver {
     proposer = new ChunkProposer(work, host, rows, this::recordStagedChunk);
     catchUpId = rows.getCatchUpId();
     pinId = rows.getTransfer().getPinId();
-    generation = environment.random().nextInt(1 << 20);
+    attempt = environment.random().nextInt(1 << 20);
     proposedPosition = rows.getTransfer().getPosition();
   }
 
@@ -120,7 +120,7 @@ public final class CatchUpReceiver {
 
   public void receive(RowProbe probe) {
     if (probe.pinId() == pinId && rows.getTransfer().getPinId() == pinId) {
-      if (probe.generation() == generation && !probe.sentPosition().equals(proposedPosition)) {
+      if (probe.attempt() == attempt && !probe.sentPosition().equals(proposedPosition)) {
         restart();
       }
       sendPosition();
@@ -132,7 +132,7 @@ public final class CatchUpReceiver {
   }
 
   public void receive(RowChunk chunk) {
-    if (chunk.pinId() != pinId || chunk.generation() != generation) {
+    if (chunk.pinId() != pinId || chunk.attempt() != attempt) {
       return;
     }
     if (!chunk.follows(proposedPosition)) {
@@ -163,7 +163,7 @@ public final class CatchUpReceiver {
 
   /** Resumes after the last proposed chunk, which is staged unless this leader is deposed. */
   private void restart() {
-    generation++;
+    attempt++;
   }
 
   private void sendRequest() {
@@ -183,7 +183,7 @@ public final class CatchUpReceiver {
               partition,
               catchUpId,
               pinId,
-              generation,
+              attempt,
               deltas.getAppliedSequences(),
               rows.getTransfer().getCoverage(),
               proposedPosition,

@@ -95,7 +95,7 @@ final class ChunkReader {
         request.partition(),
         request.catchUpId(),
         request.pinId(),
-        request.generation(),
+        request.attempt(),
         afterKey == null ? state.getSequences() : null,
         afterKey,
         position,

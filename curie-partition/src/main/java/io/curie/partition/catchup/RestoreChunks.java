@@ -58,7 +58,7 @@ public final class RestoreChunks {
         partition,
         /* catchUpId= */ restoreId,
         /* pinId= */ restoreId,
-        /* generation= */ 0,
+        /* attempt= */ 0,
         afterKey == null ? sequences : null,
         afterKey,
         position,

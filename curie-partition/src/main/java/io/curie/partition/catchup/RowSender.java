@@ -16,7 +16,7 @@ import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Sends one generation of a transfer from a pinned state. Other threads read and encode it. */
+/** Sends one attempt of a transfer from a pinned state. Other threads read and encode it. */
 final class RowSender {
   private static final long PROBE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -26,7 +26,7 @@ final class RowSender {
   private final Address receiver;
   private final int partition;
   private final long pinId;
-  private final long generation;
+  private final long attempt;
   private final RowWindow.Flow flow;
   private final LargeMessageLimit largeMessages;
   private final Supplier<ChunkReader> readerFactory;
@@ -64,7 +64,7 @@ final class RowSender {
     this.receiver = receiver;
     partition = request.partition();
     pinId = request.pinId();
-    generation = request.generation();
+    attempt = request.attempt();
     boolean isFullSync =
         request.position().isFullSync()
             || state.needsFullSync(request.sequences(), request.coverage());
@@ -82,7 +82,7 @@ final class RowSender {
   boolean isServing(Address requester, RowRequest request) {
     // A receiver that still asks a finished sender for rows has followed another one's chunks.
     return receiver.equals(requester)
-        && generation == request.generation()
+        && attempt == request.attempt()
         && (!isClosed || request.position().isEnd());
   }
 
@@ -108,7 +108,7 @@ final class RowSender {
       lastSendNanos = nowNanos;
       linksBySite
           .apply(receiver.site())
-          .send(new RowProbe(partition, pinId, generation, sentPosition));
+          .send(new RowProbe(partition, pinId, attempt, sentPosition));
     }
   }
 

@@ -103,9 +103,9 @@ final class Version3Parts {
     copyValue(row, Version3PartsDeltasCodec::decode, deltas);
     copyChangeIndex();
     copyCatchUp();
-    long generation = row.readVarLong();
+    long period = row.readVarLong();
     idempotency
-        .writeVarLong(generation)
+        .writeVarLong(period)
         .writeBoolean(row.readBoolean())
         .writeBoolean(row.readBoolean());
     writes.writeVarLong(row.readVarLong()).writeVarLong(row.readVarLong());
@@ -125,7 +125,7 @@ final class Version3Parts {
     } else {
       writeFinishedCommand();
       // The outcomes of format versions 1 and 2 expire with the second rotation.
-      idempotency.writeVarLong(generation + 2);
+      idempotency.writeVarLong(period + 2);
     }
   }
 

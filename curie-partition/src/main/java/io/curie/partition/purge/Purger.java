@@ -25,8 +25,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Removes erased data from a shard's files, for all queued partitions at once. It drops their old
- * deltas, Raft entries and index terms, checkpoints, replaces the log segments, and rewrites the
- * data files.
+ * deltas, Raft entries and index terms, checkpoints, replaces the log files, and rewrites the data
+ * files.
  */
 public final class Purger {
   /** The partition replicas of the shard. */
@@ -199,25 +199,27 @@ public final class Purger {
         && !groups.holdsEntry(target.partition(), target.logIndex());
   }
 
-  /** A follower may apply an entry that it has yet to write, which must not reach a new segment. */
+  /**
+   * A follower may apply an entry that it has yet to write, which must not reach a new log file.
+   */
   private void awaitLogWrite(List<Integer> partitions) {
     long position = log.getEndPosition();
-    waitUntil(() -> log.getDurablePosition() >= position, () -> replaceLogSegments(partitions));
+    waitUntil(() -> log.getDurablePosition() >= position, () -> replaceLogFiles(partitions));
   }
 
-  private void replaceLogSegments(List<Integer> partitions) {
-    log.startReplacingSegments();
-    // The old segments receive records until a new one is allocated, so they need a later
+  private void replaceLogFiles(List<Integer> partitions) {
+    log.startReplacingLogFiles();
+    // The old log files receive records until a new one is allocated, so they need a later
     // checkpoint.
     waitUntil(
-        log::hasLeftObsoleteSegments,
+        log::hasLeftObsoleteLogFiles,
         () -> groups.requestCheckpoint(() -> awaitOldReaders(partitions)));
   }
 
   private void awaitOldReaders(List<Integer> partitions) {
     long snapshotCount = store.getOpenedSnapshotCount();
     waitUntil(
-        () -> log.finishReplacingSegments() && !store.hasOpenSnapshotAmongFirst(snapshotCount),
+        () -> log.finishReplacingLogFiles() && !store.hasOpenSnapshotAmongFirst(snapshotCount),
         () -> rewriteFiles(partitions));
   }
 

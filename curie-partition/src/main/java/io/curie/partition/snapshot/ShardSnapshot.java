@@ -43,7 +43,7 @@ final class ShardSnapshot {
   private final List<FrozenRecords> frames = new ArrayList<>();
   private final long startNanos;
   private long heldBytes;
-  private int timerGeneration;
+  private int timerRevision;
   private boolean isClosed;
 
   ShardSnapshot(Environment environment, IndexStore indexes, LongPredicate hasMemoryFor) {
@@ -72,11 +72,11 @@ final class ShardSnapshot {
     replicas.put(partition, replica);
     waitingReplicas.add(new Waiting(replica, atPin));
     if (waitingReplicas.size() == 1) {
-      int generation = timerGeneration;
+      int revision = timerRevision;
       scheduler.schedule(
           FRAME_DELAY.multipliedBy(1L << Math.min(frames.size(), 4)),
           () -> {
-            if (generation == timerGeneration) {
+            if (revision == timerRevision) {
               freezeWaitingReplicas();
             }
           });
@@ -94,7 +94,7 @@ final class ShardSnapshot {
    * Starts a frame for the replicas that have none. It must precede the admission of a catch-up.
    */
   void freezeWaitingReplicas() {
-    timerGeneration++;
+    timerRevision++;
     long frameBytes = indexes.estimateFrozenBytes();
     List<SnapshotReplica> members = new ArrayList<>();
     List<Rewind> rewinds = new ArrayList<>();

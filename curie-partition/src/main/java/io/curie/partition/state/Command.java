@@ -141,7 +141,7 @@ public sealed interface Command {
     }
   }
 
-  /** Starts a new generation of idempotency records, and drops the one before the last. */
+  /** Starts a new period of idempotency records, and drops the one before the last. */
   @Tag(7)
   record RotateIdempotency() implements Command {}
 

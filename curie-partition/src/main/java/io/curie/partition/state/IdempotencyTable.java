@@ -14,10 +14,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The outcomes of recent writes, by {@link WriteId}. Part of the replicated state. Records expire
- * by generation, with one range deletion, so each lives for one to two rotation periods.
+ * by period, with one range deletion, so each lives for one to two periods.
  *
- * <p>Row in {@link StoreTable#IDEMPOTENCY}: partition, generation, {@link WriteId.Group}; the value
- * is an {@link OutcomeGroup}. A group moves to the current generation when it is used.
+ * <p>Row in {@link StoreTable#IDEMPOTENCY}: partition, period, {@link WriteId.Group}; the value is
+ * an {@link OutcomeGroup}. A group moves to the current period when it is used.
  */
 final class IdempotencyTable {
   private static final int MAX_OPEN_GROUP_COUNT = 256;
@@ -30,10 +30,7 @@ final class IdempotencyTable {
 
   @Encoded
   record Saved(
-      long generation,
-      boolean hasCurrentRecords,
-      boolean hasPreviousRecords,
-      long version2EndGeneration) {}
+      long period, boolean hasCurrentRecords, boolean hasPreviousRecords, long version2EndPeriod) {}
 
   private final Store store;
   private final int partition;
@@ -42,33 +39,32 @@ final class IdempotencyTable {
   private final SequencedMap<WriteId.Group, OutcomeGroup> openGroups =
       new LinkedHashMap<>(16, 0.75f, true);
 
-  private long generation;
+  private long period;
   private boolean hasCurrentRecords;
   private boolean hasPreviousRecords;
 
   /**
-   * The first generation in which the outcomes of format versions 1 and 2 have expired. It affects
-   * no command's result, and may differ between replicas.
+   * The first period in which the outcomes of format versions 1 and 2 have expired. It affects no
+   * command's result, and may differ between replicas.
    */
-  private long version2EndGeneration;
+  private long version2EndPeriod;
 
   IdempotencyTable(Store store, int partition, @Nullable Saved saved) {
     this.store = store;
     this.partition = partition;
     if (saved != null) {
-      generation = saved.generation();
+      period = saved.period();
       hasCurrentRecords = saved.hasCurrentRecords();
       hasPreviousRecords = saved.hasPreviousRecords();
       // An empty table does not rotate, so its saved end may lie ahead although all have expired.
-      int liveGenerationCount = hasCurrentRecords ? 2 : hasPreviousRecords ? 1 : 0;
-      version2EndGeneration =
-          Math.min(saved.version2EndGeneration(), generation + liveGenerationCount);
+      int livePeriodCount = hasCurrentRecords ? 2 : hasPreviousRecords ? 1 : 0;
+      version2EndPeriod = Math.min(saved.version2EndPeriod(), period + livePeriodCount);
     }
   }
 
-  /** Records that the current generation may have outcomes of format version 1 or 2. */
+  /** Records that the current period may have outcomes of format version 1 or 2. */
   void markVersion2Outcomes() {
-    version2EndGeneration = generation + 2;
+    version2EndPeriod = period + 2;
   }
 
   /**
@@ -76,7 +72,7 @@ final class IdempotencyTable {
    * 2 applied. Those stored its outcome under a hash of its position, where no retry finds it.
    */
   boolean mayRepeatVersion2Bulk(WriteId id) {
-    if (generation >= version2EndGeneration) {
+    if (period >= version2EndPeriod) {
       return false;
     }
     Outcome outcome = readGroup(id.group()).find(id.slot());
@@ -85,7 +81,7 @@ final class IdempotencyTable {
 
   Saved save() {
     closeGroups(0);
-    return new Saved(generation, hasCurrentRecords, hasPreviousRecords, version2EndGeneration);
+    return new Saved(period, hasCurrentRecords, hasPreviousRecords, version2EndPeriod);
   }
 
   boolean isEmpty() {
@@ -113,9 +109,9 @@ final class IdempotencyTable {
     if (outcomes != null) {
       return outcomes;
     }
-    byte[] row = store.get(StoreTable.IDEMPOTENCY, getRowKey(generation, group));
+    byte[] row = store.get(StoreTable.IDEMPOTENCY, getRowKey(period, group));
     if (row == null && hasPreviousRecords) {
-      row = store.get(StoreTable.IDEMPOTENCY, getRowKey(generation - 1, group));
+      row = store.get(StoreTable.IDEMPOTENCY, getRowKey(period - 1, group));
     }
     return row == null ? new OutcomeGroup() : OutcomeGroup.fromBytes(row);
   }
@@ -145,10 +141,10 @@ final class IdempotencyTable {
   void loadOutcome(WriteId id) {
     WriteId.Group group = id.group();
     if (!openGroups.containsKey(group)) {
-      byte[] rowKey = getRowKey(generation, group);
+      byte[] rowKey = getRowKey(period, group);
       store.load(
           StoreTable.IDEMPOTENCY,
-          hasPreviousRecords ? List.of(rowKey, getRowKey(generation - 1, group)) : List.of(rowKey),
+          hasPreviousRecords ? List.of(rowKey, getRowKey(period - 1, group)) : List.of(rowKey),
           () -> {});
     }
   }
@@ -156,9 +152,9 @@ final class IdempotencyTable {
   void rotate() {
     closeGroups(0);
     if (hasPreviousRecords) {
-      store.deletePrefix(StoreTable.IDEMPOTENCY, startRowKey(generation - 1).toByteArray());
+      store.deletePrefix(StoreTable.IDEMPOTENCY, startRowKey(period - 1).toByteArray());
     }
-    generation++;
+    period++;
     hasPreviousRecords = hasCurrentRecords;
     hasCurrentRecords = false;
   }
@@ -173,18 +169,18 @@ final class IdempotencyTable {
   private void closeGroup(WriteId.Group group) {
     OutcomeGroup outcomes = openGroups.remove(group);
     if (outcomes != null && !outcomes.isEmpty()) {
-      store.put(StoreTable.IDEMPOTENCY, getRowKey(generation, group), outcomes.toBytes());
+      store.put(StoreTable.IDEMPOTENCY, getRowKey(period, group), outcomes.toBytes());
       hasCurrentRecords = true;
     }
   }
 
-  private byte[] getRowKey(long keyGeneration, WriteId.Group group) {
-    ByteWriter writer = startRowKey(keyGeneration);
+  private byte[] getRowKey(long keyPeriod, WriteId.Group group) {
+    ByteWriter writer = startRowKey(keyPeriod);
     group.encode(writer);
     return writer.toByteArray();
   }
 
-  private ByteWriter startRowKey(long keyGeneration) {
-    return new ByteWriter().writeShort(partition).writeVarLong(keyGeneration);
+  private ByteWriter startRowKey(long keyPeriod) {
+    return new ByteWriter().writeShort(partition).writeVarLong(keyPeriod);
   }
 }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class PartitionSnapshot implements SnapshotSource {
   /** The order is part of the wire format. */
   private enum Section {
-    GENERATION(StoreTable.METADATA),
+    REVISION(StoreTable.METADATA),
     RECORDS(StoreTable.RECORDS),
     STAGING(StoreTable.STAGING),
     STREAMS(StoreTable.STREAMS),
@@ -37,7 +37,7 @@ public final class PartitionSnapshot implements SnapshotSource {
 
     byte[] getKeyPrefix(int partition) {
       return switch (this) {
-        case GENERATION -> RecordStore.getGenerationKey(partition);
+        case REVISION -> RecordStore.getRevisionKey(partition);
         case STATE -> SavedParts.getKeyPrefix(partition);
         default -> StoreKeys.getPartitionPrefix(partition);
       };
@@ -94,7 +94,7 @@ public final class PartitionSnapshot implements SnapshotSource {
       byte[] key = reader.readBytes();
       byte[] value = reader.readBytes();
       switch (section) {
-        case GENERATION -> records.installGeneration(partition, value);
+        case REVISION -> records.installRevision(partition, value);
         case RECORDS -> {
           boolean isErased = records.installRecordRow(partition, key, value);
           if (isErased) {

@@ -9,5 +9,5 @@ import io.curie.runtime.PartitionMessage;
  * need not be durable yet, so only a {@link StreamMessage.Status} permits pruning.
  */
 @Encoded
-public record Acknowledgment(int partition, @Fixed int actor, long generation, long sequence)
+public record Acknowledgment(int partition, @Fixed int actor, long subscriptionId, long sequence)
     implements PartitionMessage {}

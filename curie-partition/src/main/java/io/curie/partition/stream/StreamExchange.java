@@ -114,7 +114,7 @@ public final class StreamExchange {
       // The batch counts although it has outlasted the link's timeout.
       receiver.selectSource(links);
     }
-    if (receiver.getGeneration(link) != 0 && receiver.receivePart(part)) {
+    if (receiver.getSubscriptionId(link) != 0 && receiver.receivePart(part)) {
       sendStatus(link);
     }
     receiver.sendAcknowledgment(partition);
@@ -317,14 +317,14 @@ public final class StreamExchange {
     }
     for (Map.Entry<Integer, StreamReceiver> receiver : receivers.entrySet()) {
       int actor = receiver.getKey();
-      long generation = receiver.getValue().getGeneration(link);
-      if (generation != sent.subscriptions().get(actor)) {
+      long subscriptionId = receiver.getValue().getSubscriptionId(link);
+      if (subscriptionId != sent.subscriptions().get(actor)) {
         return true;
       }
       // A relayed epoch is admitted only once the statuses have compared it.
       boolean isRelayed =
           actor != received.actor()
-              && (generation != 0 || received.subscriptions().get(actor) != 0);
+              && (subscriptionId != 0 || received.subscriptions().get(actor) != 0);
       if (isRelayed
           && !verifier.getClosedActors().contains(actor)
           && receiver.getValue().getSealedEpoch()
@@ -354,7 +354,7 @@ public final class StreamExchange {
             receivedSequences,
             hasAllSeals,
             getSealedEpochs(),
-            collect(receiver -> receiver.getGeneration(link)),
+            collect(receiver -> receiver.getSubscriptionId(link)),
             verifier.getAdmittedEpochs(),
             link.getComparedEpochs(),
             verifier.listTips(),

@@ -26,8 +26,8 @@ public sealed interface StreamMessage extends Message {
    * @param isRestartAcknowledged see {@link StreamExchange#isRestartAcknowledged}
    * @param hasAllSeals whether the sender's site can admit no epoch on an earlier leader's seals
    * @param sealedEpochs per actor, the last epoch whose deltas the sender holds completely
-   * @param subscriptions for each actor whose deltas the destination shall send, a generation. A
-   *     new generation restarts the stream after {@code receivedSequences}.
+   * @param subscriptions for each actor whose deltas the destination shall send, a subscription id.
+   *     A new subscription id restarts the stream after {@code receivedSequences}.
    * @param comparedEpochs per actor, the last epoch up to which the sender has found the same
    *     deltas in the destination's last status
    */
@@ -83,23 +83,24 @@ public sealed interface StreamMessage extends Message {
    * The deltas and seals of several subscriptions. Sites that are due the same runs get the same
    * message, which the transport compresses once.
    *
-   * @param generationsBySite for each destination, the generation of each run's subscription
+   * @param subscriptionIdsBySite for each destination, the id of each run's subscription
    */
   @Tag(1)
-  record Batch(List<SealedRun> runs, Map<Integer, List<Long>> generationsBySite)
+  record Batch(List<SealedRun> runs, Map<Integer, List<Long>> subscriptionIdsBySite)
       implements StreamMessage {
-    /** Returns whether this message has a generation of {@code site} for each run. */
+    /** Returns whether this message has a subscription id of {@code site} for each run. */
     public boolean isAddressedTo(int site) {
-      return generationsBySite.getOrDefault(site, List.of()).size() == runs.size();
+      return subscriptionIdsBySite.getOrDefault(site, List.of()).size() == runs.size();
     }
 
     public BatchPart getPart(int site, int index) {
-      return new BatchPart(requireNonNull(generationsBySite.get(site)).get(index), runs.get(index));
+      return new BatchPart(
+          requireNonNull(subscriptionIdsBySite.get(site)).get(index), runs.get(index));
     }
 
     @Override
     public boolean isMulticast() {
-      return generationsBySite.size() > 1;
+      return subscriptionIdsBySite.size() > 1;
     }
 
     /** A status that waited behind megabytes of deltas would make the link count as down. */

@@ -80,13 +80,14 @@ public final class StreamOutbox {
 
   private void sendBatch(
       List<SealedRun> runs, Map<Address, List<BatchPart>> group, int startIndex, int endIndex) {
-    Map<Integer, List<Long>> generationsBySite = new TreeMap<>();
+    Map<Integer, List<Long>> subscriptionIdsBySite = new TreeMap<>();
     group.forEach(
         (destination, siteParts) ->
-            generationsBySite.put(
+            subscriptionIdsBySite.put(
                 destination.site(),
-                Lists.transform(siteParts.subList(startIndex, endIndex), BatchPart::generation)));
-    var batch = new StreamMessage.Batch(runs.subList(startIndex, endIndex), generationsBySite);
+                Lists.transform(
+                    siteParts.subList(startIndex, endIndex), BatchPart::subscriptionId)));
+    var batch = new StreamMessage.Batch(runs.subList(startIndex, endIndex), subscriptionIdsBySite);
     group.keySet().forEach(destination -> environment.network().send(destination, batch));
   }
 

@@ -33,7 +33,7 @@ final class StreamReceiver {
   private @Nullable PeerLink subscribedLink;
 
   private long lastSourceNanos;
-  private long generation;
+  private long subscriptionId;
   private long proposedSequence;
   private long acknowledgedSequence;
 
@@ -67,17 +67,17 @@ final class StreamReceiver {
     this.deltas = deltas;
     this.stager = stager;
     window = new AdmissionWindow(actor, deltas, budget);
-    // A random start keeps the generations of successive leaders apart.
-    generation = environment.random().nextInt(1 << 20);
+    // A random start keeps the subscription ids of successive leaders apart.
+    subscriptionId = environment.random().nextInt(1 << 20);
   }
 
   @Nullable PeerLink getSource() {
     return source;
   }
 
-  /** Returns the generation of the subscription at {@code link}, or 0 if there is none. */
-  long getGeneration(PeerLink link) {
-    return link.equals(subscribedLink) ? generation : 0;
+  /** Returns the id of the subscription at {@code link}, or 0 if there is none. */
+  long getSubscriptionId(PeerLink link) {
+    return link.equals(subscribedLink) ? subscriptionId : 0;
   }
 
   /** Returns a site that has applied the deltas of a gap, or null. */
@@ -206,7 +206,7 @@ final class StreamReceiver {
 
   /** Requests the stream again from the last delta that is durable here. */
   void restart() {
-    generation++;
+    subscriptionId++;
     proposedSequence = 0;
     acknowledgedSequence = 0;
   }
@@ -221,7 +221,7 @@ final class StreamReceiver {
       unstagedBytes = 0;
     }
     if (run.firstSequence() > proposedSequence + 1) {
-      if (part.generation() != generation) {
+      if (part.subscriptionId() != subscriptionId) {
         return false;
       }
       restart();
@@ -240,7 +240,7 @@ final class StreamReceiver {
     if (source != null && content.sealedEpoch() > getSealedEpoch()) {
       pendingEpoch = content.sealedEpoch();
       pendingSequence = content.sealedSequence();
-      if (part.generation() == generation && source.isStreamActive(actor)) {
+      if (part.subscriptionId() == subscriptionId && source.isStreamActive(actor)) {
         originEpoch = pendingEpoch;
       }
     }
@@ -262,7 +262,7 @@ final class StreamReceiver {
             : deltas.getReceivedSequence(actor);
     if (sequence > acknowledgedSequence) {
       acknowledgedSequence = sequence;
-      source.sendAcknowledgment(new Acknowledgment(partition, actor, generation, sequence));
+      source.sendAcknowledgment(new Acknowledgment(partition, actor, subscriptionId, sequence));
     }
   }
 

@@ -24,7 +24,7 @@ final class StreamSender {
   private static final int SHARE_TO_MIN_WINDOW_RATIO = 64;
 
   private static final class Subscription {
-    final long generation;
+    final long subscriptionId;
     final SendWindow.Flow window;
     long sentSequence;
     long sentEpoch = -1;
@@ -38,12 +38,13 @@ final class StreamSender {
 
     /**
      * The receiver has almost certainly dropped such a subscription, but a status that was queued
-     * at the cut still names it. Deltas sent for it would be sent again for the next generation.
+     * at the cut still names it. Deltas sent for it would be sent again for the next subscription
+     * id.
      */
     boolean predatesCut;
 
-    Subscription(long generation, SendWindow.Flow window) {
-      this.generation = generation;
+    Subscription(long subscriptionId, SendWindow.Flow window) {
+      this.subscriptionId = subscriptionId;
       this.window = window;
     }
   }
@@ -79,15 +80,15 @@ final class StreamSender {
   }
 
   void receiveStatus(Status status) {
-    VersionVector generations = status.subscriptions();
+    VersionVector subscriptionIds = status.subscriptions();
     subscriptions
         .entrySet()
-        .removeIf(entry -> entry.getValue().generation != generations.get(entry.getKey()));
-    for (int index = 0; index < generations.size(); index++) {
-      int actor = generations.getActor(index);
-      long generation = generations.getCounter(index);
+        .removeIf(entry -> entry.getValue().subscriptionId != subscriptionIds.get(entry.getKey()));
+    for (int index = 0; index < subscriptionIds.size(); index++) {
+      int actor = subscriptionIds.getActor(index);
+      long subscriptionId = subscriptionIds.getCounter(index);
       Subscription subscription =
-          subscriptions.computeIfAbsent(actor, _ -> new Subscription(generation, openFlow()));
+          subscriptions.computeIfAbsent(actor, _ -> new Subscription(subscriptionId, openFlow()));
       long receivedSequence = status.receivedSequences().get(actor);
       subscription.window.acknowledge(receivedSequence);
       subscription.acknowledgedSequence =
@@ -106,7 +107,7 @@ final class StreamSender {
   /** Returns whether sealed deltas were waiting for the window. */
   boolean receiveAcknowledgment(Acknowledgment acknowledgment) {
     Subscription subscription = subscriptions.get(acknowledgment.actor());
-    if (subscription == null || subscription.generation != acknowledgment.generation()) {
+    if (subscription == null || subscription.subscriptionId != acknowledgment.subscriptionId()) {
       return false;
     }
     subscription.window.acknowledge(acknowledgment.sequence());
@@ -165,7 +166,7 @@ final class StreamSender {
               ? verifier.findBranchId(actor, run.getLastSequence())
               : BranchTip.UNKNOWN_BRANCH;
       var content = new SealedRun(partition, run, sealedEpoch, stagedSequence, branchId);
-      link.sendPart(new BatchPart(subscription.generation, content));
+      link.sendPart(new BatchPart(subscription.subscriptionId, content));
       if (run.entries().isEmpty()) {
         return;
       }

@@ -21,7 +21,7 @@ final class RangeDigestTest {
       List.of(RecordKey.of("cases", "a"), RecordKey.of("cases", "b"));
 
   @Test
-  void replicasWithDifferentSegmentsHashTheSameRange() {
+  void replicasWithDifferentFragmentsHashTheSameRange() {
     List<Delta> deltas = createDeltas(120);
     RecordStore first = createReplica(deltas, 1);
     RecordStore second = createReplica(deltas, deltas.size());

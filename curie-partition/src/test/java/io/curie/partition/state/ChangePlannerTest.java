@@ -56,7 +56,7 @@ final class ChangePlannerTest implements ReplicaListener {
     assertThat(writeUsesWorker(Update.builder().set("status", "closed"))).isFalse();
     assertThat(writeUsesWorker(Update.builder().unset("tags"))).isTrue();
 
-    assertThat(state.getRecord(KEY).isSegmented()).isFalse();
+    assertThat(state.getRecord(KEY).isFragmented()).isFalse();
     assertThat(getCount()).isEqualTo(2);
   }
 

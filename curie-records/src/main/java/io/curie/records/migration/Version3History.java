@@ -8,7 +8,7 @@ import io.curie.storage.StoreTable;
 public final class Version3History {
   private Version3History() {}
 
-  /** Deletes the state at {@code 't'} and the segments under {@code 'u'}, if they exist. */
+  /** Deletes the state at {@code 't'} and the extents under {@code 'u'}, if they exist. */
   public static void deleteRows(Store store, int partition) {
     byte[] stateKey = new ByteWriter().writeShort(partition).writeByte('t').toByteArray();
     if (store.get(StoreTable.STREAMS, stateKey) != null) {

@@ -1,7 +1,7 @@
 package io.curie.shard.query;
 
+import io.curie.control.api.CoordinatorTermMark;
 import io.curie.control.api.Epoch;
-import io.curie.control.api.TermMark;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
@@ -53,7 +53,7 @@ public final class ChangeFeedRead {
   private final Map<String, Change> changesByKey = new LinkedHashMap<>();
   private final FeedWatcher watcher;
   private final FeedProgress progress;
-  private final List<TermMark> foreignMarks;
+  private final List<CoordinatorTermMark> foreignMarks;
   private @Nullable PageCursor scanCursor;
 
   /** Set while consecutive rounds find only changes of other tables. */
@@ -103,14 +103,14 @@ public final class ChangeFeedRead {
   private void checkBranches(long deadlineNanos) {
     Epoch latest = watcher.getEpochs().getLatestEpoch();
     boolean isUndecided = false;
-    for (TermMark mark : foreignMarks) {
-      TermMark.Match match = watcher.getEpochs().matchTermMark(mark);
-      if (match == TermMark.Match.OTHER_BRANCH) {
+    for (CoordinatorTermMark mark : foreignMarks) {
+      CoordinatorTermMark.Match match = watcher.getEpochs().matchTermMark(mark);
+      if (match == CoordinatorTermMark.Match.OTHER_BRANCH) {
         callback.accept(ChangeExecutor.CURSOR_EXPIRED);
         return;
       }
       isUndecided |=
-          match == TermMark.Match.UNDECIDED
+          match == CoordinatorTermMark.Match.UNDECIDED
               && (latest == null || mark.epoch() <= latest.vector().get(mark.actor()));
     }
     if (!isUndecided) {

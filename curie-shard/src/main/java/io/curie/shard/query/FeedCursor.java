@@ -1,6 +1,6 @@
 package io.curie.shard.query;
 
-import io.curie.control.api.TermMark;
+import io.curie.control.api.CoordinatorTermMark;
 import io.curie.crdt.Actor;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.ByteReader;
@@ -34,7 +34,7 @@ record FeedCursor(
   record Extension(
       ScanSegment segment,
       VersionVector completeEpochs,
-      List<TermMark> termMarks,
+      List<CoordinatorTermMark> termMarks,
       long refreshEpoch,
       @Nullable VersionVector movedEpochs) {
     static Extension createInitial(ScanSegment segment, @Nullable VersionVector movedEpochs) {

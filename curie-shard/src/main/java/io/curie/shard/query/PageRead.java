@@ -70,13 +70,13 @@ final class PageRead {
    *
    * @param cursor null if no row follows
    * @param fanOut for an unordered first page, how many shards would very likely fill it
-   * @param baselines those of {@code cursor}'s group; see {@link #trackTerms}
+   * @param savepoints those of {@code cursor}'s group; see {@link #trackTerms}
    */
   record Result(
       List<Row> rows,
       @Nullable PageCursor cursor,
       int fanOut,
-      @Nullable GroupBaselines baselines) {}
+      @Nullable GroupSavepoints savepoints) {}
 
   private static final int MAX_GROUP_RESTART_COUNT = 2;
 
@@ -109,7 +109,7 @@ final class PageRead {
   private final BitSet unvisited;
   private BitSet current;
   private @Nullable IndexHit position;
-  private @Nullable GroupBaselines baselines;
+  private @Nullable GroupSavepoints savepoints;
   private boolean tracksTerms;
 
   /** Whether an earlier page has listed keys of the {@link #current} group. */
@@ -152,22 +152,22 @@ final class PageRead {
   /**
    * Keeps each key under one term, for a query in which a key can change its term and still match.
    *
-   * @param cursorBaselines null if the cursor's group, if any, was started without baselines
-   * @throws CurieException if keys of that group were listed without this site's baselines
+   * @param cursorSavepoints null if the cursor's group, if any, was started without savepoints
+   * @throws CurieException if keys of that group were listed without this site's savepoints
    */
-  void trackTerms(@Nullable GroupBaselines cursorBaselines) {
-    if (isGroupResumed && (cursorBaselines == null || cursorBaselines.site() != getSite())) {
+  void trackTerms(@Nullable GroupSavepoints cursorSavepoints) {
+    if (isGroupResumed && (cursorSavepoints == null || cursorSavepoints.site() != getSite())) {
       throw OTHER_SITE.toException();
     }
     tracksTerms = true;
-    baselines = isGroupResumed ? cursorBaselines : GroupBaselines.PENDING;
+    savepoints = isGroupResumed ? cursorSavepoints : GroupSavepoints.PENDING;
   }
 
   void startRound() {
     if (current.isEmpty()) {
       current = selectGroup();
       unvisited.andNot(current);
-      baselines = tracksTerms ? GroupBaselines.PENDING : null;
+      savepoints = tracksTerms ? GroupSavepoints.PENDING : null;
       isGroupResumed = false;
       groupStartRowCount = rows.size();
     } else if (position != null && !(parameters.source() instanceof PageSource.Matches)) {
@@ -191,7 +191,7 @@ final class PageRead {
                 parameters.fields(),
                 parameters.omitsContext(),
                 parameters.minEpoch(),
-                baselines == null ? null : baselines.selectBaselines(current, subset)),
+                savepoints == null ? null : savepoints.selectSavepoints(current, subset)),
         this::verifyParts,
         failure -> {
           if (failure.equals(IndexQuery.HISTORY_MISSING)) {
@@ -209,17 +209,17 @@ final class PageRead {
   }
 
   private void verifyParts(List<Part<ReplicaReply.Page>> parts) {
-    if (baselines != null && baselines.isPending()) {
-      baselines = GroupBaselines.fromParts(parts, getSite());
+    if (savepoints != null && savepoints.isPending()) {
+      savepoints = GroupSavepoints.fromParts(parts, getSite());
     }
-    if (baselines != null && baselines.digest() != GroupBaselines.computeDigest(parts)) {
+    if (savepoints != null && savepoints.digest() != GroupSavepoints.computeDigest(parts)) {
       restartGroup();
     } else {
       mergeParts(parts);
     }
   }
 
-  /** Reads the group again with new baselines, unless an earlier page depends on the lost ones. */
+  /** Reads the group again with new savepoints, unless an earlier page depends on the lost ones. */
   private void restartGroup() {
     if (isGroupResumed || ++groupRestartCount > MAX_GROUP_RESTART_COUNT) {
       onFailure.accept(isGroupResumed ? IndexQuery.HISTORY_MISSING : TOO_MANY_CHANGES);
@@ -229,7 +229,7 @@ final class PageRead {
       sizeBytes -= getResponseBytes(rows.removeLast());
     }
     position = null;
-    baselines = GroupBaselines.PENDING;
+    savepoints = GroupSavepoints.PENDING;
     reservation.shrinkTo(sizeBytes);
     startRound();
   }
@@ -291,7 +291,7 @@ final class PageRead {
   }
 
   private void finishPage(@Nullable PageCursor cursor) {
-    onSuccess.accept(new Result(rows, cursor, estimateFanOut(parameters.limit() + 1), baselines));
+    onSuccess.accept(new Result(rows, cursor, estimateFanOut(parameters.limit() + 1), savepoints));
   }
 
   /** Returns whether a scan's round has ended at a key after its last row. */

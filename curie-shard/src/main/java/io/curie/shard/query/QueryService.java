@@ -280,7 +280,7 @@ public final class QueryService {
   /**
    * Continues at {@code token}, or if that is null, starts to read {@code partitions}.
    *
-   * <pre>token payload = PageCursor [GroupBaselines]</pre>
+   * <pre>token payload = PageCursor [GroupSavepoints]</pre>
    */
   private void readPage(
       PageRead.Parameters parameters,
@@ -290,12 +290,12 @@ public final class QueryService {
       ResponseFactory responseFactory) {
     PageSource source = parameters.source();
     PageCursor cursor = PageCursor.createInitial(partitions);
-    GroupBaselines baselines = null;
+    GroupSavepoints savepoints = null;
     if (token != null) {
       ByteReader payload =
           tokens.verify(getScope(source), token, "cursor is malformed or belongs to another query");
       cursor = PageCursorCodec.decode(payload);
-      baselines = payload.hasRemaining() ? GroupBaselinesCodec.decode(payload) : null;
+      savepoints = payload.hasRemaining() ? GroupSavepointsCodec.decode(payload) : null;
     }
     Reservation reservation = siteClient.replies().createReservation();
     Consumer<Response> respond = reservation.releaseBefore(callback);
@@ -313,7 +313,7 @@ public final class QueryService {
     if (source instanceof PageSource.Matches(IndexDefinition index, Where where, _)
         && siteClient.snapshot() == null
         && where.countFixedFields(index.fields()) < index.fields().size()) {
-      read.trackTerms(baselines);
+      read.trackTerms(savepoints);
     }
     read.startRound();
   }
@@ -324,8 +324,8 @@ public final class QueryService {
     }
     var payload = new ByteWriter(128);
     PageCursorCodec.encode(page.cursor(), payload);
-    if (page.baselines() != null) {
-      GroupBaselinesCodec.encode(page.baselines(), payload);
+    if (page.savepoints() != null) {
+      GroupSavepointsCodec.encode(page.savepoints(), payload);
     }
     return tokens.sign(getScope(source), payload);
   }

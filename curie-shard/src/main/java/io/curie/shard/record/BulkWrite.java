@@ -5,7 +5,7 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Response.Failure;
 import io.curie.protocol.Response.WriteResult;
-import io.curie.shard.admission.RequestSize;
+import io.curie.shard.overload.RequestSize;
 import io.curie.shard.rpc.LeaderWrite;
 import io.curie.shard.rpc.Scatter;
 import io.curie.shard.rpc.SiteClient;

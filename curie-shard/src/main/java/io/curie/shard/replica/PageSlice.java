@@ -5,7 +5,7 @@ import io.curie.crdt.Projection;
 import io.curie.partition.state.RecordSource;
 import io.curie.protocol.RecordData;
 import io.curie.records.IndexHit;
-import io.curie.records.TermBaseline;
+import io.curie.records.TermSavepoint;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaReply.Row;
 import io.curie.shard.rpc.ReplicaRequest.ReadPage;
@@ -21,7 +21,7 @@ class PageSlice {
 
   final ReadPage request;
   final List<Row> rows = new ArrayList<>();
-  List<TermBaseline> baselines = List.of();
+  List<TermSavepoint> savepoints = List.of();
   long branchDigest;
 
   private final RecordRenderer renderer;
@@ -58,6 +58,6 @@ class PageSlice {
   }
 
   ReplicaReply finish(@Nullable IndexHit end) {
-    return new ReplicaReply.Page(rows, end, baselines, branchDigest);
+    return new ReplicaReply.Page(rows, end, savepoints, branchDigest);
   }
 }

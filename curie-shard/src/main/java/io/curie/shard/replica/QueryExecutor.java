@@ -12,7 +12,7 @@ import io.curie.records.IndexPage;
 import io.curie.records.IndexQuery;
 import io.curie.records.RecordBatch;
 import io.curie.records.RecordStore;
-import io.curie.records.TermBaseline;
+import io.curie.records.TermSavepoint;
 import io.curie.runtime.Environment;
 import io.curie.runtime.Scheduler;
 import io.curie.runtime.work.WorkScheduler;
@@ -235,10 +235,10 @@ public final class QueryExecutor {
                   source.order(),
                   request.after(),
                   mayRejectHits(query) ? maxLimit : Math.min(request.limit(), maxLimit),
-                  request.baselines()),
+                  request.savepoints()),
           isCancelled,
           reply -> {
-            // This replica may not have merged all changes of the baselines yet.
+            // This replica may not have merged all changes of the savepoints yet.
             if (minEpoch != Partition.CURRENT_EPOCH
                 && reply.equals(new ReplicaReply.Failed(IndexQuery.HISTORY_MISSING))) {
               start(Partition.CURRENT_EPOCH);
@@ -247,7 +247,7 @@ public final class QueryExecutor {
             }
           },
           result -> {
-            setBaselines(result.query().getBaselines(), result.replicas());
+            setSavepoints(result.query().getSavepoints(), result.replicas());
             verifyHits(result.query(), result.task(), result.replicas(), result.isDelayed());
           });
     }
@@ -258,13 +258,13 @@ public final class QueryExecutor {
           && (renderer.findRecordLimit() != null || !query.getTermQuery().isFilterIndexed());
     }
 
-    private void setBaselines(List<TermBaseline> pageBaselines, Replicas replicas) {
-      baselines = pageBaselines;
+    private void setSavepoints(List<TermSavepoint> pageSavepoints, Replicas replicas) {
+      savepoints = pageSavepoints;
       branchDigest = 0;
       int partition = -1;
-      for (TermBaseline baseline : baselines) {
+      for (TermSavepoint savepoint : savepoints) {
         partition = request.partitions().nextSetBit(partition + 1);
-        branchDigest += replicas.get(partition).getFeedBranchId(baseline.position());
+        branchDigest += replicas.get(partition).getFeedBranchId(savepoint.position());
       }
     }
 

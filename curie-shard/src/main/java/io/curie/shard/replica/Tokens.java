@@ -1,6 +1,6 @@
 package io.curie.shard.replica;
 
-import io.curie.control.api.TermMark;
+import io.curie.control.api.CoordinatorTermMark;
 import io.curie.crdt.Restriction;
 import io.curie.crdt.RestrictionCodec;
 import io.curie.crdt.VersionVector;
@@ -136,7 +136,7 @@ public final class Tokens {
         BranchTipCodec.encode(version.tip(), payload.writeVarInt(version.partition()));
       }
       int index = 0;
-      for (TermMark mark : version.termMarks()) {
+      for (CoordinatorTermMark mark : version.termMarks()) {
         while (version.epochs().getActor(index) != mark.actor()) {
           index++;
         }
@@ -171,11 +171,11 @@ public final class Tokens {
     }
     int partition = payload.readVarInt();
     BranchTip tip = BranchTipCodec.decode(payload);
-    List<TermMark> marks = new ArrayList<>();
+    List<CoordinatorTermMark> marks = new ArrayList<>();
     while (payload.hasRemaining()) {
       int index = payload.readVarInt();
       marks.add(
-          new TermMark(
+          new CoordinatorTermMark(
               epochs.getActor(index),
               epochs.getCounter(index) - payload.readVarLong(),
               payload.readInt()));

@@ -1,6 +1,6 @@
 package io.curie.shard.replica;
 
-import io.curie.control.api.TermMark;
+import io.curie.control.api.CoordinatorTermMark;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.stream.BranchTip;
 import io.curie.protocol.Encoded;
@@ -23,7 +23,7 @@ public record Version(
     VersionVector epochs,
     int partition,
     @Nullable BranchTip tip,
-    List<TermMark> termMarks,
+    List<CoordinatorTermMark> termMarks,
     List<ObservedTip> inheritedTips) {
 
   /** A tip of {@code partition} that was written in {@code epoch} of its actor, or earlier. */
@@ -38,7 +38,10 @@ public record Version(
   }
 
   public Version(
-      VersionVector epochs, int partition, @Nullable BranchTip tip, List<TermMark> termMarks) {
+      VersionVector epochs,
+      int partition,
+      @Nullable BranchTip tip,
+      List<CoordinatorTermMark> termMarks) {
     this(epochs, partition, tip, termMarks, List.of());
   }
 

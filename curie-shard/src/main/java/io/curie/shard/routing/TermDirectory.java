@@ -76,7 +76,7 @@ public final class TermDirectory {
   }
 
   /** All that depends on one filter, so that a late reply cannot affect the next filter. */
-  private final class Generation {
+  private final class SliceSet {
     final BitSet slices;
     final TermFilter filter;
     final long minRebuildNanos = siteClient.getDeadlineNanos(MIN_REBUILD_INTERVAL);
@@ -85,7 +85,7 @@ public final class TermDirectory {
     final BitSet unsubscribed = siteClient.getAllPartitions();
     long scanDeadlineNanos;
 
-    Generation(BitSet slices) {
+    SliceSet(BitSet slices) {
       this.slices = (BitSet) slices.clone();
       Environment environment = siteClient.environment();
       filter =
@@ -185,7 +185,7 @@ public final class TermDirectory {
       siteClient.schedule(
           Duration.ofNanos(subscription.nextScanNanos - getNowNanos()),
           () -> {
-            if (equals(generation)
+            if (equals(sliceSet)
                 && subscriptions.contains(subscription)
                 && !siteClient.hasPassed(scanDeadlineNanos)) {
               pollIfDue(subscription, prefix, prefixId, getNowNanos());
@@ -222,7 +222,7 @@ public final class TermDirectory {
 
   private final SiteClient siteClient;
   private final EpochService epochs;
-  private @Nullable Generation generation;
+  private @Nullable SliceSet sliceSet;
 
   public TermDirectory(SiteClient siteClient, EpochService epochs) {
     this.siteClient = siteClient;
@@ -235,16 +235,16 @@ public final class TermDirectory {
   public ReplicaReply findRoute(ReplicaRequest.FindRoute request) {
     Environment environment = siteClient.environment();
     int slice = TermFilter.getSlice(request.hash(), environment.cluster().partitionCount());
-    if (generation == null || !generation.canServe(slice)) {
+    if (sliceSet == null || !sliceSet.canServe(slice)) {
       ReplicaSelector selector = siteClient.selector();
       BitSet slices =
           selector.hasLayout() ? selector.getPartitions(environment.address()) : new BitSet();
       if (!slices.get(slice)) {
         return new Route(siteClient.getAllPartitions(), epochs.getAsOfMillis());
       }
-      generation = new Generation(slices);
+      sliceSet = new SliceSet(slices);
     }
-    return generation.findRoute(request.prefix(), request.hash());
+    return sliceSet.findRoute(request.prefix(), request.hash());
   }
 
   private long getNowNanos() {

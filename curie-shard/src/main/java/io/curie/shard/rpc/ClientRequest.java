@@ -3,7 +3,7 @@ package io.curie.shard.rpc;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.SnapshotRequest;
-import io.curie.shard.admission.RequestSize;
+import io.curie.shard.overload.RequestSize;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 

@@ -24,7 +24,7 @@ import io.curie.protocol.Value;
 import io.curie.records.GroupCounts;
 import io.curie.records.IndexDefinition;
 import io.curie.records.IndexHit;
-import io.curie.records.TermBaseline;
+import io.curie.records.TermSavepoint;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -171,14 +171,14 @@ public interface ReplicaReply {
    * All hits up to and including {@code end}, in order. There may be fewer than the limit.
    *
    * @param end null if no hit follows {@code rows}
-   * @param baselines one for each partition, if the request's are not null
-   * @param branchDigest the sum of the change feed's branch ids at {@code baselines}
+   * @param savepoints one for each partition, if the request's are not null
+   * @param branchDigest the sum of the change feed's branch ids at {@code savepoints}
    */
   @Tag(10)
   record Page(
       List<Row> rows,
       @Nullable IndexHit end,
-      List<TermBaseline> baselines,
+      List<TermSavepoint> savepoints,
       @Fixed long branchDigest)
       implements ReplicaReply {
     @Override

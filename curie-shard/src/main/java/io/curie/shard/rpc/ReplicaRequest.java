@@ -25,7 +25,7 @@ import io.curie.protocol.FeedOptions;
 import io.curie.protocol.FieldPath;
 import io.curie.records.IndexHit;
 import io.curie.records.IndexPrefix;
-import io.curie.records.TermBaseline;
+import io.curie.records.TermSavepoint;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -158,7 +158,7 @@ public sealed interface ReplicaRequest {
    * Lists up to {@code limit} hits that follow {@code after}; {@link ReplicaReply.Page}.
    *
    * @param minEpoch see {@link io.curie.partition.Partition#awaitEpoch}
-   * @param baselines see {@link io.curie.records.IndexQuery#startPage}
+   * @param savepoints see {@link io.curie.records.IndexQuery#startPage}
    */
   @Tag(4)
   record ReadPage(
@@ -170,7 +170,7 @@ public sealed interface ReplicaRequest {
       @Nullable List<FieldPath> fields,
       boolean omitsContext,
       long minEpoch,
-      @Nullable List<TermBaseline> baselines)
+      @Nullable List<TermSavepoint> savepoints)
       implements ReplicaRequest {}
 
   /** Counts in {@code partitions}; {@link ReplicaReply.Counts}. */

@@ -7,7 +7,7 @@ import io.curie.protocol.Response;
 import io.curie.runtime.Address;
 import io.curie.runtime.ClusterConfig;
 import io.curie.runtime.Environment;
-import io.curie.shard.admission.AdmissionControl;
+import io.curie.shard.overload.LoadShedder;
 import io.curie.shard.rpc.ReplicaRequest.PartitionKey;
 import java.time.Duration;
 import java.util.BitSet;
@@ -35,7 +35,7 @@ public record SiteClient(
     CallClient calls,
     ReplicaSelector selector,
     ReplyBudget replies,
-    AdmissionControl admission,
+    LoadShedder admission,
     BooleanSupplier isCancelled,
     Restriction restriction,
     @Nullable SnapshotRef snapshot) {
@@ -57,7 +57,7 @@ public record SiteClient(
       CallClient calls,
       ReplicaSelector selector,
       ReplyBudget replies,
-      AdmissionControl admission) {
+      LoadShedder admission) {
     this(
         environment,
         calls,

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Stores an {@link EndMark} in two files, each with the layout
  *
  * <pre>
- * sequence:8 logPosition:8 checkpointPosition:8 segmentId:8 checksum:4 summaryLength:4 summary checksum:4
+ * sequence:8 logPosition:8 checkpointPosition:8 logFileId:8 checksum:4 summaryLength:4 summary checksum:4
  * </pre>
  *
  * Zeros may pad a file to one block. Each checksum covers all bytes before it, and the mark is
@@ -36,7 +36,7 @@ final class EndMarkFiles implements AutoCloseable {
   private record MarkFile(FileChannel reader, FileChannel writer) implements AutoCloseable {
     static MarkFile open(Path file) throws IOException {
       return new MarkFile(
-          FileChannel.open(file, CREATE, READ, WRITE), LogSegmentWriter.openChannel(file));
+          FileChannel.open(file, CREATE, READ, WRITE), LogFileWriter.openChannel(file));
     }
 
     @Override
@@ -48,7 +48,7 @@ final class EndMarkFiles implements AutoCloseable {
   }
 
   private final ByteBuffer buffer = ByteBuffer.allocate(Disk.BLOCK_BYTES);
-  private final ByteBuffer block = LogSegmentWriter.allocateBlocks(Disk.BLOCK_BYTES);
+  private final ByteBuffer block = LogFileWriter.allocateBlocks(Disk.BLOCK_BYTES);
   private MarkFile activeFile;
   private MarkFile syncedFile;
   private long sequence;
@@ -78,7 +78,7 @@ final class EndMarkFiles implements AutoCloseable {
   void write(EndMark mark) throws IOException {
     sequence++;
     buffer.clear().putLong(mark.isExact() ? -sequence : sequence);
-    buffer.putLong(mark.logPosition()).putLong(mark.checkpointPosition()).putLong(mark.segmentId());
+    buffer.putLong(mark.logPosition()).putLong(mark.checkpointPosition()).putLong(mark.logFileId());
     buffer
         .putInt(computeChecksum(CHECKSUM_OFFSET))
         .putInt(mark.summary().length)

@@ -47,11 +47,11 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   // Confined to the writer thread, after the start.
   private final EndMarkFiles endMarkFiles;
-  private final LogSegmentWriter frameWriter = new LogSegmentWriter();
+  private final LogFileWriter frameWriter = new LogFileWriter();
   private String openName = "";
 
   // Confined to the allocator thread.
-  private final LogSegmentWriter blankWriter = new LogSegmentWriter();
+  private final LogFileWriter blankWriter = new LogFileWriter();
   private boolean hasAllocationFailed;
 
   /**
@@ -72,9 +72,9 @@ public final class FileDisk implements Disk, AutoCloseable {
   /** Adds an end mark to the log in {@code directory}, which release 0.1.0 wrote without one. */
   public static void addEndMark(Path directory) throws IOException {
     try (var files = new EndMarkFiles(directory);
-        var segments = Files.newDirectoryStream(directory, "*.wal")) {
-      // A log that has lost all its segments stays without a mark, so recovery reports it.
-      if (files.read() == null && segments.iterator().hasNext()) {
+        var logFiles = Files.newDirectoryStream(directory, "*.wal")) {
+      // A log that has lost all its log files stays without a mark, so recovery reports it.
+      if (files.read() == null && logFiles.iterator().hasNext()) {
         files.write(EndMark.ZERO);
       }
     }
@@ -196,7 +196,7 @@ public final class FileDisk implements Disk, AutoCloseable {
       Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     } catch (IOException exception) {
       if (!hasAllocationFailed) {
-        LOGGER.error("Cannot allocate the log segment {}: {}", file, exception.toString());
+        LOGGER.error("Cannot allocate the log file {}: {}", file, exception.toString());
       }
       hasAllocationFailed = true;
       // Java does not identify ENOSPC. The file holds no data yet, so any failure can be retried.

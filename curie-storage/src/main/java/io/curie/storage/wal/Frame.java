@@ -15,11 +15,11 @@ import org.jspecify.annotations.Nullable;
  * checksum:4 version:4 payloadLength:4 position:8 payload
  * </pre>
  *
- * The CRC-32C covers the segment's random id and everything after the checksum. The id keeps client
- * data that remains in a recycled segment from passing as a frame.
+ * The CRC-32C covers the log file's random id and everything after the checksum. The id keeps
+ * client data that remains in a recycled log file from passing as a frame.
  *
  * @param position the log position of the payload's first byte
- * @param storedBytes the space that the frame takes in its segment
+ * @param storedBytes the space that the frame takes in its log file
  */
 record Frame(long position, byte[] payload, int storedBytes) {
   static final int HEADER_BYTES = 20;
@@ -39,23 +39,23 @@ record Frame(long position, byte[] payload, int storedBytes) {
   }
 
   /** Fills in the header of the frame that occupies the first {@code length} bytes of data. */
-  static void writeHeader(byte[] data, int length, long segmentId, long position) {
+  static void writeHeader(byte[] data, int length, long logFileId, long position) {
     ByteBuffer.wrap(data)
         .putInt(VERSION_OFFSET, VERSION)
         .putInt(LENGTH_OFFSET, length - HEADER_BYTES)
         .putLong(POSITION_OFFSET, position)
-        .putInt(0, computeChecksum(segmentId, data, length));
+        .putInt(0, computeChecksum(logFileId, data, length));
   }
 
   /** Returns the length, with its header, that the frame at {@code offset} states. */
-  static int readLength(byte[] segment, int offset) {
-    return HEADER_BYTES + ByteBuffer.wrap(segment).getInt(offset + LENGTH_OFFSET);
+  static int readLength(byte[] logFile, int offset) {
+    return HEADER_BYTES + ByteBuffer.wrap(logFile).getInt(offset + LENGTH_OFFSET);
   }
 
-  /** Returns the intact frame at {@code offset} of {@code segment}, or null if there is none. */
-  static @Nullable Frame read(byte[] segment, int offset, long segmentId) {
-    var buffer = ByteBuffer.wrap(segment);
-    int capacity = segment.length - offset - HEADER_BYTES;
+  /** Returns the intact frame at {@code offset} of {@code logFile}, or null if there is none. */
+  static @Nullable Frame read(byte[] logFile, int offset, long logFileId) {
+    var buffer = ByteBuffer.wrap(logFile);
+    int capacity = logFile.length - offset - HEADER_BYTES;
     int payloadLength = capacity <= 0 ? 0 : buffer.getInt(offset + LENGTH_OFFSET);
     if (payloadLength <= 0 || payloadLength > capacity) {
       return null;
@@ -64,14 +64,14 @@ record Frame(long position, byte[] payload, int storedBytes) {
     int length = HEADER_BYTES + payloadLength;
     boolean isContiguous = version == CONTIGUOUS_VERSION;
     if (version >>> Byte.SIZE != 0
-        || (!isContiguous && Sectors.getStoredBytes(length) > segment.length - offset)) {
+        || (!isContiguous && Sectors.getStoredBytes(length) > logFile.length - offset)) {
       return null;
     }
     byte[] data =
         isContiguous
-            ? Arrays.copyOfRange(segment, offset, offset + length)
-            : Sectors.unpack(segment, offset, length);
-    if (buffer.getInt(offset) != computeChecksum(segmentId, data, length)) {
+            ? Arrays.copyOfRange(logFile, offset, offset + length)
+            : Sectors.unpack(logFile, offset, length);
+    if (buffer.getInt(offset) != computeChecksum(logFileId, data, length)) {
       return null;
     }
     if (!isContiguous && version != FIRST_SECTORED_VERSION && version != VERSION) {
@@ -85,9 +85,9 @@ record Frame(long position, byte[] payload, int storedBytes) {
             : Sectors.getStoredBytes(length));
   }
 
-  private static int computeChecksum(long segmentId, byte[] data, int length) {
+  private static int computeChecksum(long logFileId, byte[] data, int length) {
     var checksum = new CRC32C();
-    checksum.update(ByteBuffer.allocate(Long.BYTES).putLong(segmentId).array());
+    checksum.update(ByteBuffer.allocate(Long.BYTES).putLong(logFileId).array());
     checksum.update(data, VERSION_OFFSET, length - VERSION_OFFSET);
     return (int) checksum.getValue();
   }

@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.zip.CRC32C;
 
 /**
- * The layout of every sector of a segment, whether it is blank or holds a part of a {@link Frame}:
+ * The layout of every sector of a log file, whether it is blank or holds a part of a {@link Frame}:
  *
  * <pre>
  * data:508 checksum:4
@@ -47,21 +47,21 @@ final class Sectors {
   }
 
   /** Returns {@code length} data bytes of the sectors from {@code firstOffset}, valid or not. */
-  static byte[] unpack(byte[] segment, int firstOffset, int length) {
+  static byte[] unpack(byte[] logFile, int firstOffset, int length) {
     byte[] data = new byte[length];
     int offset = firstOffset;
     for (int start = 0; start < length; start += DATA_BYTES, offset += SECTOR_BYTES) {
-      System.arraycopy(segment, offset, data, start, Math.min(DATA_BYTES, length - start));
+      System.arraycopy(logFile, offset, data, start, Math.min(DATA_BYTES, length - start));
     }
     return data;
   }
 
-  /** Returns the offset after the last invalid sector of {@code segment}, or 0 if all are valid. */
-  static int findDamageEnd(byte[] segment) {
-    int end = segment.length / SECTOR_BYTES * SECTOR_BYTES;
-    var buffer = ByteBuffer.wrap(segment);
+  /** Returns the offset after the last invalid sector of {@code logFile}, or 0 if all are valid. */
+  static int findDamageEnd(byte[] logFile) {
+    int end = logFile.length / SECTOR_BYTES * SECTOR_BYTES;
+    var buffer = ByteBuffer.wrap(logFile);
     while (end > 0
-        && buffer.getInt(end - Integer.BYTES) == computeChecksum(segment, end - SECTOR_BYTES)) {
+        && buffer.getInt(end - Integer.BYTES) == computeChecksum(logFile, end - SECTOR_BYTES)) {
       end -= SECTOR_BYTES;
     }
     return end;

@@ -23,44 +23,44 @@ import java.util.regex.Pattern;
  * <p>At most one {@link Frame} is being written, and it shares no block with another, so a crash
  * damages no synced frame. A gap before an intact frame or before the {@link EndMark} is therefore
  * lost data, and nothing after an exact mark was acknowledged. Any other mark may lag. If the later
- * {@link Sectors} of the segment that it names are all valid, an incomplete frame was never synced.
- * Otherwise the log {@link #hasUncertainTail}.
+ * {@link Sectors} of the log file that it names are all valid, an incomplete frame was never
+ * synced. Otherwise the log {@link #hasUncertainTail}.
  *
- * <p>Segments are prewritten and recycled, so that a sync changes no file metadata. They need no
- * order or header: each frame states its position, and a recycled segment's stale frames precede
+ * <p>Log files are prewritten and recycled, so that a sync changes no file metadata. They need no
+ * order or header: each frame states its position, and a recycled log file's stale frames precede
  * the checkpoint.
  */
 public final class WriteAheadLog {
-  public static final int DEFAULT_SEGMENT_BYTES = 8 << 20;
+  public static final int DEFAULT_LOG_FILE_BYTES = 8 << 20;
 
-  private static final Pattern SEGMENT_NAME = Pattern.compile("[0-9a-f]{16}\\.wal");
-  private static final int MIN_FREE_SEGMENT_LIMIT = 8;
+  private static final Pattern LOG_FILE_NAME = Pattern.compile("[0-9a-f]{16}\\.wal");
+  private static final int MIN_FREE_LOG_FILE_LIMIT = 8;
   private static final int DEFAULT_MAX_UNSYNCED_BYTES = 64 << 20;
   private static final int MAX_IDLE_BUFFER_BYTES = 4 << 20;
   private static final byte[] BLANK_HEADER = new byte[Frame.HEADER_BYTES];
 
-  private static final class Segment {
+  private static final class LogFile {
     final long id;
     final String name;
     long endPosition;
 
-    /** Whether the segment is to be deleted instead of recycled. */
+    /** Whether the log file is to be deleted instead of recycled. */
     boolean isObsolete;
 
-    Segment(long id) {
+    LogFile(long id) {
       this.id = id;
       name = HexFormat.of().toHexDigits(id) + ".wal";
     }
   }
 
-  /** Where a frame is stored. Recovery holds the content of only one segment at a time. */
-  private record FrameLocation(Segment segment, int offset, long position, long endPosition) {}
+  /** Where a frame is stored. Recovery holds the content of only one log file at a time. */
+  private record FrameLocation(LogFile logFile, int offset, long position, long endPosition) {}
 
   private final Disk disk;
-  private final int segmentBytes;
+  private final int logFileBytes;
   private final RandomGenerator random;
-  private final Deque<Segment> usedSegments = new ArrayDeque<>();
-  private final Deque<Segment> freeSegments = new ArrayDeque<>();
+  private final Deque<LogFile> usedLogFiles = new ArrayDeque<>();
+  private final Deque<LogFile> freeLogFiles = new ArrayDeque<>();
   private ByteWriter openFrame = new ByteWriter().writeRaw(BLANK_HEADER);
   private byte[] submittedBlocks = new byte[0];
   private Runnable durabilityListener = () -> {};
@@ -75,15 +75,15 @@ public final class WriteAheadLog {
 
   private long submittedPosition;
   private long durablePosition;
-  private int segmentOffset;
+  private int logFileOffset;
   private boolean isAllocating;
   private boolean isWriting;
   private boolean hasUncertainTail;
 
-  /** The segment that the durable end mark names. It is neither recycled nor deleted. */
-  private long markedSegmentId;
+  /** The log file that the durable end mark names. It is neither recycled nor deleted. */
+  private long markedLogFileId;
 
-  /** Whether a spare segment is needed, even if one is free. */
+  /** Whether a spare log file is needed, even if one is free. */
   private boolean isAllocationDue;
 
   private boolean hasUnsyncedDeletion;
@@ -93,23 +93,23 @@ public final class WriteAheadLog {
   private long highestCheckpointPosition;
 
   /**
-   * Covers the log between the last two checkpoints, since a new segment is written twice. Unless
+   * Covers the log between the last two checkpoints, since a new log file is written twice. Unless
    * the disk is full, it falls by only one per checkpoint: a file system that discards freed blocks
    * delays every sync meanwhile.
    */
-  private int freeSegmentLimit = MIN_FREE_SEGMENT_LIMIT;
+  private int freeLogFileLimit = MIN_FREE_LOG_FILE_LIMIT;
 
   private boolean hasAllocationFailed;
   private boolean hasFreeSpace = true;
   private boolean hasReserve = true;
 
-  /** Creates a log that does no I/O before {@link #recover}. {@code random} names the segments. */
-  public WriteAheadLog(Disk disk, int segmentBytes, RandomGenerator random) {
+  /** Creates a log that does no I/O before {@link #recover}. {@code random} names the log files. */
+  public WriteAheadLog(Disk disk, int logFileBytes, RandomGenerator random) {
     this.disk = disk;
-    this.segmentBytes = segmentBytes;
+    this.logFileBytes = logFileBytes;
     this.random = random;
-    // The first frame opens another segment, so that it cannot mix with a torn tail.
-    segmentOffset = segmentBytes;
+    // The first frame opens another log file, so that it cannot mix with a torn tail.
+    logFileOffset = logFileBytes;
   }
 
   /**
@@ -123,8 +123,8 @@ public final class WriteAheadLog {
 
     EndMark storedMark = disk.readEndMark();
     EndMark mark = requireNonNullElse(storedMark, EndMark.ZERO);
-    markedSegmentId = mark.segmentId();
-    List<FrameLocation> frames = readSegments(checkpointPosition);
+    markedLogFileId = mark.logFileId();
+    List<FrameLocation> frames = readLogFiles(checkpointPosition);
     hasUncertainTail &= !mark.isExact();
     // Later records may depend on a snapshot that only the lost checkpoint held.
     boolean hasCheckpoint = checkpointPosition >= mark.checkpointPosition();
@@ -136,12 +136,12 @@ public final class WriteAheadLog {
       intactCount += isIntact ? 1 : 0;
       position = Math.max(position, frame.endPosition());
     }
-    // Without its mark or its last segment a log has an unknown end, which a gap of one byte
+    // Without its mark or its last log file a log has an unknown end, which a gap of one byte
     // records.
-    boolean isEndLost = storedMark == null && (position > 0 || !usedSegments.isEmpty());
-    if (markedSegmentId != EndMark.NO_SEGMENT && usedSegments.stream().noneMatch(this::isMarked)) {
+    boolean isEndLost = storedMark == null && (position > 0 || !usedLogFiles.isEmpty());
+    if (markedLogFileId != EndMark.NO_LOG_FILE && usedLogFiles.stream().noneMatch(this::isMarked)) {
       isEndLost = true;
-      markedSegmentId = EndMark.NO_SEGMENT;
+      markedLogFileId = EndMark.NO_LOG_FILE;
     }
     durablePosition = Math.max(isEndLost ? position + 1 : position, mark.logPosition());
     submittedPosition = durablePosition;
@@ -150,7 +150,7 @@ public final class WriteAheadLog {
     }
     highestCheckpointPosition = Math.max(checkpointPosition, mark.checkpointPosition());
     readRecords(frames.subList(0, intactCount), checkpointPosition, recordReader);
-    EndMark newMark = createEndMark(markedSegmentId);
+    EndMark newMark = createEndMark(markedLogFileId);
     disk.resetEndMark(hasUncertainTail ? newMark.toInexact() : newMark);
     truncate(checkpointPosition);
     recoveredFrames = hasCheckpoint ? frames : List.of();
@@ -184,7 +184,7 @@ public final class WriteAheadLog {
         gapListener.accept(gapPosition);
         readRecords(recoveredFrames.subList(start, end), gapPosition, recordReader);
       } else if (start > 0) {
-        // Frames overlap only if the segments come from different histories.
+        // Frames overlap only if the log files come from different histories.
         return false;
       }
     }
@@ -250,95 +250,97 @@ public final class WriteAheadLog {
   }
 
   /**
-   * Starts to write the buffered records, unless a write is in progress or no segment is available.
-   * The owner calls this after each batch of appends and of durability notifications.
+   * Starts to write the buffered records, unless a write is in progress or no log file is
+   * available. The owner calls this after each batch of appends and of durability notifications.
    */
   public void flush() {
     if (isWriting) {
       return;
     }
     if (isFrameEmpty()) {
-      if (segmentOffset == 0 && !isMarked(usedSegments.getLast())) {
-        // The mark alone moves to a replacement segment, so that the obsolete one can be deleted.
-        startWrite(usedSegments.getLast(), 0);
+      if (logFileOffset == 0 && !isMarked(usedLogFiles.getLast())) {
+        // The mark alone moves to a replacement log file, so that the obsolete one can be deleted.
+        startWrite(usedLogFiles.getLast(), 0);
       }
       return;
     }
     int length = openFrame.size();
     int storedBytes = Sectors.getStoredBytes(length);
-    if (storedBytes > segmentBytes - segmentOffset) {
-      if (freeSegments.isEmpty()) {
+    if (storedBytes > logFileBytes - logFileOffset) {
+      if (freeLogFiles.isEmpty()) {
         return;
       }
-      usedSegments.add(freeSegments.remove());
-      segmentOffset = 0;
-      allocateSpareSegment();
+      usedLogFiles.add(freeLogFiles.remove());
+      logFileOffset = 0;
+      allocateSpareLogFile();
     }
-    Segment segment = usedSegments.getLast();
-    Frame.writeHeader(openFrame.array(), length, segment.id, submittedPosition);
+    LogFile logFile = usedLogFiles.getLast();
+    Frame.writeHeader(openFrame.array(), length, logFile.id, submittedPosition);
     submittedPosition = getEndPosition();
-    segment.endPosition = submittedPosition;
+    logFile.endPosition = submittedPosition;
     byte[] summary = summarizer.get();
     lastSummary = summary.length <= EndMarkFiles.MAX_SUMMARY_BYTES ? summary : EndMark.NO_SUMMARY;
     packOpenFrame(storedBytes);
-    startWrite(segment, storedBytes);
+    startWrite(logFile, storedBytes);
   }
 
-  /** Releases the segments that end at or before the durable {@code checkpointPosition}. */
+  /** Releases the log files that end at or before the durable {@code checkpointPosition}. */
   public void truncate(long checkpointPosition) {
     if (checkpointPosition > truncatedPosition) {
       recoveredFrames = List.of();
-      int neededCount = Math.max(MIN_FREE_SEGMENT_LIMIT, usedSegments.size() + 1);
-      freeSegmentLimit = hasFreeSpace ? Math.max(neededCount, freeSegmentLimit - 1) : neededCount;
+      int neededCount = Math.max(MIN_FREE_LOG_FILE_LIMIT, usedLogFiles.size() + 1);
+      freeLogFileLimit = hasFreeSpace ? Math.max(neededCount, freeLogFileLimit - 1) : neededCount;
     }
     truncatedPosition = checkpointPosition;
     highestCheckpointPosition = Math.max(highestCheckpointPosition, checkpointPosition);
-    while (freeSegments.size() > freeSegmentLimit) {
-      disk.deleteFile(freeSegments.remove().name);
+    while (freeLogFiles.size() > freeLogFileLimit) {
+      disk.deleteFile(freeLogFiles.remove().name);
     }
-    // A checkpoint may run ahead of the log, and the segment of the write in progress must stay.
+    // A checkpoint may run ahead of the log, and the log file of the write in progress must stay.
     long releasedPosition = Math.min(checkpointPosition, durablePosition);
-    while (usedSegments.size() > 1
-        && !isMarked(usedSegments.element())
-        && usedSegments.element().endPosition <= releasedPosition) {
-      Segment segment = usedSegments.remove();
-      if (!segment.isObsolete && freeSegments.size() < freeSegmentLimit) {
-        freeSegments.add(segment);
+    while (usedLogFiles.size() > 1
+        && !isMarked(usedLogFiles.element())
+        && usedLogFiles.element().endPosition <= releasedPosition) {
+      LogFile logFile = usedLogFiles.remove();
+      if (!logFile.isObsolete && freeLogFiles.size() < freeLogFileLimit) {
+        freeLogFiles.add(logFile);
       } else {
-        disk.deleteFile(segment.name);
+        disk.deleteFile(logFile.name);
       }
     }
   }
 
   /**
-   * Starts to replace every existing segment, so that no file keeps a record that is durable now.
-   * The owner waits for {@link #hasLeftObsoleteSegments}, checkpoints and truncates, and then calls
-   * {@link #finishReplacingSegments} until it returns true.
+   * Starts to replace every existing log file, so that no file keeps a record that is durable now.
+   * The owner waits for {@link #hasLeftObsoleteLogFiles}, checkpoints and truncates, and then calls
+   * {@link #finishReplacingLogFiles} until it returns true.
    */
-  public void startReplacingSegments() {
-    usedSegments.forEach(segment -> segment.isObsolete = true);
-    freeSegments.forEach(segment -> segment.isObsolete = true);
+  public void startReplacingLogFiles() {
+    usedLogFiles.forEach(logFile -> logFile.isObsolete = true);
+    freeLogFiles.forEach(logFile -> logFile.isObsolete = true);
     hasUnsyncedDeletion = true;
     isAllocationDue = true;
-    allocateSpareSegment();
+    allocateSpareLogFile();
   }
 
-  /** Returns whether new records go to a segment that is not obsolete. */
-  public boolean hasLeftObsoleteSegments() {
-    return !usedSegments.isEmpty() && !usedSegments.getLast().isObsolete;
+  /** Returns whether new records go to a log file that is not obsolete. */
+  public boolean hasLeftObsoleteLogFiles() {
+    return !usedLogFiles.isEmpty() && !usedLogFiles.getLast().isObsolete;
   }
 
-  /** Returns whether the obsolete segments are durably deleted, and otherwise works toward that. */
-  public boolean finishReplacingSegments() {
+  /**
+   * Returns whether the obsolete log files are durably deleted, and otherwise works toward that.
+   */
+  public boolean finishReplacingLogFiles() {
     truncate(truncatedPosition);
-    if (usedSegments.element().isObsolete || isAllocating) {
+    if (usedLogFiles.element().isObsolete || isAllocating) {
       return false;
     }
     if (hasUnsyncedDeletion) {
       // Creating a file syncs the directory, after the deletions that were requested before it.
       hasUnsyncedDeletion = false;
       isAllocationDue = true;
-      allocateSpareSegment();
+      allocateSpareLogFile();
     }
     return !isAllocationDue;
   }
@@ -354,14 +356,14 @@ public final class WriteAheadLog {
   /** Returns whether the disk still takes writes, even if it is too full for more client data. */
   public boolean hasReserve() {
     return hasReserve
-        && !(hasAllocationFailed && freeSegments.isEmpty())
+        && !(hasAllocationFailed && freeLogFiles.isEmpty())
         && getEndPosition() - durablePosition < maxUnsyncedBytes;
   }
 
   /** Refreshes {@link #hasSpace} and retries a failed allocation. Call it periodically. */
   public void tick() {
     refreshSpace();
-    allocateSpareSegment();
+    allocateSpareLogFile();
   }
 
   /** Refreshes {@link #hasSpace} and {@link #hasReserve}. */
@@ -370,27 +372,27 @@ public final class WriteAheadLog {
     hasReserve = hasFreeSpace || disk.hasReserve();
   }
 
-  private boolean isMarked(Segment segment) {
-    return segment.id == markedSegmentId;
+  private boolean isMarked(LogFile logFile) {
+    return logFile.id == markedLogFileId;
   }
 
-  private EndMark createEndMark(long segmentId) {
-    return new EndMark(submittedPosition, highestCheckpointPosition, segmentId, true, lastSummary);
+  private EndMark createEndMark(long logFileId) {
+    return new EndMark(submittedPosition, highestCheckpointPosition, logFileId, true, lastSummary);
   }
 
   private void readRecords(
       List<FrameLocation> frames, long startPosition, Consumer<ByteReader> recordReader) {
-    Segment segment = null;
+    LogFile logFile = null;
     byte[] content = {};
     for (FrameLocation location : frames) {
-      if (!location.segment().equals(segment)) {
-        segment = location.segment();
-        content = disk.readFile(segment.name);
+      if (!location.logFile().equals(logFile)) {
+        logFile = location.logFile();
+        content = disk.readFile(logFile.name);
       }
-      Frame frame = Frame.read(content, location.offset(), location.segment().id);
+      Frame frame = Frame.read(content, location.offset(), location.logFile().id);
       if (frame == null) {
         throw new IllegalStateException(
-            "log segment=" + location.segment().name + " was damaged during the recovery");
+            "log file=" + location.logFile().name + " was damaged during the recovery");
       }
       var reader = new ByteReader(frame.payload());
       reader.skip((int) Math.max(0, startPosition - frame.position()));
@@ -400,39 +402,39 @@ public final class WriteAheadLog {
     }
   }
 
-  /** Registers all segments as used and returns their frames that end after the checkpoint. */
-  private List<FrameLocation> readSegments(long checkpointPosition) {
-    List<Segment> segments = new ArrayList<>();
+  /** Registers all log files as used and returns their frames that end after the checkpoint. */
+  private List<FrameLocation> readLogFiles(long checkpointPosition) {
+    List<LogFile> logFiles = new ArrayList<>();
     List<FrameLocation> frames = new ArrayList<>();
     for (String name : disk.listFiles()) {
-      if (!SEGMENT_NAME.matcher(name).matches()) {
+      if (!LOG_FILE_NAME.matcher(name).matches()) {
         continue;
       }
-      var segment = new Segment(HexFormat.fromHexDigitsToLong(name, 0, 16));
-      segments.add(segment);
+      var logFile = new LogFile(HexFormat.fromHexDigitsToLong(name, 0, 16));
+      logFiles.add(logFile);
       byte[] content = disk.readFile(name);
       int offset = 0;
       int tailOffset = 0;
       while (offset < content.length) {
-        Frame frame = Frame.read(content, offset, segment.id);
+        Frame frame = Frame.read(content, offset, logFile.id);
         offset += frame == null ? Sectors.SECTOR_BYTES : frame.storedBytes();
         if (frame != null && frame.getEndPosition() > checkpointPosition) {
           frames.add(
               new FrameLocation(
-                  segment, offset - frame.storedBytes(), frame.position(), frame.getEndPosition()));
-          segment.endPosition = Math.max(segment.endPosition, frame.getEndPosition());
+                  logFile, offset - frame.storedBytes(), frame.position(), frame.getEndPosition()));
+          logFile.endPosition = Math.max(logFile.endPosition, frame.getEndPosition());
           tailOffset = offset;
         }
       }
-      int damageEnd = content.length < segmentBytes ? segmentBytes : Sectors.findDamageEnd(content);
+      int damageEnd = content.length < logFileBytes ? logFileBytes : Sectors.findDamageEnd(content);
       // If it were recycled, its invalid sectors would make a later tail uncertain.
-      segment.isObsolete = damageEnd > 0;
-      hasUncertainTail |= isMarked(segment) && damageEnd > tailOffset;
+      logFile.isObsolete = damageEnd > 0;
+      hasUncertainTail |= isMarked(logFile) && damageEnd > tailOffset;
     }
-    segments.sort(
-        Comparator.<Segment>comparingLong(segment -> segment.endPosition)
+    logFiles.sort(
+        Comparator.<LogFile>comparingLong(logFile -> logFile.endPosition)
             .thenComparing(this::isMarked));
-    usedSegments.addAll(segments);
+    usedLogFiles.addAll(logFiles);
     frames.sort(Comparator.comparingLong(FrameLocation::position));
     return frames;
   }
@@ -449,57 +451,57 @@ public final class WriteAheadLog {
     }
   }
 
-  private void startWrite(Segment segment, int length) {
+  private void startWrite(LogFile logFile, int length) {
     isWriting = true;
     disk.write(
-        segment.name,
-        segmentOffset,
+        logFile.name,
+        logFileOffset,
         submittedBlocks,
         length,
-        createEndMark(segment.id),
-        () -> completeWrite(segment));
-    segmentOffset += length;
+        createEndMark(logFile.id),
+        () -> completeWrite(logFile));
+    logFileOffset += length;
   }
 
-  private void completeWrite(Segment segment) {
+  private void completeWrite(LogFile logFile) {
     isWriting = false;
-    markedSegmentId = segment.id;
+    markedLogFileId = logFile.id;
     durablePosition = submittedPosition;
     durabilityListener.run();
   }
 
-  private void allocateSpareSegment() {
-    if (isAllocating || !(freeSegments.isEmpty() || isAllocationDue)) {
+  private void allocateSpareLogFile() {
+    if (isAllocating || !(freeLogFiles.isEmpty() || isAllocationDue)) {
       return;
     }
     isAllocating = true;
-    var segment = new Segment(random.nextLong());
+    var logFile = new LogFile(random.nextLong());
     disk.createFile(
-        segment.name,
-        segmentBytes,
+        logFile.name,
+        logFileBytes,
         isCreated -> {
           isAllocating = false;
           hasAllocationFailed = !isCreated;
           if (isCreated) {
-            addNewSegment(segment);
+            addNewLogFile(logFile);
             flush();
           }
         });
   }
 
-  private void addNewSegment(Segment segment) {
+  private void addNewLogFile(LogFile logFile) {
     isAllocationDue = false;
-    // The free segments are either all obsolete or none is.
-    while (!freeSegments.isEmpty()
-        && (freeSegments.element().isObsolete || freeSegments.size() >= freeSegmentLimit)) {
-      disk.deleteFile(freeSegments.remove().name);
+    // The free log files are either all obsolete or none is.
+    while (!freeLogFiles.isEmpty()
+        && (freeLogFiles.element().isObsolete || freeLogFiles.size() >= freeLogFileLimit)) {
+      disk.deleteFile(freeLogFiles.remove().name);
     }
-    if (hasUnsyncedDeletion && !hasLeftObsoleteSegments()) {
-      usedSegments.add(segment);
-      segmentOffset = 0;
-      allocateSpareSegment();
+    if (hasUnsyncedDeletion && !hasLeftObsoleteLogFiles()) {
+      usedLogFiles.add(logFile);
+      logFileOffset = 0;
+      allocateSpareLogFile();
     } else {
-      freeSegments.add(segment);
+      freeLogFiles.add(logFile);
     }
   }
 }

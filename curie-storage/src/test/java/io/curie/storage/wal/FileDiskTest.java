@@ -58,14 +58,13 @@ final class FileDiskTest {
   @Test
   void padsWritesOfAnyLengthToWholeBlocks() throws Exception {
     var random = new Random(3);
-    byte[] expected = new byte[3 * LogSegmentWriter.BUFFER_BYTES];
+    byte[] expected = new byte[3 * LogFileWriter.BUFFER_BYTES];
     System.arraycopy(Sectors.createBlankBlock(), 0, expected, Disk.BLOCK_BYTES, Disk.BLOCK_BYTES);
     int offset = 0;
     try (var disk = new FileDisk(directory, 0, completions::add)) {
       disk.createFile("a.wal", 8192, isCreated -> assertThat(isCreated).isTrue());
       completions.take().run();
-      for (int length :
-          new int[] {1, 511, 3000, 4096, 2 * LogSegmentWriter.BUFFER_BYTES + 1, 700}) {
+      for (int length : new int[] {1, 511, 3000, 4096, 2 * LogFileWriter.BUFFER_BYTES + 1, 700}) {
         byte[] data = new byte[length + 1];
         random.nextBytes(data);
         Arrays.fill(expected, offset, offset + Disk.alignToBlock(length), (byte) 0);

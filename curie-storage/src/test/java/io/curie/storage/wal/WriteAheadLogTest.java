@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 final class WriteAheadLogTest {
-  private static final int SEGMENT_BYTES = 8 * Disk.BLOCK_BYTES;
+  private static final int LOG_FILE_BYTES = 8 * Disk.BLOCK_BYTES;
 
   private final Queue<Runnable> completions = new ArrayDeque<>();
   private final Random random = new Random(1);
@@ -38,7 +38,7 @@ final class WriteAheadLogTest {
     for (int step = 0; step < 2_000; step++) {
       int action = random.nextInt(20);
       if (action < 8) {
-        int paddingBytes = random.nextInt(random.nextInt(30) == 0 ? 3 * SEGMENT_BYTES : 700);
+        int paddingBytes = random.nextInt(random.nextInt(30) == 0 ? 3 * LOG_FILE_BYTES : 700);
         endPositions.add(append(endPositions.size() - 1, paddingBytes));
       } else if (action < 18) {
         log.flush();
@@ -70,7 +70,7 @@ final class WriteAheadLogTest {
     MemoryDisk original = disk;
     String name =
         disk.listFiles().stream().filter(file -> disk.readFile(file)[7] != 0).findAny().get();
-    for (int offset = 0; offset < SEGMENT_BYTES; offset++) {
+    for (int offset = 0; offset < LOG_FILE_BYTES; offset++) {
       disk = original.copy();
       disk.corrupt(name, offset);
       boolean isInFrame = offset % Disk.BLOCK_BYTES < frameBytes;
@@ -89,7 +89,7 @@ final class WriteAheadLogTest {
       disk = original.copy();
       List<String> names = disk.listFiles();
       for (int count = random.nextInt(200); count > 0; count--) {
-        disk.corrupt(names.get(random.nextInt(names.size())), random.nextInt(SEGMENT_BYTES));
+        disk.corrupt(names.get(random.nextInt(names.size())), random.nextInt(LOG_FILE_BYTES));
       }
       recover(0);
       assertThat(replayed).isEqualTo(listRange(0, replayed.size()));
@@ -140,9 +140,9 @@ final class WriteAheadLogTest {
       long checkpointPosition = log.getEndPosition();
       IntStream.range(0, 2).forEach(this::appendAndSync);
       disk.crash(random);
-      // Before format version 3, only the first frame of a segment synced the mark.
-      if (recordCount % (SEGMENT_BYTES / Disk.BLOCK_BYTES) != 1) {
-        disk.resetEndMark(new EndMark(0, 0, disk.readEndMark().segmentId(), false));
+      // Before format version 3, only the first frame of a log file synced the mark.
+      if (recordCount % (LOG_FILE_BYTES / Disk.BLOCK_BYTES) != 1) {
+        disk.resetEndMark(new EndMark(0, 0, disk.readEndMark().logFileId(), false));
       }
       disk.damage(kind, random);
 
@@ -168,7 +168,7 @@ final class WriteAheadLogTest {
       append(0, (blockCount - 1) * Disk.BLOCK_BYTES);
       log.flush();
       runCompletions(100);
-      String name = HexFormat.of().toHexDigits(disk.readEndMark().segmentId()) + ".wal";
+      String name = HexFormat.of().toHexDigits(disk.readEndMark().logFileId()) + ".wal";
       byte[] newContent = disk.readFile(name);
 
       for (int writtenMask = 0; writtenMask < (1 << blockCount) - 1; writtenMask++) {
@@ -206,18 +206,18 @@ final class WriteAheadLogTest {
   }
 
   @Test
-  void replacesSegmentsOfAnIdleLog() {
+  void replacesLogFilesOfAnIdleLog() {
     recover(0);
     long checkpointPosition = appendAndSync(0);
     log.truncate(checkpointPosition);
     List<String> oldFiles = disk.listFiles();
 
-    log.startReplacingSegments();
+    log.startReplacingLogFiles();
     runCompletions(100);
-    assertThat(log.finishReplacingSegments()).isFalse();
+    assertThat(log.finishReplacingLogFiles()).isFalse();
     runCompletions(100);
 
-    assertThat(log.finishReplacingSegments()).isTrue();
+    assertThat(log.finishReplacingLogFiles()).isTrue();
     assertThat(disk.listFiles()).doesNotContainAnyElementsOf(oldFiles);
     disk.crash(random);
     assertThat(recover(checkpointPosition)).isTrue();
@@ -260,11 +260,11 @@ final class WriteAheadLogTest {
   }
 
   @Test
-  void keepsFreeSegmentsForOneCheckpointInterval() {
+  void keepsFreeLogFilesForOneCheckpointInterval() {
     recover(0);
     List<List<String>> filesByInterval = new ArrayList<>();
     for (int interval = 0; interval < 5; interval++) {
-      for (int value = 0; value < 20 * SEGMENT_BYTES / Disk.BLOCK_BYTES; value++) {
+      for (int value = 0; value < 20 * LOG_FILE_BYTES / Disk.BLOCK_BYTES; value++) {
         append(value, Disk.BLOCK_BYTES - Frame.HEADER_BYTES - 32);
         log.flush();
         runCompletions(100);
@@ -278,30 +278,30 @@ final class WriteAheadLogTest {
       int fileCount = disk.listFiles().size();
       log.truncate(appendAndSync(0));
       runCompletions(100);
-      // The limit drops one free segment, and has no room for one that this interval filled.
+      // The limit drops one free log file, and has no room for one that this interval filled.
       assertThat(disk.listFiles()).hasSizeBetween(fileCount - 2, fileCount);
     }
     assertThat(disk.listFiles()).hasSizeLessThanOrEqualTo(10);
   }
 
   @Test
-  void replacesUsedAndRecycledSegments() {
+  void replacesUsedAndRecycledLogFiles() {
     recover(0);
     IntStream.range(0, 40).forEach(this::appendAndSync);
     log.truncate(appendAndSync(40));
     List<String> oldFiles = disk.listFiles();
     assertThat(oldFiles).hasSizeGreaterThan(3);
 
-    log.startReplacingSegments();
-    assertThat(log.hasLeftObsoleteSegments()).isFalse();
+    log.startReplacingLogFiles();
+    assertThat(log.hasLeftObsoleteLogFiles()).isFalse();
     runCompletions(100);
-    assertThat(log.hasLeftObsoleteSegments()).isTrue();
+    assertThat(log.hasLeftObsoleteLogFiles()).isTrue();
     long checkpointPosition = appendAndSync(41);
     log.truncate(checkpointPosition);
-    assertThat(log.finishReplacingSegments()).isFalse();
+    assertThat(log.finishReplacingLogFiles()).isFalse();
     appendAndSync(42);
 
-    assertThat(log.finishReplacingSegments()).isTrue();
+    assertThat(log.finishReplacingLogFiles()).isTrue();
     assertThat(disk.listFiles()).doesNotContainAnyElementsOf(oldFiles);
     assertThat(recover(checkpointPosition)).isTrue();
     assertThat(replayed).containsExactly(42);
@@ -310,7 +310,7 @@ final class WriteAheadLogTest {
   private boolean recover(long checkpointPosition) {
     completions.clear();
     replayed.clear();
-    log = new WriteAheadLog(disk, SEGMENT_BYTES, random);
+    log = new WriteAheadLog(disk, LOG_FILE_BYTES, random);
     return log.recover(
         checkpointPosition,
         reader -> {

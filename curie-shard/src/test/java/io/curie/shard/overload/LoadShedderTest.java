@@ -1,4 +1,4 @@
-package io.curie.shard.admission;
+package io.curie.shard.overload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,11 +10,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @ParameterizedClass(name = "isWrite={0}")
 @ValueSource(booleans = {false, true})
-final class AdmissionControlTest {
+final class LoadShedderTest {
   private static final long MILLISECOND = 1_000_000;
   private static final long MAX_BYTES = 128 << 20;
 
-  private final AdmissionControl admission = new AdmissionControl(MemoryLimit.of(MAX_BYTES, 10));
+  private final LoadShedder admission = new LoadShedder(MemoryLimit.of(MAX_BYTES, 10));
   @Parameter private boolean isWrite;
   private long nowNanos;
 
@@ -42,9 +42,9 @@ final class AdmissionControlTest {
 
   @Test
   void onlyAStandingQueueShrinksTheLimit() {
-    assertThat(measureLimit(3000, 3000, 2)).isEqualTo(AdmissionControl.MAX_COUNT_LIMIT);
-    assertThat(measureLimit(500)).isEqualTo(AdmissionControl.MIN_COUNT_LIMIT);
-    assertThat(measureLimit(2)).isEqualTo(AdmissionControl.MAX_COUNT_LIMIT);
+    assertThat(measureLimit(3000, 3000, 2)).isEqualTo(LoadShedder.MAX_COUNT_LIMIT);
+    assertThat(measureLimit(500)).isEqualTo(LoadShedder.MIN_COUNT_LIMIT);
+    assertThat(measureLimit(2)).isEqualTo(LoadShedder.MAX_COUNT_LIMIT);
   }
 
   @Test

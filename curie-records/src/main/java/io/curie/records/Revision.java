@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param isPublished whether it was published, which its tags need to know after it is complete
  * @param writeBackPosition the last store key that has been written back, or empty
  */
-record Generation(long number, Phase phase, boolean isPublished, byte[] writeBackPosition) {
+record Revision(long number, Phase phase, boolean isPublished, byte[] writeBackPosition) {
   /** The names are stored. */
   enum Phase {
     /** No record has two versions. */
@@ -26,22 +26,22 @@ record Generation(long number, Phase phase, boolean isPublished, byte[] writeBac
   }
 
   static final byte[] KEY_PREFIX = {'v'};
-  static final Generation INITIAL = new Generation(0, Phase.COMPLETE, false, new byte[0]);
+  static final Revision INITIAL = new Revision(0, Phase.COMPLETE, false, new byte[0]);
 
   static byte[] encodeKey(int partition) {
     return new ByteWriter().writeRaw(KEY_PREFIX).writeShort(partition).toByteArray();
   }
 
-  static Generation read(StoreReader reader, int partition) {
+  static Revision read(StoreReader reader, int partition) {
     return fromBytes(reader.get(StoreTable.METADATA, encodeKey(partition)));
   }
 
-  static Generation fromBytes(byte @Nullable [] row) {
+  static Revision fromBytes(byte @Nullable [] row) {
     if (row == null) {
       return INITIAL;
     }
     var reader = new ByteReader(row);
-    return new Generation(
+    return new Revision(
         reader.readVarLong(),
         Phase.valueOf(reader.readString()),
         reader.readBoolean(),
@@ -57,7 +57,7 @@ record Generation(long number, Phase phase, boolean isPublished, byte[] writeBac
         .toByteArray();
   }
 
-  /** Returns the number of the last generation whose changes readers see. */
+  /** Returns the number of the last revision whose changes readers see. */
   long getVisibleNumber() {
     return phase == Phase.PREPARING || phase == Phase.DISCARDED ? number - 1 : number;
   }
@@ -66,15 +66,15 @@ record Generation(long number, Phase phase, boolean isPublished, byte[] writeBac
     return phase == Phase.PUBLISHED || phase == Phase.DISCARDED;
   }
 
-  Generation withPhase(Phase next) {
-    return new Generation(
+  Revision withPhase(Phase next) {
+    return new Revision(
         next == Phase.PREPARING ? number + 1 : number,
         next,
         next == Phase.PUBLISHED || (next == Phase.COMPLETE && isPublished),
         new byte[0]);
   }
 
-  Generation withWriteBackPosition(byte[] position) {
-    return new Generation(number, phase, isPublished, position);
+  Revision withWriteBackPosition(byte[] position) {
+    return new Revision(number, phase, isPublished, position);
   }
 }

@@ -8,7 +8,7 @@ import io.curie.protocol.Encoded.Fixed;
  * number, but not the id.
  */
 @Encoded
-public record TermMark(@Fixed int actor, long epoch, @Fixed int termId) {
+public record CoordinatorTermMark(@Fixed int actor, long epoch, @Fixed int termId) {
   /** How marks relate to a site's history, in ascending order of precedence. */
   public enum Match {
     SAME_BRANCH,

@@ -6,17 +6,17 @@ import io.curie.crdt.VersionVector;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-final class TermHistoryTest {
+final class CoordinatorTermHistoryTest {
   private static final int ACTOR = 2;
 
   @Test
   void termsAreKeptUntilEverySiteHasAdmittedThem() {
-    TermHistory terms = TermHistory.EMPTY;
+    CoordinatorTermHistory terms = CoordinatorTermHistory.EMPTY;
     for (int epoch = 1; epoch <= 500; epoch++) {
       byte[] summary = new EpochSummary(createVector(epoch), 0, /* termId= */ epoch).toBytes();
       terms =
           terms
-              .append(new HistorySegment(ACTOR, epoch, List.of(summary)))
+              .append(new HistorySpan(ACTOR, epoch, List.of(summary)))
               .trimAcknowledged(createVector(10));
     }
 

@@ -1,4 +1,4 @@
-package io.curie.shard.admission;
+package io.curie.shard.overload;
 
 import com.google.common.base.Utf8;
 import io.curie.protocol.Condition;

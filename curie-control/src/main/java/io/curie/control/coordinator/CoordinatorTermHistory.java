@@ -15,8 +15,8 @@ import java.util.TreeMap;
  * the summaries, it outlasts any split, and a catch-up brings it.
  */
 @Encoded
-public record TermHistory(SortedMap<@Fixed Integer, List<Term>> termsByActor) {
-  static final TermHistory EMPTY = new TermHistory(new TreeMap<>());
+public record CoordinatorTermHistory(SortedMap<@Fixed Integer, List<Term>> termsByActor) {
+  static final CoordinatorTermHistory EMPTY = new CoordinatorTermHistory(new TreeMap<>());
 
   static final int UNKNOWN = 0;
 
@@ -42,12 +42,12 @@ public record TermHistory(SortedMap<@Fixed Integer, List<Term>> termsByActor) {
   }
 
   /** Returns this history without the terms that ended before the epochs of {@code vector}. */
-  TermHistory dropBefore(VersionVector vector) {
+  CoordinatorTermHistory dropBefore(VersionVector vector) {
     return dropTerms(vector, 1);
   }
 
   /** Returns this history without old terms, up to the epochs that all sites have admitted. */
-  TermHistory trimAcknowledged(VersionVector admittedEverywhere) {
+  CoordinatorTermHistory trimAcknowledged(VersionVector admittedEverywhere) {
     return dropTerms(admittedEverywhere, MIN_RETAINED_TERM_COUNT);
   }
 
@@ -57,7 +57,7 @@ public record TermHistory(SortedMap<@Fixed Integer, List<Term>> termsByActor) {
         >= MIN_RETAINED_TERM_COUNT;
   }
 
-  private TermHistory dropTerms(VersionVector vector, int minRetainedCount) {
+  private CoordinatorTermHistory dropTerms(VersionVector vector, int minRetainedCount) {
     SortedMap<Integer, List<Term>> kept = new TreeMap<>(termsByActor);
     kept.replaceAll(
         (actor, terms) -> {
@@ -67,7 +67,7 @@ public record TermHistory(SortedMap<@Fixed Integer, List<Term>> termsByActor) {
           }
           return start == 0 ? terms : List.copyOf(terms.subList(start, terms.size()));
         });
-    return new TermHistory(kept);
+    return new CoordinatorTermHistory(kept);
   }
 
   /** Returns the actors whose epoch in {@code vector} is {@code admitted} with another term id. */
@@ -81,14 +81,13 @@ public record TermHistory(SortedMap<@Fixed Integer, List<Term>> termsByActor) {
         .toList();
   }
 
-  /** Returns this history with the terms of the newly admitted {@code segment}. */
-  TermHistory append(HistorySegment segment) {
-    TermHistory result = this;
-    long epoch = segment.firstEpoch();
-    for (byte[] summary : segment.summaries()) {
+  /** Returns this history with the terms of the newly admitted {@code span}. */
+  CoordinatorTermHistory append(HistorySpan span) {
+    CoordinatorTermHistory result = this;
+    long epoch = span.firstEpoch();
+    for (byte[] summary : span.summaries()) {
       result =
-          result.append(
-              segment.actor(), new Term(epoch++, EpochSummary.fromBytes(summary).termId()));
+          result.append(span.actor(), new Term(epoch++, EpochSummary.fromBytes(summary).termId()));
     }
     return result;
   }
@@ -96,8 +95,8 @@ public record TermHistory(SortedMap<@Fixed Integer, List<Term>> termsByActor) {
   /**
    * Returns this history with what {@code source} knows of the epochs that {@code catchUp} admits.
    */
-  TermHistory append(CatchUp catchUp, TermHistory source, int localActor) {
-    TermHistory result = this;
+  CoordinatorTermHistory append(CatchUp catchUp, CoordinatorTermHistory source, int localActor) {
+    CoordinatorTermHistory result = this;
     VersionVector after = catchUp.vectorAfter();
     for (int index = 0; index < after.size(); index++) {
       int actor = after.getActor(index);
@@ -114,7 +113,7 @@ public record TermHistory(SortedMap<@Fixed Integer, List<Term>> termsByActor) {
     return result;
   }
 
-  private TermHistory append(int actor, Term term) {
+  private CoordinatorTermHistory append(int actor, Term term) {
     if (getTermId(actor, term.firstEpoch()) == term.id()) {
       return this;
     }
@@ -123,7 +122,7 @@ public record TermHistory(SortedMap<@Fixed Integer, List<Term>> termsByActor) {
 
     SortedMap<Integer, List<Term>> updated = new TreeMap<>(termsByActor);
     updated.put(actor, List.copyOf(terms));
-    return new TermHistory(updated);
+    return new CoordinatorTermHistory(updated);
   }
 
   int getTermId(int actor, long epoch) {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Writes whole blocks, and bypasses the page cache where the file system allows that. Confined to
  * one thread.
  */
-final class LogSegmentWriter implements AutoCloseable {
+final class LogFileWriter implements AutoCloseable {
 
   /** Also bounds what a commit can find ahead of it in the disk's queue. */
   static final int BUFFER_BYTES = 512 << 10;

@@ -7,10 +7,10 @@ import io.curie.protocol.Encoded;
  *
  * @param position the last position of the change feed
  * @param admissionPosition the position of the admission that is being merged, or 0. Replicas merge
- *     its keys in any order, so all of them count as changed after the baseline.
+ *     its keys in any order, so all of them count as changed after the savepoint.
  */
 @Encoded
-public record TermBaseline(long position, long admissionPosition) {
+public record TermSavepoint(long position, long admissionPosition) {
   boolean precedes(long changePosition) {
     return changePosition > position || changePosition == admissionPosition;
   }
@@ -21,7 +21,7 @@ public record TermBaseline(long position, long admissionPosition) {
   }
 
   /** Returns whether a replica at this point has all changes that {@code other} includes. */
-  boolean includes(TermBaseline other) {
+  boolean includes(TermSavepoint other) {
     return position >= other.position
         && (admissionPosition == 0 || other.precedes(admissionPosition));
   }

@@ -13,11 +13,11 @@ import java.util.RandomAccess;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A view of an encoded segment: a short, sorted sequence of entries. It locates the entries in one
+ * A view of an encoded fragment: a short, sorted sequence of entries. It locates the entries in one
  * pass over their headers, and creates an {@link Entry} only on access. Thread-safe.
  *
  * <pre>
- * segment = byte(entry count) byte(stamp count) byte(dot width) entry* stamp*
+ * fragment = byte(entry count) byte(stamp count) byte(dot width) entry* stamp*
  * entry   = varint(2 * key length + has id) varint(value length) [id] key value
  * id      = byte(4 * stamp index + min(ordinal, 3)) [varint(ordinal - 3)]
  * stamp   = (sequence, actor index) in dot width bytes, then the timestamp in 6 bytes
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * An entry without an id has its predecessor's stamp and the next ordinal, so the fields of one
  * write share a single id. Actors are indexes into a vector that the enclosing format stores.
  */
-final class Segment extends AbstractList<Entry> implements RandomAccess {
+final class Fragment extends AbstractList<Entry> implements RandomAccess {
   static final int MAX_ENTRY_COUNT = Long.SIZE;
   static final int HEADER_BYTES = 3;
   static final int TIMESTAMP_BYTES = 6;
@@ -45,7 +45,7 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
   private static final VarHandle LONG_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
-  static final Segment EMPTY = new Segment();
+  static final Fragment EMPTY = new Fragment();
 
   // The columns of the layout table.
   static final int KEY_OFFSET = 0;
@@ -71,7 +71,7 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
   private final int[] layout;
 
   /** Computed on access. It is immutable, so threads may race. */
-  private @Nullable SegmentShape shape;
+  private @Nullable FragmentShape shape;
 
   /** Computed on access. */
   private volatile @Nullable List<Entry> nonPlainEntries;
@@ -79,13 +79,13 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
   /** Computed on access. */
   private volatile long @Nullable [] contentHashes;
 
-  /** Opens the segment from {@code offset} to the end of {@code bytes}. */
-  Segment(byte[] bytes, int offset, VersionVector actors) {
+  /** Opens the fragment from {@code offset} to the end of {@code bytes}. */
+  Fragment(byte[] bytes, int offset, VersionVector actors) {
     this(new ByteReader(bytes, offset, bytes.length - offset), actors, null);
   }
 
   /** Opens the rest of {@code header}. It borrows {@code buffer} unless that is null. */
-  Segment(ByteReader header, VersionVector actors, @Nullable RecordBuffer buffer) {
+  Fragment(ByteReader header, VersionVector actors, @Nullable RecordBuffer buffer) {
     startOffset = header.position();
     int endOffset = header.position() + header.remaining();
     entryCount = header.readByte();
@@ -99,13 +99,13 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
         || Math.clamp(dotWidth, 1, Long.BYTES) != dotWidth
         || Math.clamp(stampCount, 1, entryCount) != stampCount
         || stampsOffset < header.position()) {
-      throw new MalformedDataException("segment has an invalid header");
+      throw new MalformedDataException("fragment has an invalid header");
     }
     layout = buffer == null ? allocateLayout(entryCount) : buffer.getLayout();
     locateEntries(header.position());
   }
 
-  private Segment() {
+  private Fragment() {
     bytes = new byte[0];
     actors = VersionVector.EMPTY;
     layout = allocateLayout(0);
@@ -121,21 +121,21 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
     return new int[entryCount * COLUMN_COUNT];
   }
 
-  /** Compares the first key of the encoded {@code segment} with a prefix; 0 if it has that. */
-  static int compareFirstKey(byte[] segment, byte[] prefix, int offset, int length) {
-    if (segment.length < HEADER_BYTES + TIMESTAMP_BYTES) {
-      throw new MalformedDataException("segment has only length=" + segment.length);
+  /** Compares the first key of the encoded {@code fragment} with a prefix; 0 if it has that. */
+  static int compareFirstKey(byte[] fragment, byte[] prefix, int offset, int length) {
+    if (fragment.length < HEADER_BYTES + TIMESTAMP_BYTES) {
+      throw new MalformedDataException("fragment has only length=" + fragment.length);
     }
-    int header = segment[HEADER_BYTES];
+    int header = fragment[HEADER_BYTES];
     int idOffset = HEADER_BYTES + SHORT_ENTRY_HEADER_BYTES;
-    int idLength = (segment[idOffset] & EXTENDED_ORDINAL) == EXTENDED_ORDINAL ? 2 : 1;
+    int idLength = (fragment[idOffset] & EXTENDED_ORDINAL) == EXTENDED_ORDINAL ? 2 : 1;
     int keyOffset = idOffset + idLength;
-    if ((header | segment[HEADER_BYTES + 1] | (idLength == 2 ? segment[idOffset + 1] : 0)) >= 0
-        && keyOffset + header / 2 <= segment.length) {
+    if ((header | fragment[HEADER_BYTES + 1] | (idLength == 2 ? fragment[idOffset + 1] : 0)) >= 0
+        && keyOffset + header / 2 <= fragment.length) {
       return EntryKey.compare(
-          segment, keyOffset, Math.min(header / 2, length), prefix, offset, length);
+          fragment, keyOffset, Math.min(header / 2, length), prefix, offset, length);
     }
-    var reader = new ByteReader(segment);
+    var reader = new ByteReader(fragment);
     reader.skip(HEADER_BYTES);
     int keyLength = reader.readVarInt() / 2;
     reader.readVarInt();
@@ -143,7 +143,7 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
       reader.readVarInt();
     }
     int start = reader.skip(keyLength);
-    return EntryKey.compare(segment, start, Math.min(keyLength, length), prefix, offset, length);
+    return EntryKey.compare(fragment, start, Math.min(keyLength, length), prefix, offset, length);
   }
 
   /** Returns the {@link #ID} cell of an entry that has an id. */
@@ -204,7 +204,7 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
           || ordinal >= ORDINAL_LIMIT
           || header < 2
           || (long) header / 2 + valueLength > stampsOffset - position) {
-        throw new MalformedDataException("entry of a segment has an invalid header");
+        throw new MalformedDataException("entry of a fragment has an invalid header");
       }
       layout[row + KEY_OFFSET] = position;
       layout[row + VALUE_OFFSET] = position + header / 2;
@@ -218,10 +218,10 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
     return new ByteReader(bytes, position, bytes.length - position);
   }
 
-  SegmentShape getShape() {
-    SegmentShape computed = shape;
+  FragmentShape getShape() {
+    FragmentShape computed = shape;
     if (computed == null) {
-      computed = SegmentShape.of(this);
+      computed = FragmentShape.of(this);
       shape = computed;
     }
     return computed;

@@ -1,5 +1,5 @@
 /** Decides whether a gateway takes a request: by its expanded size, and by the load. */
 @NullMarked
-package io.curie.shard.admission;
+package io.curie.shard.overload;
 
 import org.jspecify.annotations.NullMarked;

@@ -1,33 +1,33 @@
 package io.curie.crdt;
 
-import io.curie.crdt.SegmentArray.Replacement;
+import io.curie.crdt.FragmentArray.Replacement;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The effect of deltas on a {@link SegmentList}, with a {@link SlotTable} for each segment that
- * they touch. Its cost does not depend on the list's size. The first entries of the list's segments
- * stay the bounds between the tables, also once they are removed.
+ * The effect of deltas on a {@link FragmentList}, with a {@link SlotTable} for each fragment that
+ * they touch. Its cost does not depend on the list's size. The first entries of the list's
+ * fragments stay the bounds between the tables, also once they are removed.
  */
-final class SegmentListEdit extends EntryEditor {
-  /** A segment with fewer entries is merged with its successor when it is rewritten. */
-  private static final int MIN_ENTRY_COUNT = Segment.MAX_ENTRY_COUNT / 4;
+final class FragmentListEdit extends EntryEditor {
+  /** A fragment with fewer entries is merged with its successor when it is rewritten. */
+  private static final int MIN_ENTRY_COUNT = Fragment.MAX_ENTRY_COUNT / 4;
 
-  private record OpenSegment(int index, Segment source, SlotTable table) {}
+  private record OpenFragment(int index, Fragment source, SlotTable table) {}
 
-  private final SegmentList list;
+  private final FragmentList list;
   private final EntryReader reader;
   private final SlotTablePool pool;
 
-  /** In the order of the segments. */
-  private final List<OpenSegment> openSegments = new ArrayList<>();
+  /** In the order of the fragments. */
+  private final List<OpenFragment> openFragments = new ArrayList<>();
 
   private VersionVector oldestSequences;
   private int entryCount;
   private boolean hasFullTable;
 
-  SegmentListEdit(SegmentList list, EntryReader reader, SlotTablePool pool) {
+  FragmentListEdit(FragmentList list, EntryReader reader, SlotTablePool pool) {
     this.pool = pool;
     this.list = list;
     this.reader = reader;
@@ -39,18 +39,18 @@ final class SegmentListEdit extends EntryEditor {
   boolean clearPrefix(Delta delta, int prefixIndex) {
     int offset = delta.getPrefixOffset(prefixIndex);
     int length = delta.getPrefixLength(prefixIndex);
-    int index = reader.findSegmentIndex(delta.getBytes(), offset, length);
+    int index = reader.findFragmentIndex(delta.getBytes(), offset, length);
     boolean isChanged = false;
     do {
-      // Opening a table copies its segment, which may be one value of a megabyte.
+      // Opening a table copies its fragment, which may be one value of a megabyte.
       if (findTable(index) != null
-          || reader.getSegment(index).containsPrefix(delta.getBytes(), offset, length)) {
+          || reader.getFragment(index).containsPrefix(delta.getBytes(), offset, length)) {
         SlotTable table = openTable(index);
         int oldSize = table.size();
         isChanged |= table.clearPrefix(delta, prefixIndex);
         entryCount += table.size() - oldSize;
       }
-    } while (reader.segmentStartsWith(++index, delta.getBytes(), offset, length));
+    } while (reader.fragmentStartsWith(++index, delta.getBytes(), offset, length));
     return isChanged;
   }
 
@@ -58,11 +58,11 @@ final class SegmentListEdit extends EntryEditor {
   boolean mergeEntry(Delta delta, int ordinal) {
     int offset = delta.getKeyOffset(ordinal);
     int length = delta.getKeyLength(ordinal);
-    int index = reader.findSegmentIndex(delta.getBytes(), offset, length);
+    int index = reader.findFragmentIndex(delta.getBytes(), offset, length);
     // A counter has one entry per key, whatever its dot.
-    while (reader.segmentStartsWith(index + 1, delta.getBytes(), offset, length)
+    while (reader.fragmentStartsWith(index + 1, delta.getBytes(), offset, length)
         && (delta.getKind(ordinal) == EntryKey.COUNTER
-            || reader.getSegment(index + 1).getStamp(0).dot().compareTo(delta.getDot()) < 0)) {
+            || reader.getFragment(index + 1).getStamp(0).dot().compareTo(delta.getDot()) < 0)) {
       index++;
     }
     SlotTable table = openTable(index);
@@ -72,7 +72,7 @@ final class SegmentListEdit extends EntryEditor {
     }
     entryCount += table.size() - oldSize;
     oldestSequences = oldestSequences.withAtMost(delta.getDot().actor(), delta.getDot().sequence());
-    hasFullTable |= table.size() > Segment.MAX_ENTRY_COUNT || table.isExhausted();
+    hasFullTable |= table.size() > Fragment.MAX_ENTRY_COUNT || table.isExhausted();
     return true;
   }
 
@@ -83,19 +83,19 @@ final class SegmentListEdit extends EntryEditor {
 
   @Override
   void releaseTables(SlotTablePool target) {
-    for (OpenSegment open : openSegments) {
+    for (OpenFragment open : openFragments) {
       target.releaseTable(open.table);
     }
   }
 
   /** Returns the list after all changes. */
-  SegmentList finish() {
-    List<Replacement> replacements = new ArrayList<>(openSegments.size());
+  FragmentList finish() {
+    List<Replacement> replacements = new ArrayList<>(openFragments.size());
     var changes = new ChangedEntries();
-    for (OpenSegment open : openSegments) {
+    for (OpenFragment open : openFragments) {
       if (open.table.isChanged()) {
         replacements.add(createReplacement(open.index, open.table));
-        changes.addSegment(open);
+        changes.addFragment(open);
       }
     }
     changes.addSuccessor();
@@ -112,9 +112,9 @@ final class SegmentListEdit extends EntryEditor {
     /** The position in {@link #reader} that follows the last change. */
     private int endPosition = NO_POSITION;
 
-    void addSegment(OpenSegment open) {
-      Segment source = open.source;
-      reader.retainSegment(open.index, source);
+    void addFragment(OpenFragment open) {
+      Fragment source = open.source;
+      reader.retainFragment(open.index, source);
       int sourceIndex = 0;
       for (int index = 0; index <= open.table.size(); index++) {
         if (index < open.table.size() && open.table.isAdded(index)) {
@@ -158,29 +158,30 @@ final class SegmentListEdit extends EntryEditor {
     }
   }
 
-  private SlotTable openTable(int segmentIndex) {
-    SlotTable table = findTable(segmentIndex);
+  private SlotTable openTable(int fragmentIndex) {
+    SlotTable table = findTable(fragmentIndex);
     if (table == null) {
-      Segment source = reader.getSegment(segmentIndex);
+      Fragment source = reader.getFragment(fragmentIndex);
       table = pool.openTable(source, /* tracksFlags= */ false);
-      openSegments.add(countOpenBelow(segmentIndex), new OpenSegment(segmentIndex, source, table));
+      openFragments.add(
+          countOpenBelow(fragmentIndex), new OpenFragment(fragmentIndex, source, table));
     }
     return table;
   }
 
-  private @Nullable SlotTable findTable(int segmentIndex) {
-    int index = countOpenBelow(segmentIndex);
-    return index < openSegments.size() && openSegments.get(index).index == segmentIndex
-        ? openSegments.get(index).table
+  private @Nullable SlotTable findTable(int fragmentIndex) {
+    int index = countOpenBelow(fragmentIndex);
+    return index < openFragments.size() && openFragments.get(index).index == fragmentIndex
+        ? openFragments.get(index).table
         : null;
   }
 
-  private int countOpenBelow(int segmentIndex) {
+  private int countOpenBelow(int fragmentIndex) {
     int low = 0;
-    int high = openSegments.size();
+    int high = openFragments.size();
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (openSegments.get(middle).index < segmentIndex) {
+      if (openFragments.get(middle).index < fragmentIndex) {
         low = middle + 1;
       } else {
         high = middle;
@@ -193,21 +194,21 @@ final class SegmentListEdit extends EntryEditor {
     VersionVector actors = reader.getActors();
     if (table.size() < MIN_ENTRY_COUNT && isUnchanged(index + 1)) {
       List<Entry> merged = table.listEntries();
-      merged.addAll(reader.getSegment(index + 1));
-      if (Segments.fitsInSegment(merged)) {
-        return new Replacement(index, index + 2, Segments.encodeSegments(merged, actors));
+      merged.addAll(reader.getFragment(index + 1));
+      if (Fragments.fitsInFragment(merged)) {
+        return new Replacement(index, index + 2, Fragments.encodeFragments(merged, actors));
       }
     }
     return new Replacement(
         index,
         index + 1,
-        table.size() > 0 && table.fitsInSegment()
-            ? List.of(table.encodeSegment(actors))
-            : Segments.encodeSegments(table.listEntries(), actors));
+        table.size() > 0 && table.fitsInFragment()
+            ? List.of(table.encodeFragment(actors))
+            : Fragments.encodeFragments(table.listEntries(), actors));
   }
 
-  private boolean isUnchanged(int segmentIndex) {
-    SlotTable table = findTable(segmentIndex);
-    return segmentIndex < reader.getSegmentCount() && (table == null || !table.isChanged());
+  private boolean isUnchanged(int fragmentIndex) {
+    SlotTable table = findTable(fragmentIndex);
+    return fragmentIndex < reader.getFragmentCount() && (table == null || !table.isChanged());
   }
 }

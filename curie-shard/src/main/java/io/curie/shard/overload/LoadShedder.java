@@ -1,4 +1,4 @@
-package io.curie.shard.admission;
+package io.curie.shard.overload;
 
 import io.curie.runtime.memory.MemoryLimit;
 import java.time.Duration;
@@ -10,7 +10,7 @@ import java.time.Duration;
  * few slow requests. While it exceeds the target the count limit shrinks, and otherwise it grows
  * back. Some reads are admitted beyond it, since writes may be queueing only for a disk.
  */
-public final class AdmissionControl {
+public final class LoadShedder {
   static final int MIN_COUNT_LIMIT = 256;
   private static final int GUARANTEED_READ_COUNT = MIN_COUNT_LIMIT / 4;
   public static final int MAX_COUNT_LIMIT = 16_384;
@@ -30,7 +30,7 @@ public final class AdmissionControl {
   private long leastLatencyNanos = Long.MAX_VALUE;
   private int sampleCount;
 
-  public AdmissionControl(MemoryLimit memoryLimit) {
+  public LoadShedder(MemoryLimit memoryLimit) {
     this.memoryLimit = memoryLimit;
   }
 

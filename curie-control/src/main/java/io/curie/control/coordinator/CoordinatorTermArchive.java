@@ -8,14 +8,14 @@ import io.curie.storage.StoreTable;
 import java.util.Set;
 
 /**
- * The terms that the {@link TermHistory} has dropped, because a client's version may be of any age.
- * Row {@code ControlState.KEY_PREFIX + int(-1) + actor + first epoch} is a term's id.
+ * The terms that the {@link CoordinatorTermHistory} has dropped, because a client's version may be
+ * of any age. Row {@code ControlState.KEY_PREFIX + int(-1) + actor + first epoch} is a term's id.
  */
-record TermArchive(Store store) {
-  void addDroppedTerms(TermHistory before, TermHistory after) {
+record CoordinatorTermArchive(Store store) {
+  void addDroppedTerms(CoordinatorTermHistory before, CoordinatorTermHistory after) {
     for (int actor : before.termsByActor().keySet()) {
-      Set<TermHistory.Term> keptTerms = Set.copyOf(after.getTerms(actor));
-      for (TermHistory.Term term : before.getTerms(actor)) {
+      Set<CoordinatorTermHistory.Term> keptTerms = Set.copyOf(after.getTerms(actor));
+      for (CoordinatorTermHistory.Term term : before.getTerms(actor)) {
         if (!keptTerms.contains(term)) {
           store.put(
               StoreTable.STREAMS, getKey(actor, term.firstEpoch()), Ints.toByteArray(term.id()));
@@ -28,7 +28,7 @@ record TermArchive(Store store) {
   int getTermId(int actor, long epoch) {
     try (StoreCursor cursor =
         store.openCursor(StoreTable.STREAMS, getKey(actor, 0), getKey(actor, epoch + 1), true)) {
-      return cursor.next() ? Ints.fromByteArray(cursor.getValue()) : TermHistory.UNKNOWN;
+      return cursor.next() ? Ints.fromByteArray(cursor.getValue()) : CoordinatorTermHistory.UNKNOWN;
     }
   }
 
