@@ -94,6 +94,9 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
             environment, services.records().getStore(), services.scrubFindings(), group);
     catchUpSource = new CatchUpSource(environment, services.work(), services.rowWindows());
     restartDetector = new RestartDetector(group, () -> getState().getLocalSequence());
+    if (!group.hasState()) {
+      PartitionSnapshot.deleteState(services.records().getStore(), partition);
+    }
     state = openState();
     salvage =
         new SalvagedState(

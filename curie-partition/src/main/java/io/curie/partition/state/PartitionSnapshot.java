@@ -69,10 +69,22 @@ public final class PartitionSnapshot implements SnapshotSource {
     if (!records.clearPartitionStep(partition)) {
       return false;
     }
-    for (Section section : SECTIONS) {
-      records.getStore().deletePrefix(section.table, section.getKeyPrefix(partition));
-    }
+    deleteSections(records.getStore(), partition, SECTIONS);
     return true;
+  }
+
+  /**
+   * Deletes the rows from which a {@link PartitionState} opens. After an interrupted installation
+   * they can refer to rows that never arrived. The records need {@link #clearStep}.
+   */
+  public static void deleteState(Store store, int partition) {
+    deleteSections(store, partition, SECTIONS.subList(Section.STREAMS.ordinal(), SECTIONS.size()));
+  }
+
+  private static void deleteSections(Store store, int partition, List<Section> sections) {
+    for (Section section : sections) {
+      store.deletePrefix(section.table, section.getKeyPrefix(partition));
+    }
   }
 
   /**
