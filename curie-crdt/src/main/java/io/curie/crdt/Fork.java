@@ -35,18 +35,7 @@ public record Fork(int actor, long lastCommonSequence, int newActor) {
    */
   public static RecordDiff rename(
       List<Fork> forks, CrdtRecord record, CrdtRecord other, Map<Long, PrunedFloor> prunedFloors) {
-    return rename(forks, record, other, prunedFloors, _ -> false);
-  }
-
-  /** As above, but without the entries whose original dot {@code isDropped}. */
-  public static RecordDiff rename(
-      List<Fork> forks,
-      CrdtRecord record,
-      CrdtRecord other,
-      Map<Long, PrunedFloor> prunedFloors,
-      Predicate<Dot> isDropped) {
-    List<Entry> entries =
-        Entries.filter(record.listStoredEntries(), entry -> !isDropped.test(entry.getDot()));
+    List<Entry> entries = record.listStoredEntries();
     VersionVector frontier = record.getFrontier();
     Map<Long, PrunedFloor> floors = prunedFloors;
     for (Fork fork : forks) {
@@ -56,6 +45,14 @@ public record Fork(int actor, long lastCommonSequence, int newActor) {
       frontier = fork.rename(frontier);
     }
     return RecordDiff.create(entries, frontier, VersionVector.EMPTY);
+  }
+
+  /** Returns {@code record} without the entries whose dot {@code isRemoved}, or the same one. */
+  public static CrdtRecord removeEntries(CrdtRecord record, Predicate<Dot> isRemoved) {
+    VersionVector frontier = record.getFrontier();
+    List<Entry> kept =
+        Entries.filter(record.listStoredEntries(), entry -> !isRemoved.test(entry.getDot()));
+    return record.join(frontier, RecordDiff.create(kept, frontier, VersionVector.EMPTY), frontier);
   }
 
   /**

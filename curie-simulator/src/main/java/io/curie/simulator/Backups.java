@@ -183,7 +183,7 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
           (restoreId, partition) -> {
             SalvageMerge merge = merges.get(partition);
             return createChunks(
-                new RestoreChunks(partition, restoreId, merge.salvagedSequences(), false),
+                new RestoreChunks(partition, restoreId, merge.getRowSequences(), false),
                 listRows(merge, pairRecords(salvage.image(), current, partition)).stream());
           });
     }

@@ -1,13 +1,22 @@
 package io.curie.simulator;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
+import io.curie.multiraft.GroupHost;
+import io.curie.multiraft.GroupMessage;
+import io.curie.partition.state.BatchCommand;
+import io.curie.partition.state.Command;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
+import io.curie.raft.Entry;
+import io.curie.raft.RaftMessage;
+import io.curie.runtime.Message;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -26,8 +35,9 @@ final class BatchWorkload {
   private final History history;
   private final Workload workload;
   private final RandomSource random;
-  private final Multiset<Integer> pendingSites = HashMultiset.create();
-  private boolean isPaused;
+
+  /** The parts of the batches without a result. */
+  private final Set<Write> pendingParts = new HashSet<>();
 
   BatchWorkload(SimulatedCluster cluster, History history, Workload workload, RandomSource random) {
     this.cluster = cluster;
@@ -36,18 +46,49 @@ final class BatchWorkload {
     this.random = random;
   }
 
-  /** Returns once {@code site} has answered all of its batches. It starts none meanwhile. */
-  void awaitResponses(int site) {
-    isPaused = true;
-    cluster.getEvents().runUntil(() -> !pendingSites.contains(site), Duration.ofSeconds(10));
-    pendingSites.setCount(site, 0); // A wiped site has dropped its callbacks.
-    isPaused = false;
+  /** Runs the cluster until a leader of {@code site} sends a log entry that matches, if one does. */
+  static boolean runUntilReplicated(
+      SimulatedCluster cluster, int site, Predicate<BatchCommand> filter, Duration timeout) {
+    var isSeen = new AtomicBoolean();
+    Runnable removeObserver =
+        cluster
+            .getNetwork()
+            .addObserver(
+                (source, _, message) ->
+                    isSeen.compareAndSet(
+                        false, source.site() == site && listCommands(message).anyMatch(filter)));
+    boolean isReplicated = cluster.getEvents().runUntil(isSeen::get, timeout);
+    removeObserver.run();
+    return isReplicated;
+  }
+
+  private static Stream<BatchCommand> listCommands(Message message) {
+    if (!(message instanceof GroupMessage.Batch batch)) {
+      return Stream.empty();
+    }
+    return batch.envelopes().stream()
+        .filter(envelope -> envelope.groupId() != GroupHost.CONTROL_GROUP)
+        .flatMap(
+            envelope ->
+                envelope.message() instanceof RaftMessage.Append append
+                    ? append.entries().stream()
+                    : Stream.empty())
+        .filter(entry -> entry.type() == Entry.Type.COMMAND && entry.data().length > 0)
+        .flatMap(
+            entry ->
+                Command.fromBytes(entry.data()) instanceof Command.Batch step
+                    ? Stream.of(step.command())
+                    : Stream.empty());
+  }
+
+  /** Records that the running batches of {@code site} are in the image of a rollback. */
+  void recordImage(int site) {
+    pendingParts.stream()
+        .filter(part -> part.site == site && part.wipeCount == cluster.getWipeCount(site))
+        .forEach(part -> part.mayBeRecommitted = true);
   }
 
   void startBatch(SiteClient client, String firstKey) {
-    if (isPaused) {
-      return;
-    }
     List<Write> parts =
         Stream.concat(Stream.of(firstKey), Stream.generate(workload::drawKey))
             .limit(random.nextInt(2, MAX_KEY_COUNT + 1))
@@ -63,6 +104,7 @@ final class BatchWorkload {
       return;
     }
     history.recordBatch(parts);
+    pendingParts.addAll(parts);
     cluster.log(() -> "site" + client.getSite() + " starts the batch " + parts);
     boolean isIdempotent = random.nextBoolean(0.7);
     var request =
@@ -85,11 +127,9 @@ final class BatchWorkload {
 
   private void startAttempt(
       SiteClient client, List<Write> parts, Request request, int retryCount, boolean mayBeApplied) {
-    pendingSites.add(client.getSite());
     client.submit(
         request,
         response -> {
-          pendingSites.remove(client.getSite());
           boolean isLost = retryCount > 0 && random.nextBoolean(0.05);
           cluster.log(() -> parts + " -> " + response + (isLost ? " (lost)" : ""));
           ErrorCode code = response instanceof Response.Failure failure ? failure.code() : null;
@@ -97,12 +137,14 @@ final class BatchWorkload {
               || (code != null
                   && (code.isOutcomeUnknown()
                       || (mayBeApplied && !code.isReplicatedRejection())))) {
-            if (retryCount > 0 && !isPaused && workload.isRunning()) {
+            if (retryCount > 0 && workload.isRunning()) {
               startAttempt(client, parts, request, retryCount - 1, true);
             }
           } else if (response instanceof Response.Failure failure) {
+            parts.forEach(pendingParts::remove);
             recordRejection(parts, failure);
           } else {
+            parts.forEach(pendingParts::remove);
             parts.forEach(history::recordSuccess);
           }
         });

@@ -140,7 +140,8 @@ final class RecordHistoryChecker {
         throw new Violation("history", write + " was not applied, but is listed" + location);
       }
       // A salvage may hold another attempt of a write that may be lost.
-      for (Write newer : write.mayBeLost ? List.<Write>of() : newerWrites) {
+      // The history lists both commits of a batch if the repetition was replicated first.
+      for (Write newer : write.mayBeLost || write.mayBeRecommitted ? List.<Write>of() : newerWrites) {
         if (newer.equals(write)
             || (write.causes.isDurable(newer)
                 && newer.site == write.site

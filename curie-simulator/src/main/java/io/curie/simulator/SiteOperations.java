@@ -4,6 +4,7 @@ import static io.curie.simulator.AdminCalls.getMember;
 
 import io.curie.control.coordinator.PeerUpdate;
 import io.curie.multiraft.GroupMessage;
+import io.curie.partition.state.BatchCommand;
 import io.curie.protocol.Value;
 import io.curie.runtime.Address;
 import io.curie.runtime.Message;
@@ -305,12 +306,14 @@ final class SiteOperations {
         });
   }
 
-  /**
-   * A rejoin keeps the original commit of a batch that runs in the image. The restored site's later
-   * edits are concurrent with that, whereas the {@link History} would expect them to replace it.
-   */
+  /** Half of the images are taken while the partitions commit a batch, if one starts in time. */
   private Map<Integer, List<SimulatedNode.ShardDisk>> copySite(int site) {
-    workload.getBatches().awaitResponses(site);
+    if (random.nextBoolean()) {
+      BatchWorkload.runUntilReplicated(
+          cluster, site, BatchCommand.Commit.class::isInstance, ADMISSION_TIME);
+      events.runFor(Duration.ofNanos(random.nextLong(2 * cluster.getSettings().syncNanos())));
+    }
+    workload.getBatches().recordImage(site);
     return cluster.copySite(site);
   }
 

@@ -81,6 +81,12 @@ final class Write {
   /** Whether its outcome was only on disks that are lost. */
   boolean mayBeLost;
 
+  /**
+   * Whether its batch ran in the image of a rollback, so that both histories may commit it. A rejoin
+   * keeps one commit, and the other history's later writes become concurrent with that.
+   */
+  boolean mayBeRecommitted;
+
   /** What a client chooses about a write. */
   record Content(
       String key,
@@ -167,7 +173,7 @@ final class Write {
 
   /** Returns whether this write certainly observed {@code earlier}. */
   boolean mustObserve(Write earlier) {
-    return context == null ? causes.isApplied(earlier) : context.trace().contains(earlier);
+    return !earlier.mayBeRecommitted && (context == null ? causes.isApplied(earlier) : context.trace().contains(earlier));
   }
 
   /** Returns false if the context, or the lack of any message, rules out the observation. */

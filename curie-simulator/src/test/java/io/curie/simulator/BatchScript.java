@@ -3,24 +3,21 @@ package io.curie.simulator;
 import static io.curie.simulator.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.curie.multiraft.GroupHost;
-import io.curie.multiraft.GroupMessage;
+import io.curie.crdt.RecordKey;
 import io.curie.partition.state.BatchCommand;
-import io.curie.partition.state.Command;
+import io.curie.partition.state.BatchIntent;
 import io.curie.protocol.IdempotencyKey;
 import io.curie.protocol.Partitioner;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
-import io.curie.raft.Entry;
-import io.curie.raft.RaftMessage;
-import io.curie.runtime.Message;
+import io.curie.shard.rpc.RequestMessage;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Atomic bulks for scenarios. Each operation increments {@code count} in its own partition. */
 final class BatchScript {
@@ -69,40 +66,39 @@ final class BatchScript {
             .toList();
   }
 
+  /** Runs the cluster until all partitions of {@code site} have an intent, but none has voted. */
+  void runUntilPrepared(int site) {
+    Set<List<RecordKey>> preparedKeys = new HashSet<>();
+    runUntilReplicated(
+        site,
+        command ->
+            command instanceof BatchCommand.Prepare(BatchIntent intent)
+                && preparedKeys.add(intent.listKeys())
+                && preparedKeys.size() == keys.size());
+    // The entry reaches the followers.
+    long delayNanos = sites.cluster.getSettings().localDelayNanos();
+    sites.cluster.getEvents().runFor(Duration.ofNanos(2 * delayNanos));
+  }
+
+  /** Runs the cluster until only the partitions that the home's node leads have committed. */
+  void runUntilPartlyCommitted(int site, int homeNode) {
+    runUntilPrepared(site);
+    Runnable heal =
+        sites.cluster.getNetwork().addFault(
+                new SimulatedNetwork.LinkFault(
+                    (from, to) -> from.site() == site && from.node() == homeNode && to.node() != homeNode,
+                    RequestMessage.Call.class, 1, 0, 0, 0));
+    runUntilReplicated(site, BatchCommand.Commit.class::isInstance);
+    sites.runSeconds(0.02);
+    heal.run();
+  }
+
+  void runUntilReplicated(int site, Predicate<BatchCommand> filter) {
+    assertThat(BatchWorkload.runUntilReplicated(sites.cluster, site, filter, Duration.ofSeconds(10))).isTrue();
+  }
+
   List<Long> readCounts(int site) {
     return listCounts(sites.call(site, new Request.MultiGet(TABLE, keys, null)));
   }
 
-  /** Runs the cluster until a leader first sends a log entry that matches {@code filter}. */
-  void runUntilReplicated(Predicate<BatchCommand> filter) {
-    var isSeen = new AtomicBoolean();
-    Runnable removeObserver =
-        sites
-            .cluster
-            .getNetwork()
-            .addObserver(
-                (_, _, message) ->
-                    isSeen.compareAndSet(false, listCommands(message).anyMatch(filter)));
-    assertThat(sites.cluster.getEvents().runUntil(isSeen::get, Duration.ofSeconds(10))).isTrue();
-    removeObserver.run();
-  }
-
-  private static Stream<BatchCommand> listCommands(Message message) {
-    if (!(message instanceof GroupMessage.Batch batch)) {
-      return Stream.empty();
-    }
-    return batch.envelopes().stream()
-        .filter(envelope -> envelope.groupId() != GroupHost.CONTROL_GROUP)
-        .flatMap(
-            envelope ->
-                envelope.message() instanceof RaftMessage.Append append
-                    ? append.entries().stream()
-                    : Stream.empty())
-        .filter(entry -> entry.type() == Entry.Type.COMMAND && entry.data().length > 0)
-        .flatMap(
-            entry ->
-                Command.fromBytes(entry.data()) instanceof Command.Batch step
-                    ? Stream.of(step.command())
-                    : Stream.empty());
-  }
 }

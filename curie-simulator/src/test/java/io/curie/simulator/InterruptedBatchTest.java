@@ -2,9 +2,7 @@ package io.curie.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.curie.crdt.RecordKey;
 import io.curie.partition.state.BatchCommand;
-import io.curie.partition.state.BatchIntent;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
@@ -12,7 +10,6 @@ import io.curie.protocol.Update;
 import io.curie.runtime.Tuning;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -27,6 +24,7 @@ final class InterruptedBatchTest extends RejoinTestBase {
     FIRST_PREPARE,
     LAST_PREPARE,
     FIRST_COMMIT,
+    DURABLE_COMMIT,
     FORGET
   }
 
@@ -46,8 +44,7 @@ final class InterruptedBatchTest extends RejoinTestBase {
                 ? cluster.getNodes(0)
                 : List.of(script.getLeader(0, script.keys.get(victimIndex)));
         Request batch = script.createIncrements("batch-" + ++expectedCount);
-        script.getLeader(0, script.keys.getFirst()).submit(batch, _ -> {});
-        runUntil(step);
+        runBatchUntil(0, batch, step);
         victims.forEach(SimulatedNode::crash);
         for (int index = 0; index < 10; index++) {
           sites.runSeconds(0.2);
@@ -72,8 +69,7 @@ final class InterruptedBatchTest extends RejoinTestBase {
         .isInstanceOf(Response.BulkResults.class);
     sites.awaitQuiescence();
     SimulatedNode survivor = script.getLeader(1, script.keys.getFirst());
-    survivor.submit(script.createIncrements(null), _ -> {});
-    runUntil(step);
+    runBatchUntil(1, script.createIncrements(null), step);
     cluster.getNodes(1).stream()
         .filter(node -> !node.equals(survivor))
         .forEach(SimulatedNode::wipe);
@@ -84,9 +80,9 @@ final class InterruptedBatchTest extends RejoinTestBase {
     assertThat(script.readCounts(0)).containsOnly(1 + expectedCount);
   }
 
-  /** Both histories commit the intents of the image. Only a replicated original counts. */
+  /** The restored site completes a partly committed batch. That counts unless the original does. */
   @ParameterizedTest
-  @CsvSource({"LAST_PREPARE, true", "FIRST_COMMIT, true", "FIRST_COMMIT, false"})
+  @CsvSource({"LAST_PREPARE, true", "FIRST_COMMIT, true", "DURABLE_COMMIT, true", "DURABLE_COMMIT, false"})
   void batchThatRunsInTheImageOfARollbackAppliesOnce(Step step, boolean isReplicated) {
     assertThat(sites.call(1, script.createIncrements(null)))
         .isInstanceOf(Response.BulkResults.class);
@@ -94,8 +90,7 @@ final class InterruptedBatchTest extends RejoinTestBase {
     if (!isReplicated) {
       sites.isolate(1);
     }
-    script.getLeader(1, script.keys.getFirst()).submit(script.createIncrements(null), _ -> {});
-    runUntil(step);
+    runBatchUntil(1, script.createIncrements(null), step);
     var image = cluster.copySite(1);
     sites.runSeconds(5);
     cluster.restoreSite(1, image);
@@ -164,22 +159,15 @@ final class InterruptedBatchTest extends RejoinTestBase {
     assertThat(large.call(0, batch)).isInstanceOf(Response.BulkResults.class);
   }
 
-  private void runUntil(Step step) {
-    Set<List<RecordKey>> preparedKeys = new HashSet<>();
-    script.runUntilReplicated(
-        command ->
-            switch (step) {
-              case FIRST_PREPARE -> command instanceof BatchCommand.Prepare;
-              case LAST_PREPARE ->
-                  command instanceof BatchCommand.Prepare(BatchIntent intent)
-                      && preparedKeys.add(intent.listKeys())
-                      && preparedKeys.size() == script.keys.size();
-              case FIRST_COMMIT -> command instanceof BatchCommand.Commit;
-              case FORGET -> command instanceof BatchCommand.Forget;
-            });
-    if (step == Step.LAST_PREPARE) {
-      // The entry reaches the followers, but no vote follows yet.
-      cluster.getEvents().runFor(Duration.ofNanos(2 * cluster.getSettings().localDelayNanos()));
+  private void runBatchUntil(int site, Request batch, Step step) {
+    SimulatedNode home = script.getLeader(site, script.keys.getFirst());
+    home.submit(batch, _ -> {});
+    switch (step) {
+      case FIRST_PREPARE -> script.runUntilReplicated(site, BatchCommand.Prepare.class::isInstance);
+      case LAST_PREPARE -> script.runUntilPrepared(site);
+      case FIRST_COMMIT -> script.runUntilReplicated(site, BatchCommand.Commit.class::isInstance);
+      case DURABLE_COMMIT -> script.runUntilPartlyCommitted(site, home.getId());
+      case FORGET -> script.runUntilReplicated(site, BatchCommand.Forget.class::isInstance);
     }
   }
 }

@@ -438,7 +438,7 @@ public final class SiteRejoin {
         new RestoreChunks(
             partition,
             restoreId,
-            merge == null ? VersionVector.EMPTY : merge.salvagedSequences(),
+            merge == null ? VersionVector.EMPTY : merge.getRowSequences(),
             /* isFullSync= */ false);
     if (merge != null) {
       incompleteKeys.addAll(

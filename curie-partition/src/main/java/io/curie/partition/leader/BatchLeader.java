@@ -114,7 +114,7 @@ public final class BatchLeader {
       write.complete(ApplyResult.reject(PartitionLeader.DISK_FULL));
     } else if (command instanceof BatchCommand.Prepare prepare) {
       prepareIntent(prepare, write);
-    } else if (command instanceof BatchCommand.Commit(WriteId attempt)
+    } else if (command instanceof BatchCommand.Commit(WriteId attempt, _)
         && table.hasIntent(attempt)) {
       // The home keeps the intent's epoch open, so this leader needs no grant.
       proposals.addCheckedWrite(write);

@@ -11,9 +11,14 @@ public sealed interface BatchCommand {
   @Tag(0)
   record Prepare(BatchIntent intent) implements BatchCommand {}
 
-  /** Applies the writes of an intent, if it still exists. */
+  /**
+   * Applies the writes of an intent, if it still exists.
+   *
+   * @param isDecided whether some partition has committed the attempt. Otherwise the command fails
+   *     if the attempt is aborted here, or with {@link BatchTable#RESTARTED}.
+   */
   @Tag(1)
-  record Commit(WriteId attempt) implements BatchCommand {}
+  record Commit(WriteId attempt, boolean isDecided) implements BatchCommand {}
 
   /** Drops an intent, and refuses a later {@link Prepare}. */
   @Tag(2)

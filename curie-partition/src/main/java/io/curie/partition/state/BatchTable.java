@@ -41,6 +41,13 @@ public final class BatchTable {
           ErrorCode.OUTCOME_UNKNOWN,
           "the batch waits for one of its partitions; retry it with the same idempotency key");
 
+  /**
+   * The intent has survived a restart of all replicas, so it cannot be the first to commit. After a
+   * rollback, the lost history may have aborted it.
+   */
+  public static final Failure RESTARTED =
+      new Failure(ErrorCode.PRECONDITION_FAILED, "the attempt was prepared before a restart");
+
   private static final Outcome COMMITTED = new Outcome(0, null);
   private static final Outcome ABORTED = new Outcome(0, CONFLICT);
   private static final ApplyResult DONE = new ApplyResult.Acknowledged();
@@ -63,9 +70,9 @@ public final class BatchTable {
       long restartedSequence) {}
 
   /**
-   * The intent of {@code attempt} has survived a restart that followed {@code sequence}.
+   * The intent of {@code attempt} has survived restarts, the first after {@code sequence}.
    *
-   * @param commitKey the key for its {@link RestartedCommit}
+   * @param commitKey the key for its {@link RestartedCommit}, which no other history uses
    */
   @Encoded
   record Restart(WriteId attempt, long sequence, RecordKey commitKey) {}
@@ -120,13 +127,14 @@ public final class BatchTable {
         restartedSequence);
   }
 
-  /** Called at the start of a branch that follows {@code sequence}, and maybe a rollback. */
-  void recordRestart(long sequence, int partition, int partitionCount) {
+  /** Called at the start of {@code branch}, which may follow a rollback. */
+  void recordRestart(BranchHistory.Branch branch, int partition, int partitionCount) {
     for (WriteId attempt : intents.keySet()) {
-      WriteId.Group source = attempt.group();
-      String prefix = source.high() + "-" + source.block() + "-" + attempt.slot();
+      String prefix = branch.id() + "-" + attempt.group().high() + "-" + attempt.slot();
       RecordKey key = RestartedCommit.RECORDS.findKey(prefix, partition, partitionCount);
-      restarts.putIfAbsent(attempt, new Restart(attempt, sequence, key));
+      Restart earlier = restarts.get(attempt);
+      long sequence = earlier == null ? branch.firstSequence() - 1 : earlier.sequence();
+      restarts.put(attempt, new Restart(attempt, sequence, key));
     }
   }
 
@@ -206,7 +214,7 @@ public final class BatchTable {
   ApplyResult apply(BatchCommand command, BiConsumer<RecordKey, Runnable> writeRunner) {
     return switch (command) {
       case BatchCommand.Prepare(BatchIntent intent) -> prepareIntent(intent, writeRunner);
-      case BatchCommand.Commit(WriteId attempt) -> commitIntent(attempt, writeRunner);
+      case BatchCommand.Commit(WriteId attempt, boolean isDecided) -> commitIntent(attempt, isDecided, writeRunner);
       case BatchCommand.Abort(WriteId attempt) -> abortAttempt(attempt);
       case BatchCommand.Probe(WriteId attempt) ->
           switch (getStatus(attempt)) {
@@ -296,9 +304,15 @@ public final class BatchTable {
     return new ApplyResult.Rejected(error);
   }
 
-  private ApplyResult commitIntent(WriteId attempt, BiConsumer<RecordKey, Runnable> writeRunner) {
+  private ApplyResult commitIntent(WriteId attempt, boolean isDecided, BiConsumer<RecordKey, Runnable> writeRunner) {
     Restart restart = restarts.get(attempt);
+    if (restart != null && !isDecided) {
+      return ApplyResult.reject(RESTARTED);
+    }
     BatchIntent intent = removeIntent(attempt);
+    if (intent == null && !isDecided && getStatus(attempt) != Status.COMMITTED) {
+      return ApplyResult.reject(NOT_PREPARED);
+    }
     if (intent == null) {
       return manifests.containsKey(attempt) ? new ApplyResult.Applied(null) : DONE;
     }
@@ -312,7 +326,7 @@ public final class BatchTable {
       int actor = state.getLocalActor();
       var commit =
           new RestartedCommit(
-              actor, commitEpoch, restart.sequence(), firstSequence, restartedSequence);
+              attempt, actor, restart.sequence(), firstSequence, restartedSequence);
       Mutation mutation = RestartedCommit.RECORDS.createMutation(List.of(commit));
       writes.applyChecked(new WriteCommand(restart.commitKey(), mutation, null, attempt), 0);
     }

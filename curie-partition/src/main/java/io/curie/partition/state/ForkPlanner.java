@@ -64,6 +64,10 @@ final class ForkPlanner {
                 .formatted(actor));
       }
     }
+    VersionVector mergedSequences =
+        replacedSuffix == null
+            ? salvaged.getSequences()
+            : replacedSuffix.removeFrom(salvaged.getSequences());
     var merge =
         new SalvageMerge(
             forks,
@@ -74,7 +78,8 @@ final class ForkPlanner {
             salvaged.getEpochs(),
             salvaged.getClosedActors(),
             replacedSuffix,
-            salvaged.selectRepeatedDots(current, forks),
+            salvaged.getCommits().selectSalvagedDots(current.getCommits()),
+            current.getCommits().selectExistingDots(salvaged.getCommits(), mergedSequences),
             current);
     if (isSuperseded && merge.hasChanges()) {
       throw createReplacedWritesError(siteActor);

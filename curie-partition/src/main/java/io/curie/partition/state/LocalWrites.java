@@ -216,7 +216,7 @@ final class LocalWrites {
         key, before, BranchHistory.fromRecord(before).append(branch), null, 0, Evaluation.NONE);
     if (start.mayFollowRollback()) {
       restartSequence = branch.firstSequence();
-      state.getBatches().recordRestart(restartSequence - 1, partition, partitionCount);
+      state.getBatches().recordRestart(branch, partition, partitionCount);
       restartEpochs.put(restartSequence, state.getEpochNumber());
     }
   }

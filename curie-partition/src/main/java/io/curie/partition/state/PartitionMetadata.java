@@ -2,8 +2,6 @@ package io.curie.partition.state;
 
 import io.curie.crdt.Actor;
 import io.curie.crdt.CrdtRecord;
-import io.curie.crdt.Dot;
-import io.curie.crdt.Fork;
 import io.curie.crdt.Mutation;
 import io.curie.crdt.PrunedFloor;
 import io.curie.crdt.RecordKey;
@@ -21,7 +19,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The internal records of one partition in a backup or a salvage. */
@@ -33,7 +30,7 @@ public final class PartitionMetadata {
   private final Map<Integer, List<CrdtRecord>> historyPages = new TreeMap<>();
   private final Map<Long, PrunedFloor> prunedFloors = new HashMap<>();
   private final List<Removal> removals = new ArrayList<>();
-  private final List<RestartedCommit> restartedCommits = new ArrayList<>();
+  private final RepeatedCommits commits = new RepeatedCommits(this);
   private final List<Integer> closedActors;
 
   public PartitionMetadata(int partition, int partitionCount, VersionVector sequences) {
@@ -69,7 +66,7 @@ public final class PartitionMetadata {
             BinaryOperator.maxBy(Comparator.comparingLong(PrunedFloor::lastSequence)));
       }
     } else if (RestartedCommit.RECORDS.contains(key)) {
-      restartedCommits.addAll(RestartedCommit.RECORDS.readList(record));
+      commits.addRecord(key, record);
     } else if (SalvagedRemovals.RECORDS.contains(key)) {
       removals.addAll(SalvagedRemovals.RECORDS.readList(record));
       closedActors.addAll(SalvagedRemovals.CLOSED_ACTORS.readList(record));
@@ -106,15 +103,8 @@ public final class PartitionMetadata {
     return prunedFloors;
   }
 
-  /** Returns whether a dot of this salvage repeats a batch that {@code cluster} has ended. */
-  Predicate<Dot> selectRepeatedDots(PartitionMetadata cluster, List<Fork> forks) {
-    List<RestartedCommit> repeated =
-        restartedCommits.stream()
-            .filter(commit -> forks.stream().anyMatch(fork -> commit.isSupersededIn(cluster, fork)))
-            .toList();
-    return repeated.isEmpty()
-        ? _ -> false
-        : dot -> repeated.stream().anyMatch(commit -> commit.containsDot(dot));
+  RepeatedCommits getCommits() {
+    return commits;
   }
 
   List<Removal> getRemovals() {
@@ -127,6 +117,11 @@ public final class PartitionMetadata {
 
   BranchHistory getHistory(int actor) {
     return readHistory(actor, BranchHistory.RECORDS);
+  }
+
+  /** Returns the history of the deltas of {@code actor} whose dots have {@code dotActor}. */
+  BranchHistory getHistory(int actor, int dotActor) {
+    return dotActor == actor ? getHistory(actor) : getSalvagedHistory(actor, dotActor);
   }
 
   /**

@@ -40,7 +40,9 @@ import org.jspecify.annotations.Nullable;
  * @param salvagedEpochs the epochs that the salvaged site had admitted
  * @param salvagedClosedActors the actors that the salvaged site had retired
  * @param replacedSuffix the salvaged replica's writes that a later leader replaced, if any
- * @param isRepeated selects the dots that are dropped; see {@link RestartedCommit}
+ * @param isRepeatedInSalvage selects the salvage's dots that are dropped, if there are any; see
+ *     {@link RepeatedCommits}
+ * @param isRepeatedInCluster the same for the cluster's dots
  */
 public record SalvageMerge(
     List<Fork> forks,
@@ -51,7 +53,8 @@ public record SalvageMerge(
     VersionVector salvagedEpochs,
     List<Integer> salvagedClosedActors,
     @Nullable ReplacedSuffix replacedSuffix,
-    Predicate<Dot> isRepeated,
+    @Nullable Predicate<Dot> isRepeatedInSalvage,
+    @Nullable Predicate<Dot> isRepeatedInCluster,
     PartitionMetadata current) {
   /** The deltas of {@code actor} after {@code committedSequence} may have been replaced. */
   public record SalvageActor(int actor, long committedSequence) {}
@@ -96,6 +99,13 @@ public record SalvageMerge(
   /** Returns whether the salvage has deltas that the cluster lacks. */
   public boolean hasChanges() {
     return !current.getSequences().covers(salvagedSequences);
+  }
+
+  /** Returns the causal context of the rows. Only one that covers an entry can remove it. */
+  public VersionVector getRowSequences() {
+    return isRepeatedInCluster == null || !hasChanges()
+        ? salvagedSequences
+        : salvagedSequences.max(current.getSequences());
   }
 
   /** Returns the keys whose result depends on where in {@link #forkRanges} the copies fork. */
@@ -181,10 +191,11 @@ public record SalvageMerge(
     if (SalvagedRemovals.RECORDS.contains(key) || isObsolete(salvaged)) {
       return null;
     }
-    RecordDiff diff = Fork.rename(forks, salvaged, existing, current.getPrunedFloors(), isRepeated);
+    CrdtRecord kept = isRepeatedInSalvage == null ? salvaged : Fork.removeEntries(salvaged, isRepeatedInSalvage);
+    RecordDiff diff = Fork.rename(forks, kept, existing, current.getPrunedFloors());
     if (HistoryRows.isRowKey(key)) {
       // Such a row never changes, and a salvage that lacks it has not removed it.
-      return existing.isEmpty() && !salvaged.isEmpty() ? new Row(key, diff) : null;
+      return existing.isEmpty() && !kept.isEmpty() ? new Row(key, diff) : null;
     }
     Dot newDot = findAnyNewDot();
     if (newDot != null) {
@@ -200,9 +211,12 @@ public record SalvageMerge(
     if (replacedSuffix != null) {
       diff = replacedSuffix.revert(diff, existing);
     }
-    return existing.join(current.getSequences(), diff, salvagedSequences).equals(existing)
-        ? null
-        : new Row(key, diff);
+    CrdtRecord joined = existing.join(current.getSequences(), diff, salvagedSequences);
+    if (isRepeatedInCluster != null) {
+      joined = Fork.removeEntries(joined, isRepeatedInCluster);
+      diff = joined.diff(current.getSequences());
+    }
+    return joined.equals(existing) ? null : new Row(key, diff);
   }
 
   /** Stores the salvaged history beside the one of the dots that its actor keeps. */

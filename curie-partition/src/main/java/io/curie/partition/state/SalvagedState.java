@@ -85,12 +85,12 @@ public final class SalvagedState {
       WriteId attempt = intent.attempt();
       if (attempts.contains(attempt)) {
         // The same id in each salvage lets a second rejoin recognize the writes.
-        long branchId = attempt.group().high() + attempt.slot();
+        long branchId = BranchHistory.createBranchId(attempt.group().high() + 2L * attempt.slot(), /* mayFollowRollback= */ false);
         getState()
             .apply(
                 new Command.StartBranch(
                     branchId, /* mayFollowRollback= */ false, /* isSinglePage= */ false));
-        removals.applyBatch(getState(), new BatchCommand.Commit(attempt));
+        removals.applyBatch(getState(), new BatchCommand.Commit(attempt, /* isDecided= */ true));
         finishStop();
       }
     }

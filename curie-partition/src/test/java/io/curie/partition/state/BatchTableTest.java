@@ -47,14 +47,24 @@ final class BatchTableTest implements ReplicaListener {
     reopenState();
     assertThat(write(KEY, Mutation.DELETE)).isEqualTo(new ApplyResult.Locked(KEY));
 
-    run(new BatchCommand.Commit(ATTEMPT));
+    run(new BatchCommand.Commit(ATTEMPT, /* isDecided= */ false));
     IntStream.range(0, 3).forEach(_ -> state.apply(new Command.RotateIdempotency()));
     reopenState();
 
     assertThat(run(new BatchCommand.Probe(ATTEMPT))).isEqualTo(ACKNOWLEDGED);
     prepareIncrements(KEY);
-    run(new BatchCommand.Commit(ATTEMPT));
+    run(new BatchCommand.Commit(ATTEMPT, /* isDecided= */ false));
     assertThat(getCount()).isOne();
+  }
+
+  /** Its success would make a late recovery force the commit in the other partitions. */
+  @Test
+  void commitOfAnAbortedAttemptFails() {
+    prepareIncrements(KEY);
+    run(new BatchCommand.Abort(ATTEMPT));
+
+    assertThat(getFailure(run(new BatchCommand.Commit(ATTEMPT, /* isDecided= */ false))))
+        .isEqualTo(BatchTable.NOT_PREPARED);
   }
 
   @Test
@@ -79,7 +89,8 @@ final class BatchTableTest implements ReplicaListener {
     } while (!prepareIncrements(attempt, KEY).equals(ACKNOWLEDGED));
 
     state.apply(new Command.StartBranch(7, /* mayFollowRollback= */ true, false));
-    run(new BatchCommand.Commit(attempt));
+    assertThat(getFailure(run(new BatchCommand.Commit(attempt, /* isDecided= */ false)))).isEqualTo(BatchTable.RESTARTED);
+    run(new BatchCommand.Commit(attempt, /* isDecided= */ true));
 
     assertThat(getCount()).isEqualTo(2);
   }

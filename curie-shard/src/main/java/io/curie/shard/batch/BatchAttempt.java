@@ -113,6 +113,7 @@ final class BatchAttempt {
           run.getHome(),
           leader,
           manifest,
+          /* isDecided= */ false,
           written -> {
             coordinator.removeAttempt(id);
             run.complete(written);

@@ -17,6 +17,7 @@ import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest;
 import io.curie.shard.rpc.SiteClient;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -115,19 +116,36 @@ public final class BatchCoordinator {
     runningAttempts.remove(id);
   }
 
-  /** Calls back with the home's result once all have committed, or else with any failure. */
+  /**
+   * Calls back with the home's result once all have committed, or else with a failure. It aborts an
+   * attempt of which all intents have survived a restart, because none of them can commit first.
+   */
   void commitAttempt(
-      int home, BatchLeader leader, BatchManifest manifest, Consumer<WriteResult> callback) {
+      int home,
+      BatchLeader leader,
+      BatchManifest manifest,
+      boolean isDecided,
+      Consumer<WriteResult> callback) {
+    WriteId attempt = manifest.attempt();
     sendToAll(
         manifest,
-        new BatchCommand.Commit(manifest.attempt()),
+        new BatchCommand.Commit(attempt, isDecided),
         results -> {
-          boolean isFinished = results.values().stream().noneMatch(Failure.class::isInstance);
-          if (isFinished) {
-            leader.finishAttempt(manifest.attempt());
+          Collection<WriteResult> replies = results.values();
+          if (replies.stream().noneMatch(Failure.class::isInstance)) {
+            leader.finishAttempt(attempt);
+            callback.accept(Objects.requireNonNull(results.get(home)));
+          } else if (replies.stream().allMatch(BatchTable.RESTARTED::equals)) {
+            sendToAll(
+                manifest,
+                new BatchCommand.Abort(attempt),
+                _ -> callback.accept(BatchTable.UNFINISHED));
+          } else if (replies.contains(BatchTable.RESTARTED)
+              && !replies.stream().allMatch(Failure.class::isInstance)) {
+            commitAttempt(home, leader, manifest, /* isDecided= */ true, callback);
+          } else {
+            callback.accept(BatchTable.UNFINISHED);
           }
-          callback.accept(
-              isFinished ? Objects.requireNonNull(results.get(home)) : BatchTable.UNFINISHED);
         });
   }
 
@@ -190,7 +208,8 @@ public final class BatchCoordinator {
       int home, BatchLeader leader, BatchManifest manifest, Runnable onDone) {
     WriteId attempt = manifest.attempt();
     if (!leader.hasIntent(attempt)) {
-      commitAttempt(home, leader, manifest, _ -> onDone.run());
+      // An abort would have removed the manifest too.
+      commitAttempt(home, leader, manifest, /* isDecided= */ true, _ -> onDone.run());
       return;
     }
     sendToAll(
@@ -200,7 +219,7 @@ public final class BatchCoordinator {
           if (results.containsValue(BatchTable.NOT_PREPARED)) {
             sendToAll(manifest, new BatchCommand.Abort(attempt), _ -> onDone.run());
           } else if (results.values().stream().noneMatch(Failure.class::isInstance)) {
-            commitAttempt(home, leader, manifest, _ -> onDone.run());
+            commitAttempt(home, leader, manifest, /* isDecided= */ false, _ -> onDone.run());
           } else {
             onDone.run();
           }

@@ -1,0 +1,77 @@
+package io.curie.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.protocol.Response;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Both histories of site 2 commit a batch that ran in its image. A rejoin must keep one commit. */
+final class RolledBackBatchTest extends RejoinTestBase {
+  /** Where the two commits are when the rejoins start. */
+  enum Sources {
+    BOTH_SALVAGED_ORIGINAL_FIRST,
+    BOTH_SALVAGED_ORIGINAL_LAST,
+    REPETITION_IN_CLUSTER
+  }
+
+  private final BatchScript script = new BatchScript(sites, 4);
+
+  @ParameterizedTest
+  @EnumSource
+  void batchCountsOnceIfItsOriginalArrivesInAnotherSalvage(Sources sources) {
+    runBatch(2);
+    sites.awaitQuiescence();
+    sites.isolate(0);
+    SimulatedNode home = script.getLeader(2, script.keys.getFirst());
+    home.submit(script.createIncrements(null), _ -> {});
+    script.runUntilPartlyCommitted(2, home.getId());
+    var image = cluster.copySite(2);
+    sites.runSeconds(5);
+    // The original history continues the counters' runs.
+    runBatch(2);
+    sites.runSeconds(5);
+    assertThat(script.readCounts(1)).containsOnly(3L);
+    cluster.restoreSite(2, image);
+    sites.heal();
+    sites.isolate(1);
+    if (sources != Sources.REPETITION_IN_CLUSTER) {
+      sites.isolate(0);
+    }
+    assertThat(cluster.startNodes()).isTrue();
+    runBatch(2);
+    sites.runSeconds(5);
+    assertThat(script.readCounts(2)).containsOnly(3L);
+    assertThat(script.readCounts(0)).containsOnly(sources == Sources.REPETITION_IN_CLUSTER ? 3L : 1L);
+    Map<Integer, Backups.Salvage> salvages =
+        Map.of(1, backups.createSalvage(1), 2, backups.createSalvage(2));
+    rebuildSites(1, 2);
+
+    for (int site : sources == Sources.BOTH_SALVAGED_ORIGINAL_FIRST ? List.of(1, 2, 1) : List.of(2, 1, 2)) {
+      backups.rejoin(site, salvages.get(site));
+    }
+
+    sites.awaitConvergence();
+    assertThat(script.readCounts(0)).containsOnly(4L);
+  }
+
+  /** The restored site must not commit what the original history has aborted and reported so. */
+  @Test
+  void batchThatNoPartitionHadCommittedIsAbortedAfterARestart() {
+    runBatch(2);
+    script.getLeader(2, script.keys.getFirst()).submit(script.createIncrements(null), _ -> {});
+    script.runUntilPrepared(2);
+    cluster.restoreSite(2, cluster.copySite(2));
+    assertThat(cluster.startNodes()).isTrue();
+    sites.runSeconds(5);
+
+    assertThat(script.readCounts(2)).containsOnly(1L);
+  }
+
+  private void runBatch(int site) {
+    assertThat(sites.call(site, script.createIncrements(null))).isInstanceOf(Response.BulkResults.class);
+  }
+}
