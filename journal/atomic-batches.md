@@ -63,11 +63,34 @@ The simulator's random workload sends batches and races multi-gets against them.
 - **Outcomes expire, but an attempt need not end.** A home without a majority may probe hours later. Each partition therefore keeps the commits of its current epoch, which that home holds open.
 - **Large records.** Parts are evaluated on the shard's thread, and a delete of a record of 3.5 MB takes 50 to 80 ms. One partition's records are limited to 4 MiB together.
 - **`require: absent` created its record**, as an empty update does. In a batch it now only checks.
-- **A rollback committed twice.** A write in a disk image has the same dot in both histories, but an intent has none yet. A commit after a restart of all replicas now records its dots in the internal table `_batches`,
-  and a rejoin drops them if the cluster has the original's epoch. Our first condition would have lost a batch when the *original* history is the salvaged one, so a branch's id now tells whether it follows a restart.
-  Still open: the restored site's later edits do not replace the original's values, and an original that arrives through another salvage counts twice. Mapping the second commit's dots to the first's would fix both.
-  The random workload takes its images between batches for that reason.
+- **A rollback committed twice.** See [below](#rollbacks).
 - A batch's version has the branch of its home only. If the home's operation changes nothing, a rollback to an image from the same epoch does not refuse that version.
+
+## Rollbacks
+
+A write in a disk image has the same dot in both histories, but an intent has none yet. So a commit after a restart of all replicas records its dots in the internal table `_batches`, starts counter runs of its own,
+and a rejoin drops its entries if the other copy has the original. Our first condition would have lost a batch when the *original* history is the salvaged one, so a branch's id tells whether it follows a restart.
+
+That first fix looked for the original only among the cluster's streamed epochs, and the random workload took its images between batches. It had four holes:
+
+| Hole | Fix |
+| --- | --- |
+| The original came from an earlier salvage, under a salvage actor | `RepeatedCommits` searches the salvaged histories too |
+| The cluster held the repetition, and the salvage the original | The rejoin removes the cluster's entries. A row can remove only what its context covers, so that partition's rows are joined records with the cluster's context. |
+| Both histories had restarted | The records name their attempt, and the cluster's commit stays |
+| The original history had *aborted* the attempt, as after a multi-get's hold. The rejoin dropped the repetition's values, but not its removals, so a field lost both values. | An intent that has survived a restart never commits first. If all have, the attempt is aborted. A repetition thus proves that every history commits. |
+
+The last one came from reading the code. The restart is its own fence, since the log orders it with any late `Commit`. A `Commit` of an aborted attempt used to succeed, and must now fail, or a late recovery would force the others.
+
+The dropped commit's history has replaced only its own copy of the values, so its later edits are concurrent with the kept one, as they would be after an image from a millisecond earlier. We found no exact mapping at an acceptable cost:
+
+| Option | Why not |
+| --- | --- |
+| Every commit records its dots | An image can have any age, so they could never be pruned |
+| Give the dots at the prepare | The stream would wait for each intent, and a commit in one history and an abort in the other would share a dot, with no fork to detect |
+| Find the original's entries by their timestamp | It works for registers. A counter's total is replaced by the next increment, and a new run is named by the unknown dot. |
+
+Half of the random rollbacks now aim their image at a commit. The checker still demands that such a batch is whole and counts once, but not that later writes replace it.
 
 ## Cost
 

@@ -31,6 +31,7 @@ byte prepareCount;
 /* The replicated state. */
 byte intent[2] = NONE;    /* The attempt that locks the partition's key. */
 bool isStale[2];          /* Whether the key has changed since its intent was checked. */
+bool isRestarted[2];      /* Whether the intent has survived a restart. Only the first attempt's can. */
 mtype status[4] = UNKNOWN;
 byte applyCount[2];
 byte appliedEpoch[2];
@@ -49,6 +50,7 @@ bool isPrepareSent[2];
 bool hasVoted[4];
 bool hasConfirmed[4];     /* The positive replies to probes. */
 bool isCommitSent[2];
+bool hasRefusedCommit[2]; /* The replies of restarted intents. */
 bool isAbortSent[2];
 
 bool isRefused;           /* Whether the client has received a permanent error. */
@@ -148,8 +150,22 @@ bool isHeld[2];
 #define MAY_REFUSE (manifest == NONE)
 #endif
 
+/* A restarted intent commits only after another one, which a decided commit proves. */
+#ifdef MUTATION_RESTART_DOES_NOT_FENCE
+#define MAY_COMMIT(p, a) true
+#else
+#define MAY_COMMIT(p, a) (!isRestarted[p] || status[AT(1 - p, a)] == COMMITTED)
+#endif
+
+#ifdef MUTATION_ONE_RESTART_ABORTS
+#define IS_UNABLE_TO_COMMIT (hasRefusedCommit[HOME] || hasRefusedCommit[OTHER])
+#else
+#define IS_UNABLE_TO_COMMIT (hasRefusedCommit[HOME] && hasRefusedCommit[OTHER])
+#endif
+
 inline unlockKey(p) {
   intent[p] = NONE;
+  isRestarted[p] = false;
   isStale[p] = false;
   awaitedIntent[p] = NONE
 }
@@ -200,7 +216,7 @@ inline settleProposals(a) {
 }
 
 #define PARTITION_STEPS(p, a) \
-  :: d_step { isCommitSent[a] && intent[p] == a -> commitPart(p, a) } \
+  :: d_step { isCommitSent[a] && intent[p] == a && MAY_COMMIT(p, a) -> commitPart(p, a) } \
   :: d_step { isAbortSent[a] && intent[p] == a -> abortPart(p, a) } \
   /* The home probes all partitions of an attempt that no longer runs. */ \
   :: d_step { intent[HOME] == a && !isRunning[a] && !hasConfirmed[AT(p, a)] && MAY_CONFIRM(p) \
@@ -257,6 +273,11 @@ inline passBarrier(p) {
   /* A hold times out, and its read then fails. */ \
   :: d_step { isHeld[p] -> isHeld[p] = false }
 
+/* The restart shows only in the reply to a commit, so it is one step with that. */
+#define RESTART_STEP(p) \
+  :: d_step { isCommitSent[0] && intent[p] == 0 && !isRestarted[p] -> \
+       isRestarted[p] = true; hasRefusedCommit[p] = true }
+
 #define WRITE_STEP(p) \
   :: d_step { MAY_WRITE(p) && intent[p] != NONE && !isStale[p] -> isStale[p] = true }
 
@@ -272,6 +293,9 @@ active proctype site() {
   READ_STEPS(OTHER)
   WRITE_STEP(HOME)
   WRITE_STEP(OTHER)
+  RESTART_STEP(HOME)
+  RESTART_STEP(OTHER)
+  :: d_step { IS_UNABLE_TO_COMMIT && !isAbortSent[0] -> isAbortSent[0] = true }
   /* A failed check of an aborted attempt becomes the batch's outcome in the home's log. */
   :: d_step { (isAbortSent[0] || isAbortSent[1]) && !hasOutcome && MAY_REFUSE ->
        hasOutcome = true;

@@ -46,7 +46,9 @@ final class BatchWorkload {
     this.random = random;
   }
 
-  /** Runs the cluster until a leader of {@code site} sends a log entry that matches, if one does. */
+  /**
+   * Runs the cluster until a leader of {@code site} sends a log entry that matches, if one does.
+   */
   static boolean runUntilReplicated(
       SimulatedCluster cluster, int site, Predicate<BatchCommand> filter, Duration timeout) {
     var isSeen = new AtomicBoolean();

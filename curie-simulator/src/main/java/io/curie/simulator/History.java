@@ -326,7 +326,9 @@ final class History {
       if (write.isRejected || !write.key.equals(keyName)) {
         throw new Violation("rejected write", write + " appears" + location.get());
       }
-      if ((visible.isDeleted(write) && !write.mayBeRecommitted && key.deletes.stream().noneMatch(delete -> delete.mayBeLost))
+      if ((visible.isDeleted(write)
+              && !write.mayBeRecommitted
+              && key.deletes.stream().noneMatch(delete -> delete.mayBeLost))
           || isErased(key, visible)
           || key.deletes.stream()
               .anyMatch(delete -> visible.isDurable(delete) && delete.mustObserve(write))) {

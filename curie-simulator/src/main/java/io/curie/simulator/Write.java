@@ -82,8 +82,8 @@ final class Write {
   boolean mayBeLost;
 
   /**
-   * Whether its batch ran in the image of a rollback, so that both histories may commit it. A rejoin
-   * keeps one commit, and the other history's later writes become concurrent with that.
+   * Whether its batch ran in the image of a rollback, so that both histories may commit it. A
+   * rejoin keeps one commit, and the other history's later writes become concurrent with that.
    */
   boolean mayBeRecommitted;
 
@@ -173,7 +173,8 @@ final class Write {
 
   /** Returns whether this write certainly observed {@code earlier}. */
   boolean mustObserve(Write earlier) {
-    return !earlier.mayBeRecommitted && (context == null ? causes.isApplied(earlier) : context.trace().contains(earlier));
+    return !earlier.mayBeRecommitted
+        && (context == null ? causes.isApplied(earlier) : context.trace().contains(earlier));
   }
 
   /** Returns false if the context, or the lack of any message, rules out the observation. */

@@ -84,21 +84,30 @@ final class BatchScript {
   void runUntilPartlyCommitted(int site, int homeNode) {
     runUntilPrepared(site);
     Runnable heal =
-        sites.cluster.getNetwork().addFault(
+        sites
+            .cluster
+            .getNetwork()
+            .addFault(
                 new SimulatedNetwork.LinkFault(
-                    (from, to) -> from.site() == site && from.node() == homeNode && to.node() != homeNode,
-                    RequestMessage.Call.class, 1, 0, 0, 0));
+                    (from, to) ->
+                        from.site() == site && from.node() == homeNode && to.node() != homeNode,
+                    RequestMessage.Call.class,
+                    1,
+                    0,
+                    0,
+                    0));
     runUntilReplicated(site, BatchCommand.Commit.class::isInstance);
     sites.runSeconds(0.02);
     heal.run();
   }
 
   void runUntilReplicated(int site, Predicate<BatchCommand> filter) {
-    assertThat(BatchWorkload.runUntilReplicated(sites.cluster, site, filter, Duration.ofSeconds(10))).isTrue();
+    assertThat(
+            BatchWorkload.runUntilReplicated(sites.cluster, site, filter, Duration.ofSeconds(10)))
+        .isTrue();
   }
 
   List<Long> readCounts(int site) {
     return listCounts(sites.call(site, new Request.MultiGet(TABLE, keys, null)));
   }
-
 }

@@ -82,7 +82,12 @@ final class InterruptedBatchTest extends RejoinTestBase {
 
   /** The restored site completes a partly committed batch. That counts unless the original does. */
   @ParameterizedTest
-  @CsvSource({"LAST_PREPARE, true", "FIRST_COMMIT, true", "DURABLE_COMMIT, true", "DURABLE_COMMIT, false"})
+  @CsvSource({
+    "LAST_PREPARE, true",
+    "FIRST_COMMIT, true",
+    "DURABLE_COMMIT, true",
+    "DURABLE_COMMIT, false"
+  })
   void batchThatRunsInTheImageOfARollbackAppliesOnce(Step step, boolean isReplicated) {
     assertThat(sites.call(1, script.createIncrements(null)))
         .isInstanceOf(Response.BulkResults.class);

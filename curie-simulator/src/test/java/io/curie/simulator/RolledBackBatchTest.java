@@ -45,12 +45,14 @@ final class RolledBackBatchTest extends RejoinTestBase {
     runBatch(2);
     sites.runSeconds(5);
     assertThat(script.readCounts(2)).containsOnly(3L);
-    assertThat(script.readCounts(0)).containsOnly(sources == Sources.REPETITION_IN_CLUSTER ? 3L : 1L);
+    assertThat(script.readCounts(0))
+        .containsOnly(sources == Sources.REPETITION_IN_CLUSTER ? 3L : 1L);
     Map<Integer, Backups.Salvage> salvages =
         Map.of(1, backups.createSalvage(1), 2, backups.createSalvage(2));
     rebuildSites(1, 2);
 
-    for (int site : sources == Sources.BOTH_SALVAGED_ORIGINAL_FIRST ? List.of(1, 2, 1) : List.of(2, 1, 2)) {
+    for (int site :
+        sources == Sources.BOTH_SALVAGED_ORIGINAL_FIRST ? List.of(1, 2, 1) : List.of(2, 1, 2)) {
       backups.rejoin(site, salvages.get(site));
     }
 
@@ -72,6 +74,7 @@ final class RolledBackBatchTest extends RejoinTestBase {
   }
 
   private void runBatch(int site) {
-    assertThat(sites.call(site, script.createIncrements(null))).isInstanceOf(Response.BulkResults.class);
+    assertThat(sites.call(site, script.createIncrements(null)))
+        .isInstanceOf(Response.BulkResults.class);
   }
 }

@@ -214,7 +214,8 @@ public final class BatchTable {
   ApplyResult apply(BatchCommand command, BiConsumer<RecordKey, Runnable> writeRunner) {
     return switch (command) {
       case BatchCommand.Prepare(BatchIntent intent) -> prepareIntent(intent, writeRunner);
-      case BatchCommand.Commit(WriteId attempt, boolean isDecided) -> commitIntent(attempt, isDecided, writeRunner);
+      case BatchCommand.Commit(WriteId attempt, boolean isDecided) ->
+          commitIntent(attempt, isDecided, writeRunner);
       case BatchCommand.Abort(WriteId attempt) -> abortAttempt(attempt);
       case BatchCommand.Probe(WriteId attempt) ->
           switch (getStatus(attempt)) {
@@ -304,7 +305,8 @@ public final class BatchTable {
     return new ApplyResult.Rejected(error);
   }
 
-  private ApplyResult commitIntent(WriteId attempt, boolean isDecided, BiConsumer<RecordKey, Runnable> writeRunner) {
+  private ApplyResult commitIntent(
+      WriteId attempt, boolean isDecided, BiConsumer<RecordKey, Runnable> writeRunner) {
     Restart restart = restarts.get(attempt);
     if (restart != null && !isDecided) {
       return ApplyResult.reject(RESTARTED);
@@ -325,8 +327,7 @@ public final class BatchTable {
       restartedSequence = state.getLocalSequence();
       int actor = state.getLocalActor();
       var commit =
-          new RestartedCommit(
-              attempt, actor, restart.sequence(), firstSequence, restartedSequence);
+          new RestartedCommit(attempt, actor, restart.sequence(), firstSequence, restartedSequence);
       Mutation mutation = RestartedCommit.RECORDS.createMutation(List.of(commit));
       writes.applyChecked(new WriteCommand(restart.commitKey(), mutation, null, attempt), 0);
     }

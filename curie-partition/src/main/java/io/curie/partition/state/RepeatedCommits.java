@@ -14,8 +14,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The {@link RestartedCommit}s of one copy of a partition. A rejoin drops those that repeat a commit
- * of the other copy, together with their records, so each copy has one commit of an attempt.
+ * The {@link RestartedCommit}s of one copy of a partition. A rejoin drops those that repeat a
+ * commit of the other copy, together with their records, so each copy has one commit of an attempt.
  */
 final class RepeatedCommits {
   /** The commit's dots have {@code dotActor} in this copy. */

@@ -191,7 +191,8 @@ public record SalvageMerge(
     if (SalvagedRemovals.RECORDS.contains(key) || isObsolete(salvaged)) {
       return null;
     }
-    CrdtRecord kept = isRepeatedInSalvage == null ? salvaged : Fork.removeEntries(salvaged, isRepeatedInSalvage);
+    CrdtRecord kept =
+        isRepeatedInSalvage == null ? salvaged : Fork.removeEntries(salvaged, isRepeatedInSalvage);
     RecordDiff diff = Fork.rename(forks, kept, existing, current.getPrunedFloors());
     if (HistoryRows.isRowKey(key)) {
       // Such a row never changes, and a salvage that lacks it has not removed it.

@@ -85,7 +85,9 @@ public final class SalvagedState {
       WriteId attempt = intent.attempt();
       if (attempts.contains(attempt)) {
         // The same id in each salvage lets a second rejoin recognize the writes.
-        long branchId = BranchHistory.createBranchId(attempt.group().high() + 2L * attempt.slot(), /* mayFollowRollback= */ false);
+        long branchId =
+            BranchHistory.createBranchId(
+                attempt.group().high() + 2L * attempt.slot(), /* mayFollowRollback= */ false);
         getState()
             .apply(
                 new Command.StartBranch(

@@ -89,7 +89,8 @@ final class BatchTableTest implements ReplicaListener {
     } while (!prepareIncrements(attempt, KEY).equals(ACKNOWLEDGED));
 
     state.apply(new Command.StartBranch(7, /* mayFollowRollback= */ true, false));
-    assertThat(getFailure(run(new BatchCommand.Commit(attempt, /* isDecided= */ false)))).isEqualTo(BatchTable.RESTARTED);
+    assertThat(getFailure(run(new BatchCommand.Commit(attempt, /* isDecided= */ false))))
+        .isEqualTo(BatchTable.RESTARTED);
     run(new BatchCommand.Commit(attempt, /* isDecided= */ true));
 
     assertThat(getCount()).isEqualTo(2);
