@@ -42,6 +42,12 @@ final class RelayNetwork implements Network {
   /** After this many attempts, a peer is probably down, and only every so many ticks has one. */
   private static final int QUICK_ATTEMPT_COUNT = 4;
 
+  /**
+   * The peers that one tick pings through a share of all relays. In an overloaded site every link
+   * seems cut, and a search for each would send messages in proportion to the cube of its size.
+   */
+  private static final int MAX_SEARCHED_PEER_COUNT = 2;
+
   /** The ticks between two pings of a peer in this site that answers. */
   private static final int PING_PERIOD_TICK_COUNT = 8;
 
@@ -67,6 +73,10 @@ final class RelayNetwork implements Network {
     @Nullable Long directProcessId;
 
     boolean isProbed;
+
+    /** Whether a direct ping has been answered late, which overload of either end also causes. */
+    boolean isSlow;
+
     int ageTickCount;
     int idleTickCount;
 
@@ -76,6 +86,7 @@ final class RelayNetwork implements Network {
     int unansweredDirectPingCount;
     int unansweredRoutePingCount;
     int attemptCount;
+    int searchedRelayCount;
     int routeTickCount;
 
     Peer(Address address) {
@@ -90,6 +101,12 @@ final class RelayNetwork implements Network {
   private final Supplier<Map<Integer, Integer>> relaySites;
   private final BiConsumer<Address, Message> receiver;
   private final Map<Address, Peer> peers = new LinkedHashMap<>();
+
+  /** The relay of the last route to a peer of this site that worked. */
+  private @Nullable Address lastRelay;
+
+  /** The peers for which this tick has searched a relay. */
+  private int searchedPeerCount;
 
   /** {@code receiver} gets each message for this shard, with its original sender. */
   RelayNetwork(
@@ -223,6 +240,7 @@ final class RelayNetwork implements Network {
     Peer peer = peers.get(source);
     if (peer != null && isLate) {
       peer.silentTickCount = 0;
+      peer.isSlow = true;
     } else if (peer != null) {
       var direct = new Peer(source);
       direct.directProcessId = sourceProcessId;
@@ -239,11 +257,16 @@ final class RelayNetwork implements Network {
       peer.route = route;
       peer.unansweredRoutePingCount = 0;
       peer.attemptCount = 0;
+      peer.searchedRelayCount = 0;
+      if (peer.address.site() == address.site()) {
+        lastRelay = route.get(1);
+      }
     }
   }
 
   private void tick() {
     peers.values().removeIf(peer -> peer.idleTickCount > MAX_IDLE_TICK_COUNT);
+    searchedPeerCount = 0;
     for (Peer peer : peers.values()) {
       if (peer.idleTickCount++ == 0 && ++peer.silentTickCount >= MAX_SILENT_TICK_COUNT) {
         peer.isProbed = true;
@@ -282,17 +305,31 @@ final class RelayNetwork implements Network {
       var relay = new Address(relaySite, node, address.shard());
       sendOnRoute(extendRoute(List.of(address, relay, peer.address), 0), ping);
     }
-    if (pingCount >= MAX_SILENT_TICK_COUNT
-        && (peer.attemptCount < QUICK_ATTEMPT_COUNT || pingCount % QUICK_ATTEMPT_COUNT == 0)) {
-      // Within a site, the quick attempts together cover all relays.
-      boolean isQuick =
-          peer.attemptCount < QUICK_ATTEMPT_COUNT && peer.address.site() == address.site();
-      int relayCount = Math.max(1, nodeIdsBySite.apply(address.site()).size() - 2);
-      int routeCount = isQuick ? Math.ceilDiv(relayCount, QUICK_ATTEMPT_COUNT) : 1;
-      for (int index = 0; index < routeCount; index++) {
-        sendOnRoute(chooseRoute(peer.address, peer.attemptCount * routeCount + index), ping);
+    if (pingCount < MAX_SILENT_TICK_COUNT) {
+      return;
+    }
+    boolean isCutInSite = peer.address.site() == address.site() && !peer.isSlow;
+    if (peer.attemptCount < QUICK_ATTEMPT_COUNT || pingCount % QUICK_ATTEMPT_COUNT == 0) {
+      sendOnRoute(chooseRoute(peer.address, peer.attemptCount++), ping);
+      if (isCutInSite && lastRelay != null && lastRelay.node() != peer.address.node()) {
+        sendOnRoute(List.of(address, lastRelay, peer.address), ping);
       }
-      peer.attemptCount++;
+    }
+    if (isCutInSite) {
+      searchRelays(peer, ping);
+    }
+  }
+
+  /** Pings {@code peer} through the next share of the relays that its quick attempts leave out. */
+  private void searchRelays(Peer peer, Probe ping) {
+    int relayCount = nodeIdsBySite.apply(address.site()).size() - 2 - QUICK_ATTEMPT_COUNT;
+    if (peer.searchedRelayCount < relayCount && searchedPeerCount++ < MAX_SEARCHED_PEER_COUNT) {
+      int shareCount = Math.ceilDiv(relayCount, QUICK_ATTEMPT_COUNT);
+      int endCount = Math.min(relayCount, peer.searchedRelayCount + shareCount);
+      while (peer.searchedRelayCount < endCount) {
+        int attempt = QUICK_ATTEMPT_COUNT + peer.searchedRelayCount++;
+        sendOnRoute(chooseRoute(peer.address, attempt), ping);
+      }
     }
   }
 
@@ -363,10 +400,11 @@ final class RelayNetwork implements Network {
         nodeIdsBySite.apply(end.site()).stream()
             .filter(id -> id != end.node() && id != excludedNode)
             .toList();
-    // The offset spreads a node's shards over the relays.
+    // The offset spreads the shards of a site over the relays.
+    int offset = end.node() + end.shard();
     return nodeIds.isEmpty()
         ? end
-        : end.withNode(nodeIds.get(Math.floorMod(index + end.shard(), nodeIds.size())));
+        : end.withNode(nodeIds.get(Math.floorMod(index + offset, nodeIds.size())));
   }
 
   private void sendOnRoute(List<Address> route, Message content) {

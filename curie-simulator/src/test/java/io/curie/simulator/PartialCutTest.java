@@ -14,6 +14,7 @@ import io.curie.shard.RelayMessage;
 import io.curie.shard.rpc.RequestMessage;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
@@ -109,6 +110,35 @@ final class PartialCutTest {
     }
     large.runSeconds(6);
     assertThat(responses).hasSize(16).hasOnlyElementsOfType(Response.Written.class);
+  }
+
+  /** Overload delays or drops the messages of all links, and more pings would prolong it. */
+  @ParameterizedTest(name = "isSilent={0}")
+  @ValueSource(booleans = {false, true})
+  void overloadedSiteDoesNotPingEveryPeerThroughEveryRelay(boolean isSilent) {
+    int nodeCount = 40;
+    var large =
+        new ScriptedCluster(1, ClusterSettings.of(1, nodeCount, nodeCount, 1, Tuning.DEFAULT));
+    Map<List<Address>, Integer> pingCountsByLink = new HashMap<>();
+    SimulatedNetwork network = large.cluster.getNetwork();
+    network.addObserver(
+        (from, _, message) -> {
+          if (message instanceof RelayMessage relayed
+              && relayed.route().size() > 2
+              && relayed.route().getFirst().equals(from)) {
+            pingCountsByLink.merge(List.of(from, relayed.route().getLast()), 1, Integer::sum);
+          }
+        });
+    network.setExtraDelay((_, _) -> true, Duration.ofMillis(isSilent ? 5000 : 150));
+    for (int partition = 0; partition < nodeCount; partition++) {
+      var request = new Request.Get(ScriptedCluster.TABLE, large.findKey(partition), null);
+      large.cluster.getNodes(0).forEach(node -> node.submit(request, _ -> {}));
+    }
+    large.runSeconds(4);
+
+    int pingCount = pingCountsByLink.values().stream().mapToInt(count -> count).sum();
+    assertThat(pingCountsByLink).hasSizeGreaterThan(nodeCount * 10);
+    assertThat(pingCount / pingCountsByLink.size()).isLessThan(nodeCount / 2);
   }
 
   @Test

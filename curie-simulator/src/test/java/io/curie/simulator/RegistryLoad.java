@@ -49,6 +49,8 @@ final class RegistryLoad {
   private final int caseCount;
   private int nextCaseId;
   private boolean rotatesQueries;
+  private boolean allowsFailures;
+  private int failureCount;
 
   /** Starts the nodes of {@code cluster}, and loads {@code caseCount} cases. */
   RegistryLoad(SimulatedCluster cluster, int caseCount) {
@@ -84,9 +86,18 @@ final class RegistryLoad {
     rotatesQueries = isEnabled;
   }
 
-  /** Forgets earlier latencies, and sends requests for {@code duration}. */
+  void allowFailures() {
+    allowsFailures = true;
+  }
+
+  int getFailureCount() {
+    return failureCount;
+  }
+
+  /** Forgets earlier latencies and failures, and sends requests for {@code duration}. */
   void sendRequests(int requestsPerSecond, Duration duration) {
     latencyNanos.clear();
+    failureCount = 0;
     long endNanos = events.getNowNanos() + duration.toNanos();
     while (events.getNowNanos() < endNanos) {
       sendRequest();
@@ -95,8 +106,8 @@ final class RegistryLoad {
   }
 
   double getQuantileMillis(Operation operation, double quantile) {
-    List<Long> sorted = latencyNanos.get(operation).stream().sorted().toList();
-    return sorted.get((int) (quantile * (sorted.size() - 1))) / 1e6;
+    List<Long> sorted = latencyNanos.getOrDefault(operation, List.of()).stream().sorted().toList();
+    return sorted.isEmpty() ? Double.NaN : sorted.get((int) (quantile * (sorted.size() - 1))) / 1e6;
   }
 
   private void sendRequest() {
@@ -188,8 +199,10 @@ final class RegistryLoad {
         node,
         request,
         response -> {
-          assertThat(response).isNotInstanceOf(Response.Failure.class);
-          if (site == 0) {
+          if (response instanceof Response.Failure) {
+            assertThat(allowsFailures).as("%s", response).isTrue();
+            failureCount++;
+          } else if (site == 0) {
             latencyNanos
                 .computeIfAbsent(operation, _ -> new ArrayList<>())
                 .add(events.getNowNanos() - startNanos);
