@@ -185,6 +185,10 @@ public final class RequestRouter {
     }
   }
 
+  TermDirectory.Statistics getTermStatistics() {
+    return replicaServer.termDirectory().getStatistics();
+  }
+
   /** Returns this shard's latest copy of the catalog. */
   public Catalog getCatalog() {
     return catalogs.get();

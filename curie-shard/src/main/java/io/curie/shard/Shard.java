@@ -322,7 +322,8 @@ public final class Shard {
             .mapToLong(group -> records.countConflicts(group.getId()))
             .sum(),
         purges.countPartitions(),
-        records.getCacheStatistics());
+        records.getCacheStatistics(),
+        router.getTermStatistics());
   }
 
   private List<Integer> getNodeIds(int site) {

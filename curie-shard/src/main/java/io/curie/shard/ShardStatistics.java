@@ -1,6 +1,7 @@
 package io.curie.shard;
 
 import io.curie.runtime.work.WorkClass;
+import io.curie.shard.routing.TermDirectory;
 import io.curie.storage.ValueCache;
 import java.util.Map;
 
@@ -20,4 +21,5 @@ public record ShardStatistics(
     int divergedPeerCount,
     long conflictCount,
     int purgingPartitionCount,
-    ValueCache.Statistics recordCache) {}
+    ValueCache.Statistics recordCache,
+    TermDirectory.Statistics termDirectory) {}

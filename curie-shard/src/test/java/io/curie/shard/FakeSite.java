@@ -71,10 +71,13 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
   final Set<List<Integer>> cutLinks = new HashSet<>();
 
   CoordinatorTermMark.Match termMatch = CoordinatorTermMark.Match.SAME_BRANCH;
+  Duration minLatency = Duration.ZERO;
   double lossProbability;
   double duplicateProbability;
   double leadershipLossProbability;
   boolean areLogsFull;
+  boolean dropsTermPolls;
+  int termScanCount;
 
   /** Whether scans of partition 0 wait, without a refusal. */
   boolean isSystemPartitionStalled;
@@ -285,7 +288,7 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
   }
 
   void runAfterLatency(Runnable task) {
-    scheduler.schedule(Duration.ofNanos(random.nextLong(2_000_000)), task);
+    scheduler.schedule(minLatency.plusNanos(random.nextLong(2_000_000)), task);
   }
 
   boolean isLive(int node) {
@@ -413,6 +416,13 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
           && !(call.request() instanceof ReplicaRequest.ReadCatalogCopy)
           && !(call.request() instanceof ReplicaRequest.ReadTerms)) {
         callCount++;
+      }
+      if (message instanceof RequestMessage.Call call
+          && call.request() instanceof ReplicaRequest.ReadTerms poll) {
+        termScanCount += poll.scan() == null ? 0 : 1;
+        if (dropsTermPolls) {
+          return;
+        }
       }
       var writer = new ByteWriter();
       RequestMessageCodec.encode((RequestMessage) message, writer);

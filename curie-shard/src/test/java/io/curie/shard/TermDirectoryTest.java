@@ -11,6 +11,7 @@ import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.protocol.Where;
 import io.curie.records.IndexDefinition;
+import io.curie.shard.routing.TermDirectory.Statistics;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -184,6 +185,39 @@ final class TermDirectoryTest {
     site.callCount = 0;
     assertThat(((Response.QueryPage) site.execute(0, lookup)).keys()).containsExactly("match");
     assertThat(site.callCount).isLessThanOrEqualTo(2);
+  }
+
+  @Test
+  void directoryStaysFreshWhileItsPollsAreSlow() {
+    site.minLatency = Duration.ofMillis(130);
+    runLookups(Duration.ofSeconds(2));
+    Statistics before = site.getRouter(0).getTermStatistics();
+
+    runLookups(Duration.ofSeconds(2));
+
+    Statistics after = site.getRouter(0).getTermStatistics();
+    assertThat(after.routeCount()).isGreaterThan(before.routeCount());
+    assertThat(after.routedPartitionCount() - before.routedPartitionCount())
+        .isLessThan(3 * (after.routeCount() - before.routeCount()));
+  }
+
+  @Test
+  void directoryKeepsItsScansThroughAFailureOfAllSources() {
+    site.dropsTermPolls = true;
+    for (int second = 0; second < 15; second++) {
+      runLookups(Duration.ofMillis(100));
+      site.runFor(Duration.ofMillis(900));
+    }
+    site.dropsTermPolls = false;
+    site.termScanCount = 0;
+
+    runLookups(Duration.ofSeconds(3));
+
+    site.runFor(Duration.ofMillis(40));
+    site.callCount = 0;
+    assertThat(findKeys(7)).containsExactly("case7");
+    assertThat(site.callCount).isLessThanOrEqualTo(2);
+    assertThat(site.termScanCount).isZero();
   }
 
   @Test

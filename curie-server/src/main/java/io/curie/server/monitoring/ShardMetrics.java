@@ -97,6 +97,14 @@ public final class ShardMetrics {
         "curie_log_entries_total",
         "Raft entries written to the logs",
         ShardStatistics::loggedEntryCount);
+    addTotal(
+        "curie_term_routes_total",
+        "Lookups of selective terms that the node's directories have routed",
+        statistics -> statistics.termDirectory().routeCount());
+    addTotal(
+        "curie_term_routed_partitions_total",
+        "Partitions that those lookups had to ask",
+        statistics -> statistics.termDirectory().routedPartitionCount());
   }
 
   /** Starts to observe the shard {@code shardIndex}. Call on its {@code loop}. */

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * scan. Only lookups start polls and scans, so an unused directory costs nothing.
  */
 public final class TermDirectory {
+  /** Counts since the process started. Routes name few partitions once the directory is built. */
+  public record Statistics(long routeCount, long routedPartitionCount) {}
+
   private static final Duration POLL_INTERVAL =
       SiteClient.MAX_STALENESS.multipliedBy(2).dividedBy(3);
 
@@ -123,6 +126,8 @@ public final class TermDirectory {
       }
       var route =
           new Route(partitions, oldest == null ? epochs.getAsOfMillis() : oldest.asOfMillis);
+      routeCount++;
+      routedPartitionCount += partitions.cardinality();
       // A local poll may end during the call, and change the list.
       List.copyOf(subscriptions)
           .forEach(subscription -> pollIfDue(subscription, prefix, prefixId, nowNanos));
@@ -167,15 +172,23 @@ public final class TermDirectory {
                 subscription.isPolling = false;
                 if (reply instanceof ReplicaReply.Terms terms) {
                   addTerms(subscription, terms);
-                  subscription.nextPollNanos -= terms.ageNanos();
                   subscription.freshUntilNanos =
                       nowNanos + SiteClient.MAX_STALENESS.toNanos() - terms.ageNanos();
+                  subscription.nextPollNanos =
+                      nowNanos + computePollIntervalNanos(nowNanos) - terms.ageNanos();
                   subscription.asOfMillis = terms.asOfMillis();
                   scheduleScanStep(subscription, prefix, prefixId);
                 } else {
                   recordFailure(subscription);
                 }
               });
+    }
+
+    /** A slow source is polled sooner, or lookups would call it until its next reply arrives. */
+    long computePollIntervalNanos(long pollStartNanos) {
+      long latencyNanos = getNowNanos() - pollStartNanos;
+      return Math.min(
+          POLL_INTERVAL.toNanos(), SiteClient.MAX_STALENESS.toNanos() - 2 * latencyNanos);
     }
 
     void scheduleScanStep(Subscription subscription, IndexPrefix prefix, int prefixId) {
@@ -211,18 +224,26 @@ public final class TermDirectory {
 
     void recordFailure(Subscription subscription) {
       subscription.nextScanNanos = subscription.nextPollNanos;
-      if (++subscription.failedPollCount == MAX_FAILED_POLL_COUNT) {
+      if (++subscription.failedPollCount >= MAX_FAILED_POLL_COUNT && !areMostSourcesFailing()) {
         Assignment source = subscription.source;
         subscriptions.remove(subscription);
         unsubscribed.or(source.partitions());
         subscribe(Map.of(source.shard(), source.partitions()));
       }
     }
+
+    /** The site is then overloaded or this shard is cut off, and new scans would help neither. */
+    boolean areMostSourcesFailing() {
+      long failingCount = subscriptions.stream().filter(each -> each.failedPollCount > 0).count();
+      return failingCount > 1 && 2 * failingCount > subscriptions.size();
+    }
   }
 
   private final SiteClient siteClient;
   private final EpochService epochs;
   private @Nullable SliceSet sliceSet;
+  private long routeCount;
+  private long routedPartitionCount;
 
   public TermDirectory(SiteClient siteClient, EpochService epochs) {
     this.siteClient = siteClient;
@@ -245,6 +266,10 @@ public final class TermDirectory {
       sliceSet = new SliceSet(slices);
     }
     return sliceSet.findRoute(request.prefix(), request.hash());
+  }
+
+  public Statistics getStatistics() {
+    return new Statistics(routeCount, routedPartitionCount);
   }
 
   private long getNowNanos() {
