@@ -380,6 +380,7 @@ public final class ControlPlane implements EpochService {
   private void exposeLayout(SiteLayout layout) {
     directory.setLayout(layout);
     registerClient.setActor(layout.actor());
+    registerClient.setSiteShardCount(layout.nodes().size() * environment.cluster().shardCount());
     registerClient.setConfig(layout.register());
     coordinatorClient.onLayoutChanged();
   }

@@ -17,7 +17,9 @@ import java.util.Set;
 
 /** Prints each second of a {@link RegistryLoad} on a large site whose frames are expensive. */
 final class LargeSiteBenchmark {
-  private static final int PARTITIONS_PER_NODE = 6;
+  private static final int PARTITIONS_PER_NODE = 8;
+  private static final int SHARD_COUNT = 2;
+  private static final long FRAME_NANOS = 25_000;
   private static final int CASE_COUNT = 20_000;
   private static final int PRINTED_TYPE_COUNT = 5;
 
@@ -27,8 +29,8 @@ final class LargeSiteBenchmark {
   private LargeSiteBenchmark() {}
 
   /**
-   * The arguments are the nodes of a site, the slowdown of their processors, the microseconds of a
-   * frame, and one or more phases as {@code RATE:SECONDS}, in requests per node and second.
+   * The arguments are the nodes of a site, the slowdown of their processors, and one or more phases
+   * as {@code RATE:SECONDS}, in requests per node and second.
    */
   static void main(String[] arguments) {
     int nodeCount = Integer.parseInt(arguments[0]);
@@ -37,23 +39,25 @@ final class LargeSiteBenchmark {
             2,
             nodeCount,
             PARTITIONS_PER_NODE * nodeCount,
-            1,
+            SHARD_COUNT,
             Tuning.DEFAULT,
             700_000,
             40_000_000,
             1_500_000,
-            CostModel.of(Integer.parseInt(arguments[1]))
-                .withFrameNanos(1000L * Integer.parseInt(arguments[2])),
+            CostModel.of(1).withFrameNanos(FRAME_NANOS),
             /* hasUncachedData= */ false,
             Worker.LARGE_INPUT_BYTES);
     var cluster = new SimulatedCluster(1, settings);
     cluster.setRecordCacheBytes(8 << 20);
     var load = new RegistryLoad(cluster, CASE_COUNT);
+    for (int site = 0; site < 2; site++) {
+      cluster.getNodes(site).forEach(node -> node.setCpuSlowdown(Integer.parseInt(arguments[1])));
+    }
     load.allowFailures();
     load.setQueryRotation(true);
     var benchmark = new LargeSiteBenchmark();
     cluster.getNetwork().addObserver(benchmark::recordMessage);
-    for (String phase : List.of(arguments).subList(3, arguments.length)) {
+    for (String phase : List.of(arguments).subList(2, arguments.length)) {
       int separatorIndex = phase.indexOf(':');
       int rate = Integer.parseInt(phase.substring(0, separatorIndex));
       int secondCount = Integer.parseInt(phase.substring(separatorIndex + 1));
@@ -92,7 +96,8 @@ final class LargeSiteBenchmark {
     messageCountsByType.entrySet().stream()
         .sorted(Map.Entry.<String, Integer>comparingByValue().reversed())
         .limit(PRINTED_TYPE_COUNT)
-        .forEach(entry -> System.out.printf(" %s=%d", entry.getKey(), entry.getValue() / nodeCount));
+        .forEach(
+            entry -> System.out.printf(" %s=%d", entry.getKey(), entry.getValue() / nodeCount));
     System.out.printf(
         " register_requests=%d%n", messageCountsByType.getOrDefault("RegisterRequest", 0));
     messageCountsByType.clear();

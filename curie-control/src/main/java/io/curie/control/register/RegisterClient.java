@@ -31,6 +31,14 @@ public final class RegisterClient {
   private static final int SMOOTHED_ROUND_COUNT = 8;
   private static final long TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /**
+   * For each this many shards of the site, a shard pauses for one mean round between two rounds.
+   * Rounds without a pause would saturate the members whenever no leader holds a grant.
+   */
+  private static final int SHARD_COUNT_PER_PAUSE = 40;
+
+  private static final long MAX_PAUSE_NANOS = Duration.ofMillis(100).toNanos();
+
   /** The calls that share a round. */
   private static final class Batch {
     final List<Consumer<@Nullable Epoch>> callbacks = new ArrayList<>();
@@ -94,6 +102,9 @@ public final class RegisterClient {
   private int lastRoundId;
   private boolean isTimerSet;
   private long meanRoundNanos;
+  private int siteShardCount;
+  private long pauseEndNanos = Long.MIN_VALUE;
+  private boolean isPauseTimerSet;
 
   /** {@code localMember} is called directly if this shard is a member. */
   public RegisterClient(Environment environment, RegisterMember localMember) {
@@ -128,6 +139,7 @@ public final class RegisterClient {
   public void publishEpoch(Epoch committed, Consumer<@Nullable Epoch> callback) {
     lastCommitted = getNewer(lastCommitted, committed);
     readCurrentEpoch(callback);
+    startTrigger.run();
   }
 
   /** Records that a majority holds {@code published} or a later epoch. */
@@ -143,6 +155,10 @@ public final class RegisterClient {
   /** Names the incarnation whose members may answer. It precedes the first configuration. */
   public void setActor(int newActor) {
     actor = newActor;
+  }
+
+  public void setSiteShardCount(int count) {
+    siteShardCount = count;
   }
 
   /** Adopts {@code committed} if it is newer, and restarts the round in flight with it. */
@@ -193,9 +209,23 @@ public final class RegisterClient {
 
   private void startNextRound() {
     Batch batch = waitingBatch;
-    if (round == null && batch != null && config != null) {
+    if (round != null || batch == null || config == null) {
+      return;
+    }
+    long nowNanos = environment.clock().getMonotonicNanos();
+    if (nowNanos >= pauseEndNanos || getNumber(lastCommitted) > getNumber(latest)) {
       waitingBatch = null;
       startRound(config, batch);
+    } else if (!isPauseTimerSet) {
+      isPauseTimerSet = true;
+      environment
+          .scheduler()
+          .schedule(
+              Duration.ofNanos(pauseEndNanos - nowNanos),
+              () -> {
+                isPauseTimerSet = false;
+                startTrigger.run();
+              });
     }
   }
 
@@ -257,6 +287,8 @@ public final class RegisterClient {
     }
     long roundNanos = environment.clock().getMonotonicNanos() - current.startNanos;
     meanRoundNanos += (roundNanos - meanRoundNanos) / SMOOTHED_ROUND_COUNT;
+    long pauseNanos = meanRoundNanos * (siteShardCount / SHARD_COUNT_PER_PAUSE);
+    pauseEndNanos = current.startNanos + roundNanos + Math.min(pauseNanos, MAX_PAUSE_NANOS);
     round = null;
     if (newest != null) {
       learnEpoch(newest);

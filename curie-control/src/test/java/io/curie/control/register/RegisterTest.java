@@ -18,6 +18,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 final class RegisterTest {
@@ -158,6 +159,22 @@ final class RegisterTest {
     }
     assertThat(successCount).isEqualTo(10);
     assertThat(network.getMessageCount() - messageCount).isEqualTo(2);
+  }
+
+  @ParameterizedTest(name = "siteShardCount={0}")
+  @CsvSource({"39, 180, 220", "80, 55, 85", "200, 28, 45"})
+  void pausesBetweenRoundsInALargeSite(
+      int siteShardCount, int minMessageCount, int maxMessageCount) {
+    startNodes(new SplittableRandom(1));
+    nodes[0].client.setSiteShardCount(siteShardCount);
+    responseDelay = Duration.ofMillis(9);
+    for (int call = 0; call < 1000; call++) {
+      checkRead(nodes[0]);
+      network.runMillis(1);
+    }
+    network.runMillis(100);
+    assertThat(successCount).isEqualTo(1000);
+    assertThat(network.getMessageCount()).isBetween(minMessageCount, maxMessageCount);
   }
 
   @Test
