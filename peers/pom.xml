@@ -7,7 +7,7 @@
     <version>0.3.0</version>
   </parent>
   <artifactId>curie-peers</artifactId>
-  <description>The comparison with Apache Cassandra, and YCSB bindings</description>
+  <description>The comparison with Apache Cassandra and PostgreSQL, and YCSB bindings</description>
 
   <dependencies>
     <dependency>
@@ -19,6 +19,11 @@
       <groupId>org.apache.cassandra</groupId>
       <artifactId>java-driver-core</artifactId>
       <version>4.19.4</version>
+    </dependency>
+    <dependency>
+      <groupId>io.vertx</groupId>
+      <artifactId>vertx-pg-client</artifactId>
+      <version>5.0.5</version>
     </dependency>
     <dependency>
       <groupId>site.ycsb</groupId>

@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
-/** Prints the timed phases of Curie's and Cassandra's reports side by side. */
+/** Prints the timed phases of Curie's and another database's reports side by side. */
 public final class Summary {
   private static final String CPU_MICROS = "server_cpu_micros_per_operation";
   private static final String CURIE = "curie";
@@ -71,7 +71,7 @@ public final class Summary {
     return text.toString();
   }
 
-  /** Cassandra's phases are named {@code layout/class}. */
+  /** The other databases' phases are named {@code layout/class}. */
   private static String getSystem(JsonNode phase) {
     String name = phase.path("name").asText();
     return name.contains("/") ? name.substring(0, name.indexOf('/')) : CURIE;

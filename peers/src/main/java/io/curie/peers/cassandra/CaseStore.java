@@ -5,12 +5,11 @@ import com.datastax.oss.driver.api.core.cql.BoundStatementBuilder;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import com.datastax.oss.driver.api.core.cql.Row;
 import io.curie.bench.workload.Registry;
-import io.curie.protocol.Condition;
+import io.curie.peers.Store;
 import io.curie.protocol.FieldEdit;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Request;
 import io.curie.protocol.Value;
-import io.curie.protocol.Where;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -23,7 +22,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Translates the registry's requests to CQL, in one data center. Thread-safe. */
-final class CaseStore {
+final class CaseStore implements Store {
   static final List<String> COUNTED_COLUMNS = List.of("postcode", "disease");
   static final Set<String> INDEXED_COLUMNS = Set.of("postcode", "disease", "status", "patient_id");
 
@@ -59,8 +58,8 @@ final class CaseStore {
             .join();
   }
 
-  /** Starts a request; its result is the number of records, keys or groups in the answer. */
-  CompletableFuture<Integer> execute(Request request) {
+  @Override
+  public CompletableFuture<Integer> execute(Request request) {
     return switch (request) {
       case Request.Get get ->
           cql.execute(new Cql.Call("SELECT * FROM cases WHERE key = ?", get.key()))
@@ -71,7 +70,8 @@ final class CaseStore {
       case Request.Query query ->
           cql.execute(selectKeys(query)).thenApply(AsyncResultSet::remaining);
       case Request.Count count -> {
-        Map.Entry<String, String> filter = readValues(count.where()).entrySet().iterator().next();
+        Map.Entry<String, String> filter =
+            Store.readValues(count.where()).entrySet().iterator().next();
         yield getIndexing()
             .countByStatus(cql, filter.getKey(), filter.getValue())
             .thenApply(Map::size);
@@ -152,7 +152,7 @@ final class CaseStore {
   }
 
   private Cql.Call selectKeys(Request.Query query) {
-    Map<String, String> values = readValues(query.where());
+    Map<String, String> values = Store.readValues(query.where());
     String patientId = values.get("patient_id");
     return patientId != null
         ? getIndexing().selectByPatient(patientId, query.limit())
@@ -179,16 +179,6 @@ final class CaseStore {
         values.put(column, row.getString(column));
       }
     }
-    return values;
-  }
-
-  private static Map<String, String> readValues(Where where) {
-    Map<String, String> values = new HashMap<>();
-    where
-        .conditions()
-        .forEach(
-            (path, condition) ->
-                values.put(path.toString(), ((Condition.Equal) condition).value().asString()));
     return values;
   }
 

@@ -1,14 +1,11 @@
 package io.curie.peers.cassandra;
 
-import io.curie.bench.Report;
-import io.curie.bench.workload.ClassesWorkload;
-import io.curie.bench.workload.WorkloadOptions;
+import io.curie.bench.measure.PhaseResult;
+import io.curie.peers.PeerOptions;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -17,31 +14,19 @@ import picocli.CommandLine.Option;
 /** Runs each operation class of the registry on a Cassandra cluster, in one or more layouts. */
 @Command(name = "cassandra-bench")
 public final class CassandraBench implements Callable<Integer> {
-  @Option(names = "--directory", description = "State directory of `cluster.sh up`.")
-  private Path directory = Path.of(".");
-
-  @Option(names = "--hosts", split = ",", description = "Instead, the hosts of `cluster.sh join`.")
+  @Option(
+      names = "--hosts",
+      split = ",",
+      description = "The hosts of `cluster.sh join`, instead of --directory.")
   private List<String> hosts = List.of();
-
-  @Option(names = "--phases", split = ",", description = "The timed phases (default: all).")
-  private List<String> phaseNames = ClassesWorkload.PHASE_NAMES;
-
-  @Option(names = "--json", required = true, description = "File for the results.")
-  private Path jsonFile;
 
   @Option(names = "--layouts", split = ",", description = "Any of ${COMPLETION-CANDIDATES}.")
   private List<Layout> layouts = List.of(Layout.COUNTERS, Layout.UNINDEXED);
 
-  @Option(names = "--rounds", description = "Repetitions of the timed phases.")
-  private int roundCount = 1;
-
   @Option(names = "--cpus-per-node", description = "For the timed phases; 0 for no pinning.")
   private int cpusPerNode;
 
-  @Option(names = "--seed", description = "Seed of the data (default: random).")
-  private long seed = ThreadLocalRandom.current().nextLong(1L << 48);
-
-  @Mixin private WorkloadOptions options;
+  @Mixin private PeerOptions options = new PeerOptions();
 
   public static void main(String[] arguments) {
     System.exit(new CommandLine(new CassandraBench()).execute(arguments));
@@ -49,24 +34,14 @@ public final class CassandraBench implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    options.validate();
-    var cluster = hosts.isEmpty() ? Cluster.openLocal(directory) : Cluster.openRemote(hosts);
-    var report = new Report(seed, "cases", cluster.getSiteCount(), new ArrayList<>());
-    System.out.println("seed " + seed);
+    options.workload.validate();
+    var cluster =
+        hosts.isEmpty() ? Cluster.openLocal(options.directory) : Cluster.openRemote(hosts);
+    Consumer<PhaseResult> resultListener = options.startReport(cluster.getSiteCount());
     for (Layout layout : layouts) {
       try (var run =
-          new LayoutRun(
-              cluster,
-              layout,
-              options,
-              seed,
-              result -> {
-                report.phases().add(result);
-                System.out.println(result.describe());
-              })) {
-        run.execute(phaseNames, roundCount, cpusPerNode);
-      } finally {
-        report.writeTo(jsonFile);
+          new LayoutRun(cluster, layout, options.workload, options.seed, resultListener)) {
+        run.execute(options.phaseNames, options.roundCount, cpusPerNode);
       }
     }
     return 0;

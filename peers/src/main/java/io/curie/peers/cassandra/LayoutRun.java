@@ -1,8 +1,6 @@
 package io.curie.peers.cassandra;
 
-import io.curie.bench.measure.Clock;
 import io.curie.bench.measure.CpuAccount;
-import io.curie.bench.measure.OperationClass;
 import io.curie.bench.measure.Phase;
 import io.curie.bench.measure.PhaseResult;
 import io.curie.bench.run.Load;
@@ -10,20 +8,12 @@ import io.curie.bench.run.Pacing;
 import io.curie.bench.workload.ClassesWorkload;
 import io.curie.bench.workload.Registry;
 import io.curie.bench.workload.WorkloadOptions;
-import io.curie.protocol.ErrorCode;
-import io.curie.protocol.Request;
+import io.curie.peers.StoreLoad;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the phases of {@link ClassesWorkload} on one layout, in a keyspace of its own. */
@@ -44,35 +34,6 @@ final class LayoutRun implements AutoCloseable {
   private final SplittableRandom random;
   private final List<Cql> connections = new ArrayList<>();
   private final List<CaseStore> stores = new ArrayList<>();
-
-  /** Sends one phase's requests to one site. */
-  private record Sender(int site, CaseStore store, Phase phase, Answers answers)
-      implements Load.Sender {
-    @Override
-    public int getSite() {
-      return site;
-    }
-
-    @Override
-    public CompletableFuture<?> execute(Request request, long intendedNanos) {
-      return store
-          .execute(request)
-          .handle(
-              (rowCount, exception) -> {
-                if (exception == null) {
-                  answers.rowCount().add(rowCount);
-                  phase.recordSuccess(
-                      OperationClass.of(request), 1, Clock.getNanos() - intendedNanos);
-                } else {
-                  answers.firstError().compareAndSet(null, exception);
-                  phase.recordError(ErrorCode.INTERNAL);
-                }
-                return request;
-              });
-    }
-  }
-
-  private record Answers(LongAdder rowCount, AtomicReference<@Nullable Throwable> firstError) {}
 
   LayoutRun(
       Cluster cluster,
@@ -95,12 +56,7 @@ final class LayoutRun implements AutoCloseable {
       throws IOException, InterruptedException {
     cluster.pinNodes(0);
     createSchema();
-    var nextId = new AtomicInteger();
-    Load.Source cases =
-        (_, generator) -> {
-          int id = nextId.getAndIncrement();
-          return id < options.getRecordCount() ? registry.createCase(id, generator) : null;
-        };
+    Load.Source cases = StoreLoad.createCaseSource(registry, options.getRecordCount());
     // The load is not measured, so it may skip the commit log.
     cluster.setDurableWrites(keyspace, false);
     if (indexing != null) {
@@ -175,35 +131,16 @@ final class LayoutRun implements AutoCloseable {
     cluster.awaitBackgroundWork();
     long startHintCount = cluster.countHintsAndDroppedMessages();
     double startCompilerSeconds = cluster.readCompilerSeconds();
-    var phase = new Phase(layout + "/" + name, timed, new CpuAccount(cluster));
-    var answers = new Answers(new LongAdder(), new AtomicReference<>());
-    List<Sender> senders =
-        IntStream.range(0, stores.size())
-            .mapToObj(site -> new Sender(site, stores.get(site), phase, answers))
-            .toList();
-    try (var load = new Load(senders, source, pacing, random.split());
-        var timer = Executors.newScheduledThreadPool(2)) {
-      Phase.scheduleTasks(timer, () -> phase, System.err::println);
-      if (seconds == null) {
-        load.awaitCompletion();
-      } else {
-        TimeUnit.SECONDS.sleep(seconds);
-      }
-    }
+    var load = new StoreLoad(new Phase(layout + "/" + name, timed, new CpuAccount(cluster)));
+    load.apply(stores, source, pacing, random.split(), seconds);
     cluster.awaitWrites();
-    PhaseResult result = phase.finish();
+    PhaseResult result = load.finishPhase();
     double compilerPercent =
         100 * (cluster.readCompilerSeconds() - startCompilerSeconds) / result.serverCpuSeconds();
     result.figures().put("compiler_cpu_percent", compilerPercent);
     result
         .figures()
-        .put("rows_per_answer", answers.rowCount().doubleValue() / result.operationCount());
-    result
-        .figures()
         .put("hints_and_dropped_messages", cluster.countHintsAndDroppedMessages() - startHintCount);
-    if (answers.firstError().get() != null) {
-      result.figures().put("first_error", String.valueOf(answers.firstError().get()));
-    }
     resultListener.accept(result);
     return compilerPercent;
   }
