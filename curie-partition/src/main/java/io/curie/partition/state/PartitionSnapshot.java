@@ -78,7 +78,8 @@ public final class PartitionSnapshot implements SnapshotSource {
    * they can refer to rows that never arrived. The records need {@link #clearStep}.
    */
   public static void deleteState(Store store, int partition) {
-    deleteSections(store, partition, SECTIONS.subList(Section.STREAMS.ordinal(), SECTIONS.size()));
+    int firstIndex = SECTIONS.indexOf(Section.STREAMS);
+    deleteSections(store, partition, SECTIONS.subList(firstIndex, SECTIONS.size()));
   }
 
   private static void deleteSections(Store store, int partition, List<Section> sections) {
