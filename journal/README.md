@@ -2,7 +2,7 @@
 
 One file per design decision: the problem, the options with their numbers, and what failed. The figures date from the decision;
 [docs/](../README.md#documentation) has the current ones. [open-problems](open-problems.md) lists the open failures and missed targets.
-Each `bug-*.md` file records a bug: who found it, how it showed, its cause, the fix with its cost, and its test.
+Each file in [bugs/](bugs/) records a bug: who found it, how it showed, its cause, the fix with its cost, and its test.
 
 | Area | File | Decision |
 | --- | --- | --- |

@@ -55,7 +55,7 @@ A second review, by a model that had written none of these changes, covered the 
 | `SnapshotTransferTest` | Replaces the check of an urgency flag | Stricter: a refill under writes must end with one transfer per group. `OverloadTest` covers its yielding to requests. |
 | `ExtremeSizesTest` | Probe timeout from 3 to 5 s | Looser. It is 3 s again, except for the largest single update, which remains [open](open-problems.md#large-requests-and-overload). |
 | `OverloadTest` | Heals a quarter of the keys | Looser, and the fault remains [open](open-problems.md#background-work). A second case heals half, and allows only `overloaded`. |
-| The simulator's `Workload` | Retries no write with a version from before a rollback | Looser: it avoids an [open](open-problems.md#resolutions-and-rollbacks) fault |
+| The simulator's `Workload` | Retries no write with a version from before a rollback | Looser: it avoids an [open](open-problems.md) fault |
 | The simulator's safe tables | New rules | Stricter, but any write without a context may be refused |
 | `QueryChecker`, `IndexChecker`, `ExactnessProbe`, `ServerTest`; contexts across a rollback | More assertions, fewer exemptions | Stricter |
 | `ShardLoopTest` | No case for sibling shards | As strict: their messages no longer pass the pacer |
@@ -68,7 +68,7 @@ A model that had written none of the changes after `19aaace8` repeated both chec
 
 | Test | Change | Verdict |
 | --- | --- | --- |
-| `restartsWithIntactDisksNeedOnlyMajority` | Its crash no longer garbles a block | Looser, but the old demand [contradicts durability](log-tail.md#what-remains). Nothing then bounded a restart after garbled blocks, so a new case demands a leader within the same 1.5 s once all three nodes return. |
+| `restartsWithIntactDisksNeedOnlyMajority` | Its crash no longer garbles a block | Looser, but the old demand [contradicts durability](log-tail.md). Nothing then bounded a restart after garbled blocks, so a new case demands a leader within the same 1.5 s once all three nodes return. |
 | `verifyDamagedReplicaAbstains`, `WriteAheadLogTest` | Sync the end mark before the damage | As strict: `MemoryDisk.damage` did that itself. New cases lose the mark. |
 | The simulator's `FieldChecker` | A concurrent discard may keep a value | Looser by exactly the new rule, since it knows what each write observed. It also demands that a kept value stays. |
 | `EditChecker` | The same | Too wide: any discard in another site counted as concurrent, however late. One whose read shows a later write of the first site no longer does. Without such a write, clients cannot tell. |
@@ -102,7 +102,7 @@ A model that had written none of the changes after `19aaace8` repeated both chec
 | Token rotation | Five names across a three-way split: two rotations against a revocation, chains without grace, a recreated name; again after a rollback and rejoin | All 18 tokens were right in all sites |
 | Damaged log tail | With the other copy down: zeros, one bit, a truncation and a misplaced block under an older end mark; blank blocks with the mark and without one | Six of six answered 503 and kept the write |
 | Stale forms | A nested edit, a removed field, a set and a counter at once, after a restart, through HTTP, bulk, the CLI, Java and import; a stale delete; forms around discards | No fault |
-| Dashboards, import and lifecycle, from the manual | `in` with ranges and filters, buckets, arrays of objects; missing values, generated and composite keys; a drop across a split; expiry; a new certificate, authority and secret; status without a majority | An import loses `deleted_concurrently` of a record without fields, which remains [open](open-problems.md#import-backups-and-tokens) |
+| Dashboards, import and lifecycle, from the manual | `in` with ranges and filters, buckets, arrays of objects; missing values, generated and composite keys; a drop across a split; expiry; a new certificate, authority and secret; status without a majority | An import loses `deleted_concurrently` of a record without fields, which remains [open](open-problems.md) |
 | Upgrade from 0.1.0 under writes, then two shards | The steps of `bin/test-upgrade` | 3,622 writes acknowledged and 3,622 stored, both times |
 
 ## Value files, backups and the changed tests of 0.3.0

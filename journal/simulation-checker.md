@@ -65,7 +65,7 @@ A seed replays only at its own commit.
 | `e0f9288c` | 8,000, including those | 1: a lost handshake |
 | `2baf8f7e` | 100,000 from 65248000 | 5, all fixed: a value restored after a read that showed none (65334311), replay credit that outlived its leader (65259916), and a multi-get that spent 7 s on optimistic attempts at lagging followers (65296986). In 65249697, a rolled-back site wrote in a sealed epoch and restarted again, and only its last restart was checked; a partition now keeps 256. In 65279633, an interrupted snapshot left a discarded version without its write-back entry, which the row now gets at once. |
 | `52f7ec01`, and `40d7f25b` | 12,000 and 8,000 | None |
-| `69b58546` | 100,200 from 70863390 | No wrong answer or exception, and every seed ended. One of liveness and one of availability, both [open](open-problems.md#failing-seeds). |
+| `69b58546` | 100,200 from 70863390 | No wrong answer or exception, and every seed ended. One of liveness and one of availability, both [open](open-problems.md). |
 
 Another 12,000 seeds shortly before `5c6451c4`, and 1,500 at `698e740`, had no failure.
 
@@ -95,7 +95,7 @@ Each was removed, and what then failed was examined.
   delete, gave a "lost edit" in 1 of 4,000 seeds. The checker was taught to accept that, and then a second symptom. Both came from
   a context that [did not name the delete](contexts.md), and both allowances are gone.
 - **A second crash undid the premise of log damage.** The damage is meant to follow a process crash, which keeps the end mark. Crashing the stopped node again discarded
-  that mark, and 2 of about 23,000 seeds then lost committed entries. That is the [stated limit](log-tail.md#what-remains) of the log, and it is real: damage to the
+  that mark, and 2 of about 23,000 seeds then lost committed entries. That is the [stated limit](log-tail.md) of the log, and it is real: damage to the
   last frames, a power loss, and no reachable witness. The simulated damage now syncs the mark.
 - **Conflict ids change when a rejoin renames dots.** Reads with the same updates are now compared without them. Converged sites must still agree on them.
 - **Stopping a removed node** leaves its requests unanswered, which the availability check blamed on the site.
@@ -121,7 +121,7 @@ Two mutations survived after a redesign. `term-ids` was hidden by the partitions
 At `41776feb` all 57 were caught, the salvage that skips uncommitted entries by seed 111.
 At `e0f9288c`, 71 of 72 were caught. `streams-wait-for-all-partitions` survived, because the receiver now checks the same match. It breaks both checks now, and is caught.
 At `40d7f25b`, 75 of 77 were. The test of `held-reads-share-epoch` depended on its schedule, and catches it again with an added case of longer delays.
-`snapshot-has-staged-rows` still [survives](open-problems.md#failing-seeds).
+`snapshot-has-staged-rows` still [survives](open-problems.md).
 
 One mutation was withdrawn because it is equivalent: joining a catch-up before the stream admissions that precede it. Dots
 are gap-free sequences, so the rows supply any unapplied delta that the source has, and the others apply after the join.

@@ -28,7 +28,7 @@ final class ExamplesTest {
   private static final String API_FUNCTION =
       """
       api() {
-        curl -s -H "Authorization: Bearer $CURIE_TOKEN" -X "$1" "$CURIE_URL/v1/tables/manual$2" ${3:+-d "$3"}
+        curl -s -H "Authorization: Bearer $CURIE_TOKEN" -X "$1" "$CURIE_URL/v1/tables/$table$2" ${3:+-d "$3"}
       }
       """;
   private static final List<List<String>> COMMANDS =
@@ -57,7 +57,9 @@ final class ExamplesTest {
           assertThat(output.readLine()).as(command.getLast()).isEqualTo(expected);
         }
       }
-      verifyManualPage(Path.of("../docs/modelling.md"), cluster.describe());
+      for (Path page : listPagesWithOutput()) {
+        verifyManualPage(page, cluster.describe());
+      }
       CommandResult.execute("verify --wait 120 --directory " + directory).assertSuccess();
       cluster.kill(cluster.listNodes(0));
       for (Process process : processes) {
@@ -70,6 +72,19 @@ final class ExamplesTest {
     } finally {
       processes.forEach(Process::destroyForcibly);
     }
+  }
+
+  private static List<Path> listPagesWithOutput() throws IOException {
+    List<Path> pages = new ArrayList<>();
+    try (var files = Files.newDirectoryStream(Path.of("../docs"), "*.md")) {
+      for (Path page : files) {
+        if (Files.readString(page).contains("\n# => ")) {
+          pages.add(page);
+        }
+      }
+    }
+    assertThat(pages).contains(Path.of("../docs/modelling.md"));
+    return pages;
   }
 
   /** Runs the shell blocks of {@code page} on a table of their own, and compares their output. */
@@ -87,9 +102,11 @@ final class ExamplesTest {
             .filter(line -> line.startsWith("# => "))
             .map(line -> line.substring(5))
             .toList();
-    Process process = startExample(List.of("bash", "-e", "-c", API_FUNCTION + script), cluster);
+    String prologue = "table=" + page.getFileName() + "\n" + API_FUNCTION;
+    Process process = startExample(List.of("bash", "-e", "-c", prologue + script), cluster);
 
     assertThat(process.inputReader(UTF_8).lines())
+        .as(page.toString())
         .isNotEmpty()
         .containsExactlyElementsOf(expectedLines);
     assertThat(process.waitFor()).isZero();
