@@ -96,7 +96,7 @@ dropped the bounds of a single grouping.
 
 ## The cost of each form
 
-docs/performance.md has the set-up and the final figures.
+[figures-before-0.3.0.md](figures-before-0.3.0.md#query-forms) has the set-up and the final figures.
 
 Timestamps were one case of a wider kind: many distinct terms fall into few groups. Bands, and a grouping by a later field, are others.
 

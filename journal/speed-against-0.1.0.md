@@ -11,7 +11,7 @@ that needs both builds on one host, with long phases. The [second comparison](#s
 ### Method
 
 4f79e36 (0.1.0) and a6b06cb ran alternately on one machine, each with its own load generator and default collector (ZGC; G1), in the
-[documented shape](../docs/performance.md#throughput-and-latency). a6b06cb predates the young generation's minimum of 15% (ad12f6c).
+[documented shape](figures-before-0.3.0.md#throughput-and-latency). a6b06cb predates the young generation's minimum of 15% (ad12f6c).
 
 4f79e36 has no `--extra-rates`, so both builds got these lines after `Steps.runWarmup` in `RegistryWorkload`, and ran with `--warmup 50 --duration 10`.
 The first phase drains the warm-up's backlog, and the closed loop comes last, when the JVMs are warm. Each run was stopped before its final comparison of sites.

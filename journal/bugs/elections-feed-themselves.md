@@ -12,7 +12,7 @@
 - **Fix:** a majority of the shards returns to full weight at once, and a shard sheds 32 leaderships per announcement. `FailureDetector` backs off for a peer that
   stalls repeatedly. A late tick sends heartbeats. The keys of all partitions come from one search, and reports are compared once per message.
 - **Failed attempt:** the heartbeats and the two quadratic costs alone left 54,000 changes in 3 minutes.
-- **Result:** [heals](../../docs/performance.md#with-1024-partitions) lost 0 to 1,333 leaderships. Before near misses counted as stalls, a load of 300,000 records that the
+- **Result:** [heals](../figures-before-0.3.0.md#with-1024-partitions) lost 0 to 1,333 leaderships. Before near misses counted as stalls, a load of 300,000 records that the
   cores could not carry still lost 97,000 in 8 minutes, 45,000 of them by timeouts. It was stopped, and not repeated.
 - **Cost:** after its second stall within 15 s, a shard that fails silently is replaced after 0.8 to 1.6 s instead of 0.4. A cold node may skip its ramp while another is down.
 - **Tests:** `ElectionStormTest`, `WeightControllerTest.majorityReturnsToFullWeightAfterAllShardsWereSilent`. None measures the two quadratic costs.

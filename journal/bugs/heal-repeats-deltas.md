@@ -13,5 +13,5 @@
 | Level 1 of zstd missed most repetitions between statuses. | Level 3, with small tables. On a heal's recorded frames, statuses shrank from 19 to 12 MB, and compressing 240 MB of deltas took 1.1 s instead of 0.8. | None; measured only |
 
 - **Safety:** a keep-alive only shows that a link is up, as a batch already did. It does not count after a cut or a refused status, so it skips no comparison of branches.
-- **Result:** idle sites send a tenth of the statuses. [Performance](../../docs/performance.md#with-1024-partitions) has the heals.
+- **Result:** idle sites send a tenth of the statuses. [The figures](../figures-before-0.3.0.md#with-1024-partitions) has the heals.
 - **Cost:** a new peer message. In a large shard, pruning, the choice of a relay and the repair of a lost status take up to 2 s longer. A partial heal starts to relay 2 s later.
