@@ -1,7 +1,7 @@
 # A fair Cassandra baseline
 
 A ratio against Cassandra means little unless Cassandra has its best schema, warm code and no deferred work. A first measurement, with
-storage-attached indexes (SAI) and no counts, gave 2,400 to 2,520 µs per operation for the mix. The method and the chosen figures are in
+storage-attached indexes (SAI) and no counts, gave 2,400 to 2,520 µs per operation for the mix. The method is in
 [docs/comparison.md](../docs/comparison.md).
 
 ## What was tried
@@ -53,7 +53,7 @@ would be charged to Cassandra. The Cassandra side shares the generator, the load
 
 | Variable | Default | Meaning |
 | --- | --- | --- |
-| `SYSTEMS` | `cassandra curie` | `compare` also prints the other system's earlier report in the directory. |
+| `SYSTEMS` | `cassandra curie` | `compare` also accepts [`postgresql`](postgresql-comparison.md), and also prints the earlier reports in the directory. |
 | `SITE_COUNT`, `CPUS_PER_NODE` | 5, 1 | The load generator has the remaining cores if there are at least 8. |
 | `CASSANDRA_BENCH_OPTIONS` | `--warmup 300` | Also `--layouts` (default `counters,unindexed`), `--phases` and `--rounds` |
 | `CURIE_BENCH_OPTIONS`, `CURIE_DEV_OPTIONS` | See `peers/compare` and `peers/common.sh` | For `curie bench` and `curie dev up` |
