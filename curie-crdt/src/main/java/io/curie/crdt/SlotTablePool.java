@@ -5,7 +5,8 @@ import java.util.List;
 
 /** Opens {@link SlotTable}s, and reuses a few that were released. Not thread-safe. */
 final class SlotTablePool {
-  private static final int MAX_IDLE_TABLE_COUNT = 8;
+  /** One admission can touch this many fragments of a large, busy record. */
+  private static final int MAX_IDLE_TABLE_COUNT = 64;
 
   private final List<SlotTable> idleTables = new ArrayList<>();
 

@@ -150,6 +150,16 @@ public final class TermQuery {
     return Arrays.stream(filterFieldIndexes).allMatch(fieldIndex -> fieldIndex >= 0);
   }
 
+  /** Returns whether {@link #mayPassFilter} can be false. */
+  public boolean filtersTerms() {
+    for (int fieldIndex : filterFieldIndexes) {
+      if (fieldIndex >= 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Removes the values that fail their condition's test from a result of {@link #listValues}. */
   public List<List<byte[]>> retainMatches(List<List<byte[]>> valuesByField) {
     if (matchers.isEmpty() || matchers.getLast().valueTest() == null || valuesByField.isEmpty()) {

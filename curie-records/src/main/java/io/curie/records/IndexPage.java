@@ -42,6 +42,10 @@ public final class IndexPage implements IndexTask {
 
   private final RangeQueue remainingRanges;
   private final RangeQueue remainingConflictRanges;
+
+  /** Null unless the query has a filter that postings can fail. */
+  private final @Nullable LeafFilter leafFilter;
+
   private final List<IndexHit> hits = new ArrayList<>();
   private long hitBytes;
   private boolean isSorted = true;
@@ -77,6 +81,7 @@ public final class IndexPage implements IndexTask {
       remainingRanges.skipRanges(isPassed);
       remainingConflictRanges.skipRanges(isPassed);
     }
+    leafFilter = reader.getQuery().filtersTerms() ? new LeafFilter(reader, reverse) : null;
     this.movedKeys = movedKeys;
     hasMovedKeys = movedKeys != null && !movedKeys.isEmpty();
   }
@@ -151,6 +156,7 @@ public final class IndexPage implements IndexTask {
     for (Posting posting = cursor.next();
         posting != null;
         posting = readNextPosting(cursor, plainCursor, budget)) {
+      int hitCount = hits.size();
       if (!reader.getPartitions().get(posting.getPartition())) {
         skipPartition(cursor, posting);
       } else if (isOverflow) {
@@ -158,6 +164,14 @@ public final class IndexPage implements IndexTask {
       } else if ((isConflictRange || hasMovedKeys)
           ? !visitUnsortedPosting(cursor, posting, isConflictRange, budget)
           : !visitPosting(cursor, posting, budget)) {
+        return;
+      }
+      TermRange rest =
+          leafFilter == null || isOverflow || isConflictRange
+              ? null
+              : leafFilter.skipRejectedLeaves(posting, hits.size() != hitCount, range, budget);
+      if (rest != null) {
+        ranges.addFirst(rest);
         return;
       }
       if (budget.isExhausted()) {

@@ -1,10 +1,13 @@
 package io.curie.records;
 
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.IndexTerms;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.TermQuery;
 import io.curie.crdt.TermRange;
+import io.curie.protocol.ByteWriter;
 import io.curie.protocol.Where;
 import io.curie.storage.StoreKeys;
 import java.util.Arrays;
@@ -25,6 +28,7 @@ final class IndexReader implements AutoCloseable {
   private final IndexLayout layout;
 
   private final BitSet partitions;
+  private final Where where;
   private final TermQuery query;
   private final List<TermRange> matches;
   private final boolean includesConflicts;
@@ -44,6 +48,7 @@ final class IndexReader implements AutoCloseable {
   IndexReader(IndexLayout layout, PostingView view, Where where, BitSet partitions) {
     this.layout = layout;
     this.view = view;
+    this.where = where;
     this.partitions = (BitSet) partitions.clone();
     query = layout.getTerms().createQuery(where);
     matches = query.getRanges();
@@ -83,6 +88,13 @@ final class IndexReader implements AutoCloseable {
 
   TermQuery getQuery() {
     return query;
+  }
+
+  /** Identifies the conditions among those on one index. */
+  HashCode computeWhereDigest() {
+    var writer = new ByteWriter();
+    where.encode(writer);
+    return Hashing.sha256().hashBytes(writer.toByteArray());
   }
 
   /** Returns {@link TermQuery#getRanges}. */

@@ -57,6 +57,9 @@ final class Leaf {
   /** Like {@link #prefixSummary}, of the block alone. */
   private CellCounter.@Nullable Summary cellSummary;
 
+  /** Like {@link #prefixSummary}, for the last filter that no posting has passed. */
+  private LeafFilter.@Nullable Rejection rejection;
+
   private @Nullable LeafMerge merge;
 
   private Leaf(long blockPosition, int blockBytes, int flags, int[] counts) {
@@ -175,6 +178,14 @@ final class Leaf {
     cellSummary = summary;
   }
 
+  LeafFilter.@Nullable Rejection getRejection() {
+    return rejection;
+  }
+
+  void setRejection(LeafFilter.Rejection newRejection) {
+    rejection = newRejection;
+  }
+
   int getPostingCount() {
     return postingCount;
   }
@@ -199,6 +210,7 @@ final class Leaf {
     copy.firstChangePosition = firstChangePosition;
     copy.prefixSummary = prefixSummary;
     copy.cellSummary = cellSummary;
+    copy.rejection = rejection;
     copy.merge = merge;
     copy.revision = treeRevision;
     return copy;

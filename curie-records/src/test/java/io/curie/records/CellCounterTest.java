@@ -23,7 +23,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Weekly counts and aggregates of timestamps over many leaves, while their records change. */
+/** Weekly counts, aggregates and pages of timestamps over many leaves, while records change. */
 final class CellCounterTest {
   private static final IndexDefinition INDEX = RecordWriter.defineIndex("time", "dose");
   private static final int RECORD_COUNT = 8000;
@@ -65,6 +65,58 @@ final class CellCounterTest {
 
     assertThat(countSumSteps()).isLessThanOrEqualTo(firstStepCount / 4);
     verifyCount(writer.getAllPartitions(), "", FieldPath.of("dose"));
+  }
+
+  @Test
+  void repeatedPageOfTheNullGroupSkipsTheLeavesWithoutAMatch() {
+    RecordWriter.buildIndexes(records, INDEX);
+    for (int id = 0; id < 4 * RECORD_COUNT; id++) {
+      writeCase(id, Instant.ofEpochSecond(60L * id) + (id % 10_000 == 0 ? "?" : ""), 0);
+    }
+    RecordWriter.flushIndexes(records);
+    int firstStepCount = verifyNullGroup(HitOrder.ASCENDING, writer.getAllPartitions());
+    assertThat(verifyNullGroup(HitOrder.ASCENDING, writer.getAllPartitions()))
+        .isLessThanOrEqualTo(3)
+        .isLessThan(firstStepCount);
+  }
+
+  @Test
+  void nullGroupEqualsTheModelWhileRecordsChange() {
+    RecordWriter.buildIndexes(records, INDEX);
+    IntStream.range(0, RECORD_COUNT).forEach(id -> writeCase(id, 0));
+    for (int round = 0; round < 24; round++) {
+      if (round % 5 == 0) {
+        RecordWriter.flushIndexes(records);
+      }
+      random.ints(40, 0, RECORD_COUNT).forEach(id -> writeCase(id, 0));
+      writeCase(round % 7, drawTime() + "?", 0);
+      BitSet partitions = writer.getAllPartitions();
+      partitions.set(1, round % 4 != 0);
+      verifyNullGroup(HitOrder.values()[round % HitOrder.values().length], partitions);
+    }
+  }
+
+  /** Returns the number of steps that the page took. */
+  private int verifyNullGroup(HitOrder order, BitSet partitions) {
+    Where where =
+        Where.ALL.and(
+            "time", Grouping.of("time", DateBucket.WEEK).createCondition(Value.from(null)));
+    IndexQuery query = records.getIndexes().createQuery(INDEX, where, partitions);
+    query.switchToSnapshot();
+    int stepCount = 1;
+    try (IndexPage page = query.startPage(order, null, RECORD_COUNT)) {
+      while (!page.step()) {
+        stepCount++;
+      }
+      assertThat(page.getHits())
+          .map(IndexHit::key)
+          .containsExactlyInAnyOrderElementsOf(
+              cases.keySet().stream()
+                  .filter(key -> partitions.get(writer.getPartition(key)))
+                  .filter(key -> cases.get(key).time().endsWith("?"))
+                  .toList());
+    }
+    return stepCount;
   }
 
   private int countSumSteps() {
@@ -126,8 +178,12 @@ final class CellCounterTest {
   }
 
   private void writeCase(int id, long dose) {
+    writeCase(id, drawTime(), dose);
+  }
+
+  private void writeCase(int id, String time, long dose) {
     var key = RecordKey.of(RecordWriter.TABLE, id + "x".repeat(60));
-    cases.put(key, new Case(drawTime(), dose));
+    cases.put(key, new Case(time, dose));
     writer.write(
         records, key, Update.builder().set("time", cases.get(key).time()).set("dose", dose));
   }
