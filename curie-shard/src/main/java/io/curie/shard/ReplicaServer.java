@@ -54,6 +54,7 @@ record ReplicaServer(
       case ReplicaRequest.GetRecord get -> records.getRecord(get, callback);
       case ReplicaRequest.WriteBatch batch -> batches.writeBatch(batch, callback);
       case ReplicaRequest.RunBatchCommand step -> batches.runCommand(step, callback);
+      case ReplicaRequest.ClaimKeys claim -> batches.claimKeys(claim, callback);
       case ReplicaRequest.Restricted read -> dispatchRestricted(read, isCancelled, callback);
       case ReplicaRequest.AtSnapshot read -> snapshots.execute(read, isCancelled, callback);
       case ReplicaRequest.CheckSnapshot _ ->

@@ -175,6 +175,16 @@ final class AtomicBatchTest {
     assertThat(responses).hasSize(200).noneMatch(Response.Failure.class::isInstance);
   }
 
+  /** Attempts that retry blindly spend the keys' time on aborts, and multi-gets starve them. */
+  @Test
+  void batchesAndMultiGetsTakeTurnsOnHotKeys() {
+    var run = new BatchContentionBenchmark(/* syncMillis= */ 13, /* batchesPerSecond= */ 45);
+
+    assertThat(List.of(run.batches, run.reads, run.writes))
+        .allSatisfy(outcomes -> assertThat(outcomes.failureCount).isZero());
+    assertThat(run.maxLagNanos).isLessThan(500_000_000);
+  }
+
   @Test
   void erasedKeyRefusesTheBatchAndAConcurrentErasureRemovesOnlyItsOwnPart() {
     sites.isolate(1);

@@ -114,6 +114,33 @@ final class InterruptedBatchTest extends RejoinTestBase {
   }
 
   @Test
+  void refusalDuringAHandoffOfTheHomeIsNoUnknownOutcome() {
+    String key = script.keys.getLast();
+    sites.isolate(1);
+    sites.update(1, key, Update.builder().set("status", "open"));
+    var found = (Response.Found) sites.call(1, new Request.Get(ScriptedCluster.TABLE, key, null));
+    Update.Builder edit = Update.builder().set("status", "closed");
+    List<Request.RecordWrite> operations =
+        new ArrayList<>(script.createIncrements(null).operations());
+    operations.set(3, BatchScript.createUpdate(key, edit.context(found.record().context())));
+    List<Response> responses = new ArrayList<>();
+
+    for (int index = 0; index < 10; index++) {
+      SimulatedNode home = script.getLeader(0, script.keys.getFirst());
+      home.submit(BatchScript.createBatch(null, operations), responses::add);
+      script.runUntilReplicated(0, BatchCommand.Prepare.class::isInstance);
+      home.handOffLeaderships();
+      sites.runSeconds(2);
+      home.restartGracefully(Duration.ZERO);
+    }
+
+    assertThat(responses)
+        .hasSize(10)
+        .extracting(response -> ((Response.Failure) response).code())
+        .containsOnly(ErrorCode.SITE_BEHIND);
+  }
+
+  @Test
   void backupHasEachBatchWholeOrNotAtAll() {
     List<Response> responses = new ArrayList<>();
     sites.isolate(1);

@@ -1,6 +1,5 @@
 package io.curie.partition.leader;
 
-import io.curie.crdt.RecordKey;
 import io.curie.multiraft.Group;
 import io.curie.partition.state.ApplyResult;
 import io.curie.partition.state.BatchCommand;
@@ -11,59 +10,59 @@ import io.curie.partition.state.Command;
 import io.curie.partition.state.WriteId;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Response.Failure;
-import io.curie.runtime.Clock;
-import java.util.HashSet;
+import io.curie.runtime.Scheduler;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
- * Puts the steps of atomic batches into the log of one leadership. Lock conflicts follow wait-die:
- * a batch waits only for a younger one, and otherwise fails with {@link BatchTable#CONFLICT}, so
- * there is no deadlock and the oldest batch succeeds.
+ * Puts the steps of atomic batches into the log of one leadership. A batch that the {@link BatchQueue} does not let wait fails with {@link BatchTable#CONFLICT}.
  */
 public final class BatchLeader {
   /** The partition has prepared the attempt, but a multi-get keeps it from committing now. */
   public static final Failure HELD =
       new Failure(ErrorCode.OVERLOADED, "multi-gets kept the keys of the batch locked");
 
-  private final Clock clock;
   private final Group<Optional<ApplyResult>> group;
   private final BatchTable table;
   private final ProposalQueue proposals;
   private final WriteHolds writeHolds;
-  private final LockWaiters lockWaiters;
+  private final BatchQueue queue;
   private final EpochHolds epochHolds;
 
-  /** The attempts whose {@link BatchCommand.Prepare} has no result yet, unless they are aborted. */
-  private final Set<WriteId> preparingAttempts = new HashSet<>();
+  /** The priorities of the attempts whose {@link BatchCommand.Prepare} waits in the queue. */
+  private final Map<WriteId, Long> waitingAttempts = new HashMap<>();
 
   private Set<WriteId> polledAttempts = Set.of();
   private boolean isClosed;
 
   BatchLeader(
-      Clock clock,
+      Scheduler scheduler,
       Group<Optional<ApplyResult>> group,
       BatchTable table,
       ProposalQueue proposals,
       WriteHolds writeHolds,
       LockWaiters lockWaiters,
       EpochHolds epochHolds) {
-    this.clock = clock;
     this.group = group;
     this.table = table;
     this.proposals = proposals;
     this.writeHolds = writeHolds;
-    this.lockWaiters = lockWaiters;
+    queue = new BatchQueue(scheduler, table, writeHolds, lockWaiters);
     this.epochHolds = epochHolds;
   }
 
   /** Callers must not acquire a hold once this leader {@link #isClosed}. */
   public EpochHolds getEpochHolds() {
     return epochHolds;
+  }
+
+  public BatchQueue getQueue() {
+    return queue;
   }
 
   public boolean hasIntent(WriteId attempt) {
@@ -78,32 +77,10 @@ public final class BatchLeader {
    * Applies {@code command}. The result is never {@link ApplyResult.Locked}. An intent with a
    * manifest of several partitions needs a hold of this leader's {@link EpochHolds}.
    *
-   * @param deadlineNanos the end of its waits for locks and for room in the log
+   * @param deadlineNanos the end of its wait for room in the log
    * @param catalogEpoch for a batch of one partition, as in {@link PendingWrite}
    */
   public void runCommand(
-      BatchCommand command, long deadlineNanos, long catalogEpoch, Consumer<ApplyResult> callback) {
-    if (command instanceof BatchCommand.Prepare(BatchIntent intent)) {
-      preparingAttempts.add(intent.attempt());
-      proposeCommand(
-          command,
-          deadlineNanos,
-          catalogEpoch,
-          result -> {
-            preparingAttempts.remove(intent.attempt());
-            callback.accept(result);
-          });
-    } else {
-      proposeCommand(command, deadlineNanos, catalogEpoch, callback);
-    }
-  }
-
-  /** Keeps an aborted attempt that waits for a lock from taking it. */
-  public void cancelPrepare(WriteId attempt) {
-    preparingAttempts.remove(attempt);
-  }
-
-  private void proposeCommand(
       BatchCommand command, long deadlineNanos, long catalogEpoch, Consumer<ApplyResult> callback) {
     var write =
         new PendingWrite(
@@ -112,8 +89,8 @@ public final class BatchLeader {
       write.complete(new ApplyResult.NotLeader());
     } else if (!group.hasDiskSpace() || group.isBlockedByFullDisk()) {
       write.complete(ApplyResult.reject(PartitionLeader.DISK_FULL));
-    } else if (command instanceof BatchCommand.Prepare prepare) {
-      prepareIntent(prepare, write);
+    } else if (command instanceof BatchCommand.Prepare(BatchIntent intent)) {
+      prepareIntent(intent, write);
     } else if (command instanceof BatchCommand.Commit(WriteId attempt, _)
         && table.hasIntent(attempt)) {
       // The home keeps the intent's epoch open, so this leader needs no grant.
@@ -128,31 +105,35 @@ public final class BatchLeader {
     }
   }
 
-  private void prepareIntent(BatchCommand.Prepare prepare, PendingWrite write) {
-    BatchIntent intent = prepare.intent();
-    Runnable retry =
-        () ->
-            proposeCommand(prepare, write.deadlineNanos(), write.catalogEpoch(), write.callback());
-    RecordKey lockedKey = table.findLockedKey(intent);
-    if (!preparingAttempts.contains(intent.attempt())
-        || isHeld(intent)
-        || (lockedKey != null && !mayWait(intent, lockedKey, write))) {
-      write.complete(ApplyResult.reject(BatchTable.CONFLICT));
-      return;
+  /** Keeps an aborted attempt that waits for a lock from taking it. */
+  public void cancelPrepare(WriteId attempt) {
+    Long priority = waitingAttempts.get(attempt);
+    if (priority != null) {
+      queue.removePrepare(priority, attempt);
     }
-    if (lockedKey != null) {
-      lockWaiters.awaitUnlock(lockedKey, _ -> retry.run());
-      return;
-    }
+  }
+
+  private void prepareIntent(BatchIntent intent, PendingWrite write) {
+    WriteId attempt = intent.attempt();
     Consumer<ApplyResult> onResult =
         result -> {
-          if (result instanceof ApplyResult.Locked) {
-            retry.run();
-          } else {
-            write.complete(checkHolds(intent.attempt(), result));
-          }
+          queue.removePrepare(intent.priority(), attempt);
+          write.complete(
+              result instanceof ApplyResult.Locked
+                  ? ApplyResult.reject(BatchTable.CONFLICT)
+                  : checkHolds(attempt, result));
         };
-    proposals.addWrite(write.withCallback(onResult));
+    waitingAttempts.put(attempt, intent.priority());
+    queue.awaitPrepareTurn(
+        intent,
+        isNext -> {
+          waitingAttempts.remove(attempt);
+          if (isNext) {
+            proposals.addWrite(write.withCallback(onResult));
+          } else {
+            write.complete(ApplyResult.reject(BatchTable.CONFLICT));
+          }
+        });
   }
 
   /** A hold that started before the intent existed has not waited for its end. */
@@ -166,12 +147,6 @@ public final class BatchLeader {
   /** A multi-get's hold waits for locks, so a batch must not wait for a hold. */
   private boolean isHeld(BatchIntent intent) {
     return !writeHolds.isEmpty() && intent.listKeys().stream().anyMatch(writeHolds::isHeld);
-  }
-
-  private boolean mayWait(BatchIntent intent, RecordKey lockedKey, PendingWrite write) {
-    BatchIntent holder = Objects.requireNonNull(table.findLock(lockedKey));
-    return clock.getMonotonicNanos() < write.deadlineNanos()
-        && (intent.isWholeBatch() || intent.priority() <= holder.priority());
   }
 
   /** Records that all partitions have applied {@code attempt}. */
@@ -207,6 +182,7 @@ public final class BatchLeader {
 
   void close() {
     isClosed = true;
+    queue.close();
     epochHolds.expireWaiters(Long.MAX_VALUE);
   }
 }

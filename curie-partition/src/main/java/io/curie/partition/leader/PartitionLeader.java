@@ -105,7 +105,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
     epochHolds = new EpochHolds(grant, state.getBatches(), this::updateIfReleased);
     batches =
         new BatchLeader(
-            services.environment().clock(),
+            services.environment().scheduler(),
             group,
             state.getBatches(),
             proposals,

@@ -1,9 +1,11 @@
 package io.curie.partition.leader;
 
+import com.google.common.collect.Maps;
 import io.curie.crdt.RecordKey;
 import io.curie.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,14 +13,14 @@ import java.util.Set;
 
 /**
  * Defers the writes to keys that multi-gets are about to read. A write waits only for the holds
- * that exist when it arrives, and a hold waits only for batches, which never wait for a hold. So
- * there is no starvation and no deadlock.
+ * that exist when it arrives, and a hold waits only for batches, which never wait for a hold
+ * while they have a lock. So there is no starvation and no deadlock.
  */
 public final class WriteHolds {
   /** Ends the hold of a reader that has failed. A reader that is merely slow has to retry. */
   private static final Duration TIMEOUT = Duration.ofMillis(400);
 
-  private record Hold(Set<RecordKey> keys, List<DeferredWrite> writes) {}
+  private record Hold(long priority, Set<RecordKey> keys, List<DeferredWrite> writes) {}
 
   private static final class DeferredWrite {
     final Runnable action;
@@ -31,13 +33,19 @@ public final class WriteHolds {
 
   private final Scheduler scheduler;
   private final Map<Long, Hold> holds = new LinkedHashMap<>();
+  private Runnable releaseListener = () -> {};
 
   public WriteHolds(Scheduler scheduler) {
     this.scheduler = scheduler;
   }
 
-  public void addHold(long holdId, List<RecordKey> keys) {
-    holds.putIfAbsent(holdId, new Hold(Set.copyOf(keys), new ArrayList<>()));
+  void setReleaseListener(Runnable listener) {
+    releaseListener = listener;
+  }
+
+  /** {@code priority} is the multi-get's in the {@link BatchQueue}. */
+  public void addHold(long holdId, long priority, List<RecordKey> keys) {
+    holds.putIfAbsent(holdId, new Hold(priority, Set.copyOf(keys), new ArrayList<>()));
     scheduler.schedule(TIMEOUT, () -> releaseHold(holdId));
   }
 
@@ -52,7 +60,16 @@ public final class WriteHolds {
         write.action.run();
       }
     }
+    releaseListener.run();
     return true;
+  }
+
+  /** Their multi-gets may wait, in another partition, for the batch with {@code priority}. */
+  void releaseYoungerHolds(long priority, List<RecordKey> keys) {
+    Map<Long, Hold> younger =
+        Maps.filterValues(
+            holds, hold -> hold.priority() > priority && !Collections.disjoint(hold.keys(), keys));
+    List.copyOf(younger.keySet()).forEach(this::releaseHold);
   }
 
   boolean isEmpty() {
@@ -60,7 +77,7 @@ public final class WriteHolds {
   }
 
   boolean isHeld(RecordKey key) {
-    return holds.values().stream().anyMatch(hold -> hold.keys().contains(key));
+    return !holds.isEmpty() && holds.values().stream().anyMatch(hold -> hold.keys().contains(key));
   }
 
   void releaseAll() {

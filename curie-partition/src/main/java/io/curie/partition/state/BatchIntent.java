@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * One partition's share of an attempt of an atomic batch. Once prepared, it locks its keys.
  *
  * @param home the partition whose leader runs the attempt
- * @param priority lower for an older batch, which may wait for the locks of a younger one
+ * @param priority lower for an older batch, which gets the keys first
  * @param timestampMillis equal in all partitions, so that the same batch wins each conflict
  * @param manifest null except in the home
  */

@@ -4,12 +4,12 @@ import io.curie.partition.leader.BatchLeader;
 import io.curie.partition.state.ApplyResult;
 import io.curie.partition.state.BatchCommand;
 import io.curie.partition.state.BatchManifest;
-import io.curie.partition.state.BatchTable;
 import io.curie.partition.state.WriteId;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Response;
 import io.curie.protocol.Response.Failure;
+import io.curie.shard.rpc.LeaderWrite;
 import java.util.function.Consumer;
 
 /**
@@ -89,21 +89,32 @@ final class BatchAttempt {
   }
 
   private void onVote(int partition, Response.WriteResult vote) {
-    if (phase == Phase.ABORTED && !vote.equals(BatchTable.CONFLICT)) {
+    if (phase == Phase.ABORTED && !isNeverPrepared(vote)) {
       sendAbort(partition); // The first abort may have preceded the intent.
     }
     if (phase != Phase.VOTING) {
       return;
     }
-    if (vote.equals(BatchTable.CONFLICT)) {
+    if (vote instanceof Failure failure && isNeverPrepared(failure)) {
       abortOtherPartitions();
       abortInHome(_ -> {});
-      run.handleRefusal(leader, BatchTable.CONFLICT);
+      run.handleRefusal(leader, failure);
     } else if (vote instanceof Failure failure) {
       logAbort(failure);
     } else {
       countVote();
     }
+  }
+
+  /**
+   * {@link LeaderWrite} returns a transient failure only if none of its calls can be applied. Such an
+   * abort is final without the home's log, so it also survives a change of the home's leader.
+   */
+  private static boolean isNeverPrepared(Response.WriteResult vote) {
+    return vote instanceof Failure failure
+        && LeaderWrite.isTransient(failure.code())
+        && failure.code() != ErrorCode.OUTCOME_UNKNOWN
+        && !failure.equals(BatchLeader.HELD);
   }
 
   private void countVote() {

@@ -91,6 +91,22 @@ public final class BatchCoordinator {
     }
   }
 
+  public void claimKeys(ReplicaRequest.ClaimKeys request, Consumer<ReplicaReply> callback) {
+    Partition replica = partitions.get(request.partition());
+    BatchLeader leader = replica == null ? null : replica.findBatchLeader();
+    if (replica == null || leader == null) {
+      callback.accept(new ReplicaReply.NotLeader(replica == null ? -1 : replica.getLeaderNode()));
+      return;
+    }
+    Consumer<Boolean> onResult =
+        isNext ->
+            callback.accept(
+                isNext
+                    ? new ReplicaReply.Written(new byte[0])
+                    : new ReplicaReply.Failed(BatchTable.CONFLICT));
+    leader.getQueue().claimKeys(request.priority(), request.keys(), onResult);
+  }
+
   WriteId createAttemptId() {
     if (attemptSource == null) {
       RandomGenerator random = siteClient.environment().random();

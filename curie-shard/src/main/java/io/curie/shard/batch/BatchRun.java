@@ -1,8 +1,10 @@
 package io.curie.shard.batch;
 
 import io.curie.control.api.Epoch;
+import io.curie.crdt.RecordKey;
 import io.curie.partition.Partition;
 import io.curie.partition.leader.BatchLeader;
+import io.curie.partition.leader.BatchQueue;
 import io.curie.partition.state.ApplyResult;
 import io.curie.partition.state.BatchCommand;
 import io.curie.partition.state.BatchIntent;
@@ -30,7 +32,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One request for a batch in its home's leader. It makes attempts until one has a result. */
 final class BatchRun {
-  private static final int PRIORITY_RANDOM_BITS = 20;
   private static final long MIN_BACKOFF_NANOS = Duration.ofMillis(2).toNanos();
   private static final int MAX_BACKOFF_SHIFT = 5;
   private static final Failure EPOCH_TIMEOUT =
@@ -52,6 +53,7 @@ final class BatchRun {
   private final long deadlineNanos;
   private final long priority;
   private int retryCount;
+  private boolean hasClaims;
 
   BatchRun(
       BatchCoordinator coordinator,
@@ -67,9 +69,7 @@ final class BatchRun {
     this.records = records;
     this.callback = callback;
     deadlineNanos = siteClient.getDeadlineNanos(Duration.ofNanos(request.maxQueueNanos()));
-    priority =
-        (getWallMillis() << PRIORITY_RANDOM_BITS)
-            + siteClient.environment().random().nextInt(1 << PRIORITY_RANDOM_BITS);
+    priority = BatchQueue.createPriority(getWallMillis(), siteClient.environment().random());
     for (int index = 0; index < request.writes().size(); index++) {
       WriteCommand write = request.writes().get(index);
       partsByPartition
@@ -165,14 +165,64 @@ final class BatchRun {
       complete(failure);
       return;
     }
+    if (failure.equals(BatchTable.CONFLICT) || failure.equals(BatchLeader.HELD)) {
+      claimKeys();
+    } else {
+      scheduleAttempt();
+    }
+  }
+
+  private void scheduleAttempt() {
     long maxDelayNanos = MIN_BACKOFF_NANOS << Math.min(retryCount++, MAX_BACKOFF_SHIFT);
     siteClient.schedule(
         Duration.ofNanos(siteClient.environment().random().nextLong(maxDelayNanos)),
         this::startAttempt);
   }
 
+  /** Waits for the batch's turn in all partitions, without the epoch, and starts an attempt. */
+  private void claimKeys() {
+    hasClaims = true;
+    List<Response.WriteResult> results = new ArrayList<>();
+    partsByPartition.forEach(
+        (partition, parts) ->
+            sendClaim(
+                partition,
+                parts.stream().map(part -> part.write().key()).toList(),
+                result -> {
+                  results.add(result);
+                  if (results.size() == partsByPartition.size()) {
+                    onClaimed(results);
+                  }
+                }));
+  }
+
+  private void onClaimed(List<Response.WriteResult> results) {
+    if (results.stream().noneMatch(Failure.class::isInstance)) {
+      startAttempt();
+    } else if (results.stream()
+        .allMatch(result -> result instanceof Response.Written || result.equals(BatchTable.CONFLICT))) {
+      retryOrFail(BatchTable.CONFLICT);
+    } else {
+      scheduleAttempt(); // It reports the partition's failure.
+    }
+  }
+
+  private void sendClaim(
+      int partition, List<RecordKey> keys, Consumer<Response.WriteResult> onResult) {
+    new LeaderWrite(siteClient, partition, onResult)
+        .startAttempt((_, _) -> new ReplicaRequest.ClaimKeys(partition, priority, keys));
+  }
+
+  private void sendReply(ReplicaReply reply) {
+    // A prepare replaces its claim.
+    if (hasClaims && !(reply instanceof ReplicaReply.Written)) {
+      partsByPartition.keySet().forEach(partition -> sendClaim(partition, List.of(), _ -> {}));
+    }
+    callback.accept(reply);
+  }
+
   void complete(Response.WriteResult result) {
-    callback.accept(
+    sendReply(
         switch (result) {
           case Response.Written(byte[] version) -> new ReplicaReply.Written(version);
           case Failure failure -> new ReplicaReply.Failed(failure);
@@ -180,7 +230,7 @@ final class BatchRun {
   }
 
   private void complete(ApplyResult result) {
-    callback.accept(records.toReply(home, result));
+    sendReply(records.toReply(home, result));
   }
 
   private long getWallMillis() {

@@ -63,15 +63,15 @@ final class HeldRead {
     this.callback = callback;
   }
 
-  /** Runs {@code reads}, of which there is one per partition. */
-  void start(List<ReadRecords> reads) {
+  /** Runs {@code reads}, of which there is one per partition, in turn with the batches. */
+  void start(List<ReadRecords> reads, long priority) {
     pendingCallCount = reads.size();
     for (ReadRecords read : reads) {
       int partition = read.keys().getFirst().partition();
       Address leader = siteClient.selector().selectLeader(partition);
       var request =
           new ReplicaRequest.HoldWrites(
-              partition, read.keys().stream().map(PartitionKey::key).toList(), read.holdId());
+              partition, read.keys().stream().map(PartitionKey::key).toList(), read.holdId(), priority);
       callLeader(
           leader,
           request,

@@ -4,11 +4,13 @@ import com.google.common.collect.ImmutableSet;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.EpochService;
 import io.curie.crdt.VersionVector;
+import io.curie.partition.leader.BatchQueue;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Response.Failure;
+import io.curie.runtime.Environment;
 import io.curie.shard.replica.RecordExecutor;
 import io.curie.shard.rpc.RecordStamp;
 import io.curie.shard.rpc.ReplicaReply;
@@ -58,6 +60,10 @@ public final class MultiGet {
   private final BitSet partitions;
   private final Map<PartitionKey, StampedRecord> results = new HashMap<>();
   private int attemptCount;
+
+  /** Its age among the batches, from its first held read on, or 0. */
+  private long priority;
+
   private VersionVector knownVersion = VersionVector.EMPTY;
 
   public MultiGet(
@@ -143,6 +149,11 @@ public final class MultiGet {
     if (epoch != null) {
       knownVersion = knownVersion.max(epoch.vector());
     }
+    if (priority == 0) {
+      Environment environment = siteClient.environment();
+      priority =
+          BatchQueue.createPriority(environment.clock().getWallMillis(), environment.random());
+    }
     long holdId = siteClient.environment().random().nextLong() | 1;
     List<ReplicaRequest.ReadRecords> reads =
         distinctKeys.stream()
@@ -154,7 +165,7 @@ public final class MultiGet {
                     new ReplicaRequest.ReadRecords(
                         group, request.fields(), request.omitsContext(), holdId))
             .toList();
-    new HeldRead(siteClient, knownVersion, this::tryAddResults, this::onHeldRead).start(reads);
+    new HeldRead(siteClient, knownVersion, this::tryAddResults, this::onHeldRead).start(reads, priority);
   }
 
   private @Nullable Failure tryAddResults(

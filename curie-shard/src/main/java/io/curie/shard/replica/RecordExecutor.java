@@ -8,6 +8,7 @@ import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.Partition;
 import io.curie.partition.Partitions;
+import io.curie.partition.leader.BatchLeader;
 import io.curie.partition.leader.LockWaiters;
 import io.curie.partition.leader.WriteHolds;
 import io.curie.partition.state.ApplyResult;
@@ -203,15 +204,29 @@ public final class RecordExecutor {
         && worker.isLarge(ChangeCost.estimateReadBytes(record, request.fields()));
   }
 
-  /** Replies once the batches that had locked the keys have ended. */
+  /** Replies once the older batches, and those that had locked the keys, have ended. */
   public void holdWrites(ReplicaRequest.HoldWrites request, Consumer<ReplicaReply> callback) {
     Partition replica = partitions.get(request.partition());
+    BatchLeader batches = replica == null ? null : replica.findBatchLeader();
+    if (batches == null) {
+      startHold(request, true, callback);
+    } else {
+      batches
+          .getQueue()
+          .awaitReadTurn(
+              request.priority(), request.keys(), isNext -> startHold(request, isNext, callback));
+    }
+  }
+
+  private void startHold(
+      ReplicaRequest.HoldWrites request, boolean isNext, Consumer<ReplicaReply> callback) {
+    Partition replica = partitions.get(request.partition());
     WriteHolds holds = findWriteHolds(request.partition());
-    if (replica == null || holds == null) {
+    if (replica == null || holds == null || !isNext) {
       callback.accept(createNotLeader(request.partition()));
       return;
     }
-    holds.addHold(request.holdId(), request.keys());
+    holds.addHold(request.holdId(), request.priority(), request.keys());
     awaitUnlocks(
         replica,
         request.keys().stream().filter(key -> replica.findLockWaiters(key) != null).iterator(),

@@ -11,6 +11,7 @@ import io.curie.crdt.RestrictionCodec;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.BackupSelection;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
+import io.curie.partition.leader.BatchQueue;
 import io.curie.partition.state.BatchCommand;
 import io.curie.partition.state.EncodedWrite;
 import io.curie.partition.state.WriteCommand;
@@ -69,6 +70,11 @@ public sealed interface ReplicaRequest {
   record RunBatchCommand(int partition, BatchCommand command, long maxQueueNanos)
       implements ReplicaRequest {}
 
+  /** Calls {@link BatchQueue#claimKeys} in the leader; {@link ReplicaReply.Written} for true. */
+  @Tag(133)
+  record ClaimKeys(int partition, @Fixed long priority, List<RecordKey> keys)
+      implements ReplicaRequest {}
+
   /**
    * Commits {@code commits} in the stopped replicas of {@code partitions}, and then lists their
    * status of {@code attempts} and of their intents; {@link ReplicaReply.BatchStatuses}.
@@ -117,7 +123,7 @@ public sealed interface ReplicaRequest {
 
   /** Asks the leader to defer later writes to {@code keys}; {@link ReplicaReply.WritesHeld}. */
   @Tag(19)
-  record HoldWrites(int partition, List<RecordKey> keys, @Fixed long holdId)
+  record HoldWrites(int partition, List<RecordKey> keys, @Fixed long holdId, @Fixed long priority)
       implements ReplicaRequest {}
 
   /**
