@@ -100,6 +100,13 @@ public final class ReadContext {
     };
   }
 
+  /** Returns whether {@code applied} lacks only deltas of {@code actors} of what the read saw. */
+  public boolean isCoveredExcept(VersionVector applied, List<Integer> actors) {
+    return IntStream.range(0, sequences.size())
+        .map(sequences::getActor)
+        .allMatch(actor -> applied.get(actor) >= sequences.get(actor) || actors.contains(actor));
+  }
+
   /** Returns a smaller context for a mutation that compares no values. */
   public ReadContext withoutValues() {
     // Without a scope, only the values prove what the read returned.

@@ -99,6 +99,11 @@ public interface Partition extends RecordSource {
     return null;
   }
 
+  /** Returns the retired actors, of which the partition will receive no further delta. */
+  default List<Integer> getClosedActors() {
+    return List.of();
+  }
+
   /**
    * Returns null unless an atomic batch has locked {@code key}. That batch may be visible in other
    * partitions, so a read of {@code key} must wait for the lock that follows its barrier.

@@ -507,6 +507,11 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
   }
 
   @Override
+  public List<Integer> getClosedActors() {
+    return state.getClosedActors();
+  }
+
+  @Override
   public VersionVector getSequences() {
     return state.getDeltas().getAppliedSequences();
   }

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class HistoryScenarioTest {
   private static final String MARKER = "q7Zr1xKw93Lm";
@@ -153,7 +154,7 @@ final class HistoryScenarioTest {
 
   @Test
   void historyOfALostOriginWaitsForItsBackup() {
-    Backups.Image backup = loseOriginAfterCatchUp();
+    Backups.Image backup = loseOriginAfterCatchUp(/* hasUnsentWrite= */ true);
 
     new Backups(sites.cluster, new AdminCalls(sites.cluster)).restore(0, backup);
     SiteOperations.retireFormerIncarnations(sites.cluster, 0);
@@ -165,7 +166,7 @@ final class HistoryScenarioTest {
 
   @Test
   void sitesAgreeOnWhatRemainsOfARetiredOrigin() {
-    loseOriginAfterCatchUp();
+    loseOriginAfterCatchUp(/* hasUnsentWrite= */ true);
 
     SiteOperations.retireFormerIncarnations(sites.cluster, 0);
 
@@ -174,21 +175,43 @@ final class HistoryScenarioTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "sites that have given up a gap do not fetch it from a site that is restored later",
+      withExceptions = AssertionError.class)
+  void sitesAgreeAfterTheRestoreOfARetiredOrigin() {
+    Backups.Image backup = loseOriginAfterCatchUp(/* hasUnsentWrite= */ false);
+    SiteOperations.retireFormerIncarnations(sites.cluster, 0);
+    awaitHistory(1, "hot");
+    sites.isolate(0);
+    sites.cluster.wipeSite(0);
+    sites.cluster.getNodes(0).forEach(SimulatedNode::start);
+
+    new Backups(sites.cluster, new AdminCalls(sites.cluster)).restore(0, backup);
+    sites.heal();
+    sites.awaitConvergence();
+
+    assertThat(awaitHistory(0, "hot")).hasSameSizeAs(awaitHistory(1, "hot"));
+  }
+
   /** Returns the last backup of site 0. */
-  private Backups.Image loseOriginAfterCatchUp() {
+  private Backups.Image loseOriginAfterCatchUp(boolean hasUnsentWrite) {
     startSites(3);
     sites.update(0, "hot", Update.builder().increment("count", 1));
     sites.awaitConvergence();
     Runnable passHistory = dropHistoryMessages();
     writeDuringSplit("hot", 150);
     sites.awaitConvergence();
-    // A restore skips a backup of which the site has all writes.
-    Runnable heal = sites.cluster.getNetwork().cut((from, to) -> from.site() != to.site());
-    sites.update(0, "unsent", Update.builder().set("x", 1));
+    if (hasUnsentWrite) {
+      // A restore skips a backup of which the site has all writes.
+      sites.isolate(0);
+      sites.update(0, "unsent", Update.builder().set("x", 1));
+    }
     Backups.Image backup =
         new Backups(sites.cluster, new AdminCalls(sites.cluster)).createBackup(0);
+    sites.runSeconds(2);
     sites.cluster.wipeSite(0);
-    heal.run();
+    sites.heal();
     sites.cluster.getNodes(0).forEach(SimulatedNode::start);
     passHistory.run();
     sites.runSeconds(10);

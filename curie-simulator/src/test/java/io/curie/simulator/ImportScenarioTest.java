@@ -4,6 +4,7 @@ import static io.curie.simulator.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.ImportPreview;
 import io.curie.protocol.RecordContent;
 import io.curie.protocol.RecordImport;
 import io.curie.protocol.Request;
@@ -22,7 +23,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Imports under faults. A row with conflicts is several deltas, of which no site shows only some.
@@ -90,12 +90,13 @@ final class ImportScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a row that waits for a lost write fails its whole request with site_behind",
-      withExceptions = AssertionError.class)
   void rowWithALostWriteIsRefusedByItself() {
     assertThat(previewExportOfLostSite(/* isReplicated= */ false))
-        .isInstanceOf(Response.ImportPreviews.class);
+        .isInstanceOfSatisfying(
+            Response.ImportPreviews.class,
+            result ->
+                assertThat(result.previews().getFirst().outcome())
+                    .isEqualTo(ImportPreview.Outcome.INVALID_CONTEXT));
   }
 
   private static Response previewExportOfLostSite(boolean isReplicated) {
@@ -113,6 +114,7 @@ final class ImportScenarioTest {
     sites.heal();
     sites.awaitConvergence();
     SiteOperations.retireFormerIncarnations(sites.cluster, 1);
+    sites.runSeconds(3); // The sites agree on the retired incarnation's last epoch.
 
     var export = new RecordImport.Export(1, List.of(), RecordContent.EMPTY);
     var row = new RecordImport(RecordImport.Mode.EDIT, CONTENT, List.of(), export);

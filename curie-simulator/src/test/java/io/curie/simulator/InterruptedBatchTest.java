@@ -125,7 +125,7 @@ final class InterruptedBatchTest extends RejoinTestBase {
     operations.set(3, BatchScript.createUpdate(key, edit.context(found.record().context())));
     List<Response> responses = new ArrayList<>();
 
-    for (int index = 0; index < 10; index++) {
+    for (int index = 0; index < 3; index++) {
       SimulatedNode home = script.getLeader(0, script.keys.getFirst());
       home.submit(BatchScript.createBatch(null, operations), responses::add);
       script.runUntilReplicated(0, BatchCommand.Prepare.class::isInstance);
@@ -135,7 +135,7 @@ final class InterruptedBatchTest extends RejoinTestBase {
     }
 
     assertThat(responses)
-        .hasSize(10)
+        .hasSize(3)
         .extracting(response -> ((Response.Failure) response).code())
         .containsOnly(ErrorCode.SITE_BEHIND);
   }

@@ -3,6 +3,7 @@ package io.curie.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.protocol.Response;
+import io.curie.shard.rpc.RequestMessage;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -66,6 +67,11 @@ final class RolledBackBatchTest extends RejoinTestBase {
     runBatch(2);
     script.getLeader(2, script.keys.getFirst()).submit(script.createIncrements(null), _ -> {});
     script.runUntilPrepared(2);
+    Runnable passVotes =
+        cluster.getNetwork().addFault(
+                new SimulatedNetwork.LinkFault((_, _) -> true, RequestMessage.Reply.class, 1, 0, 0, 0));
+    sites.runSeconds(0.02);
+    passVotes.run();
     cluster.restoreSite(2, cluster.copySite(2));
     assertThat(cluster.startNodes()).isTrue();
     sites.runSeconds(5);

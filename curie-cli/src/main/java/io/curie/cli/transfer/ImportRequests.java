@@ -126,7 +126,7 @@ record ImportRequests(String table, Origin origin, WritePolicy policy) {
                   ? "; to create it again, set --replace"
                   : ", and its key may now name another one; edit a new export");
       case INVALID_CONTEXT ->
-          "the export's context is no longer valid, as after a rotation of the secret or a site's rollback; edit a new export";
+          "the export's context is no longer valid, as after a rotation of the secret, or a site's rollback or loss; edit a new export";
     };
   }
 

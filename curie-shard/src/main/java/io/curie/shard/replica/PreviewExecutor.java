@@ -67,6 +67,11 @@ record PreviewExecutor(
       }
       ReadContext context = row.context();
       if (context != null && record.isBehind(context, replica.getSequences())) {
+        if (context.isCoveredExcept(replica.getSequences(), replica.getClosedActors())) {
+          // Those changes were lost with their site, so waiting would not help.
+          inputs.add(new Input(row, record, replica.getSequences(), null));
+          continue;
+        }
         callback.accept(
             new ReplicaReply.Failed(
                 ErrorCode.SITE_BEHIND,
