@@ -31,7 +31,7 @@ No log holds the decision: the attempt is committed once all intents exist. A su
 abort it on a timeout, but must log that in the home first. A participant with an old intent probes the home. A batch within one partition is one log entry.
 
 - **Idempotency.** The home stores the outcome. A failed check is logged there too, because it may have failed only because an earlier attempt was applied, and a delayed attempt must not succeed after a refusal.
-- **Deadlocks.** Conflicts follow wait-die, with the batch's first start as its age. A loser retries after a random delay of up to 2 to 64 ms.
+- **Deadlocks.** A [queue](#contention) orders conflicting batches by the time of their first start.
 - **Single writes** are refused by the state machine if their key is locked, and the leader proposes them again after the unlock. So the leader needs no lock table of its own.
 - **Gets** wait for the one intent that their barrier finds. The optimistic multi-get then needs no change.
 - **Held multi-gets** did: a batch could be prepared before the hold on one key and after the read of another. A hold now waits for existing locks, and an intent that appears during a hold neither votes nor confirms a probe.
@@ -53,13 +53,15 @@ The tail is the wait for the next epoch, which includes the batches that still r
 ## Model
 
 `models/atomic-batch.pml` has two partitions, two overlapping attempts, two leader changes, three epochs, duplicated and delayed messages, timeouts at any time, and one optimistic or held multi-get.
-Spin finds no violation in 11.7 million states, and catches all 14 mutations. It does not cover wait-die, salvages or rollbacks. Both protocols were checked before they were coded.
+Spin finds no violation in 20.1 million states, and catches all 16 mutations. It covers restarted intents, but not the queue, salvages or rollbacks. Both protocols were checked before they were coded.
 
 The simulator's random workload sends batches and races multi-gets against them. Each protocol passed 300 seeds at its first run, of which 50 and 40 had a restore, rollback or lost majority in every round. Seed 0 catches a read that ignores locks, and seed 4 a home that releases its epoch early.
 
 ## Traps
 
 - **A commit could fail after all.** After a restart of all replicas an increment starts a new run, which can push a record over 4 MiB. The check now assumes a new run. Pruning skips locked keys.
+- **A refusal became `outcome_unknown`** (seed 10001219 at 42b0accf). A participant answered `site_behind` while the home handed over its leadership, and the home could not log its abort. A transient refusal proves that the participant
+  has no intent and will get none, so that abort needs no log.
 - **Outcomes expire, but an attempt need not end.** A home without a majority may probe hours later. Each partition therefore keeps the commits of its current epoch, which that home holds open.
 - **Large records.** Parts are evaluated on the shard's thread, and a delete of a record of 3.5 MB takes 50 to 80 ms. One partition's records are limited to 4 MiB together.
 - **`require: absent` created its record**, as an empty update does. In a batch it now only checks.
@@ -111,9 +113,30 @@ With both compilers it showed 2,000 to 2,700 bytes more in one run on a starved 
 
 ## Contention
 
-An aborted attempt used to keep waiting for its locks in other partitions, took them later, and was aborted again. With 13 ms syncs and bursts of 25 batches on six keys every 0.5 s, cancelling those waits cut the longest batch
-from 3.4 to 1.9 s. With a burst every 0.2 s, no batch of 200 failed instead of 38.
+The first design used wait-die: an older batch waited for a lock, with its epoch, and a younger one aborted and retried after 2 to 64 ms. Any hold of a multi-get refused any batch.
+Cancelling the waits of aborted attempts cut the longest batch of a burst from 3.4 to 1.9 s. But about one random seed in 500 still failed requests in a healthy site: 2133 and 3001 at b46ad0fc, and 10001691, 10002065 and 10002082 at 42b0accf.
+They had a few keys, syncs of 9 to 15 ms, 10 to 30 batches a second and racing multi-gets. An aborted attempt keeps its other locks for two syncs, as long as a successful one, so retries used up the keys' time.
 
-**Still open:** seeds 2133 with `-DrecordHistory=true`, and 3001 with `-DsiteOperationProbability=1 -DsiteOperations='MAJORITY_LOSS|ROLLBACK|DIVERGENCE'`, get `overloaded` in a healthy site at b46ad0fc. Both have six or seven keys, 13 ms syncs,
-10 to 30 batches a second and racing multi-gets. No answer is wrong. An attempt also holds its epoch for up to a second while it waits for a lock, which delays the site's replication.
-We suspect that holds starve old batches, since any hold refuses any batch. The next steps would be to give holds an age in wait-die, and to let a loser queue for the contended key without the epoch instead of retrying blindly.
+| Option | Verdict |
+| --- | --- |
+| One lock table for the site | A first attempt would not ask it, and would still abort the granted batch. It is also one more thing that can be down. |
+| Reserve the partitions in ascending order | One round trip for each partition, and a multi-get may have hundreds |
+| Let a batch start only when its keys are free | Not built. An attempt on a slow disk outlasts the epoch's grant, so each batch would also wait for a new epoch. |
+| **Claims in each leader's memory, ordered by age, with up to three predecessors** | Chosen |
+
+A first attempt still prepares at once, so an uncontended batch pays nothing. After a conflict, the batch **claims** its keys in all partitions, without the epoch and without a log entry. A claim keeps younger requests away, and is granted
+when the older batches on its keys are all preparing, and are at most three. The batch then takes the epoch and waits behind those. Waits thus go only from younger to older requests.
+
+Held multi-gets join the same order. An older claim ends a younger hold, because that multi-get may wait for the same batch in another partition. A claim expires after 800 ms unless its home repeats it, and decides no answer.
+
+`BatchContentionBenchmark` sends batches of three of six keys to a simulated site for 10 s, each with three multi-gets and one single write. Cells are the longest latency in ms, before; after. One run each:
+
+| Sync; batches/s | Batch | Multi-get | Single write | Lag of another key in the other site |
+| --- | --- | --- | --- | --- |
+| 13 ms; 10 | 85; 78 | 22; 41 | 43; 61 | 304; 305 |
+| 13 ms; 30 | 473; 186 | 63; 291 | 95; 102 | 312; 359 |
+| 13 ms; 45 | 4,058 with 5 failures; 1,200 | 255; 1,279 | 322; 128 | 411; 356 |
+| 2 ms; 100 | 55; 28 | 15; 27 | 14; 22 | 210; 304 |
+| 2 ms; 200 | 2,190; 62 | 50; 87 | 48; 25 | 313; 314 |
+
+The price is that a multi-get of the hot keys now waits for the older batches, where it used to abort them.
