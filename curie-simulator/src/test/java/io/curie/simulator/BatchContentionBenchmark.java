@@ -67,7 +67,8 @@ final class BatchContentionBenchmark {
   /** Each argument is SYNC_MILLIS:BATCHES_PER_SECOND. */
   static void main(String[] arguments) {
     for (String argument : arguments) {
-      List<Integer> values = Splitter.on(':').splitToStream(argument).map(Integer::valueOf).toList();
+      List<Integer> values =
+          Splitter.on(':').splitToStream(argument).map(Integer::valueOf).toList();
       var run = new BatchContentionBenchmark(values.getFirst(), values.getLast());
       System.out.printf(
           "%s batches %s; multi-gets %s; writes %s; lag max=%d ms%n",
@@ -86,7 +87,8 @@ final class BatchContentionBenchmark {
                 request,
                 response -> {
                   outcomes.failureCount += response instanceof Response.Failure ? 1 : 0;
-                  outcomes.maxNanos = Math.max(outcomes.maxNanos, events.getNowNanos() - startNanos);
+                  outcomes.maxNanos =
+                      Math.max(outcomes.maxNanos, events.getNowNanos() - startNanos);
                 }));
   }
 }

@@ -68,8 +68,11 @@ final class RolledBackBatchTest extends RejoinTestBase {
     script.getLeader(2, script.keys.getFirst()).submit(script.createIncrements(null), _ -> {});
     script.runUntilPrepared(2);
     Runnable passVotes =
-        cluster.getNetwork().addFault(
-                new SimulatedNetwork.LinkFault((_, _) -> true, RequestMessage.Reply.class, 1, 0, 0, 0));
+        cluster
+            .getNetwork()
+            .addFault(
+                new SimulatedNetwork.LinkFault(
+                    (_, _) -> true, RequestMessage.Reply.class, 1, 0, 0, 0));
     sites.runSeconds(0.02);
     passVotes.run();
     cluster.restoreSite(2, cluster.copySite(2));

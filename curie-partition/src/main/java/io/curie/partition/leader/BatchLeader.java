@@ -20,7 +20,8 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
- * Puts the steps of atomic batches into the log of one leadership. A batch that the {@link BatchQueue} does not let wait fails with {@link BatchTable#CONFLICT}.
+ * Puts the steps of atomic batches into the log of one leadership. A batch that the {@link
+ * BatchQueue} does not let wait fails with {@link BatchTable#CONFLICT}.
  */
 public final class BatchLeader {
   /** The partition has prepared the attempt, but a multi-get keeps it from committing now. */

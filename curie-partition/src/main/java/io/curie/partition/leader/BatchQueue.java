@@ -33,7 +33,7 @@ public final class BatchQueue {
   private static final int MAX_PREDECESSOR_COUNT = 3;
 
   private static final Duration CLAIM_WAIT = Duration.ofMillis(250);
-  
+
   /** The longest wait of a multi-get or a prepare. */
   private static final Duration MAX_WAIT = Duration.ofSeconds(1);
 
@@ -101,7 +101,8 @@ public final class BatchQueue {
 
   /**
    * Keeps younger requests from {@code keys}, and ends their holds. The result is true once the
-   * batch may prepare, or false if it must claim them again. A claim of no key ends the earlier one.
+   * batch may prepare, or false if it must claim them again. A claim of no key ends the earlier
+   * one.
    */
   public void claimKeys(long priority, List<RecordKey> keys, Consumer<Boolean> callback) {
     if (keys.isEmpty()) {
@@ -129,8 +130,8 @@ public final class BatchQueue {
   }
 
   /**
-   * Calls back with true once {@code intent} is next for its keys, or with false if it must not wait
-   * for that. Later ones wait until {@link #removePrepare}.
+   * Calls back with true once {@code intent} is next for its keys, or with false if it must not
+   * wait for that. Later ones wait until {@link #removePrepare}.
    */
   void awaitPrepareTurn(BatchIntent intent, Consumer<Boolean> callback) {
     long priority = intent.priority();
@@ -150,7 +151,8 @@ public final class BatchQueue {
       } else {
         update.run();
         scheduler.schedule(
-            MAX_WAIT, () -> removeEntry(priority, each -> each.equals(prepare) && each.callback != null));
+            MAX_WAIT,
+            () -> removeEntry(priority, each -> each.equals(prepare) && each.callback != null));
       }
     }
   }

@@ -13,8 +13,8 @@ import java.util.Set;
 
 /**
  * Defers the writes to keys that multi-gets are about to read. A write waits only for the holds
- * that exist when it arrives, and a hold waits only for batches, which never wait for a hold
- * while they have a lock. So there is no starvation and no deadlock.
+ * that exist when it arrives, and a hold waits only for batches, which never wait for a hold while
+ * they have a lock. So there is no starvation and no deadlock.
  */
 public final class WriteHolds {
   /** Ends the hold of a reader that has failed. A reader that is merely slow has to retry. */

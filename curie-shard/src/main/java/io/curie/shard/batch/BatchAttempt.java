@@ -107,8 +107,8 @@ final class BatchAttempt {
   }
 
   /**
-   * {@link LeaderWrite} returns a transient failure only if none of its calls can be applied. Such an
-   * abort is final without the home's log, so it also survives a change of the home's leader.
+   * {@link LeaderWrite} returns a transient failure only if none of its calls can be applied. Such
+   * an abort is final without the home's log, so it also survives a change of the home's leader.
    */
   private static boolean isNeverPrepared(Response.WriteResult vote) {
     return vote instanceof Failure failure

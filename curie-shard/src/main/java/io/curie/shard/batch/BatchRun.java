@@ -200,7 +200,8 @@ final class BatchRun {
     if (results.stream().noneMatch(Failure.class::isInstance)) {
       startAttempt();
     } else if (results.stream()
-        .allMatch(result -> result instanceof Response.Written || result.equals(BatchTable.CONFLICT))) {
+        .allMatch(
+            result -> result instanceof Response.Written || result.equals(BatchTable.CONFLICT))) {
       retryOrFail(BatchTable.CONFLICT);
     } else {
       scheduleAttempt(); // It reports the partition's failure.

@@ -71,7 +71,10 @@ final class HeldRead {
       Address leader = siteClient.selector().selectLeader(partition);
       var request =
           new ReplicaRequest.HoldWrites(
-              partition, read.keys().stream().map(PartitionKey::key).toList(), read.holdId(), priority);
+              partition,
+              read.keys().stream().map(PartitionKey::key).toList(),
+              read.holdId(),
+              priority);
       callLeader(
           leader,
           request,

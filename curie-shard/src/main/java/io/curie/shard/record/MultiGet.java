@@ -165,7 +165,8 @@ public final class MultiGet {
                     new ReplicaRequest.ReadRecords(
                         group, request.fields(), request.omitsContext(), holdId))
             .toList();
-    new HeldRead(siteClient, knownVersion, this::tryAddResults, this::onHeldRead).start(reads, priority);
+    new HeldRead(siteClient, knownVersion, this::tryAddResults, this::onHeldRead)
+        .start(reads, priority);
   }
 
   private @Nullable Failure tryAddResults(
