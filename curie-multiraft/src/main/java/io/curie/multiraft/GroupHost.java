@@ -201,6 +201,8 @@ public final class GroupHost {
       case Batch batch -> receiveBatch(source.node(), batch);
       case SnapshotOffer offer ->
           snapshotReceivers.onOffer(replicasById.get(offer.id().groupId()), source, offer);
+      case GroupMessage.SpoolOffer(var id) ->
+          snapshotReceivers.onSpoolOffer(replicasById.get(id.groupId()), source, id);
       case SnapshotChunk chunk ->
           snapshotReceivers.onChunk(replicasById.get(chunk.id().groupId()), source, chunk);
       case GroupMessage.SnapshotProbe probe ->
@@ -304,8 +306,8 @@ public final class GroupHost {
       sortReplicas();
       log.append(new ShardRecord.ReplicaDestruction(groupId));
       unclearedReplicas.put(groupId, replica);
-      snapshotSenders.cancel(replica);
       replica.destroy();
+      snapshotSenders.cancel(replica);
       replica.updateLeadership();
       driver.schedule(replica);
     }
@@ -351,6 +353,7 @@ public final class GroupHost {
   public void discardEntries(int groupId, long index) {
     GroupReplica<?> replica = requireNonNull(replicasById.get(groupId));
     if (!snapshotSenders.isSending(replica)) {
+      snapshotSenders.cancel(replica);
       replica.raft.getLog().compact(index);
     }
   }

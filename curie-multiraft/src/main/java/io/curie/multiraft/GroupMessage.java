@@ -85,6 +85,10 @@ public sealed interface GroupMessage extends Message {
   record SnapshotOffer(TransferId id, LogPrefix prefix, LogPrefix senderBase, boolean mayUseReserve)
       implements GroupMessage {}
 
+  /** Message 0 of a transfer that keeps the receiver's state, and has only spooled entries. */
+  @Tag(7)
+  record SpoolOffer(TransferId id) implements GroupMessage {}
+
   /**
    * A later message of a transfer. The one that ends the state has no data, and is acknowledged
    * once durable. Those after it each hold an encoded {@link RaftMessage.Append}.

@@ -26,6 +26,10 @@ final class LogRetention {
     int lagPercent = computeLagPercent(replicas, groupBytes);
     for (GroupReplica<?> replica : replicas) {
       replica.followerLagPercent = lagPercent;
+      // Spooling starts early, so that it proceeds in small steps.
+      if (retainedBytes > budgetBytes / 2) {
+        snapshotSenders.spoolLaggedEntries(replica, groupBytes, retainedBytes > budgetBytes);
+      }
       if (retainedBytes > budgetBytes) {
         replica.raft.getLog().compact(replica.findRetainedStart(groupBytes));
       }

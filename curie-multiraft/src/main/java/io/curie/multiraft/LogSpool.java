@@ -15,8 +15,9 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
 /**
- * The applied entries after a snapshot in transfer, queued on the leader's disk. The log in memory
- * can then be compacted as usual, however long the transfer takes.
+ * Applied entries that a member lacks, queued on the leader's disk: those after a snapshot in
+ * transfer, or those of a {@link LagSpools lagging member}. The log in memory can then be compacted
+ * as usual.
  *
  * <p>Row {@code 'l' + group + sequence} in {@link StoreTable#METADATA} is a {@link
  * RaftMessage.Append}. No row outlives its process.
@@ -28,23 +29,42 @@ final class LogSpool {
   private final GroupReplica<?> replica;
   private final long term;
   private final int chunkBytes;
+  private final long startIndex;
   private long lastIndex;
+  private long sizeBytes;
   private long readCount;
   private long writeCount;
   private boolean isClosed;
 
-  /** Creates an empty spool of the entries that the leader {@code replica} applies from now on. */
-  LogSpool(Store store, GroupReplica<?> replica, int chunkBytes) {
+  /** Creates an empty spool of the entries after {@code startIndex} of the leader {@code replica}. */
+  LogSpool(Store store, GroupReplica<?> replica, long startIndex, int chunkBytes) {
     this.store = store;
     this.replica = replica;
     this.chunkBytes = chunkBytes;
     term = replica.getTerm();
-    lastIndex = replica.getAppliedIndex();
+    this.startIndex = startIndex;
+    lastIndex = startIndex;
   }
 
   /** Deletes the rows that an earlier process has left. */
   static void deleteAll(Store store) {
     store.deletePrefix(StoreTable.METADATA, new byte[] {KEY_TAG});
+  }
+
+  long getStartIndex() {
+    return startIndex;
+  }
+
+  long getLastIndex() {
+    return lastIndex;
+  }
+
+  long getTerm() {
+    return term;
+  }
+
+  long getSizeBytes() {
+    return sizeBytes;
   }
 
   boolean isEmpty() {
@@ -81,6 +101,7 @@ final class LogSpool {
         new RaftMessage.Append(
             term, previousIndex, previousTerm, entries, lastIndex, 0, null, /* isDurable= */ false),
         writer);
+    sizeBytes += writer.size();
     store.put(StoreTable.METADATA, getKey(writeCount++), writer.toByteArray());
     return true;
   }

@@ -1,5 +1,7 @@
 package io.curie.multiraft;
 
+import static java.util.Objects.requireNonNull;
+
 import io.curie.runtime.work.WorkClass;
 import io.curie.runtime.work.WorkScheduler;
 import io.curie.storage.Store;
@@ -23,16 +25,18 @@ final class SnapshotChunks {
   final LogSpool spool;
   private final Store store;
   private final WorkScheduler work;
-  private final SnapshotSource source;
-  private boolean isSourceOpen = true;
+  private final @Nullable SnapshotSource source;
+  private boolean isSourceOpen;
   private boolean isReading;
   private boolean isClosed;
 
-  SnapshotChunks(Store store, WorkScheduler work, SnapshotSource source, LogSpool spool) {
+  /** Without a {@code source}, it reads only the chunks of {@code spool}. */
+  SnapshotChunks(Store store, WorkScheduler work, @Nullable SnapshotSource source, LogSpool spool) {
     this.store = store;
     this.work = work;
     this.source = source;
     this.spool = spool;
+    isSourceOpen = source != null;
   }
 
   /** Returns whether every chunk that exists has been passed on. */
@@ -77,7 +81,7 @@ final class SnapshotChunks {
   private ReadResult readState(int maxCount, long maxBytes) {
     List<byte[]> chunks = new ArrayList<>();
     for (long byteCount = 0; chunks.size() < maxCount && byteCount < maxBytes; ) {
-      byte[] chunk = source.readChunk();
+      byte[] chunk = requireNonNull(source).readChunk();
       if (chunk == null) {
         return new ReadResult(chunks, true);
       }
@@ -104,7 +108,7 @@ final class SnapshotChunks {
   private void closeSource() {
     if (isSourceOpen) {
       isSourceOpen = false;
-      source.close();
+      requireNonNull(source).close();
     }
   }
 }

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Installs one snapshot in place. A checkpoint taken meanwhile records that the replica has no
@@ -34,7 +35,11 @@ final class SnapshotReceiver {
 
   private final GroupReplica<?> replica;
   private final int leaderNode;
-  private final SnapshotOffer offer;
+  private final TransferId id;
+
+  /** Null if the transfer has only spooled entries. */
+  private final @Nullable SnapshotOffer offer;
+
   private final ShardLog log;
   private final Consumer<GroupMessage> channel;
 
@@ -47,26 +52,28 @@ final class SnapshotReceiver {
   SnapshotReceiver(
       GroupReplica<?> replica,
       int leaderNode,
-      SnapshotOffer offer,
+      TransferId id,
+      @Nullable SnapshotOffer offer,
       ShardLog log,
       Consumer<GroupMessage> channel) {
     this.replica = replica;
     this.leaderNode = leaderNode;
+    this.id = id;
     this.offer = offer;
     this.log = log;
     this.channel = channel;
   }
 
-  static boolean hasSpace(ShardLog log, SnapshotOffer offer) {
-    return offer.mayUseReserve() ? log.hasReserve() : log.hasSpace();
+  static boolean hasSpace(ShardLog log, @Nullable SnapshotOffer offer) {
+    return (offer != null && offer.mayUseReserve()) ? log.hasReserve() : log.hasSpace();
   }
 
   TransferId getId() {
-    return offer.id();
+    return id;
   }
 
-  boolean canBeReplacedBy(TransferId id) {
-    return phase != Phase.CHECKPOINTING && id.isAfter(offer.id());
+  boolean canBeReplacedBy(TransferId otherId) {
+    return phase != Phase.CHECKPOINTING && otherId.isAfter(id);
   }
 
   void onChunk(SnapshotChunk chunk) {
@@ -86,7 +93,7 @@ final class SnapshotReceiver {
     if (acceptsChunks()
         && !LongStream.range(nextSequence, probe.sentCount())
             .allMatch(pendingChunks::containsKey)) {
-      channel.accept(new GroupMessage.SnapshotGap(offer.id(), probe.retransmissionCount()));
+      channel.accept(new GroupMessage.SnapshotGap(id, probe.retransmissionCount()));
     }
   }
 
@@ -118,21 +125,25 @@ final class SnapshotReceiver {
       if (remainder == null) {
         advance(Phase.RECEIVING);
       } else {
-        pendingChunks.put(nextSequence, new SnapshotChunk(offer.id(), nextSequence, remainder));
+        pendingChunks.put(nextSequence, new SnapshotChunk(id, nextSequence, remainder));
       }
       return;
     }
     phase = Phase.CHECKPOINTING;
-    replica.restoreSnapshot(offer.prefix());
+    replica.restoreSnapshot(requireNonNull(offer).prefix());
     log.requestCheckpoint(
         () -> {
           replica.raft.onSnapshotDurable();
-          advance(Phase.APPENDING);
+          startAppending();
         });
   }
 
+  void startAppending() {
+    advance(Phase.APPENDING);
+  }
+
   void acknowledge() {
-    channel.accept(new SnapshotReply(offer.id(), nextSequence));
+    channel.accept(new SnapshotReply(id, nextSequence));
   }
 
   private void finishClearing() {
@@ -158,7 +169,7 @@ final class SnapshotReceiver {
     if (replica.raft.getCommitIndex() >= append.commitIndex()) {
       advance(Phase.APPENDING);
     } else {
-      channel.accept(new SnapshotReply(offer.id(), SnapshotReply.REJECTED));
+      channel.accept(new SnapshotReply(id, SnapshotReply.REJECTED));
     }
   }
 

@@ -38,11 +38,30 @@ final class SnapshotReceivers {
           new SnapshotReceiver(
               replica,
               source.node(),
+              id,
               offer,
               log,
-              reply -> environment.network().send(source, reply));
+              createChannel(source));
       replica.updateLeadership();
       driver.schedule(replica);
+    } else {
+      rejectSnapshot(source, id);
+    }
+  }
+
+  void onSpoolOffer(@Nullable GroupReplica<?> replica, Address source, TransferId id) {
+    SnapshotReceiver receiver = replica == null ? null : replica.snapshotReceiver;
+    if (receiver != null && receiver.getId().equals(id)) {
+      receiver.acknowledge();
+    } else if (replica != null
+        && replica.hasState()
+        && (receiver == null || receiver.canBeReplacedBy(id))
+        && id.term() == replica.getTerm()
+        && source.node() == replica.raft.getLeaderNode()) {
+      replica.snapshotReceiver =
+          new SnapshotReceiver(
+              replica, source.node(), id, null, log, createChannel(source));
+      replica.snapshotReceiver.startAppending();
     } else {
       rejectSnapshot(source, id);
     }
@@ -70,6 +89,10 @@ final class SnapshotReceivers {
     } else {
       rejectSnapshot(source, id);
     }
+  }
+
+  private Consumer<GroupMessage> createChannel(Address leader) {
+    return reply -> environment.network().send(leader, reply);
   }
 
   private void rejectSnapshot(Address source, TransferId id) {

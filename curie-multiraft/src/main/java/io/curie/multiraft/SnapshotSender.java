@@ -27,8 +27,8 @@ final class SnapshotSender {
   final int node;
 
   private final Leader leader;
-  private final long index;
   private final boolean mayUseReserve;
+  private final boolean hasState;
   private final SnapshotChunks chunks;
   private final Consumer<GroupMessage> channel;
   private final Queue<GroupMessage> unacknowledged = new ArrayDeque<>();
@@ -54,8 +54,26 @@ final class SnapshotSender {
     this.chunks = chunks;
     this.channel = channel;
     id = offer.id();
-    index = offer.prefix().index();
     mayUseReserve = offer.mayUseReserve();
+    hasState = true;
+    send(offer);
+  }
+
+  /** Sends only the spool of {@code chunks}. */
+  SnapshotSender(
+      GroupMessage.SpoolOffer offer,
+      int node,
+      Leader leader,
+      SnapshotChunks chunks,
+      Consumer<GroupMessage> channel) {
+    this.node = node;
+    this.leader = leader;
+    this.chunks = chunks;
+    this.channel = channel;
+    id = offer.id();
+    mayUseReserve = false;
+    hasState = false;
+    stateMessageCount = 1;
     send(offer);
   }
 
@@ -82,11 +100,6 @@ final class SnapshotSender {
     return leader.equals(currentLeader);
   }
 
-  /** Returns the index of the last entry in the snapshot. */
-  long getIndex() {
-    return index;
-  }
-
   LogSpool getSpool() {
     return chunks.spool;
   }
@@ -111,8 +124,8 @@ final class SnapshotSender {
       stalledTicks = 0;
     }
     fillWindow();
-    if (isInstalled() && !wasInstalled) {
-      leader.onSnapshotInstalled(node, index);
+    if (hasState && isInstalled() && !wasInstalled) {
+      leader.onSnapshotInstalled(node, getSpool().getStartIndex());
     }
   }
 

@@ -11,6 +11,7 @@ import io.curie.runtime.work.WorkScheduler;
 import io.curie.storage.Store;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,11 +28,13 @@ final class SnapshotSenders {
   private final Store store;
   private final WorkScheduler work;
   private final Map<GroupReplica<?>, SnapshotSender> senders = new LinkedHashMap<>();
+  private final LagSpools lagSpools;
 
   SnapshotSenders(Environment environment, Store store, WorkScheduler work) {
     this.store = store;
     this.work = work;
     this.environment = environment;
+    lagSpools = new LagSpools(store, environment.tuning());
   }
 
   boolean isSending(GroupReplica<?> replica) {
@@ -44,7 +47,8 @@ final class SnapshotSenders {
    */
   boolean maySpoolEntry(GroupReplica<?> replica, long index) {
     SnapshotSender sender = senders.get(replica);
-    return sender != null && sender.getIndex() < index;
+    LogSpool spool = sender != null ? sender.getSpool() : lagSpools.findSpool(replica);
+    return spool != null && spool.getStartIndex() < index;
   }
 
   /**
@@ -55,6 +59,13 @@ final class SnapshotSenders {
     senders.forEach(
         (replica, sender) ->
             sender.getSpool().append(replica.findRetainedStart(retainedBytes), Integer.MAX_VALUE));
+  }
+
+  /** See {@link LagSpools#spoolEntries}. */
+  void spoolLaggedEntries(GroupReplica<?> replica, long retainedBytes, boolean isCompacting) {
+    if (!isSending(replica)) {
+      lagSpools.spoolEntries(replica, retainedBytes, isCompacting);
+    }
   }
 
   void onReply(GroupReplica<?> replica, int node, SnapshotReply reply) {
@@ -87,12 +98,15 @@ final class SnapshotSenders {
       }
       cancel(replica);
     }
+    lagSpools.releaseIfObsolete(replica);
     if (leader != null && waitingNode != null && hasFreeSlot()) {
       start(replica, leader, waitingNode, tickCount);
     }
   }
 
+  /** Ends the transfer of {@code replica}'s group, and deletes its spool. */
   void cancel(GroupReplica<?> replica) {
+    lagSpools.dropSpool(replica);
     SnapshotSender sender = senders.remove(replica);
     if (sender != null) {
       sender.close();
@@ -126,11 +140,22 @@ final class SnapshotSenders {
 
   private void start(GroupReplica<?> replica, Leader leader, int node, long tickCount) {
     Address destination = environment.address().withNode(node);
+    Consumer<GroupMessage> channel = message -> environment.network().send(destination, message);
+    var id = new TransferId(replica.getId(), replica.getTerm(), tickCount);
+    LogSpool lagSpool = lagSpools.takeSpool(replica, leader.getResumeIndex(node));
+    if (lagSpool != null) {
+      LOGGER.debug("Sending the spooled entries of group={} to {}", replica.getId(), destination);
+      var chunks = new SnapshotChunks(store, work, /* source= */ null, lagSpool);
+      senders.put(
+          replica,
+          new SnapshotSender(new GroupMessage.SpoolOffer(id), node, leader, chunks, channel));
+      return;
+    }
     LOGGER.debug("Sending a snapshot of group={} to {}", replica.getId(), destination);
     RaftLog log = replica.raft.getLog();
     var offer =
         new SnapshotOffer(
-            new TransferId(replica.getId(), replica.getTerm(), tickCount),
+            id,
             log.getPrefix(replica.getAppliedIndex()),
             log.getPrefix(log.getBaseIndex()),
             leader.needsDiskReserve(node));
@@ -144,7 +169,7 @@ final class SnapshotSenders {
                 store,
                 work,
                 replica.openSnapshot(),
-                new LogSpool(store, replica, environment.tuning().chunkBytes())),
-            message -> environment.network().send(destination, message)));
+                new LogSpool(store, replica, offer.prefix().index(), environment.tuning().chunkBytes())),
+            channel));
   }
 }

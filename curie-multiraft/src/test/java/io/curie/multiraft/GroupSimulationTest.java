@@ -51,6 +51,9 @@ final class GroupSimulationTest {
     int nodeCount = 3 + (int) (seed % 3);
     cluster = new TestCluster(seed, nodeCount);
     random = cluster.random;
+    if (seed % 2 == 0) {
+      cluster.setSpooledLogBytes(seed % 4 == 0 ? 1 << 20 : 8 << 10);
+    }
     cluster.createGroup(0, List.of(0, 1, 2));
     cluster.createGroup(1, List.of(nodeCount - 1, 1, 0));
     cluster.createGroup(GroupHost.CONTROL_GROUP, IntStream.range(0, nodeCount).boxed().toList());

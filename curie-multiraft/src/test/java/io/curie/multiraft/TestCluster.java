@@ -201,6 +201,15 @@ final class TestCluster {
     return text.toString();
   }
 
+  /** Restarts the nodes, so it should precede the first group. */
+  void setSpooledLogBytes(long sizeBytes) {
+    for (TestNode node : nodes) {
+      node.crash(/* mayGarble= */ false);
+      node.spooledLogBytes = sizeBytes;
+      node.start();
+    }
+  }
+
   void verifyStoredRows() {
     histories.forEach(
         (groupId, history) -> {

@@ -40,6 +40,8 @@ final class TestNode implements Clock, Network {
   long checkpointBytes = 16 << 10;
   boolean isBackgroundPaused;
   long retainedLogBytes = 8 << 10;
+  long spooledLogBytes;
+  Store store;
   long checkpointDelayMicros;
 
   private final TestCluster cluster;
@@ -70,11 +72,11 @@ final class TestNode implements Clock, Network {
     var config = new ClusterConfig(List.of(), 1, 1, new byte[0]);
     var tuning =
         new Tuning(
-            checkpointBytes, retainedLogBytes, 0, 0, 0, 256, 0, 128 << 20, Duration.ofDays(1));
+            checkpointBytes, retainedLogBytes, 0, 0, 0, 256, 0, 128 << 20, Duration.ofDays(1)).withSpooledLogBytes(spooledLogBytes);
     var environment =
         new Environment(
             new Address(0, id, 0), config, tuning, this, scheduler, cluster.random, this);
-    Store store = storage.openStore(completion -> completeIo(checkpointDelayMicros, completion));
+    store = storage.openStore(completion -> completeIo(checkpointDelayMicros, completion));
     StateMachineFactory factory =
         group -> {
           var machine = new ListStateMachine(group, id, store, cluster.getHistory(group.getId()));

@@ -97,6 +97,12 @@ public final class Leader implements Role {
     return replicator != null && replicator.needsSnapshot(needsDiskReserve(node));
   }
 
+  /** Returns the index after which {@code node} needs entries, or -1 if they would not help it. */
+  public long getResumeIndex(int node) {
+    Replicator replicator = findReplicator(node);
+    return replicator == null ? -1 : replicator.getResumeIndex();
+  }
+
   /** Returns whether nothing can commit unless {@code node} puts a snapshot on its full disk. */
   public boolean needsDiskReserve(int node) {
     return isDiskFull(node) && local.getMembership().isVoter(node) && isBlockedByFullDisk();

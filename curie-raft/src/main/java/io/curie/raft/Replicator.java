@@ -86,6 +86,10 @@ final class Replicator {
         && (!hasState || sentIndex < local.log.getBaseIndex());
   }
 
+  long getResumeIndex() {
+    return hasState && hasDiskSpace ? sentIndex : -1;
+  }
+
   void onAppendReply(AppendReply reply) {
     silentTicks = 0;
     hasDiskSpace = reply.hasDiskSpace();

@@ -20,6 +20,8 @@ import java.time.Duration;
  * @param statusesPerRound the leaders of a shard that may repeat their status in one round of
  *     heartbeats; with more busy leaders, epochs also get longer
  * @param feedRetention the time for which the change feed keeps more than {@code changeFeedBytes}
+ * @param spooledLogBytes log bytes beyond {@code retainedLogBytes} that leaders keep on disk for
+ *     lagging replicas
  */
 public record Tuning(
     long checkpointBytes,
@@ -32,8 +34,10 @@ public record Tuning(
     long heapBytes,
     Duration scrubPeriod,
     int statusesPerRound,
-    Duration feedRetention) {
+    Duration feedRetention,
+    long spooledLogBytes) {
   private static final int DEFAULT_STATUSES_PER_ROUND = 8;
+  private static final int SPOOLED_PER_RETAINED_LOG_BYTE = 16;
 
   public static final Tuning DEFAULT =
       new Tuning(
@@ -47,10 +51,11 @@ public record Tuning(
           1280 << 20,
           Duration.ofDays(1),
           DEFAULT_STATUSES_PER_ROUND,
-          Duration.ofHours(12));
+          Duration.ofHours(12),
+          SPOOLED_PER_RETAINED_LOG_BYTE * (32L << 20));
 
   /**
-   * Creates bounds with the default {@code statusesPerRound}, and a short {@code feedRetention}.
+   * Creates bounds with the default {@code statusesPerRound}, a short {@code feedRetention} and no {@code spooledLogBytes}.
    */
   public Tuning(
       long checkpointBytes,
@@ -73,10 +78,19 @@ public record Tuning(
         heapBytes,
         scrubPeriod,
         DEFAULT_STATUSES_PER_ROUND,
-        Duration.ofSeconds(10));
+        Duration.ofSeconds(10),
+        /* spooledLogBytes= */ 0);
   }
 
   public Tuning withStatusesPerRound(int count) {
+    return copyWith(count, spooledLogBytes);
+  }
+
+  public Tuning withSpooledLogBytes(long sizeBytes) {
+    return copyWith(statusesPerRound, sizeBytes);
+  }
+
+  private Tuning copyWith(int newStatusesPerRound, long newSpooledLogBytes) {
     return new Tuning(
         checkpointBytes,
         retainedLogBytes,
@@ -87,8 +101,9 @@ public record Tuning(
         retainedEpochCount,
         heapBytes,
         scrubPeriod,
-        count,
-        feedRetention);
+        newStatusesPerRound,
+        feedRetention,
+        newSpooledLogBytes);
   }
 
   /** Returns the size up to which a partition's received deltas may wait for a shared append. */
@@ -123,7 +138,8 @@ public record Tuning(
         heapBytes,
         scrubPeriod,
         DEFAULT_STATUSES_PER_ROUND,
-        feedRetention);
+        feedRetention,
+        SPOOLED_PER_RETAINED_LOG_BYTE * memory.getRetainedLogBytes());
   }
 
   public MemoryBudget getMemory() {
