@@ -73,7 +73,10 @@ final class LagSpools {
     while (spools.values().stream().mapToLong(LogSpool::getSizeBytes).sum()
         > tuning.spooledLogBytes()) {
       dropSpool(
-          Collections.max(spools.entrySet(), Comparator.comparingLong(entry -> entry.getValue().getSizeBytes())).getKey());
+          Collections.max(
+                  spools.entrySet(),
+                  Comparator.comparingLong(entry -> entry.getValue().getSizeBytes()))
+              .getKey());
     }
   }
 

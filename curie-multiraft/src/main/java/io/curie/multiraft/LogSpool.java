@@ -36,7 +36,9 @@ final class LogSpool {
   private long writeCount;
   private boolean isClosed;
 
-  /** Creates an empty spool of the entries after {@code startIndex} of the leader {@code replica}. */
+  /**
+   * Creates an empty spool of the entries after {@code startIndex} of the leader {@code replica}.
+   */
   LogSpool(Store store, GroupReplica<?> replica, long startIndex, int chunkBytes) {
     this.store = store;
     this.replica = replica;

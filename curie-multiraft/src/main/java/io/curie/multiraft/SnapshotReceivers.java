@@ -35,13 +35,7 @@ final class SnapshotReceivers {
         && replica.raft.acceptSnapshot(
             source.node(), id.term(), offer.prefix(), offer.senderBase())) {
       replica.snapshotReceiver =
-          new SnapshotReceiver(
-              replica,
-              source.node(),
-              id,
-              offer,
-              log,
-              createChannel(source));
+          new SnapshotReceiver(replica, source.node(), id, offer, log, createChannel(source));
       replica.updateLeadership();
       driver.schedule(replica);
     } else {
@@ -59,8 +53,7 @@ final class SnapshotReceivers {
         && id.term() == replica.getTerm()
         && source.node() == replica.raft.getLeaderNode()) {
       replica.snapshotReceiver =
-          new SnapshotReceiver(
-              replica, source.node(), id, null, log, createChannel(source));
+          new SnapshotReceiver(replica, source.node(), id, null, log, createChannel(source));
       replica.snapshotReceiver.startAppending();
     } else {
       rejectSnapshot(source, id);

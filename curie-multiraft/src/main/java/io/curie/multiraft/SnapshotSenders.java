@@ -169,7 +169,8 @@ final class SnapshotSenders {
                 store,
                 work,
                 replica.openSnapshot(),
-                new LogSpool(store, replica, offer.prefix().index(), environment.tuning().chunkBytes())),
+                new LogSpool(
+                    store, replica, offer.prefix().index(), environment.tuning().chunkBytes())),
             channel));
   }
 }

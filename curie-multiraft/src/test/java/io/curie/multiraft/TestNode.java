@@ -72,7 +72,8 @@ final class TestNode implements Clock, Network {
     var config = new ClusterConfig(List.of(), 1, 1, new byte[0]);
     var tuning =
         new Tuning(
-            checkpointBytes, retainedLogBytes, 0, 0, 0, 256, 0, 128 << 20, Duration.ofDays(1)).withSpooledLogBytes(spooledLogBytes);
+                checkpointBytes, retainedLogBytes, 0, 0, 0, 256, 0, 128 << 20, Duration.ofDays(1))
+            .withSpooledLogBytes(spooledLogBytes);
     var environment =
         new Environment(
             new Address(0, id, 0), config, tuning, this, scheduler, cluster.random, this);

@@ -55,7 +55,8 @@ public record Tuning(
           SPOOLED_PER_RETAINED_LOG_BYTE * (32L << 20));
 
   /**
-   * Creates bounds with the default {@code statusesPerRound}, a short {@code feedRetention} and no {@code spooledLogBytes}.
+   * Creates bounds with the default {@code statusesPerRound}, a short {@code feedRetention} and no
+   * {@code spooledLogBytes}.
    */
   public Tuning(
       long checkpointBytes,

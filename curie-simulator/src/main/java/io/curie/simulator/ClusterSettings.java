@@ -86,7 +86,8 @@ record ClusterSettings(
             128 << 20,
             random.nextBoolean(0.3) ? Duration.ofSeconds(2) : Duration.ofDays(1));
     // A third of the clusters spool nothing, so that lagging replicas need snapshots.
-    tuning = tuning.withSpooledLogBytes(tuning.retainedLogBytes() % 3 * 4 * tuning.checkpointBytes());
+    tuning =
+        tuning.withSpooledLogBytes(tuning.retainedLogBytes() % 3 * 4 * tuning.checkpointBytes());
     return new ClusterSettings(
         random.chooseElement(List.of(2, 2, 2, 3, 3, 3, 3, 3, 4, 5)),
         random.chooseElement(List.of(3, 3, 3, 3, 3, 3, 3, 4, 4, 4, 5, 6, 7)),
