@@ -1,5 +1,6 @@
 package io.curie.server;
 
+import java.util.function.LongSupplier;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -87,24 +88,30 @@ final class BackgroundThreads {
   /** Includes the compiler threads that have exited. */
   private final Map<String, SchedulerTime> compilerTimesByThreadId = new HashMap<>();
 
-  /** Starts a daemon thread that scans periodically. It does nothing on other systems. */
-  static void startScanning() {
+  /**
+   * Starts a daemon thread that scans periodically. It does nothing on other systems. {@code
+   * catchUpClock} returns the node's total time of work on catch-ups.
+   */
+  static void startScanning(LongSupplier catchUpClock) {
     if (Files.isDirectory(THREAD_DIRECTORY)) {
       Thread.ofPlatform()
           .name("curie-priority")
           .daemon()
-          .start(() -> new BackgroundThreads().scanUntilInterrupted());
+          .start(() -> new BackgroundThreads().scanUntilInterrupted(catchUpClock));
     }
   }
 
-  private void scanUntilInterrupted() {
+  private void scanUntilInterrupted(LongSupplier catchUpClock) {
+    long previousCatchUpNanos = 0;
 
     boolean isWarm = false;
     SchedulerTime previous = SchedulerTime.ZERO;
     try {
       while (true) {
         SchedulerTime current = measureCompilerTime();
-        isWarm = isWarm(isWarm, previous, current);
+        long catchUpNanos = catchUpClock.getAsLong();
+        isWarm = isWarm(isWarm, catchUpNanos > previousCatchUpNanos, previous, current);
+        previousCatchUpNanos = catchUpNanos;
         previous = current;
         setPriorities(isWarm);
         Thread.sleep(SCAN_PERIOD);
@@ -117,9 +124,13 @@ final class BackgroundThreads {
   /**
    * Returns whether the compilers have no backlog. While they have one, they speed requests up more
    * than they delay them. It ends when they are idle for a third of the period between two scans. A
-   * new kind of load starts another, which keeps them runnable for a whole period.
+   * new kind of load starts another, which keeps them runnable for a whole period. A catch-up does
+   * not, because that backlog costs several times what it saves; see journal/heal-budget.md.
    */
-  static boolean isWarm(boolean wasWarm, SchedulerTime previous, SchedulerTime current) {
+  static boolean isWarm(boolean wasWarm, boolean isCatchingUp, SchedulerTime previous, SchedulerTime current) {
+    if (wasWarm && isCatchingUp) {
+      return true;
+    }
     Duration idleTime = SCAN_PERIOD.minus(current.runnable.minus(previous.runnable));
     return current.running.compareTo(MIN_COMPILATION_TIME) > 0
         && idleTime.compareTo(SCAN_PERIOD.dividedBy(wasWarm ? 20 : 3)) > 0;

@@ -53,6 +53,7 @@ public final class Server implements AutoCloseable {
   private final NodeConfig config;
   private final List<String> salvageNames;
   private final PrometheusRegistry registry = new PrometheusRegistry();
+  private final ShardMetrics shardMetrics = new ShardMetrics(registry);
   private final List<ShardLoop> loops = new ArrayList<>();
   private final List<Gateway> gateways = new ArrayList<>();
 
@@ -97,7 +98,7 @@ public final class Server implements AutoCloseable {
       throws IOException, InterruptedException {
     ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
     Server server = start(config, salvageNames);
-    BackgroundThreads.startScanning();
+    BackgroundThreads.startScanning(server.shardMetrics::getCatchUpNanos);
     Thread.setDefaultUncaughtExceptionHandler((thread, error) -> halt(error));
     var stopped = new CountDownLatch(1);
     Runnable stop =
@@ -240,7 +241,6 @@ public final class Server implements AutoCloseable {
         register(new RocksStorage(CacheBudget.getEngineBytes(config.getCacheBytes())));
     IdentityProvider provider = openIdentityProvider();
     var metrics = new RequestMetrics(registry);
-    var shardMetrics = new ShardMetrics(registry);
     boolean isSalvage = !salvageNames.isEmpty();
     BiFunction<Integer, ShardStorage, ShardHost> hostFactory =
         (shard, storage) ->

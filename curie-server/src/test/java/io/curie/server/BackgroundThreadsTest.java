@@ -111,7 +111,7 @@ class BackgroundThreadsTest {
         new BackgroundThreads.SchedulerTime(
             Duration.ZERO, Duration.ofSeconds(recentRunnableSeconds));
 
-    assertThat(BackgroundThreads.isWarm(wasWarm, previous, previous.plus(recent)))
+    assertThat(BackgroundThreads.isWarm(wasWarm, false, previous, previous.plus(recent)))
         .isEqualTo(expected);
   }
 

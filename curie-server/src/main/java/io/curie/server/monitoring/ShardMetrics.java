@@ -1,5 +1,7 @@
 package io.curie.server.monitoring;
 
+import java.util.List;
+import io.curie.runtime.work.WorkClass;
 import io.curie.server.net.ShardLoop;
 import io.curie.shard.ShardStatistics;
 import io.curie.storage.Store;
@@ -22,6 +24,8 @@ import java.util.function.ToDoubleFunction;
 
 /** Exports how the shards of a node spend their time, and their conflict counts. Thread-safe. */
 public final class ShardMetrics {
+  private static final List<WorkClass> CATCH_UP_CLASSES =
+      List.of(WorkClass.CATCH_UP_SEND, WorkClass.CATCH_UP_RECEIVE, WorkClass.WRITE_BACK);
   private static final double[] BUCKET_SECONDS = {
     0.0001, 0.00025, 0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.1, 0.4
   };
@@ -122,6 +126,15 @@ public final class ShardMetrics {
     Runnable sample = () -> statisticsByShard.put(shard, statistics.get());
     sample.run();
     loop.getScheduler().repeat(SAMPLE_PERIOD, sample);
+  }
+
+  /** Returns the total time that the shards have spent on catch-ups. Any thread may call it. */
+  public long getCatchUpNanos() {
+    return statisticsByShard.values().stream()
+        .map(ShardStatistics::workNanos)
+        .flatMap(workNanos -> CATCH_UP_CLASSES.stream().map(workNanos::get))
+        .mapToLong(Long::longValue)
+        .sum();
   }
 
   /** Exports the result of {@code expiryMillisSource}, which is {@link Long#MAX_VALUE} for none. */
