@@ -32,12 +32,6 @@ record LocalEffects(ShardServices services, int partition, CatchUpSource catchUp
   }
 
   @Override
-  public void onErasureStaged(RecordKey key) {
-    onErasedData();
-    services.snapshots().recordStagedErasure(partition, key);
-  }
-
-  @Override
   public void onSnapshotReached(Pin pin) {
     services.snapshots().keepState(partition, pin);
   }

@@ -1,6 +1,5 @@
 package io.curie.server;
 
-import java.util.function.LongSupplier;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -21,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 
 /**
@@ -127,7 +127,8 @@ final class BackgroundThreads {
    * new kind of load starts another, which keeps them runnable for a whole period. A catch-up does
    * not, because that backlog costs several times what it saves; see journal/heal-budget.md.
    */
-  static boolean isWarm(boolean wasWarm, boolean isCatchingUp, SchedulerTime previous, SchedulerTime current) {
+  static boolean isWarm(
+      boolean wasWarm, boolean isCatchingUp, SchedulerTime previous, SchedulerTime current) {
     if (wasWarm && isCatchingUp) {
       return true;
     }

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @EnabledOnOs(OS.LINUX)
 class BackgroundThreadsTest {
@@ -113,6 +114,15 @@ class BackgroundThreadsTest {
 
     assertThat(BackgroundThreads.isWarm(wasWarm, false, previous, previous.plus(recent)))
         .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backlogDuringACatchUpChangesNoPriority(boolean wasWarm) {
+    var busy = new BackgroundThreads.SchedulerTime(Duration.ofSeconds(20), Duration.ofSeconds(20));
+
+    assertThat(BackgroundThreads.isWarm(wasWarm, true, BackgroundThreads.SchedulerTime.ZERO, busy))
+        .isEqualTo(wasWarm);
   }
 
   private static ExecutorService startThread(String name) throws Exception {

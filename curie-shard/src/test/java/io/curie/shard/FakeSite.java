@@ -35,6 +35,7 @@ import io.curie.runtime.Network;
 import io.curie.runtime.Scheduler;
 import io.curie.runtime.Tuning;
 import io.curie.runtime.work.WorkScheduler;
+import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest;
 import io.curie.shard.rpc.RequestMessage;
 import io.curie.shard.rpc.RequestMessageCodec;
@@ -69,6 +70,9 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
 
   /** Pairs of source and destination node whose messages are lost. */
   final Set<List<Integer>> cutLinks = new HashSet<>();
+
+  /** What each node sends to other nodes in place of a record. */
+  final Map<Integer, ReplicaReply> getRepliesByNode = new HashMap<>();
 
   CoordinatorTermMark.Match termMatch = CoordinatorTermMark.Match.SAME_BRANCH;
   Duration minLatency = Duration.ZERO;
@@ -425,7 +429,7 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
         }
       }
       var writer = new ByteWriter();
-      RequestMessageCodec.encode((RequestMessage) message, writer);
+      RequestMessageCodec.encode(replaceReply((RequestMessage) message), writer);
       if (!isLive(source.node())
           || cutLinks.contains(List.of(source.node(), destination.node()))
           || random.nextDouble() < lossProbability) {
@@ -436,6 +440,13 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
         Duration delay = Duration.ofMillis(random.nextLong(8000));
         scheduler.schedule(delay, () -> deliver(destination, writer.toByteArray()));
       }
+    }
+
+    private RequestMessage replaceReply(RequestMessage message) {
+      return message instanceof RequestMessage.Reply(long id, long epoch, ReplicaReply.Found _)
+              && getRepliesByNode.containsKey(source.node())
+          ? new RequestMessage.Reply(id, epoch, getRepliesByNode.get(source.node()))
+          : message;
     }
 
     private void deliver(Address destination, byte[] bytes) {

@@ -15,19 +15,25 @@ import io.curie.protocol.SnapshotRequest;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.protocol.Where;
+import io.curie.runtime.Tuning;
+import io.curie.storage.Store;
+import io.curie.storage.StoreTable;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Snapshots under writes, erasures, catch-ups and failures. */
 final class SnapshotScenarioTest {
   private static final Request COUNT =
       new Request.Count(TABLE, INDEX, QueryChecker.ANY_STATUS, Schema.STATUS);
 
-  private final ScriptedCluster sites =
+  private ScriptedCluster sites =
       new ScriptedCluster(1, ClusterSettings.of(2, 3, 12, 1, ScriptedCluster.SMALL_BOUNDS));
 
   private byte[] openSnapshot(int leaseSeconds) {
@@ -130,8 +136,7 @@ final class SnapshotScenarioTest {
     }
   }
 
-  @Test
-  void outlastsACatchUpThatOnlyItsErasureChanges() {
+  private void eraseDuringSplit() {
     writeRecords(0, "old", 40);
     sites.awaitConvergence();
     sites.isolate(0);
@@ -145,7 +150,40 @@ final class SnapshotScenarioTest {
             Update.builder().set("status", "new").set("note", index + "x".repeat(1000)));
       }
     }
+  }
+
+  private long countStagedErasures() {
+    return sites.listRows(0, StoreTable.STAGING).stream()
+        .filter(row -> row.matches("(?s).*k3\\D.*"))
+        .count();
+  }
+
+  private void restartNodesDuringStaging() {
+    sites.heal();
+    assertThat(
+            sites
+                .cluster
+                .getEvents()
+                .runUntil(() -> countStagedErasures() == 3, Duration.ofSeconds(30)))
+        .isTrue();
+    sites.isolate(0);
+    sites.runSeconds(35); // A restart from an earlier checkpoint would stage the erasure again.
+    for (SimulatedNode node : sites.cluster.getNodes(0)) {
+      node.crash();
+      node.start();
+      sites.runSeconds(5);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void outlastsACatchUpThatOnlyItsErasureChanges(boolean restartsNodes) {
+    eraseDuringSplit();
+    if (restartsNodes) {
+      restartNodesDuringStaging();
+    }
     Map<String, RecordBody> expected = sites.scan(0);
+    assertThat(expected).containsKey("k3");
     byte[] snapshot = openSnapshot(600);
     assertIndexAgrees(snapshot, expected);
     sites.heal();
@@ -233,6 +271,46 @@ final class SnapshotScenarioTest {
         .isEqualTo(new Response.Done());
     assertThat(findError(openSnapshot(10), COUNT)).isNull();
     assertThat(findError(snapshots.getFirst(), COUNT)).isEqualTo(ErrorCode.SNAPSHOT_EXPIRED);
+  }
+
+  @Test
+  void retainedWriteBuffersAreBounded() {
+    long bufferBytes = 1 << 20;
+    sites =
+        new ScriptedCluster(
+            1,
+            1,
+            new Tuning(
+                bufferBytes,
+                16 << 10,
+                512,
+                1 << 20,
+                64 << 10,
+                256,
+                2000,
+                10 * bufferBytes,
+                Duration.ofDays(1)));
+    Store store = sites.cluster.getNodes(0).getFirst().getStores().getFirst();
+    List<byte[]> snapshots = new ArrayList<>();
+    int writeCount = 0;
+    for (int round = 0; round < 8; round++) {
+      // Fills most of the buffer, which shrinks by a third of the retained bytes.
+      long targetBytes = (bufferBytes - store.getRetainedBytes() / 3) * 3 / 4;
+      while (store.getBufferedBytes() < targetBytes) {
+        sites.update(0, "k" + writeCount++, Update.builder().set("note", "x".repeat(20_000)));
+      }
+      switch (sites.call(0, new SnapshotRequest.Open(600))) {
+        case Response.SnapshotInfo info -> snapshots.add(info.snapshot());
+        case Response other ->
+            assertThat(((Response.Failure) other).code()).isEqualTo(ErrorCode.OVERLOADED);
+      }
+      sites.runSeconds(35);
+      assertThat(store.getRetainedBytes()).isLessThanOrEqualTo(2 * bufferBytes);
+    }
+
+    assertThat(snapshots)
+        .hasSizeBetween(2, 7)
+        .allMatch(snapshot -> findError(snapshot, COUNT) == null);
   }
 
   @Test

@@ -24,7 +24,9 @@ import io.curie.records.RecordStore;
 import io.curie.runtime.Tuning;
 import io.curie.storage.Store;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +86,8 @@ public final class StagedRows implements StagedRowsView {
       List<KeyedJoin> remainingJoins,
       int remainingKeyCount,
       List<DeferredJoins.Saved> deferredJoins,
-      int deferredKeyCount) {}
+      int deferredKeyCount,
+      @Nullable List<RecordKey> erasedKeys) {}
 
   private static final byte[] EMPTY_DIFF = RecordDiff.EMPTY.toBytes();
 
@@ -97,6 +100,9 @@ public final class StagedRows implements StagedRowsView {
 
   /** Writing back this many ordinary records takes less than a slice. */
   private static final int PART_KEY_COUNT = 32;
+
+  /** The shard's partitions divide this number of {@link #erasedKeys}. */
+  private static final int MAX_ERASED_KEY_COUNT = 1 << 16;
 
   private final Store store;
   private final RecordStore records;
@@ -115,6 +121,9 @@ public final class StagedRows implements StagedRowsView {
   private long joinBatchCount;
   private @Nullable Version1Rows version1Rows;
   private RecentChanges recentChanges;
+
+  /** The records that the admission will erase, or null if they are unknown or too many. */
+  private @Nullable Set<RecordKey> erasedKeys;
 
   // What the last command has left for continueStep.
   private List<KeyedJoin> remainingJoins = List.of();
@@ -168,7 +177,13 @@ public final class StagedRows implements StagedRowsView {
         remainingJoins,
         remainingKeyCount,
         deferredJoins.save(),
-        deferredKeyCount);
+        deferredKeyCount,
+        listErasedKeys());
+  }
+
+  @Override
+  public @Nullable List<RecordKey> listErasedKeys() {
+    return erasedKeys == null ? null : List.copyOf(erasedKeys);
   }
 
   @Override
@@ -356,6 +371,7 @@ public final class StagedRows implements StagedRowsView {
               .formatted(id, getPhase(), catchUpId));
     }
     isAdmitted = true;
+    erasedKeys = null;
     if (version1Rows != null) {
       version1Rows.admit(deltas.getAppliedSequences());
     }
@@ -592,8 +608,17 @@ public final class StagedRows implements StagedRowsView {
                 partition, staged.batchNumber(), staged.join(), staged.plans(), staged.planIndex());
     if (result.isErased()) {
       listener.onErasedRecord(staged.join().key());
+      recordErasure(staged.join().key());
     }
     return result.isChanged();
+  }
+
+  private void recordErasure(RecordKey key) {
+    if (erasedKeys != null
+        && erasedKeys.add(key)
+        && erasedKeys.size() * records.getIndexes().countOpenPartitions() > MAX_ERASED_KEY_COUNT) {
+      erasedKeys = null;
+    }
   }
 
   private VersionVector getSuppliedSequences() {
@@ -613,6 +638,7 @@ public final class StagedRows implements StagedRowsView {
     remainingJoins = saved.remainingJoins();
     remainingKeyCount = saved.remainingKeyCount();
     deferredKeyCount = saved.deferredKeyCount();
+    erasedKeys = saved.erasedKeys() == null ? null : new LinkedHashSet<>(saved.erasedKeys());
   }
 
   private void reset(long nextCatchUpId) {
@@ -627,5 +653,6 @@ public final class StagedRows implements StagedRowsView {
     appliedKeyCount = 0;
     stepKeyLimit = INITIAL_STEP_KEY_LIMIT;
     recentChanges = new RecentChanges(0);
+    erasedKeys = new LinkedHashSet<>();
   }
 }

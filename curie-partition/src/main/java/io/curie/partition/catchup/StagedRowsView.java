@@ -27,6 +27,9 @@ public interface StagedRowsView {
   /** Returns whether this replica has yet to run some joins or steps that the log has. */
   boolean hasDeferredWork();
 
+  /** Returns the records that the admission will erase, or null if they are unknown or too many. */
+  @Nullable List<RecordKey> listErasedKeys();
+
   /** Underestimates if rows have changed nothing. */
   double getAppliedFraction();
 

@@ -35,9 +35,13 @@ public final class PartitionMigration {
     target.writeRaw(source.readRaw(source.remaining()));
   }
 
-  /** Converts the part {@code catch_up}, which has no deferred joins and no deferred keys. */
+  /** Converts the part {@code catch_up}, which has no deferred work and does not list erasures. */
   public static void convertCatchUp(ByteReader source, ByteWriter target) {
-    target.writeRaw(source.readRaw(source.remaining())).writeVarInt(0).writeVarInt(0);
+    target
+        .writeRaw(source.readRaw(source.remaining()))
+        .writeVarInt(0)
+        .writeVarInt(0)
+        .writeBoolean(false);
   }
 
   /** Converts the part {@code changes}, which gains an empty list of runs. */

@@ -8,12 +8,11 @@ import io.curie.partition.state.PartitionState;
 import io.curie.protocol.SnapshotRequest;
 import io.curie.records.IndexStore;
 import io.curie.runtime.Environment;
-import java.util.HashSet;
+import io.curie.runtime.memory.MemoryBudget;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -22,33 +21,13 @@ public final class ShardSnapshots {
   /** Beyond its part of this number, a replica gives a snapshot up. */
   private static final int MAX_ERASURE_COUNT = 1 << 16;
 
-  /** A replica, and the erasures that the admission of its catch-up will make visible. */
-  private static final class LiveReplica {
-    final PartitionState state;
-    final Set<RecordKey> stagedErasures = new HashSet<>();
-    long catchUpId;
-
-    /** False if rows were staged before the state was opened, or if too many were erasures. */
-    boolean hasAllStagedErasures;
-
-    LiveReplica(PartitionState state) {
-      this.state = state;
-      catchUpId = state.getRows().getCatchUpId();
-    }
-
-    void followCatchUp() {
-      if (catchUpId != state.getRows().getCatchUpId()) {
-        catchUpId = state.getRows().getCatchUpId();
-        stagedErasures.clear();
-        hasAllStagedErasures = true;
-      }
-    }
-  }
+  /** A further snapshot needs the retained and the live write buffers to fit in this many. */
+  private static final int MAX_RETAINED_BUFFER_COUNT = 2;
 
   private final Environment environment;
   private final IndexStore indexes;
   private final EpochService epochs;
-  private final Map<Integer, LiveReplica> liveReplicas = new TreeMap<>();
+  private final Map<Integer, PartitionState> liveReplicas = new TreeMap<>();
   private final Map<SnapshotId, ShardSnapshot> snapshots = new LinkedHashMap<>();
 
   public ShardSnapshots(Environment environment, IndexStore indexes, EpochService epochs) {
@@ -67,8 +46,8 @@ public final class ShardSnapshots {
 
   /** Returns whether the replica of {@code partition} has yet to pass the pin. */
   public boolean isBeforePin(SnapshotId id, int partition) {
-    LiveReplica live = liveReplicas.get(partition);
-    return live != null && live.state.getEpochNumber() <= id.epoch();
+    PartitionState live = liveReplicas.get(partition);
+    return live != null && live.getEpochNumber() <= id.epoch();
   }
 
   /** Closes the snapshots that are no longer listed, or too old even if no coordinator says so. */
@@ -88,7 +67,7 @@ public final class ShardSnapshots {
   }
 
   public void addReplica(int partition, PartitionState state) {
-    liveReplicas.put(partition, new LiveReplica(state));
+    liveReplicas.put(partition, state);
   }
 
   /** The state that replaces this one may include erasures that nobody reports. */
@@ -106,7 +85,7 @@ public final class ShardSnapshots {
     ShardSnapshot snapshot =
         snapshots.computeIfAbsent(
             id, _ -> new ShardSnapshot(environment, indexes, this::hasMemoryFor));
-    snapshot.addReplica(partition, getLiveReplica(partition).state, pin);
+    snapshot.addReplica(partition, getLiveReplica(partition), pin);
     if (liveReplicas.keySet().stream()
         .allMatch(other -> snapshot.findReplica(other) != null || !isBeforePin(id, other))) {
       snapshot.freezeWaitingReplicas();
@@ -123,42 +102,37 @@ public final class ShardSnapshots {
     }
   }
 
-  public void recordStagedErasure(int partition, RecordKey key) {
-    LiveReplica live = getLiveReplica(partition);
-    live.followCatchUp();
-    if (live.stagedErasures.size() < getMaxErasureCount()) {
-      live.stagedErasures.add(key);
-    } else {
-      live.hasAllStagedErasures = false;
-    }
-  }
-
   /** Must precede the admission of a catch-up, which changes too many records to set them back. */
   public void prepareAdmission(int partition) {
-    LiveReplica live = getLiveReplica(partition);
-    live.followCatchUp();
+    List<RecordKey> erasedKeys = getLiveReplica(partition).getRows().listErasedKeys();
     for (ShardSnapshot snapshot : snapshots.values()) {
-      if (!live.hasAllStagedErasures) {
+      if (erasedKeys == null) {
         snapshot.removeReplica(partition);
       } else if (snapshot.findReplica(partition) != null) {
         snapshot.freezeWaitingReplicas();
       }
     }
-    live.stagedErasures.forEach(key -> recordErasure(partition, key));
-    live.stagedErasures.clear();
+    if (erasedKeys != null) {
+      erasedKeys.forEach(key -> recordErasure(partition, key));
+    }
   }
 
   private boolean hasMemoryFor(long frameBytes) {
     long heldBytes = snapshots.values().stream().mapToLong(ShardSnapshot::getHeldBytes).sum();
-    return heldBytes == 0
-        || heldBytes + frameBytes <= environment.tuning().getMemory().getReadSnapshotBytes();
+    MemoryBudget memory = environment.tuning().getMemory();
+    // A frame retains the present write buffers after their checkpoint.
+    long bufferBytes =
+        indexes.getStore().getRetainedBytes() + indexes.getStore().getBufferedBytes();
+    return (heldBytes == 0 || heldBytes + frameBytes <= memory.getReadSnapshotBytes())
+        && (snapshots.size() == 1
+            || bufferBytes <= MAX_RETAINED_BUFFER_COUNT * memory.getWriteBufferBytes());
   }
 
   private int getMaxErasureCount() {
     return MAX_ERASURE_COUNT / liveReplicas.size();
   }
 
-  private LiveReplica getLiveReplica(int partition) {
+  private PartitionState getLiveReplica(int partition) {
     return Objects.requireNonNull(liveReplicas.get(partition));
   }
 }

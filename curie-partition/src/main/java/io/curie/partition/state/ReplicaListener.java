@@ -21,11 +21,6 @@ public interface ReplicaListener {
     onErasedData();
   }
 
-  /** Like {@link #onErasedData}, for a record that the running catch-up erases. */
-  default void onErasureStaged(RecordKey key) {
-    onErasedData();
-  }
-
   /** Reports that the state is that of a snapshot's {@code pin}. */
   default void onSnapshotReached(Pin pin) {}
 

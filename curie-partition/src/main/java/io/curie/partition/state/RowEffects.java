@@ -25,6 +25,6 @@ record RowEffects(ChangeFeed feed, HistoryLog history, ReplicaListener listener)
   @Override
   public void onErasedRecord(RecordKey key) {
     history.markErased(key);
-    listener.onErasureStaged(key);
+    listener.onErasedData();
   }
 }

@@ -1,6 +1,5 @@
 package io.curie.server.monitoring;
 
-import java.util.List;
 import io.curie.runtime.work.WorkClass;
 import io.curie.server.net.ShardLoop;
 import io.curie.shard.ShardStatistics;
@@ -13,6 +12,7 @@ import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Unit;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;

@@ -55,6 +55,10 @@ public final class Scatter<R extends ReplicaReply> {
   private final Map<Address, BitSet> withoutSnapshotByShard = new HashMap<>(0);
   private final Set<Address> shardsWithoutHistory = new HashSet<>();
   private final BitSet refusedForNow = new BitSet();
+
+  /** Unlike {@link #refusedForNow}, it outlasts a retry. */
+  private final BitSet everRefused = new BitSet();
+
   private int retryCount;
   private boolean hasFailed;
 
@@ -185,7 +189,8 @@ public final class Scatter<R extends ReplicaReply> {
     // A replica that has refused may have the index.
     if (isBuilding(partitions) && !partitions.intersects(refusedForNow)) {
       fail(INDEX_BUILDING);
-    } else if (retryCount >= MIN_SNAPSHOT_RETRY_COUNT && isSnapshotLost(partitions)) {
+    } else if (retryCount >= MIN_SNAPSHOT_RETRY_COUNT
+        && isSnapshotLost(partitions, refusedForNow)) {
       fail(SnapshotRef.LOST);
     } else {
       excluded.values().forEach(refused -> refused.andNot(partitions));
@@ -195,12 +200,11 @@ public final class Scatter<R extends ReplicaReply> {
   }
 
   /** Returns whether two replicas lack a partition's snapshot, or one while none asks for time. */
-  private boolean isSnapshotLost(BitSet partitions) {
+  private boolean isSnapshotLost(BitSet partitions, BitSet delayed) {
     return partitions.stream()
         .anyMatch(
             partition ->
-                countShards(withoutSnapshotByShard, partition)
-                    > (refusedForNow.get(partition) ? 1 : 0));
+                countShards(withoutSnapshotByShard, partition) > (delayed.get(partition) ? 1 : 0));
   }
 
   private static long countShards(Map<Address, BitSet> partitionsByShard, int partition) {
@@ -260,6 +264,7 @@ public final class Scatter<R extends ReplicaReply> {
 
   private void onRefusal(Assignment assignment, BitSet refused) {
     refusedForNow.or(refused);
+    everRefused.or(refused);
     reassign(assignment, refused);
   }
 
@@ -268,7 +273,7 @@ public final class Scatter<R extends ReplicaReply> {
     // One slow call can outlast the deadline, so each replica is asked once in any case.
     if (deadline.hasPassed() && retryCount > 0) {
       Failure timeout =
-          isSnapshotLost(refused)
+          isSnapshotLost(refused, everRefused)
               ? SnapshotRef.LOST
               : deadline.createFailure(refused.nextSetBit(0));
       fail(isBuilding(refused) ? INDEX_BUILDING : timeout);
