@@ -1,10 +1,8 @@
 package io.curie.simulator;
 
-import io.curie.runtime.Message;
-import io.curie.runtime.Address;
-import io.curie.multiraft.GroupMessage;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
+import io.curie.multiraft.GroupMessage;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Order;
 import io.curie.protocol.RecordData;
@@ -12,6 +10,8 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.SnapshotRequest;
 import io.curie.protocol.Value;
+import io.curie.runtime.Address;
+import io.curie.runtime.Message;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -38,7 +38,9 @@ final class SnapshotChecker {
   private final List<String> keys;
   private final RandomSource random;
 
-  /** The time at which each node was last sent a part of a partition's state, to replace its own. */
+  /**
+   * The time at which each node was last sent a part of a partition's state, to replace its own.
+   */
   private final Table<SitePartition, Integer, Long> refillNanos = HashBasedTable.create();
 
   private long endNanos;
@@ -66,11 +68,15 @@ final class SnapshotChecker {
     }
   }
 
-  /** A refilled replica loses its snapshots, and the simulator's small logs need no fault for that. */
+  /**
+   * A refilled replica loses its snapshots, and the simulator's small logs need no fault for that.
+   */
   private boolean hasRefilledMajoritySince(int site, long startNanos) {
     return refillNanos.rowMap().entrySet().stream()
         .filter(row -> row.getKey().site() == site)
-        .anyMatch(row -> row.getValue().values().stream().filter(nanos -> nanos >= startNanos).count() > 1);
+        .anyMatch(
+            row ->
+                row.getValue().values().stream().filter(nanos -> nanos >= startNanos).count() > 1);
   }
 
   /** The interval keeps the open and the abandoned snapshots below the site's limit. */
@@ -126,7 +132,8 @@ final class SnapshotChecker {
                   request instanceof Request.Query || request instanceof Request.Count;
               if (readsIndex && keys.stream().anyMatch(history::mayBeErased)) {
                 scheduleRead();
-              } else if (client.hasKeptAllNodesSince(read.startNanos()) && !hasRefilledMajoritySince(read.site(), read.startNanos())) {
+              } else if (client.hasKeptAllNodesSince(read.startNanos())
+                  && !hasRefilledMajoritySince(read.site(), read.startNanos())) {
                 throw createViolation("expired without a fault: " + failure);
               }
             }

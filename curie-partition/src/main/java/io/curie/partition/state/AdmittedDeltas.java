@@ -216,6 +216,11 @@ final class AdmittedDeltas {
     merge(() -> true);
   }
 
+  /** Returns the keys that {@link #merge} takes next, without those of unloaded deltas. */
+  List<RecordKey> listNextKeys(int limit) {
+    return deltasByKey.keySet().stream().limit(limit).toList();
+  }
+
   List<Delta> getDeltas(RecordKey key) {
     return deltasByKey.getOrDefault(key, List.of());
   }

@@ -11,6 +11,7 @@ import io.curie.records.PlannedChange;
 import io.curie.records.RecordStore;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -26,6 +27,11 @@ import org.jspecify.annotations.Nullable;
 final class ChangePlanner {
   /** The heap that decoded values take, as a multiple of their encoding. */
   private static final int EXPANSION_FACTOR = 8;
+
+  private static final int MAX_LOADED_KEY_COUNT = 128;
+
+  /** Reading fewer records takes less time than waiting for another thread. */
+  private static final int MIN_LOADED_KEY_COUNT = 4;
 
   /** The deltas and the effect of a write, or its rejection, or neither if it was not evaluated. */
   record Evaluation(
@@ -74,6 +80,9 @@ final class ChangePlanner {
   private final PlanPool.Slot<MergePlan> mergeSlot = new PlanPool.Slot<>();
   private @Nullable RecordKey mergeKey;
 
+  /** The number of merges that the last {@link #loadNextRecords} still covers. */
+  private int checkedKeyCount;
+
   ChangePlanner(RecordStore records, int partition, Predicate<WriteId> hasOutcome) {
     this.hasOutcome = hasOutcome;
     this.records = records;
@@ -115,12 +124,12 @@ final class ChangePlanner {
   /**
    * Like {@link #planWrite}, for the next {@code deltas} of {@code key}.
    *
-   * @param deltaReader reads a key's next deltas again, so that a waiting task does not hold them
+   * @param admission has the deltas again, so that a waiting task does not hold them
    */
   boolean planMerge(
       RecordKey key,
       List<Delta> deltas,
-      Function<RecordKey, List<Delta>> deltaReader,
+      AdmittedDeltas admission,
       PlanPool pool,
       Runnable onPlanned) {
     var id = new MergeId(deltas);
@@ -128,6 +137,7 @@ final class ChangePlanner {
       return true;
     }
     mergeKey = key;
+    checkedKeyCount = Math.max(0, checkedKeyCount - 1);
     // A small cached record needs no plan, so it is read only once, by its merge.
     int cachedBytes = records.getCachedBytes(partition, key);
     if (cachedBytes >= 0
@@ -136,14 +146,43 @@ final class ChangePlanner {
       mergeSlot.clear();
       return true;
     }
+    if (checkedKeyCount == 0
+        && !records.isInMemoryForUpdate(partition, key)
+        && !loadNextRecords(admission, onPlanned)) {
+      return false;
+    }
     CrdtRecord before = records.getForUpdate(partition, key);
     if (!isLargeMerge(before, deltas, pool)) {
       mergeSlot.setPlan(id, new MergePlan(before, deltas, null));
       return true;
     }
     pool.computePlan(
-        mergeSlot, id, () -> createMergeTask(key, deltaReader.apply(key)), _ -> null, onPlanned);
+        mergeSlot, id, () -> createMergeTask(key, admission.getDeltas(key)), _ -> null, onPlanned);
     return false;
+  }
+
+  /**
+   * Returns true if the next merges need not wait. Otherwise {@code onLoaded} runs later. A {@link
+   * CommandLoader} misses their records if the replica applies entries long after their arrival.
+   */
+  private boolean loadNextRecords(AdmittedDeltas admission, Runnable onLoaded) {
+    List<RecordKey> keys = admission.listNextKeys(MAX_LOADED_KEY_COUNT);
+    checkedKeyCount = keys.size() + 1;
+    List<RecordKey> missingKeys = records.listKeysOnDisk(partition, keys);
+    if (missingKeys.size() < MIN_LOADED_KEY_COUNT) {
+      return true;
+    }
+    // The second of this call's end and the load's end finds it set.
+    var hasOneEnded = new AtomicBoolean();
+    records.loadForUpdate(
+        partition,
+        missingKeys,
+        () -> {
+          if (hasOneEnded.getAndSet(true)) {
+            onLoaded.run();
+          }
+        });
+    return hasOneEnded.getAndSet(true);
   }
 
   /** Must precede each merge. A read may merge any key while another one is being planned. */

@@ -201,7 +201,7 @@ public final class PartitionState implements PartitionView {
         (key, keyDeltas) -> {
           isAwaitingPlan =
               mayMergeInAnyOrder()
-                  && !planner.planMerge(key, keyDeltas, admittedDeltas::getDeltas, pool, onPlanned);
+                  && !planner.planMerge(key, keyDeltas, admittedDeltas, pool, onPlanned);
           return !isAwaitingPlan;
         });
   }

@@ -22,10 +22,13 @@ import io.curie.records.RecordStore;
 import io.curie.runtime.Tuning;
 import io.curie.runtime.Worker;
 import io.curie.storage.MemoryStorage;
+import io.curie.storage.StoreStatistics;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -35,8 +38,9 @@ final class ChangePlannerTest implements ReplicaListener {
   private static final int REMOTE_ACTOR = 17;
   private static final RecordKey KEY = RecordKey.of("cases", "case");
 
-  private final RecordStore records =
-      new RecordStore(new MemoryStorage().openStore(Runnable::run), 1 << 16);
+  private final MemoryStorage storage = new MemoryStorage();
+  private final Queue<Runnable> storeTasks = new ArrayDeque<>();
+  private final RecordStore records = new RecordStore(storage.openStore(storeTasks::add), 1 << 16);
   private final PartitionState state = new PartitionState(records, 0, 1, Tuning.DEFAULT, this);
   private final Queue<Runnable> workerTasks = new ArrayDeque<>();
   private final PlanPool pool =
@@ -120,6 +124,43 @@ final class ChangePlannerTest implements ReplicaListener {
     assertThat(state.continueCommand(() -> true, pool, () -> {})).isOne();
     assertThat(state.hasRemainingWork()).isFalse();
     assertThat(getCount()).isOne();
+  }
+
+  @Test
+  void admissionThatNoEntryHasLoadedReadsItsRecordsOnOtherThreads() {
+    storage.setReadSlow(true);
+    Mutation mutation = Mutation.of(Update.builder().set("status", "open").build());
+    List<byte[]> entries = new ArrayList<>();
+    for (int sequence = 1; sequence <= 300; sequence++) {
+      var entry = new ByteWriter().writeVarLong(2).writeVarLong(2);
+      RecordKey.of("cases", "case-" + sequence).encode(entry);
+      CrdtRecord.EMPTY.evaluate(mutation, null, new Dot(REMOTE_ACTOR, sequence), 0).encode(entry);
+      entries.add(entry.toByteArray());
+    }
+    state.apply(new Command.StageDeltas(new DeltaRun(REMOTE_ACTOR, 1, entries), 0));
+    advance(2);
+
+    var loadCount = new AtomicInteger();
+    var mergedCounts =
+        new ArrayList<>(
+            List.of(state.continueCommand(() -> true, pool, loadCount::incrementAndGet)));
+    while (state.hasRemainingWork()) {
+      runStoreTasks();
+      assertThat(loadCount).hasValue(mergedCounts.size());
+      mergedCounts.add(state.continueCommand(() -> true, pool, loadCount::incrementAndGet));
+    }
+
+    assertThat(mergedCounts).containsExactly(0, 128, 128, 44);
+    List<StoreStatistics> statistics = new ArrayList<>();
+    records.getStore().readStatistics(statistics::add);
+    runStoreTasks();
+    assertThat(statistics.getFirst().loads().blockingRecordReadCount()).isZero();
+  }
+
+  private void runStoreTasks() {
+    while (!storeTasks.isEmpty()) {
+      storeTasks.remove().run();
+    }
   }
 
   @Override
