@@ -100,16 +100,16 @@ final class AscendingCursor implements PostingCursor {
       if (!hasNextLeafBelow(bound)) {
         return postingCount;
       }
-      int lastIndex = leaves.find(bound);
+      LeafList.Span inner =
+          leaves.countPostings(
+              leafIndex + 1,
+              leaves.find(bound),
+              stopFlags,
+              partitions,
+              view.tagStates().publishedPartitions());
+      postingCount += inner.postingCount();
+      leafIndex = inner.endIndex();
       postings = null;
-      // A leaf's total saves the cache miss on its counts by partition.
-      while (++leafIndex < lastIndex && !leaves.get(leafIndex).mayHaveFlags(stopFlags)) {
-        Leaf leaf = leaves.get(leafIndex);
-        postingCount +=
-            selectsAll && !leaf.mayHaveFlags(Posting.TAGS)
-                ? leaf.getPostingCount()
-                : view.countPostings(leafIndex, partitions);
-      }
     }
   }
 

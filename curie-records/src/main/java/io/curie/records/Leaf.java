@@ -186,6 +186,15 @@ final class Leaf {
     rejection = newRejection;
   }
 
+  int getFlags() {
+    return flags;
+  }
+
+  /** See {@link PartitionCounts#addToTotals}. */
+  long[] addToTotals(long[] totals) {
+    return PartitionCounts.addToTotals(totals, counts);
+  }
+
   int getPostingCount() {
     return postingCount;
   }

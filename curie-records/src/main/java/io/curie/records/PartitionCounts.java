@@ -70,12 +70,48 @@ final class PartitionCounts {
   static int sum(int[] cells, BitSet partitions, BitSet publishedPartitions) {
     int postingCount = 0;
     for (int cell : cells) {
-      int partition = cell >>> Short.SIZE;
-      int tag = getTag(cell);
-      if (partitions.get(partition) && (tag == 0 || publishedPartitions.get(partition))) {
-        postingCount += tag == Posting.PENDING_REMOVAL ? -(cell & COUNT_MASK) : cell & COUNT_MASK;
-      }
+      postingCount += getSign(cell, partitions, publishedPartitions) * (cell & COUNT_MASK);
     }
     return postingCount;
+  }
+
+  /**
+   * Adds {@code cells} to {@code totals}, and returns that or a longer copy. A total has an empty
+   * cell in its upper half, and the count in its lower half.
+   */
+  static long[] addToTotals(long[] totals, int[] cells) {
+    long[] result = totals;
+    for (int cell : cells) {
+      long emptyTotal = (long) (cell & ~COUNT_MASK) << Integer.SIZE;
+      int index = Arrays.binarySearch(result, emptyTotal);
+      index = index < 0 ? -index - 1 : index;
+      if (index == result.length || result[index] >> Integer.SIZE != emptyTotal >> Integer.SIZE) {
+        result = Arrays.copyOf(result, result.length + 1);
+        System.arraycopy(result, index, result, index + 1, result.length - 1 - index);
+        result[index] = emptyTotal;
+      }
+      result[index] += cell & COUNT_MASK;
+    }
+    return result;
+  }
+
+  /** Like {@link #sum(int[], BitSet, BitSet)}, for the result of {@link #addToTotals}. */
+  static long sumTotals(long[] totals, BitSet partitions, BitSet publishedPartitions) {
+    long postingCount = 0;
+    for (long total : totals) {
+      int sign = getSign((int) (total >> Integer.SIZE), partitions, publishedPartitions);
+      postingCount += (long) sign * (int) total;
+    }
+    return postingCount;
+  }
+
+  /** Returns what each posting of {@code cell} adds to a count of {@code partitions}. */
+  private static int getSign(int cell, BitSet partitions, BitSet publishedPartitions) {
+    int partition = cell >>> Short.SIZE;
+    int tag = getTag(cell);
+    if (!partitions.get(partition) || (tag != 0 && !publishedPartitions.get(partition))) {
+      return 0;
+    }
+    return tag == Posting.PENDING_REMOVAL ? -1 : 1;
   }
 }

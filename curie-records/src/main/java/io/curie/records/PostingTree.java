@@ -451,6 +451,7 @@ final class PostingTree {
     if (!leaf.equals(current)) {
       leaves.set(leafIndex, leaf);
     }
+    leaves.invalidateGroup(leafIndex);
     if (leaf.getFirstChangePosition() < 0) {
       changedLeaves.put(position, leaves.getLowerBound(leafIndex));
       oldestPosition = Math.min(oldestPosition, position);

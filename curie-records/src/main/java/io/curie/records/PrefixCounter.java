@@ -88,14 +88,15 @@ final class PrefixCounter {
     if (!leaves.startsBelow(firstIndex + 1, prefixEnd)) {
       return firstIndex;
     }
-    int lastIndex = leaves.find(prefixEnd);
-    int leafIndex = firstIndex;
-
-    while (leafIndex < lastIndex && !leaves.get(leafIndex).mayHaveFlags(stopFlags)) {
-      pendingCount += leaves.get(leafIndex++).getPostingCount();
-    }
-
-    return leafIndex;
+    LeafList.Span inner =
+        leaves.countPostings(
+            firstIndex,
+            leaves.find(prefixEnd),
+            stopFlags,
+            leaves.getPartitions(),
+            view.tagStates().publishedPartitions());
+    pendingCount += inner.postingCount();
+    return inner.endIndex();
   }
 
   /** Returns false if it has counted nothing, because the leaf needs a cursor. */

@@ -64,6 +64,8 @@ final class PostingTreeTest {
       maxLeafCount = Math.max(maxLeafCount, tree.getView().leaves().size());
       verifyRandomRange(tree.getView(), model);
       verifyRandomRange(snapshot, snapshotModel);
+      verifyGroupCounts(tree.getView(), model);
+      verifyGroupCounts(snapshot, snapshotModel);
       if (random.nextInt(8) == 0) {
         snapshot.close();
         if (random.nextBoolean()) {
@@ -78,6 +80,40 @@ final class PostingTreeTest {
       }
     }
     assertThat(tree.getView().leaves().size()).isLessThan(maxLeafCount / 2);
+  }
+
+  @Test
+  void groupsCountTagsOnlyOfPublishedPartitions() {
+    maxTermLength = 12;
+    openTree(64, 40_000);
+    for (int step = 0; step < 3000; step++) {
+      applyRandomChange(100);
+    }
+    List<Posting> removed = model.stream().filter(_ -> random.nextBoolean()).toList();
+    BitSet all = tree.getView().leaves().getPartitions();
+    tree.getView().tagStates().preparingPartitions().or(all);
+    removed.forEach(posting -> tree.applyChange(posting.withTag(Posting.PENDING_REMOVAL)));
+    assertThat(tree.getView().leaves().size()).isGreaterThan(2 * LeafGroup.LEAF_COUNT);
+    verifyGroupCounts(tree.getView(), model);
+
+    tree.getView().tagStates().publishedPartitions().set(1);
+    removed.stream().filter(posting -> posting.getPartition() == 1).forEach(model::remove);
+
+    verifyGroupCounts(tree.getView(), model);
+  }
+
+  /** The first count marks the groups, the second sums them, and the third finds the sums. */
+  private static void verifyGroupCounts(PostingView view, NavigableSet<Posting> expected) {
+    for (long mask : new long[] {0b1111, 0b0110, 0b1111}) {
+      BitSet selected = BitSet.valueOf(new long[] {mask});
+      LeafList.Span span =
+          view.leaves()
+              .countPostings(
+                  0, view.leaves().size(), 0, selected, view.tagStates().publishedPartitions());
+      assertThat(span.postingCount())
+          .isEqualTo(
+              expected.stream().filter(posting -> selected.get(posting.getPartition())).count());
+    }
   }
 
   @Test
