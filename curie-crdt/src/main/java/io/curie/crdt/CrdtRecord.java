@@ -305,10 +305,7 @@ public final class CrdtRecord {
       long restartSequence,
       VersionVector sequences) {
     if (mutation instanceof Mutation.Recorded recorded) {
-      List<Delta> deltas =
-          evaluateAll(
-              recorded.mutation(), context, firstDot, timestampMillis, restartSequence, sequences);
-      return RecordedWrite.appendDelta(recorded, this, deltas, timestampMillis, sequences);
+      return RecordedWrite.evaluateWrite(recorded, this, context, firstDot, timestampMillis, restartSequence, sequences, null);
     }
     if (mutation instanceof Mutation.Revert revert) {
       return RevertPlan.fromBytes(revert.plan()).listDeltas(this, firstDot, timestampMillis);

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One immutable entry of a record's history, as the write's site has created it. It travels as the
@@ -36,20 +37,32 @@ public record RecordedWrite(
   private static final byte[] ENTRY_KEY = {EntryKey.HISTORY};
   private static final long ORDER_MASK = (1L << 48) - 1;
 
-  /** Returns the {@code deltas} of a write to {@code before}, followed by that of its history. */
-  static List<Delta> appendDelta(
+  /**
+   * Implements {@link CrdtRecord#evaluateAll}: returns the deltas of a write to {@code before},
+   * followed by that of its history.
+   *
+   * @param scratch saves allocations, and neither {@code before} nor the result borrows it
+   */
+  public static List<Delta> evaluateWrite(
       Mutation.Recorded mutation,
       CrdtRecord before,
-      List<Delta> deltas,
+      @Nullable ReadContext context,
+      Dot firstDot,
       long timestampMillis,
-      VersionVector appliedSequences) {
+      long restartSequence,
+      VersionVector appliedSequences,
+      @Nullable RecordBuffer scratch) {
+    List<Delta> deltas =
+        before.evaluateAll(
+            mutation.mutation(), context, firstDot, timestampMillis, restartSequence, appliedSequences);
     if (deltas.isEmpty()) {
       return deltas;
     }
     Dot last = deltas.getLast().getDot();
     var dot = new Dot(last.actor(), last.sequence() + 1);
     VersionVector sequences = appliedSequences.including(dot);
-    CrdtRecord after = before.applyAll(deltas);
+    CrdtRecord after = before.applyAll(deltas, scratch);
+    SlotTablePool tables = scratch == null ? new SlotTablePool() : scratch.tables;
     WriteEffect effect = WriteEffect.compute(before, after, deltas);
     Operation operation;
     if (mutation.mutation() instanceof Mutation.Revert) {
@@ -67,7 +80,7 @@ public record RecordedWrite(
             mutation.retentionDays(),
             mutation.author(),
             operation,
-            effect.getSizeBytes() > MAX_EFFECT_BYTES ? new byte[0] : effect.toBytes(sequences));
+            effect.getSizeBytes() > MAX_EFFECT_BYTES ? new byte[0] : effect.toBytes(sequences, tables));
     List<Delta> allDeltas = new ArrayList<>(deltas);
     allDeltas.add(write.toDelta(dot));
     return allDeltas;
@@ -101,9 +114,17 @@ public record RecordedWrite(
     return RecordedWriteCodec.decode(reader);
   }
 
-  /** Returns the row of a delta that {@link Delta#isHistory}. */
-  public static CrdtRecord convertToRow(Delta delta) {
-    return CrdtRecord.EMPTY.rewrite(delta);
+  /** Returns the row of a delta that {@link Delta#isHistory}. It may borrow {@code output}. */
+  public static CrdtRecord convertToRow(Delta delta, RecordBuffer output) {
+    SlotTablePool tables = output.tables;
+    SlotTable table =
+        tables.openTable(Fragment.EMPTY, /* tracksFlags= */ false).appendEntries(delta.listEntries());
+    VersionVector frontier = VersionVector.EMPTY.including(delta.getDot());
+    CrdtRecord row =
+        CrdtRecord.EMPTY.createSuccessor(
+            frontier, table, SuppressedEntries.NONE, delta.getFieldMask(), output);
+    tables.releaseTable(table);
+    return row;
   }
 
   /** Is the inverse of {@link #convertToRow}. */

@@ -26,9 +26,10 @@ record WriteEffect(List<Entry> before, List<Entry> after, List<byte[]> clearedPr
   /** Compares only the parts of the two records that {@code deltas} name. */
   static WriteEffect compute(CrdtRecord oldRecord, CrdtRecord newRecord, List<Delta> deltas) {
     // A discard, and the removal of one, can change the visible entries anywhere in its field.
-    boolean hasDiscards =
-        !oldRecord.getSuppressedEntries().isEmpty()
-            || deltas.stream().anyMatch(delta -> delta.hasKind(EntryKey.RESOLUTION));
+    boolean hasDiscards = !oldRecord.getSuppressedEntries().isEmpty();
+    for (Delta delta : deltas) {
+      hasDiscards |= delta.hasKind(EntryKey.RESOLUTION);
+    }
     List<byte[]> prefixes = new ArrayList<>();
     List<byte[]> clearedPrefixes = new ArrayList<>();
     for (Delta delta : deltas) {
@@ -87,10 +88,10 @@ record WriteEffect(List<Entry> before, List<Entry> after, List<byte[]> clearedPr
   }
 
   /** {@code sequences} must cover the dot of each entry. */
-  byte[] toBytes(VersionVector sequences) {
+  byte[] toBytes(VersionVector sequences, SlotTablePool tables) {
     var writer = new ByteWriter((int) getSizeBytes());
-    Fragments.encodeList(before, sequences, writer);
-    Fragments.encodeList(after, sequences, writer);
+    Fragments.encodeList(before, sequences, writer, tables);
+    Fragments.encodeList(after, sequences, writer, tables);
     return writer
         .writeList(clearedPrefixes, (prefix, output) -> output.writeBytes(prefix))
         .toByteArray();

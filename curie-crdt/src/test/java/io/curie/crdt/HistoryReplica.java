@@ -1,5 +1,7 @@
 package io.curie.crdt;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.HistoryEntry;
@@ -44,7 +46,9 @@ final class HistoryReplica {
             replica.sequences)) {
       replica.receive(delta);
       if (delta.isHistory()) {
-        RecordedWrite write = RecordedWrite.fromRow(RecordedWrite.convertToRow(delta));
+        CrdtRecord row = RecordedWrite.convertToRow(delta, new RecordBuffer());
+        assertThat(row.toBytes()).isEqualTo(CrdtRecord.EMPTY.rewrite(delta).toBytes());
+        RecordedWrite write = RecordedWrite.fromRow(row);
         writesById.put(write.getId(), write);
       }
     }

@@ -2,6 +2,7 @@ package io.curie.records;
 
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
+import io.curie.protocol.ByteWriter;
 import io.curie.storage.KeyRange;
 import io.curie.storage.Store;
 import io.curie.storage.StoreCursor;
@@ -69,7 +70,7 @@ public final class HistoryRows {
   }
 
   public static void put(Store store, int partition, RecordKey rowKey, CrdtRecord row) {
-    store.put(StoreTable.RECORDS, RecordKeys.encode(partition, rowKey), DeltaChain.encodeRow(row));
+    store.put(StoreTable.RECORDS, RecordKeys.encode(partition, rowKey), DeltaChain.encodeRow(row, new ByteWriter(row.getSizeBytes() + 8)), /* isAbsent= */ false);
   }
 
   public static void delete(Store store, int partition, RecordKey rowKey) {

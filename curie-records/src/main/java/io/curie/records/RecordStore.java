@@ -43,6 +43,7 @@ public final class RecordStore {
   private final RecordBuffer evaluationBuffer = new RecordBuffer();
   private final RecordBuffer afterBuffer = new RecordBuffer();
   private final RecordBuffer readBuffer = new RecordBuffer();
+  private final RecordBuffer historyBuffer = new RecordBuffer();
 
   /** {@code cacheBytes} bounds the heap that cached records and indexes use together. */
   public RecordStore(Store store, long cacheBytes) {
@@ -79,6 +80,10 @@ public final class RecordStore {
   /** Returns the key in {@link StoreTable#METADATA} of the row for {@link #installRevision}. */
   public static byte[] getRevisionKey(int partition) {
     return Revision.encodeKey(partition);
+  }
+
+  public RecordBuffer getHistoryBuffer() {
+    return historyBuffer;
   }
 
   public Store getStore() {

@@ -3,6 +3,7 @@ package io.curie.partition.history;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Delta;
 import io.curie.crdt.Dot;
+import io.curie.crdt.RecordBuffer;
 import io.curie.crdt.RecordDiff;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.RecordedWrite;
@@ -67,6 +68,11 @@ public final class HistoryLog implements HistoryView {
     }
   }
 
+  /** Returns the shard's memory for the history of one write. */
+  public RecordBuffer getScratch() {
+    return records.getHistoryBuffer();
+  }
+
   public Saved save() {
     return new Saved(firstDay, listGaps());
   }
@@ -93,7 +99,7 @@ public final class HistoryLog implements HistoryView {
   public void addDelta(RecordKey key, Delta delta) {
     RecordedWrite write = RecordedWrite.fromDelta(delta);
     RecordKey rowKey = HistoryRows.getRowKey(key, write.getId());
-    HistoryRows.put(store, partition, rowKey, RecordedWrite.convertToRow(delta));
+    HistoryRows.put(store, partition, rowKey, RecordedWrite.convertToRow(delta, getScratch()));
     index.addRow(store, rowKey, delta.getDot(), write);
     firstDay = Math.min(firstDay, HistoryIndex.getDay(write.getExpiryMillis()));
     listener.onRowChanged(rowKey);
