@@ -305,7 +305,8 @@ public final class CrdtRecord {
       long restartSequence,
       VersionVector sequences) {
     if (mutation instanceof Mutation.Recorded recorded) {
-      return RecordedWrite.evaluateWrite(recorded, this, context, firstDot, timestampMillis, restartSequence, sequences, null);
+      return RecordedWrite.evaluateWrite(
+          recorded, this, context, firstDot, timestampMillis, restartSequence, sequences, null);
     }
     if (mutation instanceof Mutation.Revert revert) {
       return RevertPlan.fromBytes(revert.plan()).listDeltas(this, firstDot, timestampMillis);

@@ -54,7 +54,12 @@ public record RecordedWrite(
       @Nullable RecordBuffer scratch) {
     List<Delta> deltas =
         before.evaluateAll(
-            mutation.mutation(), context, firstDot, timestampMillis, restartSequence, appliedSequences);
+            mutation.mutation(),
+            context,
+            firstDot,
+            timestampMillis,
+            restartSequence,
+            appliedSequences);
     if (deltas.isEmpty()) {
       return deltas;
     }
@@ -80,7 +85,9 @@ public record RecordedWrite(
             mutation.retentionDays(),
             mutation.author(),
             operation,
-            effect.getSizeBytes() > MAX_EFFECT_BYTES ? new byte[0] : effect.toBytes(sequences, tables));
+            effect.getSizeBytes() > MAX_EFFECT_BYTES
+                ? new byte[0]
+                : effect.toBytes(sequences, tables));
     List<Delta> allDeltas = new ArrayList<>(deltas);
     allDeltas.add(write.toDelta(dot));
     return allDeltas;
@@ -118,7 +125,9 @@ public record RecordedWrite(
   public static CrdtRecord convertToRow(Delta delta, RecordBuffer output) {
     SlotTablePool tables = output.tables;
     SlotTable table =
-        tables.openTable(Fragment.EMPTY, /* tracksFlags= */ false).appendEntries(delta.listEntries());
+        tables
+            .openTable(Fragment.EMPTY, /* tracksFlags= */ false)
+            .appendEntries(delta.listEntries());
     VersionVector frontier = VersionVector.EMPTY.including(delta.getDot());
     CrdtRecord row =
         CrdtRecord.EMPTY.createSuccessor(

@@ -70,7 +70,11 @@ public final class HistoryRows {
   }
 
   public static void put(Store store, int partition, RecordKey rowKey, CrdtRecord row) {
-    store.put(StoreTable.RECORDS, RecordKeys.encode(partition, rowKey), DeltaChain.encodeRow(row, new ByteWriter(row.getSizeBytes() + 8)), /* isAbsent= */ false);
+    store.put(
+        StoreTable.RECORDS,
+        RecordKeys.encode(partition, rowKey),
+        DeltaChain.encodeRow(row, new ByteWriter(row.getSizeBytes() + 8)),
+        /* isAbsent= */ false);
   }
 
   public static void delete(Store store, int partition, RecordKey rowKey) {

@@ -165,6 +165,27 @@ final class HistoryScenarioTest {
   }
 
   @Test
+  void restoreOfABackupWithAGapDoesNotGiveItUp() {
+    Backups.Image originBackup = loseOriginAfterCatchUp(/* hasUnsentWrite= */ true);
+    var backups = new Backups(sites.cluster, new AdminCalls(sites.cluster));
+    Backups.Image incompleteBackup = backups.createBackup(1);
+    sites.isolate(1);
+    sites.cluster.wipeSite(1);
+    sites.cluster.getNodes(1).forEach(SimulatedNode::start);
+    backups.restore(1, incompleteBackup);
+    sites.heal();
+    sites.runSeconds(10);
+
+    backups.restore(0, originBackup);
+    SiteOperations.retireFormerIncarnations(sites.cluster, 0);
+    SiteOperations.retireFormerIncarnations(sites.cluster, 1);
+
+    for (int site = 0; site < 3; site++) {
+      assertThat(awaitHistory(site, "hot")).hasSize(151);
+    }
+  }
+
+  @Test
   void sitesAgreeOnWhatRemainsOfARetiredOrigin() {
     loseOriginAfterCatchUp(/* hasUnsentWrite= */ true);
 

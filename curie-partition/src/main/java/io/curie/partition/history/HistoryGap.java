@@ -6,14 +6,10 @@ import io.curie.protocol.Encoded.Fixed;
 
 /**
  * The deltas of {@code actor} in ({@code afterSequence}, {@code lastSequence}], whose history a
- * partition may lack because a catch-up has applied them.
- *
- * @param isRestored whether only restores have applied them, with the history that their backups
- *     had
+ * partition may lack because a catch-up or a restore has applied them.
  */
 @Encoded
-public record HistoryGap(
-    @Fixed int actor, long afterSequence, long lastSequence, boolean isRestored) {
+public record HistoryGap(@Fixed int actor, long afterSequence, long lastSequence) {
   boolean contains(Dot dot) {
     return dot.actor() == actor && dot.sequence() > afterSequence && dot.sequence() <= lastSequence;
   }

@@ -117,8 +117,7 @@ public final class HistoryLog implements HistoryView {
                   : new HistoryGap(
                       actor,
                       Math.max(gap.afterSequence(), filledGap.lastSequence()),
-                      gap.lastSequence(),
-                      gap.isRestored()));
+                      gap.lastSequence()));
     }
   }
 
@@ -169,14 +168,13 @@ public final class HistoryLog implements HistoryView {
   }
 
   /** Follows the admission of a catch-up, which has moved the applied sequences. */
-  public void recordCatchUp(VersionVector before, VersionVector after, boolean isRestore) {
+  public void recordCatchUp(VersionVector before, VersionVector after) {
     for (int position = 0; position < after.size(); position++) {
       int actor = after.getActor(position);
       if (after.get(actor) > before.get(actor)) {
         HistoryGap gap = gapsByActor.get(actor);
         long afterSequence = gap == null ? before.get(actor) : gap.afterSequence();
-        boolean isRestored = isRestore && (gap == null || gap.isRestored());
-        gapsByActor.put(actor, new HistoryGap(actor, afterSequence, after.get(actor), isRestored));
+        gapsByActor.put(actor, new HistoryGap(actor, afterSequence, after.get(actor)));
       }
     }
     byte[] prefix = index.startKey('x').toByteArray();

@@ -19,10 +19,16 @@ public sealed interface HistoryMessage extends PartitionMessage {
    * Asks for the items of {@code gap} from {@code position} on.
    *
    * @param acceptsPartial whether a site with an overlapping gap must send what it has
+   * @param isFinal whether such an answer must wait until the site can get no further item
    */
   @Encoded
   @Tag(0)
-  record Pull(int partition, HistoryGap gap, HistoryIndex.Position position, boolean acceptsPartial)
+  record Pull(
+      int partition,
+      HistoryGap gap,
+      HistoryIndex.Position position,
+      boolean acceptsPartial,
+      boolean isFinal)
       implements HistoryMessage {}
 
   /**

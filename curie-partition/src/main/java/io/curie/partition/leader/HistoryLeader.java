@@ -137,6 +137,9 @@ final class HistoryLeader {
     if (state.getDeltas().getAppliedSequences().get(gap.actor()) < gap.lastSequence()) {
       return; // This leader has not applied all that its predecessor has reported.
     }
+    if (pull.acceptsPartial() && pull.isFinal() && !state.getClosedActors().contains(gap.actor())) {
+      return; // A restore or a rejoin may still add rows here, which the sender would then miss.
+    }
     if (!pull.acceptsPartial() && state.getHistory().listGaps().stream().anyMatch(gap::overlaps)) {
       link.send(new HistoryMessage.Refusal(pull));
     } else if (state.getHistory().isEmpty()) {

@@ -18,9 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fills one {@link HistoryGap}, with one request at a time. Any site without an overlapping gap can
- * send all of it. If there is none, as after the loss of its origin, the union of what all sites
- * have is all that exists, once the origin is retired and so can be neither restored nor salvaged.
- * Nothing here is stored, so the next leader starts the gap again.
+ * send all of it. If there is none, as after the loss of its origin, it takes the union of what all
+ * sites have. It repeats that, and ends the gap, once the origin is retired and so can be neither
+ * restored nor salvaged. Nothing here is stored, so the next leader starts the gap again.
  */
 final class HistoryPull {
   /** Proposes a command, and runs {@code onApplied} unless the leadership ends first. */
@@ -52,6 +52,7 @@ final class HistoryPull {
   /** The incarnations that have sent all of their partial items. */
   private final Set<Integer> drainedActors = new HashSet<>();
 
+  private boolean isFinalUnion;
   private Position position = Position.START;
 
   /** The incarnation that has sent the partial items before {@link #position}, or else null. */
@@ -103,20 +104,32 @@ final class HistoryPull {
         return;
       }
     }
-    if (sources.size() < peers.size() || !(isOriginRetired || gap.isRestored())) {
-      nextPollNanos = refusingSites.isEmpty() ? Long.MIN_VALUE : getNowNanos() + REFUSAL_NANOS;
-      refusingSites.clear();
+    if (sources.size() == peers.size() && pullUnion(sources, isOriginRetired)) {
       return;
+    }
+    nextPollNanos = refusingSites.isEmpty() ? Long.MIN_VALUE : getNowNanos() + REFUSAL_NANOS;
+    refusingSites.clear();
+  }
+
+  /** Takes the next step of the union. Returns false if that must wait for the retirement. */
+  private boolean pullUnion(List<PeerLink> sources, boolean isOriginRetired) {
+    if (isOriginRetired && !isFinalUnion) {
+      isFinalUnion = true;
+      drainedActors.clear();
+      position = Position.START;
     }
     for (PeerLink link : sources) {
       int actor = Objects.requireNonNull(link.getStatus()).actor();
       if (!drainedActors.contains(actor)) {
         sendRequest(link, actor);
-        return;
+        return true;
       }
     }
-    nextPollNanos = Long.MAX_VALUE;
-    proposer.propose(new Command.AddHistory(List.of(), gap), () -> {});
+    if (isFinalUnion) {
+      nextPollNanos = Long.MAX_VALUE;
+      proposer.propose(new Command.AddHistory(List.of(), gap), () -> {});
+    }
+    return isFinalUnion;
   }
 
   private boolean hasAppliedGap(PeerLink link) {
@@ -132,7 +145,7 @@ final class HistoryPull {
       position = Position.START;
     }
     partialActor = nextPartialActor;
-    request = new HistoryMessage.Pull(partition, gap, position, partialActor != null);
+    request = new HistoryMessage.Pull(partition, gap, position, partialActor != null, isFinalUnion);
     sourceSite = link.getSite();
     sendNanos = getNowNanos();
     nextPollNanos = sendNanos + timeoutNanos;

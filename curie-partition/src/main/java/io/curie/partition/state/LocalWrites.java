@@ -240,7 +240,14 @@ final class LocalWrites {
     try {
       written =
           planned.getDeltas(
-              () -> createEvaluator().evaluateMutation(before, mutation, context, timestampMillis, state.getHistory().getScratch()));
+              () ->
+                  createEvaluator()
+                      .evaluateMutation(
+                          before,
+                          mutation,
+                          context,
+                          timestampMillis,
+                          state.getHistory().getScratch()));
     } catch (CurieException rejection) {
       purges.purgeIfErased(key, before);
       return rejection;

@@ -574,7 +574,7 @@ public final class PartitionState implements PartitionView {
     listener.onCatchUpAdmitting();
     VersionVector sequences = deltas.getAppliedSequences();
     rows.admit(admitted.id());
-    history.recordCatchUp(sequences, deltas.getAppliedSequences(), admitted.isRestore());
+    history.recordCatchUp(sequences, deltas.getAppliedSequences());
     // A pin has every delta of its epochs, so any others are of a rolled-back site's other branch.
     dropUnapplied(deltas.listActorsStagedWithin(admitted.vectorAfter()));
     feed.publish();

@@ -20,9 +20,14 @@ record WriteEvaluator(Dot dot, long restartSequence, VersionVector sequences) {
 
   /** As above, with memory of the calling thread for a write with history. */
   List<Delta> evaluateMutation(
-      CrdtRecord record, Mutation mutation, @Nullable ReadContext context, long timestampMillis, RecordBuffer scratch) {
+      CrdtRecord record,
+      Mutation mutation,
+      @Nullable ReadContext context,
+      long timestampMillis,
+      RecordBuffer scratch) {
     return mutation instanceof Mutation.Recorded recorded
-        ? RecordedWrite.evaluateWrite(recorded, record, context, dot, timestampMillis, restartSequence, sequences, scratch)
+        ? RecordedWrite.evaluateWrite(
+            recorded, record, context, dot, timestampMillis, restartSequence, sequences, scratch)
         : evaluateMutation(record, mutation, context, timestampMillis);
   }
 }
