@@ -25,6 +25,7 @@ import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -243,7 +244,7 @@ public final class Exporter {
     scanPages(
         positions,
         records -> {
-          var text = new StringBuilder();
+          var text = new StringJoiner("");
           for (RecordData data : records) {
             RecordContent content = data.decodeContent();
             var base =
@@ -253,7 +254,7 @@ public final class Exporter {
                     data.context(),
                     selection,
                     CellDigests.create(origin, data.key(), content, format));
-            text.append(
+            text.add(
                 switch (format) {
                   case CSV -> layout.formatRecord(data.key(), content, base);
                   case JSONL -> RecordJson.format(data.key(), content, base) + "\n";

@@ -94,7 +94,8 @@ final class RecordJson {
           if (key != null) {
             json.writeStringField(KEY, key);
           }
-          writeMember(FIELDS, fields, json);
+          json.writeFieldName(FIELDS);
+          writeNested(fields, json);
           if (!types.isEmpty()) {
             writeMember(TYPES, types, json);
           }
@@ -231,6 +232,20 @@ final class RecordJson {
       parent = (Map<String, Object>) parent.computeIfAbsent(name, _ -> new LinkedHashMap<>());
     }
     parent.put(path.segments().getLast(), value);
+  }
+
+  /** Writes a {@link Value}, or a map that {@link #addNested} has filled. */
+  private static void writeNested(Object member, JsonGenerator json) throws IOException {
+    if (member instanceof Map<?, ?> members) {
+      json.writeStartObject();
+      for (Map.Entry<?, ?> child : members.entrySet()) {
+        json.writeFieldName((String) child.getKey());
+        writeNested(child.getValue(), json);
+      }
+      json.writeEndObject();
+    } else {
+      JsonValues.write((Value) member, json);
+    }
   }
 
   private static void writeMember(String name, Map<String, Object> members, JsonGenerator json)
