@@ -82,9 +82,22 @@ and its buffer variant spent 14% of the loaders' time in JNI, half of it on stat
 
 With cached data (2 sites of one node, 100,000 records, the registry's mix at 9,000/s), a node made 72 hand-offs a second, and its loaders took under 0.015 cores beside the shard's 0.31. No run compared that with the earlier build.
 
+### One loader, and two ways to name its keys
+
+Release 0.2.0 had four classes that loaded rows before their use.
+
+| Class in 0.2.0 | Now |
+| --- | --- |
+| `Prefetcher`, with its cache `LoadedValues` | Deleted. `RowLoader` loads keys. |
+| `ReadAhead` | Deleted. `RowLoader` loads ranges. |
+| `CommandLoader` | Lists the keys that a log entry will read, and passes them to `RowLoader` through `Store.load`. It has no thread, queue or cache, and calls no engine. It stays in the partition module, because storage must not know the commands. |
+| `NonBlockingReader` | Finds the keys of a step that cannot list them in advance, and passes them to `RowLoader` through `Store.load` and `Store.loadRange`. It remembers which keys it has asked for, but holds no row. |
+
+So `RowLoader` is the only class that reads the live store on another thread, holds the results and invalidates them. Moving the other two into it would delete no code.
+Replacing `CommandLoader` by `NonBlockingReader` is not possible, because applying an entry cannot be aborted. The reverse would need [a prefetch for each caller](#reads-whose-keys-are-not-known-in-advance).
+
 ### Not done
 
-- `CommandLoader` and `NonBlockingReader` remain, as clients that find the keys: the first knows the commands, and the second repeats steps whose keys are not known in advance. Neither reads or caches a row itself, so merging them into the loader would remove no code.
 - The shard still applies a loaded row's deltas. A loader could decode the row, if the record cache refused a result whose key was written meanwhile.
 - The end of a checkpoint drops all loaded rows, so the shard reads a few of them again, from the block cache.
 
