@@ -9,10 +9,9 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
-import java.nio.ByteBuffer;
 
 /**
- * Allocates buffers in huge pages outside the heap. The JDK's allocators would touch the memory,
+ * Allocates memory in huge pages outside the heap. The JDK's allocators would touch the memory,
  * and thereby map it in small pages, before madvise(2) could be called.
  */
 final class NativeMemory {
@@ -27,9 +26,12 @@ final class NativeMemory {
 
   private NativeMemory() {}
 
-  /** Returns an uninitialized buffer, which is freed when it is garbage collected. */
+  /**
+   * Returns uninitialized memory, which is freed when it is garbage collected. Its pages become
+   * resident on first use. The alignment wastes up to one huge page, so allocate few large regions.
+   */
   @SuppressWarnings("restricted")
-  static ByteBuffer allocate(int byteCount) {
+  static MemorySegment allocate(long byteCount) {
     long alignedBytes = Math.ceilDiv(byteCount, HUGE_PAGE_BYTES) * HUGE_PAGE_BYTES;
     MemorySegment address;
     try {
@@ -41,7 +43,7 @@ final class NativeMemory {
     if (address.equals(MemorySegment.NULL)) {
       throw new OutOfMemoryError("cannot allocate byteCount=" + byteCount + " of native memory");
     }
-    return address.reinterpret(byteCount, Arena.ofAuto(), NativeMemory::free).asByteBuffer();
+    return address.reinterpret(byteCount, Arena.ofAuto(), NativeMemory::free);
   }
 
   private static void free(MemorySegment address) {

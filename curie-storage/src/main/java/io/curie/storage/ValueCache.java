@@ -1,5 +1,6 @@
 package io.curie.storage;
 
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -27,6 +28,9 @@ public final class ValueCache {
 
   /** Allocated on first use. Those from {@link #heapSlabCount} on are in native memory. */
   private final ByteBuffer[] slabs;
+
+  /** One allocation for all native slabs, because malloc would leave a gap before each. */
+  private final MemorySegment nativeRegion;
 
   private final int heapSlabCount;
   private final int slabBytes;
@@ -64,6 +68,10 @@ public final class ValueCache {
     int nativeSlabCount = (int) (nativeBytes >> Slab.OFFSET_BITS);
     heapSlabCount = (int) Math.max(MIN_SLAB_COUNT - nativeSlabCount, heapBytes / slabBytes);
     slabs = new ByteBuffer[heapSlabCount + nativeSlabCount];
+    nativeRegion =
+        nativeSlabCount == 0
+            ? MemorySegment.NULL
+            : NativeMemory.allocate((long) nativeSlabCount << Slab.OFFSET_BITS);
     slots =
         new long[Math.clamp(2 * heapBytes / expectedEntryBytes / SET_SIZE, 1, 1 << 26) * SET_SIZE];
     slabNumber = slabs.length;
@@ -271,8 +279,11 @@ public final class ValueCache {
   }
 
   private void allocateSlab(int index) {
+    long nativeOffset = (long) (index - heapSlabCount) << Slab.OFFSET_BITS;
     slabs[index] =
-        index < heapSlabCount ? ByteBuffer.allocate(slabBytes) : NativeMemory.allocate(slabBytes);
+        index < heapSlabCount
+            ? ByteBuffer.allocate(slabBytes)
+            : nativeRegion.asSlice(nativeOffset, slabBytes).asByteBuffer();
   }
 
   /** Returns the first valid slot from {@code fromIndex} that may belong to {@code hash}, or -1. */
