@@ -43,6 +43,12 @@ record Launcher(DevDirectory directory) {
           "-XX:+UnlockExperimentalVMOptions",
           "-XX:G1NewSizePercent=15");
 
+
+  // These shorten the pauses, but cause full collections in a small heap.
+  private static final List<String> LARGE_HEAP_OPTIONS =
+      List.of("-XX:MaxTenuringThreshold=0", "-XX:G1EagerReclaimRemSetThreshold=0");
+  private static final int MIN_LARGE_HEAP_MEBIBYTES = 6 << 10;
+
   private static final List<String> PROXY_JVM_OPTIONS =
       List.of("-Xmx128m", "-Xmn16m", "-XX:MaxDirectMemorySize=2g", "-XX:+UseSerialGC");
 
@@ -102,6 +108,9 @@ record Launcher(DevDirectory directory) {
     options.add("-XX:ActiveProcessorCount=" + (state.shape().shardCount() + 1));
     if (extraOptions.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
       options.addAll(COLLECTOR_OPTIONS);
+      if (state.options().heapMebibytes() >= MIN_LARGE_HEAP_MEBIBYTES) {
+        options.addAll(LARGE_HEAP_OPTIONS);
+      }
       // Collector threads that share a core spin while they wait for each other.
       options.add("-XX:ParallelGCThreads=" + state.shape().shardCount());
       if (System.getProperty("os.name").equals("Linux")) {
