@@ -5,7 +5,7 @@
 [Value files](value-layout.md), the [row loader](reads-from-disk.md), binary [backups](backups.md) and [index builds](index-builds.md) on other threads were designed for 30 million records a node, but had run with at most 5 million.
 [sizing.md](../docs/sizing.md) has the current figures. This entry has what the first runs at full size showed, and what each change gained.
 
-All figures are single runs on 8 cores of a virtual machine, which also ran the clients. Its other 24 cores and its disk were busy with builds and tests, and the host took up to 0.8 of the 8 cores.
+Unless stated otherwise, all figures are single runs on 8 cores of a virtual machine, which also ran the clients. Its other 24 cores and its disk were busy with builds and tests, and the host took up to 0.8 of the 8 cores.
 The large table has records of 1,700 bytes, because 30 million of 2 KB did not fit the disk.
 
 ## Bulk load
@@ -52,9 +52,71 @@ With skewed keys, windows of 10 s had a write p99 from 5.5 ms, when the machine 
 | A young generation of 4% instead of 15% | 23; 18. Pauses were still 8 to 20 ms, and five times as frequent. |
 | ZGC | 23; 17, while the host took 0.8 cores |
 
-A second load, followed by 18 minutes at the peak, gave the figures of sizing.md. Twice the peak with skewed keys had a write p99 of 24 ms in one run and 41 in the other. The process grew from 1.5 GiB beyond its heap and cache after the first load to 3.2 GiB after the second run. Its native caches fill slowly, but a leak was not ruled out.
+A second load, followed by 18 minutes at the peak, gave the figures of sizing.md. Twice the peak with skewed keys had a write p99 of 24 ms in one run and 41 in the other. The process grew from 1.5 GiB beyond its heap and cache after the first load to 3.2 GiB after the second run. [That is no leak](#native-memory).
 
 The experiments differ by less than the machine's noise, so no option was changed.
+
+### Thirty minutes
+
+A third load, of commit c7358cb6, was followed by 15 minutes at the peak with skewed keys and 15 with uniform keys, in one process. None of the 25.6 million requests failed, and `curie verify` then passed with 31.3 million records.
+The shards read 1,600 records themselves. This time the node and its clients had 7 cores, on a machine with a load average of 70 to 120. Two profiles of the heap ran in the first minutes, and a second, small node at idle priority in the last 13.
+
+| Keys | p99 of writes, reads and pages, ms | Median window of 10 s | Best window | Time in pauses |
+| --- | --- | --- | --- | --- |
+| Skewed | 34, 22, 46 | 25, 15, 32 | 9, 4, 6 | 0.6% |
+| Uniform | 66, 54, 90 | 50, 42, 65 | 8, 5, 8 | 0.7% |
+
+That tail is mostly the machine's. By `/proc/PID/task/*/schedstat`, the shards ran for 1.9 cores and waited for 1.6 with skewed keys. In a later sample with uniform keys they ran for 1.4 and waited for 4.1.
+The cores were still a fifth idle or more. The kernel had `sched_autogroup_enabled`, under which idle-priority work of another session competes as an equal; that this caused the waits is a guess.
+
+### Pauses
+
+The node's own part of the tail is the young collection: 20 ms every 4 s. The log of its phases showed two costs that small heaps do not have.
+
+- G1 checked the remembered sets of about 1,000 slabs in every pause, on one thread, to free dead ones early. Most pauses freed none.
+- The survivors are mostly changes of the 750,000 index leaves, and buffers that live until the checkpoint. Nearly all survive a second pause too, so they were copied and found by their cards twice.
+
+| Median young pause, uniform keys | Before, 15 minutes | With both options, 72 s |
+| --- | --- | --- |
+| Checking slabs, which `G1EagerReclaimRemSetThreshold=0` removes | 3.5 ms | 0 |
+| Copied bytes, which `MaxTenuringThreshold=0` lowers | 34 MB | 20 MB |
+| Scanned cards, which both lower | 35,000 | 22,000 |
+| Pause without old regions | 19.5 ms | 14.1 ms |
+
+The rows of phases include mixed pauses only in the first column, so they overstate the second option a little. No gain in p99 could be shown on that machine.
+
+Both options are bad for a small heap. Two sites of one node with 400 MiB ran a load, the mix and a heal. They had no full collection in two runs with the old options, 5 with the second option, 4 with both, and 0 and 3 with the first.
+So the options apply only from `-Xmx6g` on. With 8 GiB, a load and a restore of 5 million records had neither a full collection nor an evacuation failure.
+
+## Native memory
+
+`jcmd PID System.native_heap_info` separates what malloc has handed out from what it holds. The node had 8,192 MiB each of heap and cache.
+
+| MiB | End of the load | After 15 minutes at the peak | After 28 minutes |
+| --- | --- | --- | --- |
+| Resident | 17,981 | 19,047 | 19,080 |
+| Allocated by malloc | 8,788 | 9,166 | 9,179 |
+| Free in malloc's arenas | 1,692 | 1,696 | 1,684 |
+| The JVM's own, without the heap | 377 | 410 | 415 |
+
+**Nothing leaks.** The allocated bytes rose once, by 360 MiB in the fourth minute, and then stayed. The resident size grew because the free 1.7 GiB were touched bit by bit: it was 19,229 MiB at the end of the run, and could have reached 19,470.
+Most of that was alignment: each of 1,490 cache slabs came from `aligned_alloc` with 2 MiB, which leaves a gap before it, and RocksDB's blocks moved through the gaps.
+A shard's slabs are now one allocation. After a load of 5 million records, which fills them, the arenas had 133 MiB free instead of about 1,500. The resident size after a long run at full size was not measured again.
+
+`curie dev` limits malloc to two arenas, and `curie server` does not. The small node of the next section had 64, and a cache of 512 MiB. Its resident size stopped at 264 MiB beyond heap and cache once the block cache was full, and grew by 8 MiB in the last 10 minutes.
+
+## Steady state of the value files
+
+At full size, 32 minutes at the peak grew the value files from 43,400 to 48,000 MiB, with 1.3 million more records. No file reached 40% garbage, and the disk had no room to go on until one did.
+So one shard with 150,000 records of 2 KB ran 2,500 edits a second with uniform keys for 25 minutes. That is 25 edits per record, or about 20 hours of the peak at full size.
+
+| Minute | 1 | 3 | 5 | 6 | 7 to 25 |
+| --- | --- | --- | --- | --- | --- |
+| Value files, MiB | 243 | 294 | 373 | 295 | 305 to 378, with no trend |
+| Disk writes in that minute, MiB | | 298 | 347 | 484 | 245 to 423 |
+
+The files peak at about 1.6 times their live bytes, as [designed](value-layout.md#what-remains), and the collector keeps up. The final comparison found no wrong record. The machine ran out of memory once and stalled all processes for 19 s, which failed 13,000 requests.
+With uniform keys, the files of a bulk load all reach the threshold at about the same time. The effect of that first collection on the p99 at full size is not measured.
 
 ## Scans
 
@@ -65,6 +127,7 @@ The experiments differ by less than the machine's noise, so no option was change
 | The sweep of a full sync loads only keys, and a join into an empty record computes no field mask | Together: 72 s instead of 83 for 6 million. The sweep had read every value file again, which was 14% of the node's CPU. |
 | A table's indexes share one pass if they start together | Three indexes of 6 million restored records took 15 s. Before, with 3 shards, none of three was ready after about 20 s with 3 million. |
 | `ParallelScan` reads 16 segments instead of 8 | An export rose from 120,000 records/s to 145,000. A page is loaded and then rendered, so 8 segments left 1.6 cores idle. The command itself takes 3 of the 8 cores. |
+| An export writes a record's fields as they come, instead of sorting them into an object, and joins a page's rows once | The command took 23.4 µs per record instead of 26.0, in one run each over 5 million records. |
 | Verification, backups and index builds read on threads of low priority | No gain in p99 could be shown. Kept, because 16 streams of a backup otherwise queue before the reads of queries and leaf merges. |
 | Half the share for an index build's reads | Reverted. The p99 stayed at 23 to 33 ms, against 30 to 40, and the build was unfinished after 190 s. That run read its records from the disk, and the first one mostly did not. |
 
@@ -72,6 +135,7 @@ An index build still triples the p99. Its scan allocates three times as much as 
 Over half of that is `DeltaChain.decode` and `ValueFile.readValue` each creating the record's bytes once. A record that is a view of a reused buffer would avoid both.
 
 A restore cost the node about 52 µs per record before the change to the sweep, and the command 18. It joins each row three times: in the command for the digest, in the gateway to refuse a malformed row, and in the replica.
+A later profile of 5 million records, on the busy machine, had 54 µs in the node and 22 in the command, and was flat. The replica's join took 15% of the node, the gateway's check 8%, checkpoints 16%, the log 8%, the sweep with its reads 6%, and the compilers 8%.
 300 MB/s of backup files would be 290,000 records/s, or 28 µs on 8 cores for everything. That needs a replica to adopt the backup's compressed values, without the log.
 
 ## Refill
@@ -82,7 +146,7 @@ So one shard receives about 110 MB/s. Whether a node with 6 shards and its own c
 
 ## Not built: dropping a table that has records
 
-[index-builds.md](index-builds.md#not-built-dropping-a-table-that-has-records) has the requirement. The smallest design found:
+This was dropped from 0.3.0, because it could not be modelled and simulated in the time that was left. [index-builds.md](index-builds.md#not-built-dropping-a-table-that-has-records) has the requirement. The smallest design found:
 
 1. Each partition of the dropping site writes its applied sequences to an internal record, as `BranchHistory` does. Streams, catch-ups, backups and salvages then carry the drop without a change.
 2. Each site's leader sweeps the table by logged steps, as `FloorPruner` does, and removes the entries that those sequences cover. No delta and no tombstone crosses a link.

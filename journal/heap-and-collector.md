@@ -126,7 +126,7 @@ A pause is mostly a fixed cost: 4.2 ms with 48 MiB of young space. Three changes
 runs at nice 10; the compilers join it after 40 s of work instead of 60, since they have half as much; and the heap is touched in advance only
 with `-Xms`, because G1 grows it during a pause.
 
-Marking starts at a [fixed occupancy](caches-and-followers.md#marking).
+Marking starts at a [fixed occupancy](caches-and-followers.md#marking). A heap of 6 GiB or more has [two more options](full-size-node.md#pauses).
 
 ### After a bulk load
 

@@ -11,8 +11,8 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 
 /**
- * Allocates memory in huge pages outside the heap. The JDK's allocators would touch the memory,
- * and thereby map it in small pages, before madvise(2) could be called.
+ * Allocates memory in huge pages outside the heap. The JDK's allocators would touch the memory, and
+ * thereby map it in small pages, before madvise(2) could be called.
  */
 final class NativeMemory {
   private static final long HUGE_PAGE_BYTES = 2 << 20;

@@ -43,7 +43,6 @@ record Launcher(DevDirectory directory) {
           "-XX:+UnlockExperimentalVMOptions",
           "-XX:G1NewSizePercent=15");
 
-
   // These shorten the pauses, but cause full collections in a small heap.
   private static final List<String> LARGE_HEAP_OPTIONS =
       List.of("-XX:MaxTenuringThreshold=0", "-XX:G1EagerReclaimRemSetThreshold=0");
