@@ -34,7 +34,7 @@ final class KeyFilter {
     private long keyCount;
 
     Bits(int capacity) {
-      words = NativeMemory.allocate(capacity / Long.BYTES * Long.BYTES).asByteBuffer();
+      words = NativeMemory.allocate(capacity - capacity % Long.BYTES).asByteBuffer();
       for (int offset = 0; offset < words.capacity(); offset += Long.BYTES) {
         words.putLong(offset, 0);
       }
