@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class SlowStoreTest {
   @Test
@@ -54,6 +55,21 @@ final class SlowStoreTest {
   @Test
   void longerWriteBacklogFailsNoRequest() {
     verifyBacklog(2000, 3.5);
+  }
+
+  /** About one seed in six fails. */
+  @Test
+  @ExpectedToFail(
+      value = "a follower's refill shrinks the write buffer of a leader whose store is too slow",
+      withExceptions = AssertionError.class)
+  void longerWriteBacklogFailsNoRequestInAnyRun() {
+    for (int seed = 1; seed <= 60; seed++) {
+      ScriptedCluster sites = createSlowSite(seed);
+      List<Response> responses = scheduleWrites(sites, 2000);
+      verifyReadsAndEpochs(sites, 3.5);
+      sites.cluster.awaitResponses();
+      assertThat(responses).hasOnlyElementsOfType(Response.Written.class);
+    }
   }
 
   @Test
