@@ -79,6 +79,10 @@ An independent test then ran one job in two sites of a split, which our property
 `FormerCounter` now takes the union of the runs that the resets have observed. The same test found a record that both sites had created, of which the revert kept one half.
 A property test with a concurrent job found three more such cases in 3,000 seeds, such as a counter left at 0 and an empty record that vanished.
 
+Another independent test reverted one job after another in two sites at once. Each site restored every hidden copy of a value, so the copies doubled: after 14 jobs a record of one field had 395 KB, and a revert took 5 s.
+The planner now restores one of the writes that have the same entries and time. Comparing single values would have split concurrent objects that share a member. Our test of that found a second bug:
+two adds of one set element gave a delta with a repeated key, and the revert threw. An element is now restored once.
+
 Subtractions are idempotent increments whose id is that of the write. A concurrent assignment in another site is lowered by them. Giving each of a job's increments a run of its own would fix that, and would grow the record with each one.
 
 ## Cost
@@ -91,11 +95,28 @@ with and without history in turn, for 12 s each. All nodes and the client shared
 | 2 sites of 1 node | 95, 99 µs; 133, 130, 138 µs | 1.38 | 24; 70 kB | 2.7; 8.1 | 0.16; 0.32 kB |
 | 2 sites of 3 nodes | 247, 258 µs; 450, 405 µs | 1.7 | 57; 189 kB | 8.7; 22 | 1.6; 3.0 kB |
 
-In a profile of 530 samples in the smaller cluster, `RecordedWrite.appendDelta` had 10% and `HistoryLog.addDelta` 11%. We have tried none of these remedies:
+We repeated the second row at 0.3.0's code, on three cores that the six nodes and the client shared, with 3,000 records and 100 s of warm-up. One remedy has been tried since:
 
-- `appendDelta` applies the deltas to a copy of the record, and the write then applies them again. That copy is 16% of the allocation. Computing the effect after the real apply would save it.
-- Each replica stores a row, an index row and a feed entry for each write, while it merges a hot record's writes in its cache. One index row and one feed entry for a run of sequences would remove most of two of the three.
-- `convertToRow` builds a whole `CrdtRecord` only to encode it, which is 6% of the allocation.
+| | Without history | With history | With the shard's buffers reused |
+| --- | --- | --- | --- |
+| Allocation per write | 57 kB | 188 kB | 135 kB |
+| Server CPU per write | 240, 244 µs | Not measured in that cluster | 431, 415 µs |
+
+So the ratio is **1.75, and the target is missed**. Before the change, another cluster gave 362 and 562 µs, which is 1.55, but its JIT was less warm. The CPU gain of the reuse is therefore not shown.
+A pair of runs with the profiler had 284 and 471 µs. These parts of the 187 µs between them are inclusive samples:
+
+| Part | µs |
+| --- | --- |
+| Checkpoints of 19.8 instead of 8.4 store writes | 32 |
+| RocksDB's flushes and compactions, and the collector of value files | 44 |
+| Computing the entry in the three replicas of its site | 28 |
+| Adding the row, its index row and its feed entry in all six replicas | 27 |
+| Garbage collection | 14 |
+
+Without history, the writes to a hot record merge in the cache and hardly reach the disk. With history, each one is a new row in six replicas, so the rows and the store's work on them alone add 103 µs, and the target allows 114 in all. Two remedies remain untried:
+
+- One index row and one feed entry for a run of sequences would remove up to two of the three store writes. It changes the stored layout and the pull.
+- Computing the effect after the real apply would save the second apply. With the reused buffers, that is a smaller gain than we first thought.
 
 For tables without history, `StreamCostBenchmark 3 12 15000` allocated 41,045 bytes per request before the feature and 41,261 after it (means of three runs, +0.5%).
 Its CPU time varied from 161 to 226 µs, which hides any difference.

@@ -47,7 +47,11 @@ record RevertPlan(
   record Removal(byte[] key, Dot dot, int ordinal) {}
 
   /** For a counter, {@code key} is that of its slot, and {@code value} the amount to assign. */
-  record Restoration(byte[] key, byte[] value, Dot dot, long timestampMillis) {}
+  record Restoration(byte[] key, byte[] value, Dot dot, long timestampMillis) {
+    boolean isElement() {
+      return getKind(this) == EntryKey.ELEMENT;
+    }
+  }
 
   /**
    * Adds the floor {@code key}, or if there is an {@code incrementId} the amount {@code value} to
@@ -98,7 +102,7 @@ record RevertPlan(
     // With its former time, a restored value is not displayed in place of a concurrent edit.
     Map<Stamp, List<Restoration>> timedRestorations = new TreeMap<>();
     for (Restoration restoration : restorations) {
-      if (getKind(restoration) == EntryKey.ELEMENT) {
+      if (restoration.isElement()) {
         added.add(createEntry(restoration, stamp));
       } else {
         var former = new Stamp(restoration.dot(), restoration.timestampMillis());

@@ -16,12 +16,15 @@ import io.curie.protocol.HistoryEntry.Operation;
 import io.curie.protocol.Response;
 import io.curie.protocol.RevertResult;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -237,6 +240,7 @@ public final class RevertPlanner {
 
   private @Nullable RevertPlan createPlan() {
     revertedSlots.forEach(this::planSlot);
+    removeRestoredCopies();
     counterWrites.forEach(this::planCounter);
     boolean deletesRecord = record.isPresent() && !isPresent && removesAllFields();
     if (deletesRecord) {
@@ -274,13 +278,40 @@ public final class RevertPlanner {
     List<Entry> removed = Slot.subtract(current, reverted);
     List<Entry> restored = Slot.subtract(reverted, current);
     removed.forEach(this::addRemoval);
-    for (Entry entry : restored) {
+    // All adds of an element become one.
+    boolean isElement = key[WriteEffect.findPathLength(key)] == EntryKey.ELEMENT;
+    for (Entry entry :
+        isElement && !restored.isEmpty() ? List.of(Collections.max(restored)) : restored) {
       addRestoration(key, entry.readValue().readRaw(entry.valueLength()), entry.stamp());
     }
     if (!removed.isEmpty() || !restored.isEmpty()) {
       guardedKeys.add(key);
       dependsOnAbsence |= current.isEmpty();
     }
+  }
+
+  /**
+   * Concurrent reverts each restore a copy of a write, with its time. Restoring all copies would
+   * double them with each job. Only whole writes are compared, since an object's members share a
+   * dot.
+   */
+  private void removeRestoredCopies() {
+    record RestoredEntry(ByteBuffer key, ByteBuffer value, long timestampMillis) {}
+    NavigableMap<Dot, Set<RestoredEntry>> entriesByDot = new TreeMap<>();
+    for (Restoration each : restorations) {
+      if (!each.isElement()) {
+        entriesByDot
+            .computeIfAbsent(each.dot(), _ -> new HashSet<>())
+            .add(
+                new RestoredEntry(
+                    ByteBuffer.wrap(each.key()),
+                    ByteBuffer.wrap(each.value()),
+                    each.timestampMillis()));
+      }
+    }
+    Set<Set<RestoredEntry>> keptWrites = new HashSet<>();
+    entriesByDot.descendingMap().values().removeIf(entries -> !keptWrites.add(entries));
+    restorations.removeIf(each -> !each.isElement() && !entriesByDot.containsKey(each.dot()));
   }
 
   /**

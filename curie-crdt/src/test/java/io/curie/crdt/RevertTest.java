@@ -9,6 +9,7 @@ import io.curie.protocol.FieldPath;
 import io.curie.protocol.RevertResult;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -72,6 +73,35 @@ final class RevertTest {
           assertThat(second.getFields()).isEqualTo(expected);
           assertThat(result.keptFields()).isEmpty();
         });
+  }
+
+  /** Each site restores its own copy of a value, and the next job replaces both. */
+  @Test
+  void repeatedRevertsInTwoSitesDoNotEnlargeTheRecord() {
+    east.update(
+        null,
+        Update.builder()
+            .set("status", "ok")
+            .set("address", Value.from(Map.of("city", "Leeds", "zip", 1)))
+            .add("symptoms", "fever")
+            .increment("visits", 2));
+    Value expected = east.getFields();
+    List<Integer> entryCounts = new ArrayList<>();
+
+    for (int round = 0; round < 6; round++) {
+      east.update(
+          JOB + round,
+          Update.builder().set("status", "bad").unset("address").unset("symptoms").unset("visits"));
+      east.converge(west);
+      east.revert(JOB + round);
+      west.revert(JOB + round);
+      east.converge(west);
+      assertThat(east.getFields()).isEqualTo(expected);
+      assertThat(east.replica.record.hasConflicts()).isFalse();
+      entryCounts.add(east.replica.record.listStoredEntries().size());
+    }
+
+    assertThat(entryCounts).containsOnly(entryCounts.getFirst());
   }
 
   @Test
