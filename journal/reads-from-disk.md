@@ -101,6 +101,24 @@ Replacing `CommandLoader` by `NonBlockingReader` is not possible, because applyi
 - The shard still applies a loaded row's deltas. A loader could decode the row, if the record cache refused a result whose key was written meanwhile.
 - The end of a checkpoint drops all loaded rows, so the shard reads a few of them again, from the block cache.
 
+## A replica with a backlog
+
+An entry's records were loaded when it was appended, but the loader keeps only 8 MiB. A replica that had fallen a few thousand entries behind therefore evicted each row before its turn,
+and read it a second time on the shard's thread, which kept it behind. In bulk edits of cold records on 5 x 9 machines, the shards made 0.28 blocking reads for each loaded row, and up to 6,800 a second.
+
+A group now loads only the 64 entries that follow its applied one. A larger cache would only have moved the limit. With the 26 groups of a production shard, the windows hold under 4 MiB of the registry's records.
+They can still overflow if over about 50 groups of one shard are all behind.
+
+One site of three nodes on three shared cores had 150,000 records, 500 MiB of heap and uniform edits in a closed loop. One node was paused for 10 s of a phase of 24 s. Each build ran once.
+
+| | At the append | Window of 64 |
+| --- | --- | --- |
+| That node's blocking reads | 79,791 | 1,119 |
+| Its loaded rows | 92,981 | 118,349 |
+| The site's operations/s; CPU µs for each | 9,574; 202 | 11,270; 178 |
+
+Without a pause, on two sites of one node, blocking reads fell only from 2.2% to 0.7% of the loads, because a leader's backpressure bounds its own backlog.
+
 ## The periodic flush of indexes
 
 Every five minutes a shard rewrote each changed index block, at up to 1,600 blocks a second. In a large index nearly every block has a change,
@@ -122,7 +140,7 @@ Each shard runs up to eight batches at once.
 | --- | --- |
 | The records of a get, a multi-get or a page | That request |
 | The first and last block of a query's ranges | That query |
-| The record of a write, during its commit; with it, the idempotency record of a write of up to 1 KiB | That log entry, and the later ones of its partition |
+| The record of a write, during its commit or up to 64 entries before its turn; with it, the idempotency record of a write of up to 1 KiB | That log entry, and the later ones of its partition |
 | The records of remote changes, when they are staged; those of a backlog, when they are admitted | The admission, and the later entries |
 | The blocks of an index flush or of a term scan. Other leaves are [merged on another thread](leaf-merges.md). | That step |
 | The next 64 blocks that must leave an index's log | Nothing |

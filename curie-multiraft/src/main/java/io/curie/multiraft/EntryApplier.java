@@ -3,18 +3,25 @@ package io.curie.multiraft;
 import com.google.common.collect.Sets;
 import io.curie.multiraft.ShardState.StoredReplica;
 import io.curie.raft.Entry;
+import io.curie.raft.LogUpdate;
 import io.curie.raft.Raft;
+import io.curie.raft.RaftLog;
 import io.curie.runtime.Clock;
 import io.curie.runtime.work.WorkClass;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Applies one replica's committed entries in slices, and gives their proposers the results. */
 final class EntryApplier<R> {
+  /**
+   * The store keeps a few thousand loaded rows for all groups of a shard. The rows of a longer
+   * backlog would be evicted before their entries' turn, and then be read on the shard's thread.
+   */
+  static final int MAX_LOADED_ENTRY_COUNT = 64;
+
   private record Proposal<R>(long index, long term, ProposalListener<R> listener) {}
 
   private final GroupReplica<R> replica;
@@ -33,6 +40,10 @@ final class EntryApplier<R> {
 
   /** The entry whose load is being started, until that has ended. */
   private @Nullable Entry startingEntry;
+
+  // The range of the entries whose loads have yet to start.
+  private long nextLoadIndex = 1;
+  private long lastLoadIndex;
 
   /** The last entry that had to wait for {@link StateMachine#prepareCommand}. */
   private long preparingIndex;
@@ -57,9 +68,28 @@ final class EntryApplier<R> {
     proposals.add(new Proposal<>(index, raft.getTerm(), listener));
   }
 
-  /** Starts to read from the disk what {@code entries} need. */
-  void loadEntries(List<Entry> entries) {
-    for (Entry entry : entries) {
+  /** Reads from the disk what the entries of {@code update} need, once their turn is near. */
+  void queueLoads(LogUpdate update) {
+    if (!update.entries().isEmpty()) {
+      nextLoadIndex =
+          nextLoadIndex > lastLoadIndex
+              ? update.firstIndex()
+              : Math.min(nextLoadIndex, update.firstIndex());
+      lastLoadIndex = update.getLastIndex();
+      startLoads();
+    }
+  }
+
+  private void startLoads() {
+    if (nextLoadIndex > lastLoadIndex) {
+      return;
+    }
+    RaftLog log = raft.getLog();
+    long startIndex = Math.max(stored.appliedIndex, log.getBaseIndex());
+    lastLoadIndex = Math.min(lastLoadIndex, log.getLastIndex());
+    nextLoadIndex = Math.max(nextLoadIndex, startIndex + 1);
+    while (nextLoadIndex <= Math.min(lastLoadIndex, startIndex + MAX_LOADED_ENTRY_COUNT)) {
+      Entry entry = log.getEntry(nextLoadIndex++);
       if (entry.type() == Entry.Type.COMMAND) {
         // Most loads end during the call, and a first identity hash takes a call into the JVM.
         startingEntry = entry;
@@ -87,6 +117,7 @@ final class EntryApplier<R> {
           return;
         }
         workClass = applyNextEntry();
+        startLoads();
         if (unfinishedClass == null && replica.getStateMachine().hasUnfinishedCommand()) {
           unfinishedClass = workClass;
         }

@@ -503,7 +503,7 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   public long persist(LogUpdate update) {
     if (stateMachine != null) {
       reportTruncatedCommands();
-      applier.loadEntries(update.entries());
+      applier.queueLoads(update);
     }
     return log.appendUpdate(id, update, raft.getLog().getTerm(update.firstIndex() - 1));
   }

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.curie.multiraft.TestCluster.Outcome;
 import io.curie.multiraft.TestNode.DiskImage;
 import io.curie.storage.wal.MemoryDisk;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Queue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -117,6 +119,25 @@ final class GroupHostTest {
     assertThat(waiting.isDone).isFalse();
     first.runNow(() -> pendingLoads.forEach(Runnable::run));
     assertThat(waiting.isSuccess).isTrue();
+  }
+
+  @Test
+  void backlogIsLoadedOnlyShortlyBeforeItIsApplied() {
+    Queue<Runnable> pendingLoads = new ArrayDeque<>();
+    first.stateMachines.get(GROUP).loadExecutor = pendingLoads::add;
+    List<TestCluster.Outcome> outcomes = new ArrayList<>();
+    for (int index = 0; index < 500; index++) {
+      outcomes.add(cluster.propose(first, GROUP));
+    }
+    cluster.runFor(100);
+
+    for (int index = 0; index < outcomes.size(); index++) {
+      assertThat(outcomes.get(index).isDone).isFalse();
+      assertThat(pendingLoads)
+          .hasSize(Math.min(EntryApplier.MAX_LOADED_ENTRY_COUNT, outcomes.size() - index));
+      first.runNow(pendingLoads.remove());
+      assertThat(outcomes.get(index).isSuccess).isTrue();
+    }
   }
 
   @Test
