@@ -32,7 +32,7 @@ It read 5.6 KB per record for one partition, probably because it runs on into th
 - **Garbage is sampled**, with 128 lookups per file. Counting it exactly would need a read of the old pointer for every write.
 - **The collector redirects rows under a lock** that a checkpoint's batch also takes, 256 rows at a time, and keeps their deltas. No value changes, so any flush is still a checkpoint's state.
 - **The list of files is in RocksDB**, in the same batch as the pointers. So a missing file is corruption at the start, and an unlisted one is a crash's leftover.
-- **Old stores need no migration.** No stored record starts with a zero byte, which marks a pointer.
+- **Old stores need no migration.** A pointer starts with the bytes `00 01`, which no earlier row does. The first marker was a zero byte alone, and [broke upgrades](bugs/old-row-read-as-escape.md).
 - **A purge** finds erased records as the rows without a pointer, and searches each file's key index for them. Rewriting every file with any garbage would rewrite the whole shard, since ordinary deletes leave some in all.
   Overwriting the dead bytes in place was rejected: files would no longer be immutable.
 - **Compression** was first LZ4 in pure Java, to avoid another native library. It took 12% of a node's CPU in a load, three quarters of that in a byte-wise copy. It is now zstd, at level -1 in the benchmark and [-3 in the server](full-size-node.md#bulk-load).

@@ -2,43 +2,51 @@ package io.curie.storage;
 
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The location of an entry of a {@link ValueFile}, and the layout of the rows that RocksDB holds
- * for {@link StoreTable#RECORDS}. No record of an earlier format version starts with a zero byte.
+ * for {@link StoreTable#RECORDS}. Earlier format versions stored each value as it is. Such a value
+ * starts with a zero byte if a catch-up created its record, but never with the marker, which would
+ * be an empty record followed by a delta of one byte.
  *
  * <pre>
- * row = (value | 0x00 0x00 value | 0x00 0x01 varlong(fileNumber) varint(offset) varint(length)) suffix*
+ * row    = (value | marker 0x00 value | marker varlong(fileNumber) varint(offset) varint(length)) suffix*
+ * marker = 0x00 0x01
  * </pre>
+ *
+ * @param fileNumber positive
  */
 record ValuePointer(long fileNumber, int offset, int length) {
-  private static final int ESCAPED_TAG = 0;
-  private static final int POINTER_TAG = 1;
+  private static final byte[] MARKER = {0, 1};
+  private static final long NO_FILE = 0;
 
+  /** Escapes a value that starts with the marker, or that a suffix could extend to it. */
   static byte[] encodeInlineRow(byte[] value) {
-    return value.length > 0 && value[0] != 0
-        ? value
-        : new ByteWriter().writeShort(ESCAPED_TAG).writeRaw(value).toByteArray();
+    int commonLength = Math.min(value.length, MARKER.length);
+    return Arrays.equals(value, 0, commonLength, MARKER, 0, commonLength)
+        ? new ByteWriter().writeRaw(MARKER).writeVarLong(NO_FILE).writeRaw(value).toByteArray()
+        : value;
   }
 
   byte[] encodeRow(byte[] suffix) {
-    var writer =
-        new ByteWriter(20 + suffix.length).writeShort(POINTER_TAG).writeVarLong(fileNumber);
+    var writer = new ByteWriter(20 + suffix.length).writeRaw(MARKER).writeVarLong(fileNumber);
     return writer.writeVarInt(offset).writeVarInt(length).writeRaw(suffix).toByteArray();
   }
 
   /** A row's value is that of {@code pointer}, if any, followed by {@code inlineBytes}. */
   record Row(@Nullable ValuePointer pointer, byte[] inlineBytes) {
     static Row decode(byte[] row) {
-      if (row.length == 0 || row[0] != 0) {
+      if (row.length < MARKER.length || row[0] != MARKER[0] || row[1] != MARKER[1]) {
         return new Row(null, row);
       }
-      var reader = new ByteReader(row);
+      var reader = new ByteReader(row, MARKER.length, row.length - MARKER.length);
+      long fileNumber = reader.readVarLong();
       ValuePointer pointer =
-          reader.readShort() == POINTER_TAG
-              ? new ValuePointer(reader.readVarLong(), reader.readVarInt(), reader.readVarInt())
-              : null;
+          fileNumber == NO_FILE
+              ? null
+              : new ValuePointer(fileNumber, reader.readVarInt(), reader.readVarInt());
       return new Row(pointer, reader.readRaw(reader.remaining()));
     }
   }
