@@ -139,4 +139,6 @@ Held multi-gets join the same order. An older claim ends a younger hold, because
 | 2 ms; 100 | 55; 28 | 15; 27 | 14; 22 | 210; 304 |
 | 2 ms; 200 | 2,190; 62 | 50; 87 | 48; 25 | 313; 314 |
 
+Twelve random seeds with 5 to 8 keys and syncs of 10 to 15 ms passed both before and after, so they show nothing. The failing seeds take another course on the new code.
+
 The price is that a multi-get of the hot keys now waits for the older batches, where it used to abort them.

@@ -53,3 +53,18 @@ In `FeedScenarioTest`, 200 waiting consumers cause under 10% more events than on
 | One segment, without contexts | 69,200 | 10,500 |
 | One segment, two fields | 135,700 | 22,100 |
 | Lag p99 at 4,000 operations/s, from a write in either site | 364 ms | 882 ms |
+
+We repeated that at 41958101 on two sites of one node with one shard, 12 partitions and no TLS. The nodes and the client shared three cores of a busy machine, and each figure is one drain of 1 to 3 s.
+
+| Records a second; server CPU for each | Java, 80,000 records | HTTP, 40,000 records, a cold path |
+| --- | --- | --- |
+| One segment | 40,500; 23.6 µs | 16,200; 29.3 µs |
+| Four segments | 57,000; 15.9 µs | 22,400; 25.7 µs |
+| One segment, without contexts | 96,200; 8.2 µs | 22,500; 19.2 µs |
+| One segment, two fields | 153,200; 5.5 µs | 56,600; 7.8 µs |
+| Lag p99 at 3,000 operations/s | 486 ms | 472 ms |
+
+The target of 50,000 records a second for a segment is **met without contexts in Java, and missed with them**. The node then used 0.96 cores, and it has one shard thread. A record with its context takes 15.9 to 23.6 µs,
+against 8.2 without. Through HTTP the node used under half a core, so the rest of each page's time is in the client, which does not overlap it with the next request. Two earlier Java runs in the same cluster gave 18,700 with cold JVMs, and 44,000.
+
+The idle node used 0.029 cores over 20 s, and 0.026 over 31 s with 100 waiting HTTP consumers.
