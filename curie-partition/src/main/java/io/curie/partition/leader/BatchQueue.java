@@ -83,6 +83,7 @@ public final class BatchQueue {
   private final Map<RecordKey, NavigableMap<Long, Entry>> entriesByKey = new HashMap<>();
 
   private final Set<WriteId> awaitedLocks = new HashSet<>();
+  private boolean isClosed;
 
   BatchQueue(Scheduler scheduler, BatchTable table, WriteHolds holds, LockWaiters lockWaiters) {
     this.scheduler = scheduler;
@@ -162,7 +163,9 @@ public final class BatchQueue {
     removeEntry(priority, entry -> attempt.equals(entry.attempt));
   }
 
+  /** A later entry ends by its timeout, because the locks may belong to a replaced state. */
   void close() {
+    isClosed = true;
     List.copyOf(entries.keySet()).forEach(priority -> removeEntry(priority, _ -> true));
   }
 
@@ -193,7 +196,7 @@ public final class BatchQueue {
   }
 
   private void scheduleUpdate() {
-    if (!entries.isEmpty()) {
+    if (!entries.isEmpty() && !isClosed) {
       update.run();
     }
   }

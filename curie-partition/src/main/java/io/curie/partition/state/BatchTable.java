@@ -163,6 +163,10 @@ public final class BatchTable {
     return intents.get(attempt);
   }
 
+  boolean isRestarted(WriteId attempt) {
+    return restarts.containsKey(attempt);
+  }
+
   public boolean hasIntent(WriteId attempt) {
     return intents.containsKey(attempt);
   }

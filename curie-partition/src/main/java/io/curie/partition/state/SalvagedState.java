@@ -69,7 +69,8 @@ public final class SalvagedState {
               return new AttemptStatus(
                   attempt,
                   table.getStatus(attempt),
-                  manifest == null ? 0 : manifest.partitions().size());
+                  manifest == null ? 0 : manifest.partitions().size(),
+                  table.isRestarted(attempt));
             })
         .filter(each -> each.status() != BatchTable.Status.UNKNOWN)
         .toList();

@@ -67,8 +67,14 @@ final class SalvageBatchResolver {
     return statuses.keySet().stream().filter(each -> isCommitted(statuses.get(each))).toList();
   }
 
-  /** Returns whether some partition has committed an attempt, or all have prepared it. */
-  private static boolean isCommitted(List<AttemptStatus> statuses) {
+  /**
+   * Returns whether some partition has committed an attempt, or all have prepared it and one could
+   * still be the first to commit.
+   */
+  static boolean isCommitted(List<AttemptStatus> statuses) {
+    if (statuses.stream().allMatch(AttemptStatus::isRestarted)) {
+      return false;
+    }
     long preparedCount =
         statuses.stream().filter(each -> each.status() == BatchTable.Status.PREPARED).count();
     return statuses.stream()
