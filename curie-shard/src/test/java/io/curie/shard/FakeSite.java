@@ -82,6 +82,7 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
   boolean areLogsFull;
   boolean dropsTermPolls;
   int termScanCount;
+  int heartbeatCount;
 
   /** Whether scans of partition 0 wait, without a refusal. */
   boolean isSystemPartitionStalled;
@@ -428,6 +429,7 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
           return;
         }
       }
+      heartbeatCount += message instanceof RequestMessage.Running ? 1 : 0;
       var writer = new ByteWriter();
       RequestMessageCodec.encode(replaceReply((RequestMessage) message), writer);
       if (!isLive(source.node())

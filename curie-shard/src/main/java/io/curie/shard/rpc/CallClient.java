@@ -255,13 +255,19 @@ public final class CallClient {
     }
   }
 
-  public void onRunning(Address source, long callId) {
-    PendingCall call = pendingCalls.get(callId);
-    if (call != null) {
-      call.silentTickCount = 0;
-      recordActivity(call.peer);
-    } else {
-      environment.network().send(source, new RequestMessage.Cancel(callId));
+  public void onRunning(Address source, List<Long> callIds) {
+    List<Long> endedIds = new ArrayList<>();
+    for (Long callId : callIds) {
+      PendingCall call = pendingCalls.get(callId);
+      if (call != null) {
+        call.silentTickCount = 0;
+        recordActivity(call.peer);
+      } else {
+        endedIds.add(callId);
+      }
+    }
+    if (!endedIds.isEmpty()) {
+      environment.network().send(source, new RequestMessage.Cancel(endedIds));
     }
   }
 

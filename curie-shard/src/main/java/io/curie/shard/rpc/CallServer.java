@@ -6,8 +6,10 @@ import io.curie.runtime.Address;
 import io.curie.runtime.Environment;
 import io.curie.runtime.memory.MemoryLimit;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -155,13 +157,17 @@ public final class CallServer {
   private void sendHeartbeats() {
     isHeartbeatScheduled = false;
     long slowStartNanos = environment.clock().getMonotonicNanos() - CallClient.TICK.toNanos();
+    Map<Address, List<Long>> callIdsByClient = new LinkedHashMap<>();
     for (var entry : startNanosByCall.entrySet()) {
       if (entry.getValue() > slowStartNanos) {
         break;
       }
       RunningCall call = entry.getKey();
-      environment.network().send(call.client(), new RequestMessage.Running(call.callId()));
+      callIdsByClient.computeIfAbsent(call.client(), _ -> new ArrayList<>()).add(call.callId());
     }
+    callIdsByClient.forEach(
+        (client, callIds) ->
+            environment.network().send(client, new RequestMessage.Running(callIds)));
     scheduleHeartbeats();
   }
 }

@@ -4,6 +4,7 @@ import io.curie.protocol.Encoded;
 import io.curie.protocol.Encoded.Fixed;
 import io.curie.protocol.Encoded.Tag;
 import io.curie.runtime.Message;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,9 +50,9 @@ public sealed interface RequestMessage extends Message {
       ReplicaRequest request)
       implements RequestMessage {}
 
-  /** The heartbeat of a slow call. */
+  /** The heartbeat of a client's slow calls. In an overloaded site there are thousands. */
   @Tag(3)
-  record Running(@Fixed long callId) implements RequestMessage {}
+  record Running(List<@Fixed Long> callIds) implements RequestMessage {}
 
   /**
    * Ends a call.
@@ -67,7 +68,7 @@ public sealed interface RequestMessage extends Message {
     }
   }
 
-  /** Answers each {@link Running} of a call that has ended for its client. */
+  /** Answers a {@link Running} with its calls that have ended for their client. */
   @Tag(5)
-  record Cancel(@Fixed long callId) implements RequestMessage {}
+  record Cancel(List<@Fixed Long> callIds) implements RequestMessage {}
 }
