@@ -67,7 +67,7 @@ record ReplicaServer(
       case ReplicaRequest.ReadPage read -> queries.readPage(read, isCancelled, callback);
       case ReplicaRequest.CountMatches count -> queries.countMatches(count, isCancelled, callback);
       case ReplicaRequest.CountSite count -> counter.countSite(count, callback);
-      case ReplicaRequest.FindRoute find -> callback.accept(termDirectory.findRoute(find));
+      case ReplicaRequest.FindRoute find -> termDirectory.findRoute(find, callback);
       case ReplicaRequest.ReadTerms read -> terms.readTerms(read, callback);
       case ReplicaRequest.ReadChanges read -> changes.readChanges(read, callback);
       case ReplicaRequest.ReadHistoryRows read ->

@@ -20,6 +20,8 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Lookups and counts in a site of 30 nodes, of which ten cover all partitions. */
 final class TermDirectoryTest {
@@ -187,9 +189,10 @@ final class TermDirectoryTest {
     assertThat(site.callCount).isLessThanOrEqualTo(2);
   }
 
-  @Test
-  void directoryStaysFreshWhileItsPollsAreSlow() {
-    site.minLatency = Duration.ofMillis(130);
+  @ParameterizedTest(name = "pollMillis={0}")
+  @ValueSource(ints = {260, 380})
+  void lookupsDoNotScatterWhilePollsAreSlow(int pollMillis) {
+    site.minLatency = Duration.ofMillis(pollMillis / 2);
     runLookups(Duration.ofSeconds(2));
     Statistics before = site.getRouter(0).getTermStatistics();
 

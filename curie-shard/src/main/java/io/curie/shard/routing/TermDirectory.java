@@ -13,11 +13,14 @@ import io.curie.shard.rpc.ReplicaSelector;
 import io.curie.shard.rpc.ReplicaSelector.Assignment;
 import io.curie.shard.rpc.SiteClient;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,6 +81,20 @@ public final class TermDirectory {
     }
   }
 
+  private record Lookup(
+      IndexPrefix prefix, int prefixId, long hash, long startNanos, Consumer<ReplicaReply> callback) {
+
+    /**
+     * Returns whether this lookup waits for a poll of {@code subscription}. One poll serves all
+     * lookups, whereas a call from each would keep a slow source overloaded.
+     */
+    boolean awaitsPoll(Subscription subscription) {
+      return subscription.failedPollCount == 0
+          && subscription.scannedPrefixIds.get(prefixId)
+          && subscription.freshUntilNanos <= startNanos;
+    }
+  }
+
   /** All that depends on one filter, so that a late reply cannot affect the next filter. */
   private final class SliceSet {
     final BitSet slices;
@@ -86,6 +103,7 @@ public final class TermDirectory {
     final Map<IndexPrefix, Integer> prefixIds = new HashMap<>();
     final List<Subscription> subscriptions = new ArrayList<>();
     final BitSet unsubscribed = siteClient.getAllPartitions();
+    final Deque<Lookup> waitingLookups = new ArrayDeque<>();
     long scanDeadlineNanos;
 
     SliceSet(BitSet slices) {
@@ -106,17 +124,41 @@ public final class TermDirectory {
       return prefixIds.computeIfAbsent(prefix, _ -> prefixIds.size());
     }
 
-    Route findRoute(IndexPrefix prefix, long hash) {
+    void findRoute(IndexPrefix prefix, long hash, Consumer<ReplicaReply> callback) {
       subscribe(Map.of());
       scanDeadlineNanos = siteClient.getDeadlineNanos(SCAN_IDLE_TIMEOUT);
       int prefixId = getPrefixId(prefix);
       long nowNanos = getNowNanos();
-      BitSet partitions = filter.findPartitions(hash);
+      waitingLookups.add(new Lookup(prefix, prefixId, hash, nowNanos, callback));
+      // A local poll may end during the call, and change the list.
+      List.copyOf(subscriptions)
+          .forEach(subscription -> pollIfDue(subscription, prefix, prefixId, nowNanos));
+      answerLookups();
+    }
+
+    void answerLookups() {
+      while (!waitingLookups.isEmpty()) {
+        Lookup lookup = waitingLookups.element();
+        List<Subscription> awaited = subscriptions.stream().filter(lookup::awaitsPoll).toList();
+        if (!awaited.isEmpty()) {
+          for (Subscription subscription : awaited) {
+            if (!subscription.isPolling && lookup.awaitsPoll(subscription)) {
+              startPoll(subscription, lookup.prefix(), lookup.prefixId(), getNowNanos());
+            }
+          }
+          return;
+        }
+        waitingLookups.remove().callback().accept(createRoute(lookup));
+      }
+    }
+
+    Route createRoute(Lookup lookup) {
+      BitSet partitions = filter.findPartitions(lookup.hash());
       partitions.or(unsubscribed);
       Subscription oldest = null;
       for (Subscription subscription : subscriptions) {
-        if (subscription.scannedPrefixIds.get(prefixId)
-            && nowNanos < subscription.freshUntilNanos) {
+        if (subscription.scannedPrefixIds.get(lookup.prefixId())
+            && lookup.startNanos() < subscription.freshUntilNanos) {
           if (oldest == null || subscription.freshUntilNanos < oldest.freshUntilNanos) {
             oldest = subscription;
           }
@@ -124,14 +166,9 @@ public final class TermDirectory {
           partitions.or(subscription.source.partitions());
         }
       }
-      var route =
-          new Route(partitions, oldest == null ? epochs.getAsOfMillis() : oldest.asOfMillis);
       routeCount++;
       routedPartitionCount += partitions.cardinality();
-      // A local poll may end during the call, and change the list.
-      List.copyOf(subscriptions)
-          .forEach(subscription -> pollIfDue(subscription, prefix, prefixId, nowNanos));
-      return route;
+      return new Route(partitions, oldest == null ? epochs.getAsOfMillis() : oldest.asOfMillis);
     }
 
     void subscribe(Map<Address, BitSet> excluded) {
@@ -153,9 +190,12 @@ public final class TermDirectory {
       }
       long dueNanos =
           subscription.scan == null ? subscription.nextPollNanos : subscription.nextScanNanos;
-      if (nowNanos < dueNanos) {
-        return;
+      if (nowNanos >= dueNanos) {
+        startPoll(subscription, prefix, prefixId, nowNanos);
       }
+    }
+
+    void startPoll(Subscription subscription, IndexPrefix prefix, int prefixId, long nowNanos) {
       subscription.isPolling = true;
       subscription.nextPollNanos = nowNanos + POLL_INTERVAL.toNanos();
       subscription.nextScanNanos =
@@ -181,6 +221,7 @@ public final class TermDirectory {
                 } else {
                   recordFailure(subscription);
                 }
+                answerLookups();
               });
     }
 
@@ -251,9 +292,9 @@ public final class TermDirectory {
   }
 
   /**
-   * Returns a {@link Route} that covers every match older than {@link SiteClient#MAX_STALENESS}.
+   * Calls back with a {@link Route} that covers every match older than {@link SiteClient#MAX_STALENESS}.
    */
-  public ReplicaReply findRoute(ReplicaRequest.FindRoute request) {
+  public void findRoute(ReplicaRequest.FindRoute request, Consumer<ReplicaReply> callback) {
     Environment environment = siteClient.environment();
     int slice = TermFilter.getSlice(request.hash(), environment.cluster().partitionCount());
     if (sliceSet == null || !sliceSet.canServe(slice)) {
@@ -261,11 +302,12 @@ public final class TermDirectory {
       BitSet slices =
           selector.hasLayout() ? selector.getPartitions(environment.address()) : new BitSet();
       if (!slices.get(slice)) {
-        return new Route(siteClient.getAllPartitions(), epochs.getAsOfMillis());
+        callback.accept(new Route(siteClient.getAllPartitions(), epochs.getAsOfMillis()));
+        return;
       }
       sliceSet = new SliceSet(slices);
     }
-    return sliceSet.findRoute(request.prefix(), request.hash());
+    sliceSet.findRoute(request.prefix(), request.hash(), callback);
   }
 
   public Statistics getStatistics() {

@@ -73,6 +73,7 @@ public final class CallClient {
     long nextOpenNanos;
     long lastReceiveNanos;
     boolean isSuspected;
+    boolean hasUnsentCalls;
 
     /** The ticks since its last message during which a call was pending. */
     int silentTickCount;
@@ -190,6 +191,7 @@ public final class CallClient {
       localHandler.execute(
           request, () -> !pendingCalls.containsKey(call.id), reply -> complete(call.id, reply));
     } else if (peer.channelId == NO_CHANNEL || (request.isWrite() && needsConfirmation(peer))) {
+      peer.hasUnsentCalls = true;
       openChannel(peer);
     } else {
       send(call);
@@ -232,6 +234,10 @@ public final class CallClient {
     peer.lastOpenedNanos = peer.lastOpenNanos;
     peer.channelId = opened.channelId();
     peer.isSuspected = false;
+    if (!peer.hasUnsentCalls && !hasServerRestarted) {
+      return;
+    }
+    peer.hasUnsentCalls = false;
     for (PendingCall call : new ArrayList<>(pendingCalls.values())) {
       if (call.peer == peer && !call.isSent) {
         send(call);
