@@ -9,10 +9,11 @@ import io.curie.raft.RaftMessage;
 import io.curie.raft.RaftMessageCodec;
 import io.curie.storage.Store;
 import io.curie.storage.StoreTable;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
 
 /**
  * Applied entries that a member lacks, queued on the leader's disk: those after a snapshot in
@@ -30,6 +31,7 @@ final class LogSpool {
   private final long term;
   private final int chunkBytes;
   private final long startIndex;
+  private final Queue<Integer> unreadChunkSizes = new ArrayDeque<>();
   private long lastIndex;
   private long sizeBytes;
   private long readCount;
@@ -104,15 +106,21 @@ final class LogSpool {
             term, previousIndex, previousTerm, entries, lastIndex, 0, null, /* isDurable= */ false),
         writer);
     sizeBytes += writer.size();
+    unreadChunkSizes.add(writer.size());
     store.put(StoreTable.METADATA, getKey(writeCount++), writer.toByteArray());
     return true;
   }
 
-  /** Passes the next chunks, at most {@code maxCount}, to {@code callback}; none once closed. */
-  void readChunks(int maxCount, Consumer<List<byte[]>> callback) {
-    List<byte[]> keys =
-        LongStream.range(readCount, writeCount).limit(maxCount).mapToObj(this::getKey).toList();
-    readCount += keys.size();
+  /**
+   * Passes the next chunks to {@code callback}: at most {@code maxCount}, and no further one after
+   * {@code maxBytes}. Once closed, it passes none.
+   */
+  void readChunks(int maxCount, long maxBytes, Consumer<List<byte[]>> callback) {
+    List<byte[]> keys = new ArrayList<>();
+    for (long byteCount = 0; !isEmpty() && keys.size() < maxCount && byteCount < maxBytes; ) {
+      byteCount += unreadChunkSizes.remove();
+      keys.add(getKey(readCount++));
+    }
     store.prefetch(
         StoreTable.METADATA,
         keys,

@@ -45,8 +45,8 @@ final class SnapshotChunks {
   }
 
   /**
-   * Reads at most {@code maxCount} chunks, of the state about {@code maxBytes}, and then runs
-   * {@code onRead}. Does nothing if a read is in progress or no chunk is left.
+   * Reads at most {@code maxCount} chunks of about {@code maxBytes}, and then runs {@code onRead}.
+   * Does nothing if a read is in progress or no chunk is left.
    */
   void read(int maxCount, long maxBytes, Listener listener, Runnable onRead) {
     if (isReading || isExhausted()) {
@@ -64,7 +64,8 @@ final class SnapshotChunks {
                 () -> readState(maxCount, maxBytes),
                 finish);
           } else {
-            spool.readChunks(maxCount, chunks -> finish.accept(new ReadResult(chunks, false)));
+            spool.readChunks(
+                maxCount, maxBytes, chunks -> finish.accept(new ReadResult(chunks, false)));
           }
         });
   }

@@ -2,6 +2,7 @@ package io.curie.multiraft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.protocol.ByteWriter;
 import io.curie.storage.StoreTable;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -58,6 +59,30 @@ final class LagSpoolsTest {
     assertThat(hasSpooledChunks(first)).isFalse();
     third.start();
     assertThat(countSnapshots(third)).isEqualTo(1);
+  }
+
+  @Test
+  void largeEntriesRespectTheTransferWindow() {
+    var large = new TestCluster(1, 3);
+    large.setSpooledLogBytes(64 << 20);
+    large.createGroup(GROUP, List.of(0, 1, 2));
+    large.runUntil(1_000, large::isConverged);
+    TestNode leader = large.nodes.getFirst();
+    TestNode follower = large.nodes.getLast();
+    follower.crash(/* mayGarble= */ false);
+    for (long id = 1; id <= 10; id++) {
+      byte[] command = new ByteWriter().writeLong(id).writeRaw(new byte[600 << 10]).toByteArray();
+      leader.runNow(() -> leader.getGroup(GROUP).propose(command, null));
+      large.runFor(200);
+    }
+
+    follower.isBackgroundPaused = true;
+    follower.start();
+    large.runFor(1_000);
+
+    assertThat(large.chunkByteCount).isBetween(1L << 20, 2L << 20);
+    follower.isBackgroundPaused = false;
+    large.runUntil(5_000, large::isConverged);
   }
 
   @Test

@@ -49,6 +49,7 @@ final class TestCluster {
   int minDelayMicros = 100;
   int maxDelayMicros = 500;
   long messageCount;
+  long chunkByteCount;
   long statusRequestCount;
   long commandCount;
 
@@ -245,6 +246,9 @@ final class TestCluster {
   void transmit(TestNode sender, int destination, Message message) {
     int source = sender.id;
     messageCount++;
+    if (message instanceof GroupMessage.SnapshotChunk chunk) {
+      chunkByteCount += chunk.data() == null ? 0 : chunk.data().length;
+    }
     if (message instanceof GroupMessage.Batch batch && batch.statusRequest() != null) {
       statusRequestCount++;
     }

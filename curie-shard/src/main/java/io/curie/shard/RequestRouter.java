@@ -246,7 +246,8 @@ public final class RequestRouter {
       case RequestMessage.Reply reply -> calls.onReply(reply);
       case RequestMessage.Open open -> callServer.onOpen(source, open);
       case RequestMessage.Running running -> calls.onRunning(source, running.callIds());
-      case RequestMessage.Cancel cancel -> cancel.callIds().forEach(callId -> callServer.onCancel(source, callId));
+      case RequestMessage.Cancel cancel ->
+          cancel.callIds().forEach(callId -> callServer.onCancel(source, callId));
       case RequestMessage.Opened opened -> calls.onOpened(source, opened);
     }
   }

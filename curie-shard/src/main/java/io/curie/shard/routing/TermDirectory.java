@@ -82,7 +82,11 @@ public final class TermDirectory {
   }
 
   private record Lookup(
-      IndexPrefix prefix, int prefixId, long hash, long startNanos, Consumer<ReplicaReply> callback) {
+      IndexPrefix prefix,
+      int prefixId,
+      long hash,
+      long startNanos,
+      Consumer<ReplicaReply> callback) {
 
     /**
      * Returns whether this lookup waits for a poll of {@code subscription}. One poll serves all
@@ -292,7 +296,8 @@ public final class TermDirectory {
   }
 
   /**
-   * Calls back with a {@link Route} that covers every match older than {@link SiteClient#MAX_STALENESS}.
+   * Calls back with a {@link Route} that covers every match older than {@link
+   * SiteClient#MAX_STALENESS}.
    */
   public void findRoute(ReplicaRequest.FindRoute request, Consumer<ReplicaReply> callback) {
     Environment environment = siteClient.environment();
