@@ -177,7 +177,7 @@ final class History {
     // A restored site also refuses the keep of an existing record.
     if (code == ErrorCode.PRECONDITION_FAILED
         && write.requirement == Requirement.EXISTS
-        && !write.keepsRecord) {
+        && !(write.keepsRecord && cluster.getWipeCount(write.site) > 0)) {
       checkTrace(new Read(write.site, write.causes.copy(), write.startNanos), write.key, Set.of());
     }
     if (code == ErrorCode.CONTEXT_REQUIRED) {

@@ -28,12 +28,15 @@ final class SurvivingLogs implements SimulatedNetwork.Observer {
   /** {@code attempt} is null unless the write is a part of a batch. */
   private record LoggedWrite(Position position, WriteCommand command, @Nullable WriteId attempt) {}
 
+  private record LoggedCommit(Position position, WriteId attempt) {}
+
   private record Replica(int node, int partition) {}
 
   private final int site;
   private final List<Integer> lostNodeIds;
   private final Set<Position> positions = new HashSet<>();
   private final List<LoggedWrite> loggedWrites = new ArrayList<>();
+  private final List<LoggedCommit> loggedCommits = new ArrayList<>();
   private final Map<Replica, Position> logEnds = new HashMap<>();
 
   SurvivingLogs(int site, List<Integer> lostNodeIds) {
@@ -48,6 +51,9 @@ final class SurvivingLogs implements SimulatedNetwork.Observer {
     }
     List<LoggedWrite> attempts = listAttempts(write);
     if (attempts.stream().anyMatch(logged -> logged.attempt() != null)) {
+      if (write.kind == Write.Kind.UPDATE && attempts.stream().anyMatch(this::hasSurvivingCommit)) {
+        return false;
+      }
       // A batch is whole if the intents of all of its partitions survive.
       Set<WriteId> ids = attempts.stream().map(LoggedWrite::attempt).collect(Collectors.toSet());
       return loggedWrites.stream()
@@ -61,6 +67,7 @@ final class SurvivingLogs implements SimulatedNetwork.Observer {
         write.kind == Write.Kind.UPDATE
             && write.context == null
             && loggedWrites.stream()
+                .takeWhile(logged -> !mayBeAttempt(logged.command(), write))
                 .noneMatch(
                     logged ->
                         logged.attempt() != null
@@ -68,6 +75,17 @@ final class SurvivingLogs implements SimulatedNetwork.Observer {
     return attempts.stream()
         .limit(isDecidedByFirst ? 1 : Long.MAX_VALUE)
         .anyMatch(logged -> !survives(logged.position()));
+  }
+
+  /** A part that its own partition has committed remains, even if other parts are lost. */
+  private boolean hasSurvivingCommit(LoggedWrite part) {
+    return survives(part.position())
+        && loggedCommits.stream()
+            .filter(commit -> commit.attempt().equals(part.attempt()))
+            .map(LoggedCommit::position)
+            .anyMatch(
+                position ->
+                    position.partition() == part.position().partition() && survives(position));
   }
 
   private List<LoggedWrite> listAttempts(Write write) {
@@ -123,6 +141,8 @@ final class SurvivingLogs implements SimulatedNetwork.Observer {
       for (BatchIntent.Part part : intent.parts()) {
         loggedWrites.add(new LoggedWrite(position, part.write(), intent.attempt()));
       }
+    } else if (command instanceof Command.Batch(BatchCommand.Commit(WriteId attempt, _))) {
+      loggedCommits.add(new LoggedCommit(position, attempt));
     }
   }
 
