@@ -1,6 +1,7 @@
 package io.curie.bench.check;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -61,6 +62,30 @@ final class CaseWorkload {
     return Call.of(Call.Kind.PUT_INDEX, Table.CASES, index).with("/fields", List.of("status"));
   }
 
+  /** Returns a query that every record matches. */
+  static Call createFullQuery() {
+    return Call.of(Call.Kind.QUERY, Table.CASES, INDEX)
+        .with("/where", Map.of())
+        .with("/limit", PAGE_SIZE / 2);
+  }
+
+  /**
+   * Writes a page of records with each status, which never change, and returns a get of the last. A
+   * large site would treat a status with few matches as selective, and its queries could be stale.
+   */
+  static Call writeFixedRecords(CheckSession session) throws IOException, InterruptedException {
+    String key = "";
+    for (String status : STATUSES) {
+      for (int index = 0; index < PAGE_SIZE; index++) {
+        key = SHARED_KEY_PREFIX + status + index;
+        session
+            .send(Call.of(Call.Kind.UPDATE, Table.CASES, key).with("/set/status", status))
+            .requireBody();
+      }
+    }
+    return Call.of(Call.Kind.GET, Table.CASES, key);
+  }
+
   void runStep(CheckSession session) throws InterruptedException {
     switch (session.draw(4)) {
       case 0 -> query(session);
@@ -95,11 +120,7 @@ final class CaseWorkload {
   private static void query(CheckSession session) throws InterruptedException {
     // Keys move across the cursor of a query without a condition.
     Call query =
-        session.draw(8) == 0
-            ? Call.of(Call.Kind.QUERY, Table.CASES, INDEX)
-                .with("/where", Map.of())
-                .with("/limit", PAGE_SIZE / 2)
-            : createQuery(INDEX, session.drawElement(STATUSES));
+        session.draw(8) == 0 ? createFullQuery() : createQuery(INDEX, session.drawElement(STATUSES));
     if (session.draw(2) == 0) {
       query = query.with("/order", session.drawElement(List.of("asc", "desc")));
     }

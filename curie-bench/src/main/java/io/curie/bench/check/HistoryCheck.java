@@ -13,6 +13,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -117,6 +118,7 @@ public final class HistoryCheck {
   private CheckReport runPhases(@Nullable ManagedCluster cluster)
       throws IOException, InterruptedException {
     createTables();
+    writeFixedCases();
     SearchWorkload.createIndex(finalSessions.getFirst());
     SnapshotWorkload.createIndex(finalSessions.getFirst());
     var snapshots = new SnapshotWorkload(http, recorder, findings);
@@ -217,7 +219,7 @@ public final class HistoryCheck {
     }
     CheckSession first = finalSessions.getFirst();
     List<Call> readinessProbes =
-        new ArrayList<>(List.of(CaseWorkload.createQuery(CaseWorkload.INDEX, "open")));
+        new ArrayList<>(List.of(CaseWorkload.createFullQuery()));
     for (Table table : Table.values()) {
       Call declaration = Call.of(Call.Kind.PUT_TABLE, table, "");
       first
@@ -238,6 +240,18 @@ public final class HistoryCheck {
         }
       }
     }
+  }
+
+  /** Returns once the queries of every site include the fixed cases. */
+  private void writeFixedCases() throws IOException, InterruptedException {
+    Call get = CaseWorkload.writeFixedRecords(createSession(0, 1));
+    for (CheckSession session : finalSessions) {
+      if (!Polling.pollUntil(
+          STARTUP_TIMEOUT, () -> session.sendUnrecorded(get).body().has("fields"))) {
+        throw new IOException("site " + session.getSite() + " lacks the writes of site 0");
+      }
+    }
+    TimeUnit.MICROSECONDS.sleep(QUERY_STALENESS_MICROS);
   }
 
   /** A failure is harmless while the load runs, and later shows in the final comparison. */
