@@ -120,7 +120,9 @@ final class CaseWorkload {
   private static void query(CheckSession session) throws InterruptedException {
     // Keys move across the cursor of a query without a condition.
     Call query =
-        session.draw(8) == 0 ? createFullQuery() : createQuery(INDEX, session.drawElement(STATUSES));
+        session.draw(8) == 0
+            ? createFullQuery()
+            : createQuery(INDEX, session.drawElement(STATUSES));
     if (session.draw(2) == 0) {
       query = query.with("/order", session.drawElement(List.of("asc", "desc")));
     }

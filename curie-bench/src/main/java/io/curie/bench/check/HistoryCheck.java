@@ -12,8 +12,8 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.function.Consumer;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -218,8 +218,7 @@ public final class HistoryCheck {
       throw new IOException("not all nodes are reachable and healthy after " + STARTUP_TIMEOUT);
     }
     CheckSession first = finalSessions.getFirst();
-    List<Call> readinessProbes =
-        new ArrayList<>(List.of(CaseWorkload.createFullQuery()));
+    List<Call> readinessProbes = new ArrayList<>(List.of(CaseWorkload.createFullQuery()));
     for (Table table : Table.values()) {
       Call declaration = Call.of(Call.Kind.PUT_TABLE, table, "");
       first
