@@ -82,6 +82,7 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
   boolean areLogsFull;
   boolean dropsTermPolls;
   int termScanCount;
+  List<ShardWeight> reducedWeights = List.of();
   int heartbeatCount;
 
   /** Whether scans of partition 0 wait, without a refusal. */
@@ -393,7 +394,7 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
 
   @Override
   public List<ShardWeight> listReducedWeights() {
-    return List.of();
+    return reducedWeights;
   }
 
   @Override

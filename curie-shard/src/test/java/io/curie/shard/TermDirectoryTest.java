@@ -3,6 +3,7 @@ package io.curie.shard;
 import static io.curie.shard.FakeSite.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.control.api.ShardWeight;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Order;
 import io.curie.protocol.Partitioner;
@@ -202,6 +203,24 @@ final class TermDirectoryTest {
     assertThat(after.routeCount()).isGreaterThan(before.routeCount());
     assertThat(after.routedPartitionCount() - before.routedPartitionCount())
         .isLessThan(3 * (after.routeCount() - before.routeCount()));
+  }
+
+  @ParameterizedTest(name = "weightPercent={0}")
+  @ValueSource(ints = {50, 100})
+  void lookupWaitsOnlyForThePollsOfSourcesWithFullWeight(int weightPercent) {
+    site.reducedWeights =
+        IntStream.range(0, NODE_COUNT)
+            .mapToObj(node -> new ShardWeight(node, 0, weightPercent, /* isSlow= */ true))
+            .toList();
+    site.runFor(INDEX_DELAY);
+    site.dropsTermPolls = true;
+
+    List<Response> responses = site.submit(0, createLookup(7));
+    site.runFor(Duration.ofMillis(50));
+
+    assertThat(responses).hasSize(weightPercent < ShardWeight.FULL ? 1 : 0);
+    site.runFor(INDEX_DELAY);
+    assertThat(((Response.QueryPage) responses.getFirst()).keys()).containsExactly("case7");
   }
 
   @Test

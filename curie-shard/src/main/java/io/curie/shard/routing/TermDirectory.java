@@ -86,18 +86,7 @@ public final class TermDirectory {
       int prefixId,
       long hash,
       long startNanos,
-      Consumer<ReplicaReply> callback) {
-
-    /**
-     * Returns whether this lookup waits for a poll of {@code subscription}. One poll serves all
-     * lookups, whereas a call from each would keep a slow source overloaded.
-     */
-    boolean awaitsPoll(Subscription subscription) {
-      return subscription.failedPollCount == 0
-          && subscription.scannedPrefixIds.get(prefixId)
-          && subscription.freshUntilNanos <= startNanos;
-    }
-  }
+      Consumer<ReplicaReply> callback) {}
 
   /** All that depends on one filter, so that a late reply cannot affect the next filter. */
   private final class SliceSet {
@@ -143,10 +132,11 @@ public final class TermDirectory {
     void answerLookups() {
       while (!waitingLookups.isEmpty()) {
         Lookup lookup = waitingLookups.element();
-        List<Subscription> awaited = subscriptions.stream().filter(lookup::awaitsPoll).toList();
+        List<Subscription> awaited =
+            subscriptions.stream().filter(each -> awaitsPoll(lookup, each)).toList();
         if (!awaited.isEmpty()) {
           for (Subscription subscription : awaited) {
-            if (!subscription.isPolling && lookup.awaitsPoll(subscription)) {
+            if (!subscription.isPolling && awaitsPoll(lookup, subscription)) {
               startPoll(subscription, lookup.prefix(), lookup.prefixId(), getNowNanos());
             }
           }
@@ -154,6 +144,17 @@ public final class TermDirectory {
         }
         waitingLookups.remove().callback().accept(createRoute(lookup));
       }
+    }
+
+    /**
+     * One poll serves all lookups, whereas a call from each would keep a slow source overloaded.
+     * But the calls for a source with a reduced weight go to other replicas, and need not wait.
+     */
+    boolean awaitsPoll(Lookup lookup, Subscription subscription) {
+      return subscription.freshUntilNanos <= lookup.startNanos()
+          && subscription.failedPollCount == 0
+          && subscription.scannedPrefixIds.get(lookup.prefixId())
+          && siteClient.selector().hasFullWeight(subscription.source.shard());
     }
 
     Route createRoute(Lookup lookup) {

@@ -140,6 +140,10 @@ public final class ReplicaSelector {
     return assignments;
   }
 
+  public boolean hasFullWeight(Address shard) {
+    return directory.getWeightPercent(shard) == ShardWeight.FULL;
+  }
+
   private boolean isAvoided(Address shard, int minWeightPercent) {
     return getWeightPercent(shard) < minWeightPercent;
   }
