@@ -38,9 +38,7 @@ final class SnapshotChecker {
   private final List<String> keys;
   private final RandomSource random;
 
-  /**
-   * The time at which each node was last sent a part of a partition's state, to replace its own.
-   */
+  /** The time at which each node was last offered a Raft snapshot of a partition. */
   private final Table<SitePartition, Integer, Long> refillNanos = HashBasedTable.create();
 
   private long endNanos;
@@ -62,8 +60,8 @@ final class SnapshotChecker {
   }
 
   private void recordRefill(Address destination, Message message) {
-    if (message instanceof GroupMessage.SnapshotChunk chunk) {
-      var partition = new SitePartition(destination.site(), chunk.id().groupId());
+    if (message instanceof GroupMessage.SnapshotOffer offer) {
+      var partition = new SitePartition(destination.site(), offer.id().groupId());
       refillNanos.put(partition, destination.node(), cluster.getEvents().getNowNanos());
     }
   }
