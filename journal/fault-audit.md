@@ -156,6 +156,6 @@ One wrong alarm: a site that had purged during a cut still said `purged` just be
 
 The changed `OutageScenarioTest` tested only a busy site, and now tests an idle one again. The changes to `ExamplesTest`, `RecoveryTest` and `InterruptedBatchTest` keep their strictness.
 
-**Open:** one node with a heap of 300 MiB exited with `OutOfMemoryError` around a catch-up, in 1 of about 18 such heals. Others needed full collections, which left 181 and 207 MiB. In a dump of one of those runs,
+One node with a heap of 300 MiB exited with `OutOfMemoryError` around a catch-up, in 1 of about 18 such heals. Others needed full collections, which left 181 and 207 MiB. In a dump of one of those runs,
 two clients' snapshots retained 80 MiB of write buffers, the cache had 60, the live buffers 25, and 29 were the unused ends of regions. The exit itself has no dump, and no control ran without snapshots.
-A snapshot could give its buffers up once they are checkpointed, but only if a checkpoint ended exactly at its instant.
+Those buffers are [now bounded](snapshots.md#retained-write-buffers). The exit was not reproduced, so the bound is not shown to prevent it.

@@ -74,4 +74,4 @@ The cause was none of those candidates, but [starved compilers](flat-profile.md)
 | At 45,000/s | 262; 89; 97 | 20; 23; 18 |
 
 No request failed and no answer was wrong. The first run of 1820f7f6 also had a split of 10 s at 40,000 operations/s. It converged in 18.1 s with a **p99 of 1.4 s**,
-where f551215d had taken 12.6 s with 164 ms at 35,000/s. Each is one run. The higher rate and the catch-up's [larger share](heal-budget.md) are candidates; the cause is not traced.
+where f551215d had taken 12.6 s with 164 ms at 35,000/s. Each is one run. We suspected the catch-up's larger share, but it was [the compilers' restored priority](heal-latency.md#the-compilers).

@@ -39,7 +39,7 @@ Failing only the counts that match the record would have been an oracle: bisecti
 Scans go on without the record, because one erasure should not end an export of an hour.
 
 Each read passes a barrier although its data is fixed, so that it knows every acknowledged erasure. The rows of a catch-up are erased when it is admitted, long after they were staged,
-so a replica remembers those keys. One that restarted in between lacks them, and gives its snapshots up at the admission.
+so a replica saves those keys until then.
 
 The purge waits for open snapshots, as it does for a backup. Each shard enforces the age limit of six hours without the coordinator. We took that for the bound of the delay,
 but an independent reading found a second wait, for the snapshots that read the replaced value files, and an erasure can queue behind a running purge. So the bound is a day.
@@ -56,15 +56,27 @@ The one full run, at 25,000 operations/s with snapshots held for ten minutes, ex
 A later seed found that a node which is not yet in the layout could not open one: it waited for an announcement of the pin, and such a node gets none, and knows no coordinator. It now asks all control members, and reads the register.
 
 In a rolling restart, two replicas had lost a snapshot, the third did not answer, and the read got `overloaded`, which a client retries in vain. That is now `snapshot_expired`.
-Only that seed showed it; two scripted scenarios passed without the change, and were not kept.
+Two scripted scenarios passed without the change. `LostSnapshotTest` now scripts the replies instead. It found the opposite error too: at the deadline, one replica without the snapshot made a read expire although the other two had only timed out.
 
 The first test of a catch-up passed without the code for staged erasures: its writes fit the backlog, so no catch-up happened. Two mutations now guard that code and the setting back.
 
 ## A snapshot lost in a catch-up
 
-Seed 8810050 fails at 45ccabb2, and is not fixed. The first guess was another rolling restart, but the restart was in a different site. The memory limit was not the cause either.
+Seed 8810050 failed at 45ccabb2. The first guess was another rolling restart, but the restart was in a different site. The memory limit was not the cause either. There were two causes.
 
-All twelve replicas kept the snapshot at 36.5 s. In the next 3 s, nine closed their state with no fault in their site, presumably to install Raft snapshots under the simulator's low log bounds.
-At 40.2 s a catch-up was admitted. Seven replicas did not know all of its staged erasures, because their state had been opened after its staging began, and so they gave the snapshot up. That included all three of partition 0.
+**Reopened replicas forgot their staged erasures,** and so gave all snapshots up at the admission, even those that were opened later. The keys are now part of the catch-up's saved state, up to 65,536 per shard.
+Finding them in the store instead would have read every staged record when a replica opens.
 
-The reads failed, and returned no other data. A replica could instead find the staged erasures in its store when it opens. That would remove the second loss, but not the first.
+**A replica that installs a Raft snapshot loses the clients' snapshots.** Under the simulator's small logs that needs no fault, and in seed 10001287 it hit two replicas of one partition within 4 s.
+The frame could outlive the replica's state, but nothing reports the erasures that the replica has skipped. We left that: on a server, it takes a lag of over a gigabyte of log.
+The manual names this loss, and `SnapshotChecker` excuses an expiry if two replicas of one partition were offered a Raft snapshot after the opening.
+
+## Retained write buffers
+
+A frame keeps the write buffers of its instant after their checkpoint. The live buffers shrink to make up for that, but only to an eighth. In a heap of 300 MiB, [two snapshots held 80 MiB](fault-audit.md), and the budget for all buffers is 90.
+
+| Option | Why not |
+| --- | --- |
+| Read the engine instead once the buffers are written | That needs a checkpoint that ends exactly at the frame. Frames are taken inside an entry, where none can start, and each opening would add a file to level 0. |
+| Close the oldest snapshot | It would end a long report without warning. |
+| **Refuse a further snapshot while the retained and live buffers exceed two full ones** | Chosen. The opening gets `overloaded`, and the first snapshot is always allowed. |
