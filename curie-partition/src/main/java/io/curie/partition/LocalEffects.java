@@ -1,5 +1,6 @@
 package io.curie.partition;
 
+import java.util.function.BooleanSupplier;
 import io.curie.control.api.Pin;
 import io.curie.crdt.RecordKey;
 import io.curie.partition.catchup.CatchUpSource;
@@ -8,11 +9,11 @@ import io.curie.partition.state.ReplicaListener;
 import java.util.List;
 
 /** Passes the effects of a replica's commands to the parts of its shard that are not replicated. */
-record LocalEffects(ShardServices services, int partition, CatchUpSource catchUpSource)
+record LocalEffects(ShardServices services, int partition, CatchUpSource catchUpSource, BooleanSupplier isLeader)
     implements ReplicaListener {
   @Override
   public void onPinReached(long pinId, PinnedState pinnedState) {
-    catchUpSource.addPinnedState(pinId, pinnedState);
+    catchUpSource.addPinnedState(pinId, pinnedState, isLeader.getAsBoolean());
   }
 
   @Override

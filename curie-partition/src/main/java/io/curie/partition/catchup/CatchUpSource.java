@@ -22,6 +22,9 @@ public final class CatchUpSource {
   /** The time to encode a backup page and to send it. */
   private static final long GATEWAY_NANOS_PER_PAGE_BYTE = 2;
 
+  /** The heap's whole share for write buffers. */
+  private static final int MAX_RETAINED_BUFFER_COUNT = 3;
+
   private final Environment environment;
   private final WorkScheduler work;
   private final RowWindows windows;
@@ -35,8 +38,17 @@ public final class CatchUpSource {
     this.work = work;
   }
 
-  public void addPinnedState(long pinId, PinnedState state) {
-    pinnedStates.put(pinId, state);
+  /**
+   * Takes ownership of {@code state}. A follower only keeps it for a change of leader, so it gives
+   * it up if memory is short: a lagging shard reaches each partition's pin with other write buffers.
+   */
+  public void addPinnedState(long pinId, PinnedState state, boolean isLeader) {
+    long maxBytes = MAX_RETAINED_BUFFER_COUNT * environment.tuning().getMemory().getWriteBufferBytes();
+    if (isLeader || state.getStoreBufferBytes() < maxBytes) {
+      pinnedStates.put(pinId, state);
+    } else {
+      state.close();
+    }
   }
 
   /** Sets the pins whose epochs this replica has passed, and releases the states of all others. */

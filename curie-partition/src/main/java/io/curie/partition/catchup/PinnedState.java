@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A partition at exactly the end of a pinned epoch. Every replica takes it, so a transfer survives
- * a change of leader, but a replica that restarts loses it.
+ * a change of leader, but a replica that restarts loses it, as does a follower that is short of memory.
  */
 public final class PinnedState {
   /** Up to this many changes are listed from the backlog, which saves a scan of the whole index. */
@@ -61,6 +61,11 @@ public final class PinnedState {
   /** Releases the snapshot once the running reads have ended. */
   public void close() {
     releaseReference();
+  }
+
+  /** Returns what the shard's snapshots, including this one, retain after the next checkpoint. */
+  long getStoreBufferBytes() {
+    return store.getRetainedBytes() + store.getBufferedBytes();
   }
 
   long getFeedPosition() {
