@@ -3,7 +3,7 @@
 ## Question
 
 Do [deferred joins](deferred-joins.md) and [merges on reader threads](leaf-merges.md) gain on dedicated cores what they gain in the simulator? They do not: a loaded heal is 18% shorter instead of 66%, and its p99 is no better.
-[At full size](#at-full-size), single runs now end within 120 s with writes stopped, and 300 s at the peak. The targets of 10 µs of shard time per row and a p99 of 1.5x are missed.
+[At full size](#at-full-size), single runs on two sites now end within 120 s with writes stopped, and 300 s at the peak. [Most targets](#targets-and-causes) are missed.
 
 ## Measurements
 
@@ -139,14 +139,41 @@ Commit 63350b93 ran on two sites of one node, which shared four busy cores with 
 
 `--workload hot-term --records 5000000 --duration 5 --split 10`, two runs. The term takes writes as fast as cold terms do: 66,000 and 72,000 a second, against 70,000 and 64,000. Both heals took 12 s.
 **In the next 5 s, 1,000 pages and counts a second overloaded the shards:** their median was about 200 ms and their p99 2 s, against 2 ms and 0.4 to 0.6 s before the split. A query took 1.8 ms of CPU instead of 0.6.
-We suspect that a count resolves the tags of many leaves until the sweep has passed; that was not profiled. The final comparisons had not ended after 207 and 432 s, so the removal did not run. With 400,000 records, all phases passed, and a comparison took 20 s.
+The cause was [the loop over the term's leaves](heal-latency.md#counts-of-a-large-term), which is fixed. The final comparisons had not ended after 207 and 432 s, so the removal did not run. With 400,000 records, all phases passed, and a comparison took 20 s.
 
 `--workload mass-delete --records 300000 --duration 30`, one run. The 270,000 deletes took 21 s, and none failed. After 30 s more, the disk had fallen from 1.6 to 0.58 GB, and 23,683 tombstones remained.
+
+A repetition at c388cefb with `--duration 60` deleted in 27 s, again without a failure. After 68 s more, the disk had fallen from 1.6 to 0.55 GB, and 18,994 tombstones remained. The final comparison passed.
+
+The final comparison of the large term is limited by the generator, which holds all records: its heap of 3 GiB was full, and it used a core while the nodes were nearly idle. So the removal of 99% of that term is still not measured.
+
+## A sparse heal
+
+`--workload heal --records 1000000 --record-bytes 848 --changed-keys 75000 --split 5 --evict-page-cache` ran once at c388cefb, on two sites of one node with `--cache-mib 64`, which shared four busy cores with the generator.
+It converged in 22 s, and was written back after 27 s. The wire had 1.16 times the compressed changes, the slowest query took 89 ms, and the final comparison passed.
+
+A row took 394 µs, on a node that is source, leader and only replica. The two reads of each record were 23% of that, half of it in the file system. The shard had 21%, the compilers 19% and compactions 13%.
+
+## Targets and causes
+
+We repeated both full-size runs with the profiler, at d0fedd73 with the compilers' fix. The idle one had a split of 15 s and no eviction. **Both were cut short:** the idle run's generator was killed during its final comparison,
+probably because the machine ran out of memory, and that stalled the loaded run for about 20 s. The loaded one then reached our timeout. Their times come from samples 12 s apart.
+
+| | Target | Measured | Cause |
+| --- | --- | --- | --- |
+| All CPU per row and replica | 80 µs | 138 µs; 152 on 5 x 40 nodes | Compactions 34 µs, the shard 36, the leader's read and join 14, the source's read 12, the JIT 9, sorting the spool 6, flushes and checkpoints 9 |
+| Shard time per row | 10 µs | 36 µs, of which 20 are background steps | The join 10 µs, the write-back 7, the spool's drain 2; sockets 7 |
+| Writes stopped | 50 s | About 65 s on 2 x 3 nodes; 135 s on 5 x 40 nodes of 4 cores | CPU: the profiled threads used 1.6 of a node's 2 cores on average, and during the transfer the shard waited for one a fifth of the time |
+| At the peak | 120 s | 179 s; about 215 s with that stall | The shard was 70% to 75% busy, and gave the catch-up a share of about 35%; the node used 85% of its cores in the first run |
+| p99 over the heal; in its worst 10 s | 1.5x; 3x | 10x; 29x | [No idle core, the compilers, and the admission](heal-latency.md) |
+| Failed requests; lost leaderships; slowest query | 0; 0; 0.5 s | 0; 0; 0.68 s. The repetition lost 4 leaderships at the admission. | Not traced |
+| Bytes on the wire | 1.3x | 1.15x, 1.16x | Met on two sites |
+
+On 5 x 9 machines of four cores at the peak, the catch-up got about half a core of each. A node's 2.25 million rows need 310 core-seconds, so that heal would take about ten minutes. Only its first 65 s were observed.
 
 ## What remains
 
 - **The p99 under load is ten times normal,** against a target of 1.5. The nodes used 85% of their cores, so a lower share would trade time for latency. The worst windows are those of the drain and the admission.
-- **A row still costs twice its target of 80 µs, and the shard's part is 37 µs** without that flush, against 10. The largest parts are compactions (34 µs), the leader's join (17), the shard's join and write-back (17) and the source's read (13).
 - **Compactions of `records`** rewrite the base level after every eight checkpoints, and a heal adds one every few seconds. A higher trigger during a catch-up, or no compression in level 0, might save 4% each.
 - **The compiler** took 10 µs per row at full size, but 19% of a core just after the admission, against 6% before the split. A small catch-up in memory at a node's start could keep the request paths compiled.
 - **The write-back** takes 90 s under load, and a purge waits for it. With the generation in each conflict entry and cache mark, it could be local like the sweep, without staging rows. Logged steps count those rows, and the scrub needs equal row counts on all replicas, so both need new rules first.

@@ -47,7 +47,18 @@ but an independent reading found a second wait, for the snapshots that read the 
 ## Measurements
 
 In a rehearsal of `bin/bench-snapshots` at 500 operations/s on shared cores, an opening took 65 ms in the median, and 112 ms at most.
-The one full run, at 25,000 operations/s with snapshots held for ten minutes, exceeded its timeout of 900 s and left no output. Whether it stalled or only needed longer is unknown, so the p99 with a snapshot is not measured.
+The one full run, at 25,000 operations/s with snapshots held for ten minutes, exceeded its timeout of 900 s and left no output. It had not stalled: its warm-up and 20 phases alone take 860 s, and it prints only at the end.
+
+A smaller run at c388cefb ended in 326 s. It had one site of three nodes on three shared cores, 60,000 records, 4,000 operations/s and phases of 20 s. No request failed, and 90 counts on the snapshot had one result.
+
+| p99 of each phase, ms | Two before | Five with a snapshot | Two after |
+| --- | --- | --- | --- |
+| Writes | 18.0, 14.8 | 16.2, 11.3, 12.3, 12.7, 35.1 | 9.6, 10.8 |
+| Reads | 13.5, 11.3 | 11.2, 8.6, 9.8, 9.7, 9.6 | 7.4, 7.9 |
+| Pages | 16.6, 13.6 | 13.6, 10.5, 12.3, 12.1, 12.3 | 9.8, 10.3 |
+
+The medians with and without a snapshot are equal, against a target of 1.2x. But the nodes were still warming up, and against the last two phases alone the ratio is 1.25x. The writes' 35 ms were not traced.
+Under that load, 32 openings took 88 ms in the median and 116 ms at most.
 
 ## Tests
 
@@ -80,3 +91,19 @@ A frame keeps the write buffers of its instant after their checkpoint. The live 
 | Read the engine instead once the buffers are written | That needs a checkpoint that ends exactly at the frame. Frames are taken inside an entry, where none can start, and each opening would add a file to level 0. |
 | Close the oldest snapshot | It would end a long report without warning. |
 | **Refuse a further snapshot while the retained and live buffers exceed two full ones** | Chosen. The opening gets `overloaded`, and the first snapshot is always allowed. |
+
+### The pins of catch-ups
+
+Pins retain buffers in the same way, and each replica takes its own. Two of a site's four nodes were down while it took 260,000 keys of 1,000 bytes, and then returned. The stalled epoch went to the other site as a catch-up.
+In two of two runs, a returning node with a heap of 768 MiB exited with `OutOfMemoryError`. In its dump, store snapshots retained 380 MiB of write buffers.
+We infer that they were its 32 pins: it had no client's snapshot, and `PinMemoryTest` shows the same growth. Each pin first writes its partition's backlog to the change index, so no two share all their buffers.
+
+A follower needs its pin only if it becomes the leader. It now gives the pin up if the retained and live buffers exceed three full ones, and then acts like a restarted replica.
+
+| Rule, one run each | Full collections of that node | Heap after the last three, MiB |
+| --- | --- | --- |
+| None | 37, and then the exit | |
+| The retained buffers alone count | 45 | 758, 717, 283 |
+| **The live ones count too** | 13 | 628, 617, 599 |
+
+**Leaders still keep every pin,** so this is no bound. Listing the backlog's keys without writing them would remove the cause, but a pin would then have to keep the backlog from being truncated.

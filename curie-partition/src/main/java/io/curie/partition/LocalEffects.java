@@ -1,15 +1,16 @@
 package io.curie.partition;
 
-import java.util.function.BooleanSupplier;
 import io.curie.control.api.Pin;
 import io.curie.crdt.RecordKey;
 import io.curie.partition.catchup.CatchUpSource;
 import io.curie.partition.catchup.PinnedState;
 import io.curie.partition.state.ReplicaListener;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** Passes the effects of a replica's commands to the parts of its shard that are not replicated. */
-record LocalEffects(ShardServices services, int partition, CatchUpSource catchUpSource, BooleanSupplier isLeader)
+record LocalEffects(
+    ShardServices services, int partition, CatchUpSource catchUpSource, BooleanSupplier isLeader)
     implements ReplicaListener {
   @Override
   public void onPinReached(long pinId, PinnedState pinnedState) {

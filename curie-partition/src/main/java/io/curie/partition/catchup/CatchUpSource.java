@@ -40,10 +40,12 @@ public final class CatchUpSource {
 
   /**
    * Takes ownership of {@code state}. A follower only keeps it for a change of leader, so it gives
-   * it up if memory is short: a lagging shard reaches each partition's pin with other write buffers.
+   * it up if memory is short: a lagging shard reaches each partition's pin with other write
+   * buffers.
    */
   public void addPinnedState(long pinId, PinnedState state, boolean isLeader) {
-    long maxBytes = MAX_RETAINED_BUFFER_COUNT * environment.tuning().getMemory().getWriteBufferBytes();
+    long maxBytes =
+        MAX_RETAINED_BUFFER_COUNT * environment.tuning().getMemory().getWriteBufferBytes();
     if (isLeader || state.getStoreBufferBytes() < maxBytes) {
       pinnedStates.put(pinId, state);
     } else {

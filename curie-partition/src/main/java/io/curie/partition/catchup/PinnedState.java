@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A partition at exactly the end of a pinned epoch. Every replica takes it, so a transfer survives
- * a change of leader, but a replica that restarts loses it, as does a follower that is short of memory.
+ * a change of leader, but a replica that restarts loses it, as does a follower that is short of
+ * memory.
  */
 public final class PinnedState {
   /** Up to this many changes are listed from the backlog, which saves a scan of the whole index. */

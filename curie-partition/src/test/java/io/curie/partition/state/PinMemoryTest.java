@@ -1,40 +1,30 @@
 package io.curie.partition.state;
-import io.curie.partition.catchup.CatchUpSource;
-import io.curie.runtime.Environment;
+
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.curie.control.api.Epoch;
 import io.curie.control.api.Pin;
 import io.curie.crdt.CrdtRecord;
-import io.curie.crdt.Delta;
 import io.curie.crdt.Dot;
 import io.curie.crdt.Mutation;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
+import io.curie.partition.catchup.CatchUpSource;
 import io.curie.partition.catchup.PinnedState;
 import io.curie.partition.stream.DeltaRun;
 import io.curie.protocol.ByteWriter;
-import io.curie.protocol.FieldPath;
-import io.curie.protocol.RecordBody;
 import io.curie.protocol.Update;
-import io.curie.records.IndexCheck;
-import io.curie.records.IndexDefinition;
 import io.curie.records.RecordStore;
+import io.curie.runtime.Environment;
 import io.curie.runtime.Tuning;
-import io.curie.runtime.Worker;
 import io.curie.storage.MemoryStorage;
-import io.curie.storage.StoreStatistics;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import io.curie.storage.Store;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The heap that pins keep, through the write buffers of their store snapshots. */
 final class PinMemoryTest implements ReplicaListener {
@@ -42,11 +32,21 @@ final class PinMemoryTest implements ReplicaListener {
   private static final int REMOTE_ACTOR = 17;
   private static final int PARTITION_COUNT = 8;
   private static final Tuning TUNING =
-      new Tuning(1 << 20, 1 << 20, 256 << 10, 1 << 20, 1 << 20, 64 << 10, 2000, 10 << 20, Duration.ofDays(1));
+      new Tuning(
+          1 << 20,
+          1 << 20,
+          256 << 10,
+          1 << 20,
+          1 << 20,
+          64 << 10,
+          2000,
+          10 << 20,
+          Duration.ofDays(1));
 
   private final Store store = new MemoryStorage().openStore(Runnable::run);
   private final RecordStore records = new RecordStore(store, 1 << 16);
-  private final Environment environment = new Environment(null, null, TUNING, null, null, null, null);
+  private final Environment environment =
+      new Environment(null, null, TUNING, null, null, null, null);
   private final List<CatchUpSource> sources = new ArrayList<>();
   private boolean isLeader;
 
@@ -59,14 +59,16 @@ final class PinMemoryTest implements ReplicaListener {
   }
 
   @Test
-  @ExpectedToFail("each pin writes its partition's backlog to the change index, and retains that buffer")
+  @ExpectedToFail(
+      "each pin writes its partition's backlog to the change index, and retains that buffer")
   void pinsOfLeadersFitTheWriteBuffers() {
     isLeader = true;
     verifyPinsOfLargeBacklogs();
   }
 
   private void verifyPinsOfLargeBacklogs() {
-    List<PartitionState> states = IntStream.range(0, PARTITION_COUNT).mapToObj(this::createState).toList();
+    List<PartitionState> states =
+        IntStream.range(0, PARTITION_COUNT).mapToObj(this::createState).toList();
     store.checkpoint(() -> {});
 
     var pin = new Pin(1, 1, 2, createVector(2));
