@@ -76,10 +76,9 @@ A site of [105 nodes](large-sites.md) collapsed from cold. This account comes fr
 A scan now goes on by itself for 10 s after its directory's last lookup, so a few lookups per shard and 10 s build it at full speed. It stops after that, because the term logs of an unused directory expire and the scan would be wasted.
 `scanOfSeveralStepsGoesOnBetweenLookups` covers that. It was not measured in a large site.
 
-**A cold site under its full load can still collapse.** These would prevent it, and are not built:
+Later changes keep a built directory usable [in an overloaded site](overloaded-large-site.md#the-term-directory). **A cold site under its full load can still collapse.** These would prevent it, and are not built:
 
 - A source scans once for all its subscribers, and keeps the hashes by slice until they are fetched. That divides the work by the size of the cover.
-- A subscription keeps its source while that answers at all, since a timeout under overload says nothing about the source.
 - A gateway limits its concurrent lookups without a route, and refuses the rest, so that other requests and the scans keep their share.
 
 ## Routing rules
@@ -99,8 +98,8 @@ oldest information in the answer.
 A node treats the fields that a `where` fixes as selective while most of its recent results for them had few matches: at most three, or a
 ninth of the site's shard count if that is more. The directory is a Bloom filter per partition, divided among the shards by the hash of
 the term. It takes up to 48 MiB of heap per shard and holds no field values. It is not stored: lookups fill it from the indexes, using at
-most a sixth of each shard's time. Until then, and for partitions that it has not heard from for 0.9 s, lookups ask the replicas.
-Only lookups refresh it, so below about ten lookups per shard and second, some of them ask a third of the site.
+most a sixth of each shard's time. Until then, lookups ask the replicas. A lookup waits for the next poll of a source that has not been heard from for 0.9 s, unless that source is
+failing or has a reduced weight. Only lookups refresh the directory, so below about ten lookups per shard and second, some of them wait for polls of a third of the site.
 
 ## Messages by site size
 
