@@ -122,4 +122,14 @@ Without that, a month's group fell from 1.65 to 0.70 s. These runs had different
 A cell was a group and the aggregated value, so a leaf of distinct numbers had too many cells for a summary, and each sum decoded every posting. A leaf now keeps the count, sum and extremes of each group.
 A minimum cannot be subtracted, so a changed leaf is decoded whole. For a million distinct numbers, a repeated sum fell from 467 to 12 ms, and the first stayed at about 530 ms (medians of 21, in separate runs on a busy machine).
 
-Listing the `null` group of timestamps still tests every entry: 0.8 s for 500,000. Invalid timestamps sort among the valid ones, so only a posting flag would avoid that.
+## Listing the `null` group
+
+Invalid timestamps sort among the valid ones, so each listing of that group tested every entry: 0.8 s for 500,000.
+
+| Option | Result |
+| --- | --- |
+| A flag in each posting or leaf for valid dates | Not built. It also makes the first listing cheap, but every write would validate its dates, and the stored format would change. |
+| **A leaf remembers the last conditions that none of its postings passed** | Chosen. It costs writes nothing, and serves every filter on indexed fields. A page tries it after 32 postings in a row have failed, and tests a changed leaf's changes again. |
+
+With a million patients on one node, the first listing among 500,000 timestamps took 760 ms, and later ones 14 ms and then 2. Among dates it took 167 ms, and then 3.5. That is one run of `QueryFormsBenchmark` on three shared cores.
+**The first listing on each replica still tests each distinct value,** as the first count does. A leaf keeps one set of conditions, so two filters that alternate on the same leaves both pay that price.
