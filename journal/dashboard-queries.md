@@ -133,3 +133,4 @@ Invalid timestamps sort among the valid ones, so each listing of that group test
 
 With a million patients on one node, the first listing among 500,000 timestamps took 760 ms, and later ones 14 ms and then 2. Among dates it took 167 ms, and then 3.5. That is one run of `QueryFormsBenchmark` on three shared cores.
 **The first listing on each replica still tests each distinct value,** as the first count does. A leaf keeps one set of conditions, so two filters that alternate on the same leaves both pay that price.
+In the same run, all 30,000 name searches found their patient, with a p99 of 3.7 to 8.8 ms in its three rounds.
