@@ -108,13 +108,23 @@ Cells are ranges in ms over three rounds of 6 s, or 10 s for the first protocol.
 
 No request of these rounds failed. In the warm-up, 846 requests to the cold JVMs did, and none of them was applied. With the first protocol, 128 clients in a closed loop got 116 batches a second through one key, with no failure.
 
+With the queue, at a46b7376, two more runs on three cores of a machine with a load average of 120 to 180 gave these ratios of p99s. No request failed after the warm-up.
+
+| Batches | Batch p50 | Ratio in each of six rounds |
+| --- | --- | --- |
+| 5 keys, 100/s | 7.6 to 13.4 | 2.8, 3.0, 3.0, 3.2, 1.3, 3.5 |
+| 5 keys, one shared by all, 50/s | 8.4 to 10.5 | 2.9, 2.9, 3.9, 2.5, 2.9, 2.7 |
+
+So the target of 3 is narrowly missed there. The medians have about the same ratio, so it is the cost of two commits and the wait for an epoch, and no rare stall. The simulator gave 2.8 at 50 batches a second and 3.2 at 400 (`BatchLatencyBenchmark 3 1000 N`).
+In the second run's warm-up, 635 increments were stored without an acknowledgment, and 860 had an unknown outcome. The first run had 40 such increments, and did not count the unknown ones.
+
 Unused, batches cost a write and a get one test of an empty map each, and no message or store access. `RegistryMixBenchmark 3 2000` allocated 66,014 bytes per request against 65,998 before, with only the first compiler.
 With both compilers it showed 2,000 to 2,700 bytes more in one run on a starved core; we suspect a later escape analysis, but did not confirm that.
 
 ## Contention
 
 The first design used wait-die: an older batch waited for a lock, with its epoch, and a younger one aborted and retried after 2 to 64 ms. Any hold of a multi-get refused any batch.
-Cancelling the waits of aborted attempts cut the longest batch of a burst from 3.4 to 1.9 s. But about one random seed in 500 still failed requests in a healthy site: 2133 and 3001 at b46ad0fc, and 10001691, 10002065 and 10002082 at 42b0accf.
+Cancelling the waits of aborted attempts cut the longest batch of a burst from 3.4 to 1.9 s. But 3 of 2,400 new random seeds still failed requests in a healthy site, and earlier ones had too: 2133 and 3001 at b46ad0fc, and 10001691, 10002065 and 10002082 at 42b0accf.
 They had a few keys, syncs of 9 to 15 ms, 10 to 30 batches a second and racing multi-gets. An aborted attempt keeps its other locks for two syncs, as long as a successful one, so retries used up the keys' time.
 
 | Option | Verdict |
@@ -139,6 +149,6 @@ Held multi-gets join the same order. An older claim ends a younger hold, because
 | 2 ms; 100 | 55; 28 | 15; 27 | 14; 22 | 210; 304 |
 | 2 ms; 200 | 2,190; 62 | 50; 87 | 48; 25 | 313; 314 |
 
-Twelve random seeds with 5 to 8 keys and syncs of 10 to 15 ms passed both before and after, so they show nothing. The failing seeds take another course on the new code.
+Twelve random seeds with 5 to 8 keys and syncs of 10 to 15 ms passed both before and after, so they show nothing. The five failing seeds pass, but take another course on the new code. Of 1,200 new seeds at 87aa53d1, none failed.
 
 The price is that a multi-get of the hot keys now waits for the older batches, where it used to abort them.

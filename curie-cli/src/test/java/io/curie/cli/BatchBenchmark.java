@@ -1,10 +1,12 @@
 package io.curie.cli;
 
+import com.google.common.base.Throwables;
 import io.curie.cli.api.ClusterFile;
 import io.curie.client.BulkWriter;
 import io.curie.client.CurieClient;
 import io.curie.client.CurieRecord;
 import io.curie.client.Table;
+import io.curie.protocol.CurieException;
 import io.curie.protocol.Update;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -42,6 +44,7 @@ public final class BatchBenchmark {
   private final Table table;
   private final Random random = new Random(1);
   private final AtomicLong acknowledgedIncrementCount = new AtomicLong();
+  private final AtomicLong unknownIncrementCount = new AtomicLong();
   private final AtomicLong failureCount = new AtomicLong();
 
   private BatchBenchmark(Table table) {
@@ -85,9 +88,18 @@ public final class BatchBenchmark {
               (_, error) -> {
                 (isBatch ? batchMicros : writeMicros)
                     .recordValue((System.nanoTime() - intendedNanos) / 1000);
-                return error == null
-                    ? acknowledgedIncrementCount.addAndGet(isBatch ? scenario.keyCount() : 1)
-                    : failureCount.incrementAndGet();
+                int incrementCount = isBatch ? scenario.keyCount() : 1;
+                if (error == null) {
+                  return acknowledgedIncrementCount.addAndGet(incrementCount);
+                }
+                if (Throwables.getCausalChain(error).stream()
+                    .anyMatch(
+                        cause ->
+                            cause instanceof CurieException failure
+                                && failure.getCode().isOutcomeUnknown())) {
+                  unknownIncrementCount.addAndGet(incrementCount);
+                }
+                return failureCount.incrementAndGet();
               }));
     }
     results.forEach(CompletableFuture::join);
@@ -133,6 +145,7 @@ public final class BatchBenchmark {
       total += record.getField("count").orElseThrow().asLong();
     }
     System.out.printf(
-        "increments: %d stored, %s acknowledged%n", total, acknowledgedIncrementCount);
+        "increments: %d stored, %s acknowledged, %s with an unknown outcome%n",
+        total, acknowledgedIncrementCount, unknownIncrementCount);
   }
 }
