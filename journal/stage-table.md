@@ -76,11 +76,11 @@ One site of three nodes and its client shared three cores, with 30,000 records, 
 | Multi-gets | 1.08 | 268; 233 (0.87) | Rendering and signing the ten records is only 9%. Sockets, TLS and the loop are 37%, and routing and the two rounds of barriers 19%. |
 | Range pages | 0.90 | 43.7; 43.3 (0.99) | Reading postings is 8%. The rest is the fixed cost of a request, which did not fall. |
 | Ordered pages | 0.80 | 94; 81 (0.86) | Reading postings is 22%. Over half of that decodes whole leaves, because a block can only be read forward. |
-| Large set | 0.94 | Not run | Merging and evaluating are 47%. Binary searches among the set's fragments are 12% by themselves. |
+| Large set | 0.94 | Not run | Merging and evaluating are 47%. Binary searches among the set's fragments are 13% by themselves. |
 | Spread edits | 0.83 | Not run | Applying is about 40%, of which the merge is 12%. No other stage exceeds 6%, apart from unattributed samples. |
 
 **The multi-gets' rate had fallen** from 16,800 to 11,700 a second. Alone, the two versions served 3,983 and 3,932, so the server has no such regression. The client took 229 µs for each, as much as all servers together.
-In the `patterns` workload the servers ran 1.1 iterations per multi-get, against 0.2 to 0.3 in the saturated phases, so they were waiting for the client. Why the client was slower in that one run is still not proven;
+In a local run of `patterns`, the servers ran 1.1 iterations per multi-get, against at most 0.3 in the other phases of reads, so they were probably waiting for the client. Why the client was slower in that one run is still not proven;
 the preceding bursts had given its checks twice as many writes.
 
 HTTP was not measured again. Its 1.64 times [comes from](flat-profile.md#other-workloads) a system call and a TLS record for each request, and from JSON.
