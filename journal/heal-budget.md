@@ -143,7 +143,7 @@ The cause was [the loop over the term's leaves](heal-latency.md#counts-of-a-larg
 
 `--workload mass-delete --records 300000 --duration 30`, one run. The 270,000 deletes took 21 s, and none failed. After 30 s more, the disk had fallen from 1.6 to 0.58 GB, and 23,683 tombstones remained.
 
-A repetition at c388cefb with `--duration 60` deleted in 27 s, again without a failure. After 68 s more, the disk had fallen from 1.6 to 0.55 GB, and 18,994 tombstones remained. The final comparison passed.
+A repetition at c388cefb with `--duration 60` deleted in 27 s, again without a failure. After 68 s more, the disk had fallen from 1.6 to 0.55 GB, and 18,994 tombstones remained. The final comparison passed. Of 54,000 deletes, none remained after 41 s, so the pruning is slow, not stuck.
 
 The final comparison of the large term is limited by the generator, which holds all records: its heap of 3 GiB was full, and it used a core while the nodes were nearly idle. So the removal of 99% of that term is still not measured.
 
