@@ -80,7 +80,7 @@ Finding them in the store instead would have read every staged record when a rep
 
 **A replica that installs a Raft snapshot loses the clients' snapshots.** Under the simulator's small logs that needs no fault, and in seed 10001287 it hit two replicas of one partition within 4 s.
 The frame could outlive the replica's state, but nothing reports the erasures that the replica has skipped. We left that: on a server, it takes a lag of over a gigabyte of log.
-The manual names this loss, and `SnapshotChecker` excuses an expiry if two replicas of one partition were offered a Raft snapshot after the opening.
+The manual names this loss, and `SnapshotChecker` excuses an expiry if two replicas of one partition were offered a Raft snapshot after the opening. With that, both seeds pass on the builds where they had failed.
 
 ## Retained write buffers
 
