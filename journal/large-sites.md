@@ -313,11 +313,4 @@ the miss was predictable. It does show that **throughput per core does not stay 
   did not end within 5 minutes on a loaded machine, against 193 s for other seeds an hour earlier. The cause was not found, so the draft was left out.
 - A site's replicas fall out of the log under deltas from other sites, as in the load of 5 x 9, and after any restart at the peak. See [above](#a-follower-that-lags-gets-snapshots).
 
-## The check before 5 x 40
-
-A run of 5 x 40 costs 17 core-hours a minute and cannot be repeated, so 55 machines first answer two questions that one machine cannot:
-
-1. Does a site of 40 nodes carry its 150,000 operations/s from cold, and the writes of other sites besides? Are 2 or 3 shards better on 4 cores?
-2. Does 5 x 9 meet its share of the targets now that frames are paced and queries take turns, including the heal under load?
-
-The run of 5 x 40 then asks whether the peak holds for 10 minutes through failures, how long both heals take, and what twice the peak does.
+The later runs of 0.3.0, up to 5 x 40, are in [five-sites-of-40.md](five-sites-of-40.md).
