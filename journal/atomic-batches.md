@@ -149,6 +149,15 @@ Held multi-gets join the same order. An older claim ends a younger hold, because
 | 2 ms; 100 | 55; 28 | 15; 27 | 14; 22 | 210; 304 |
 | 2 ms; 200 | 2,190; 62 | 50; 87 | 48; 25 | 313; 314 |
 
-Twelve random seeds with 5 to 8 keys and syncs of 10 to 15 ms passed both before and after, so they show nothing. The five failing seeds pass, but take another course on the new code. Of 1,200 new seeds at 87aa53d1, none failed.
+Twelve random seeds with 5 to 8 keys and syncs of 10 to 15 ms passed both before and after, so they show nothing. The five failing seeds pass, but take another course on the new code. Of 1,200 new seeds at 87aa53d1, none failed, but [later ones did](#what-the-queue-does-not-fix).
 
 The price is that a multi-get of the hot keys now waits for the older batches, where it used to abort them.
+
+### What the queue does not fix
+
+Three later seeds still fail the check of availability: 10005271 and 10005682 at ff665730, and 7400007 at 036afd03 with `-DsiteOperationProbability=1 -DsiteOperations='ROLLBACK|DIVERGENCE|MAJORITY_LOSS'`. No answer is wrong.
+In each, the median single write takes 60 to 420 ms, and the site gets about 10 to 20 batches a second. The median batch's latency rises steadily for about 10 s, to between 2.5 and 5.5 s. So more batches arrive than can commit one at a time,
+and the first and third seed end with `overloaded`. We have no evidence that the queue has made such seeds rarer: 3 of 2,400 failed before it.
+
+In 10005682 a multi-get got no answer in time, which the old design did not do in any seed that we saw. `AtomicBatchTest.backlogOfBatchesDelaysNoMultiGet` is expected to fail. We suspect that its hold in one partition expires after 400 ms,
+while it waits in another for up to four preparing batches. The next steps would be to let a waiting multi-get cancel the younger prepares that are not in the log yet, or to let it pass the batches that only have claims.

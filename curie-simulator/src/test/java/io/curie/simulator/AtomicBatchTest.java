@@ -26,6 +26,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The results of atomic bulks, without faults in a site. */
 final class AtomicBatchTest {
@@ -183,6 +184,16 @@ final class AtomicBatchTest {
     assertThat(List.of(run.batches, run.reads, run.writes))
         .allSatisfy(outcomes -> assertThat(outcomes.failureCount).isZero());
     assertThat(run.maxLagNanos).isLessThan(500_000_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "multi-gets wait behind batches that arrive faster than their keys can commit them",
+      withExceptions = AssertionError.class)
+  void backlogOfBatchesDelaysNoMultiGet() {
+    var run = new BatchContentionBenchmark(/* syncMillis= */ 60, /* batchesPerSecond= */ 20);
+
+    assertThat(run.reads.maxNanos).isLessThan(2_000_000_000);
   }
 
   @Test
