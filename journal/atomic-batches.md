@@ -159,5 +159,5 @@ Three later seeds still fail the check of availability: 10005271 and 10005682 at
 In each, the median single write takes 60 to 420 ms, and the site gets about 10 to 20 batches a second. The median batch's latency rises steadily for about 10 s, to between 2.5 and 5.5 s. So more batches arrive than can commit one at a time,
 and the first and third seed end with `overloaded`. We have no evidence that the queue has made such seeds rarer: 3 of 2,400 failed before it.
 
-In 10005682 a multi-get got no answer in time, which the old design did not do in any seed that we saw. `AtomicBatchTest.backlogOfBatchesDelaysNoMultiGet` is expected to fail. We suspect that its hold in one partition expires after 400 ms,
+In 10005682 a multi-get got no answer in time. That delay is a regression of the queue. With 60 ms syncs and 20 batches a second, `BatchContentionBenchmark` gave a longest multi-get of 0.7 s before it and 3.0 to 4.8 s after it, while the failed batches fell only from 91 to 71 of 200. `AtomicBatchTest.backlogOfBatchesDelaysNoMultiGet` is expected to fail. We suspect that its hold in one partition expires after 400 ms,
 while it waits in another for up to four preparing batches. The next steps would be to let a waiting multi-get cancel the younger prepares that are not in the log yet, or to let it pass the batches that only have claims.
