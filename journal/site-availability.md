@@ -61,11 +61,41 @@ All were only read, not reproduced.
 | A false `already runs at` | A node that restarts within 2 s, while its old connection's close is delayed by a cut, is refused until those 2 s end. Kept. |
 | `TermHistory` omits a delete and recreation | True. Such a key was absent at its origin for a moment, so the promise for keys that match throughout does not cover it. Kept. |
 
+## Measured again
+
+These are single runs of `a46b7376`, on four cores that other work also used. The table has sites of 7 and 3 nodes, or three sites of 3, under a light load.
+
+| Situation | Target | Measured |
+| --- | --- | --- |
+| Partitions lack their majority | A quick, definite refusal | `no_quorum`, with a median under 50 ms. One write of 314 got `outcome_unknown` in each of two trials. 16 synchronous clients had 287 and 390 successes a second, against 270 before. |
+| A Java client of that site | Served elsewhere in 3 s | It changed the site after 2.0 s. In a trial beside a second cluster on the same cores, that took 3.2 s. |
+| Its site is killed or suspended | 3 s | 2.2, 2.2 and 2.3 s. Four writes got `outcome_unknown` each time, and none was lost or doubled. |
+| The other sites' status | Shows the stall | `degraded` |
+| A site returns after 240 s | `catching_up` until it is current | It was, from its first answer at 5.5 s. Its count was complete at 11.6 s, and all 288,000 increments were exact. |
+| A node stays dead | The progress counts down | From 30 to 0, between 303 and 324 s. None of 2,760 requests failed, nor did any after a second node's loss. |
+
+A drain, the console and a change of the coordinator during the 5 minutes were not measured again.
+
+**Kills, pauses and restarts under load.** The `failover` workload ran on one site of 3 nodes with TLS and one core each, at 12,000 operations/s. That is 70% of a closed loop, but the client's single core limited that loop, and
+the nodes used only 1.4 to 1.9 of their 3 cores. No request failed, and no checked answer was wrong.
+
+| Fault, trials | Longest request for a key that the node led, ms | p99 of other keys, during over before |
+| --- | --- | --- |
+| Pause of the coordinator, 3 | 743, 626, 762 | 4.3x, 0.6x, 0.8x |
+| Kill, 4 | 282, 165, 163, 244 | 1.1x, 0.9x, 0.7x, 1.2x |
+
+The p99 before a fault was itself 49 to 263 ms, so the ratios are weak evidence. In the 52 s after each of four restarts, the p99 of writes was 1,156, 378, 139 and 118 ms, and the longest took 1,468 ms. **A restart thus misses both targets at times.**
+An operation then cost 171 to 184 µs instead of 120 to 157. The new JVM compiles and replays on its one core, but no profile was taken.
+
+Two earlier runs were spoilt by their set-up. In one, restarted nodes inherited the client's core. In both, the client's heap had no limit and grew to 27 GB. The second also failed no request, but one pause took 1,210 ms.
+
+**The outage of 200 s after a restart was not traced, and cannot be:** its only record is one sentence, without a log or a set-up. It did not recur in these restarts on cores that had room. The trial beside a second cluster, with 17 JVMs on four cores, did look like it:
+a site served a tenth of its usual rate for 45 s, and two restarted nodes needed 25 s to start. The same trial alone was normal, so a lack of CPU is enough to cause that symptom.
+
 ## What remains
 
-- **Other partitions' p99 in a failover or refill** was neither changed nor measured again; [failover.md](failover.md#waiting-for-the-election) has the last figures. Half a second of queries runs at once after the election.
+- **Other partitions' p99 in a failover** [still misses its target](#measured-again) at times, and that in a refill was not measured again. Half a second of queries runs at once after the election.
   An untried idea is to let a replica answer for its readable partitions at once, so that only the elected ones are read then.
-- The outage of 200 s after a restart on saturated cores was not traced. It did not recur in the restarts above.
 - A site without a control majority sends nothing, so other sites cannot name its nodes to start. Its surviving shards could send their probes' results.
 - `catching_up` reports the progress of the current round of a catch-up, so its percentage can fall.
 - A client's write with its own idempotency key fails while its first site is stopped. Replicating idempotency records would end that.
