@@ -306,11 +306,11 @@ the miss was predictable. It does show that **throughput per core does not stay 
 ### What remains
 
 - The directory's build should not repeat each scan for every subscriber. A source could scan once, and keep the hashes by slice until all directories have fetched them. A subscriber must then follow the term log from the time of that
-  scan. The build also needs a metric. Until then, a large site needs minutes of light lookups before its full load, after a bulk load or a restart of all nodes.
+  scan. Until then, a large site needs minutes of light lookups before its full load, after a bulk load or a restart of all nodes.
 - Pages of small terms need fewer shards than a cover. The options are in [page-fan-out.md](page-fan-out.md).
 - Two busy partitions of one leader are still separated only once that leader is slow. A shard sees the log growth of all its replicas, so it could hand its second busy partition to a follower that leads none, and
   ask for it back only when it leads none itself. Only the preferred replica may hand over, or two others could pass a partition back and forth. A draft passed its scenario, but two runs of 60 random seeds
   did not end within 5 minutes on a loaded machine, against 193 s for other seeds an hour earlier. The cause was not found, so the draft was left out.
-- A site's replicas fall out of the log under deltas from other sites, as in the load of 5 x 9, and after any restart at the peak. See [above](#a-follower-that-lags-gets-snapshots).
+- Replicas that fall out of the log now [replay a spool](lagging-members.md). Later analysis found [further causes of the collapse](overloaded-large-site.md), and explained the control members' packets.
 
 The later runs of 0.3.0, up to 5 x 40, are in [five-sites-of-40.md](five-sites-of-40.md).

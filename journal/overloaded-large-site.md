@@ -45,7 +45,7 @@ epochs with the new one. Pings had fallen from 3,100 to 1,400 per node and secon
 
 ## Heartbeats of slow calls
 
-A shard sent one `Running` for each call that was older than 100 ms, ten times a second. The simulation showed that five minutes before the first run of [5 x 40 nodes](five-sites-of-40.md) did: single nodes sent 200,000 to 730,000 messages a second,
+A shard sent one `Running` for each call that was older than 100 ms, ten times a second. The simulation showed that shortly before the first run of [5 x 40 nodes](five-sites-of-40.md) did: single nodes sent 200,000 to 730,000 messages a second,
 against a normal 18,000, and refused calls at the bound of 65,536 running ones. Now one message carries all calls of a client. In the second run, which had this change and the next, the highest rate was 123,000.
 
 ## Reads of the register
