@@ -8,6 +8,23 @@
 Unless stated otherwise, all figures are single runs on 8 cores of a virtual machine, which also ran the clients. Its other 24 cores and its disk were busy with builds and tests, and the host took up to 0.8 of the 8 cores.
 The large table has records of 1,700 bytes, because 30 million of 2 KB did not fit the disk.
 
+## Targets
+
+No run gave the node 8 cores of its own, as the targets assume. The CPU times of the export, backup and restore are from 5 million records on the [busy machine](#thirty-minutes), so they may be too high.
+
+| Target | Measured | Result, and the cause of a miss |
+| --- | --- | --- |
+| p99 of 10 ms at the peak | 6 to 18 ms; 22 to 90 on the busy machine | Missed. [Pauses](#pauses) of 20 ms took 0.7% of the time, and the busy machine's shards waited for cores. |
+| 25 ms with evicted files | 17 ms with skewed keys, 52 with uniform ones | Missed with uniform keys. No cause of its own was isolated. |
+| 25 ms at twice the peak, with no failure | 25 to 43 ms; no failure | The p99 is missed. No cause of its own was isolated. |
+| Load of 75,000 records/s, with 6 KB each | 55,000; 4.1 KB | The rate is missed. At 102 µs in the node and 22 in the client, it needs 9.3 cores. |
+| Verification in 120 s | 55 s | Met |
+| Backup at 300 MB/s | 274 | Missed. A record takes 13 µs in the node and 16 in the command, on the same cores. |
+| Restore at 300 MB/s | 85 | Missed. A record takes 54 and 22 µs, against a budget of 28. |
+| Index build in 5 minutes, within twice the p99 | 149 s; 3 to 4 times | The p99 is missed. The scan's allocation causes a pause every 0.6 s. |
+| Export of 150,000 records/s | 145,000 | Missed. A record takes 24 to 28 µs in the node and 23 in the command, on the same cores. |
+| Refill at 400 MB/s, within twice the p99 | 210; 3 times | Missed. The receiver takes 33 to 40 µs per record, and three nodes shared the cores. |
+
 ## Bulk load
 
 The CPU time per record no longer grows with the table: 98 µs over 6 million, and 103 µs over 30 million. With 0.2.0 it grew from 139 to 240 µs.
@@ -143,6 +160,7 @@ A later profile of 5 million records, on the busy machine, had 54 µs in the nod
 Three nodes of 2 shards shared the 8 cores, with 4 million records of 2 KB each. A wiped node received 7 GB in 30 s from nodes with the layout of 0.2.0, and in 33 s when one source had value files.
 Under 4,750 operations/s, with value files in both sources, it took 39 s. The receiver spends 33 µs per record: a third on postings, and a quarter on compressing the values again.
 So one shard receives about 110 MB/s. Whether a node with 6 shards and its own cores reaches 400 MB/s was not measured.
+Three nodes of 6 shards on 7 cores, at a load average of 150, refilled 3 million records in 53 to 64 s from the node's start. That is about 100 MB/s, at 40 µs per record. Under 4,750 operations/s, no request failed, and the write p99 rose from 58 to 157 ms.
 
 ## Not built: dropping a table that has records
 
