@@ -112,3 +112,31 @@ SYSTEMS=cassandra CASSANDRA_BENCH_OPTIONS="--warmup 40 --rounds 3" peers/compare
 
 The JIT compilers still used 7 to 14% of the CPU in the mix and the writes of `counters`, so a longer warm-up would lower those two figures.
 [figures-0.1.0.md](figures-0.1.0.md#against-cassandra) has Curie's figures and the ratios.
+
+## Against 0.3.0
+
+The targets are 15 times Curie's CPU for the mix, and 8 times in each class. Cassandra and commit 8c93a953 ran on one otherwise idle virtual machine with 32 AMD EPYC cores,
+with 200,000 records. Cassandra ran three rounds in one cluster, and then Curie ran in three new clusters, each with its own seed. No phase had an error, a wrong answer, a hint or a dropped message.
+
+```sh
+SYSTEMS=cassandra CASSANDRA_BENCH_OPTIONS="--warmup 120 --rounds 3 --layouts counters" peers/compare /tmp/compare --duration 5
+SYSTEMS=curie peers/compare /tmp/compare --duration 5
+```
+
+| Class | Cassandra, µs | Curie, µs | Ratio of medians | Target |
+| --- | --- | --- | --- | --- |
+| Mix | 1,953; 1,743; 1,661 | 189; 220; 182 | 9.2 | Missed |
+| Read | 365; 460; 377 | 42; 77; 41 | 9.0 | Met |
+| Postcode page | 457; 515; 499 | 95; 107; 84 | 5.3 | Missed |
+| Patient page | 233; 230; 224 | 28; 36; 29 | 7.9 | Missed |
+| Count | 277; 265; 249 | 36; 44; 35 | 7.5 | Missed |
+| Write | 6,097; 6,923; 5,705 | 409; 382; 440 | 14.9 | Met |
+| Operations/s of the mix | 7,362; 8,338; 8,675 | 72,213; 51,541; 75,877 | | |
+
+- The virtual CPUs waited 541 s for the host in Curie's second run, under 5 s in its others, and 275 s in Cassandra's.
+- **Cassandra was still compiling.** The elapsed time of its compilations, which bounds their CPU time, was 81% to 137% of the CPU time in the mix, and its cost fell with each round.
+  Against its best round the ratio is 8.8, and a longer warm-up would probably lower it further.
+- Against Cassandra's earlier figure for a write without any index, 1,793 µs, the ratio for writes is 4.4.
+- **The mix would have to cost 116 µs.** Curie's classes, weighted by their shares, add up to 119 µs, of which the writes are 82. The mix costs 70 µs more than that sum.
+- In [one site](postgresql-comparison.md#against-030), a postcode page costs 56 µs, a patient page 14 and a count 18, all within the target. The same classes cost 1.7 to 2 times as much in five sites,
+  although they send nothing between sites. These phases were not profiled, so the cause of that is not known.

@@ -42,3 +42,27 @@ Cells are server CPU µs per operation in single phases of 3 or 4 s, none of whi
 | `POSTGRESQL_BENCH_OPTIONS` | `--warmup 10` | Also `--layouts` (default `triggers,scans`), `--phases`, `--rounds`, `--clients` (2) and `--write-connections` (12 for each client) |
 | `POSTGRESQL_SETTINGS` | None | Lines that follow `peers/postgresql/postgresql.conf` |
 | `POSTGRESQL_BASE_PORT` | 17432 | The primary's port. The standbys have the next two. |
+
+## Against 0.3.0
+
+PostgreSQL 18.6 and commit 8c93a953 each had three cores of an otherwise idle virtual machine with 32 AMD EPYC cores, and 200,000 records. PostgreSQL ran three rounds in one cluster.
+Curie ran in two new clusters, the second with the profiler on. No phase had an error or a wrong answer.
+
+```sh
+SYSTEMS="postgresql curie" SITE_COUNT=1 POSTGRESQL_BENCH_OPTIONS="--warmup 2 --rounds 3 --layouts triggers" peers/compare /tmp/compare --duration 5
+```
+
+| Class | PostgreSQL, µs | Curie, µs | Curie's worse run over PostgreSQL's median |
+| --- | --- | --- | --- |
+| Mix | 110; 113; 116 | 51; 52 | **0.46** |
+| Read | 28; 28; 28 | 19; 20 | 0.70 |
+| Postcode page | 43; 50; 54 | 56; 59 | 1.17 |
+| Patient page | 20; 21; 21 | 14; 15 | 0.69 |
+| Count | 19; 20; 21 | 18; 20 | 0.98 |
+| Write | 304; 333; 362 | 142; 103 | 0.43 |
+| Operations/s of the mix | 23,650; 22,821; 21,539 | 41,254; 41,712 | 1.8 |
+
+The target of 0.5 is met, narrowly and mostly through the writes. A page of 100 keys is cheaper in PostgreSQL. Neither system used all three cores in the mix: PostgreSQL used 2.6, and Curie 2.1 to 2.2.
+PostgreSQL's two read connections limit its reads to two cores, so compare the CPU and not the throughput. The largest stages of Curie's mix were the JIT compilers (8.9 µs), queries (5.1), the log's thread (4.0) and evaluating writes (3.8).
+
+A third run of Curie and the `scans` layout at this size were planned, but not run.

@@ -75,3 +75,50 @@ The cause was none of those candidates, but [starved compilers](flat-profile.md)
 
 No request failed and no answer was wrong. The first run of 1820f7f6 also had a split of 10 s at 40,000 operations/s. It converged in 18.1 s with a **p99 of 1.4 s**,
 where f551215d had taken 12.6 s with 164 ms at 35,000/s. Each is one run. We suspected the catch-up's larger share, but it was [the compilers' restored priority](heal-latency.md#the-compilers).
+
+## Release 0.3.0
+
+Commit a46b7376 has all of the release's changes for speed.
+
+| | 32b119a3 | a46b7376 |
+| --- | --- | --- |
+| Operations/s at saturation | 50,418; 54,424; 53,410 | 81,713; 67,660; 76,506 |
+| Server CPU µs per operation | 281; 261; 266 | 175; 212; 187 |
+| The same at 9,000/s | 895; 839; 823 | 751; 870; 780 |
+| The same at 25,000/s | 496; 492; 496 | 445; 476; 451 |
+| The same at 45,000/s | 288; 315; 311 | 295; 307; 300 |
+| p99 at 9,000/s, ms | 18; 13; 13 | 9.0; 13; 9.3 |
+| At 25,000/s | 36; 35; 35 | 12; 17; 12 |
+| At 45,000/s | 1,095; 87; 73 | 28; 26; 25 |
+| At saturation | 131; 122; 131 | 47; 53; 44 |
+| Remote visibility p99 at 45,000/s, ms | 729; 496; 487 | 330; 330; 326 |
+| Time that the virtual CPUs waited for the host, s | 94; 8; 1 | 32; 48; 5 |
+
+No request failed and no answer was wrong. **Both targets are missed.** The median CPU is 187 µs, which is 0.70x that of 0.2.0, and the p99 is within 10 ms only at 9,000/s, in two of three runs.
+These runs show no gain over 1820f7f6, whose 177 to 181 µs lie at the low end of their range; the two were not run alternately. The [stage table](stage-table.md) shows where the time goes.
+
+The first run of a46b7376 also had a split of 10 s at 40,800 operations/s. It converged in 15.7 s with no failed request, but with a **p99 of 1.48 s**, as 1820f7f6 did.
+So the change to the compilers' priority during a heal, after which one other run had 0.7 s, did not help in this one.
+
+## Against the first version
+
+The [first version that ran end to end](baseline.md), 01f3781, and commit 1d2a07d3 ran alternately on the same type of machine, through a 2|3 split, its heal and the final comparison.
+The cluster and the cores were those of the reference run, but each run was shortened to about 90 s:
+
+```sh
+curie bench --workload registry --clients-per-site 2 --records 30000 --warmup 25 --duration 6 --split 5
+```
+
+| | 01f3781 | 1d2a07d3 |
+| --- | --- | --- |
+| Operations/s at saturation | 20,139; 17,521; 26,559 | 42,046; 53,807; 51,733 |
+| Server CPU µs per operation | 732; 850; 553 | 336; 264; 272 |
+| p99 at saturation, ms | 225; 248; 173 | 100; 95; 92 |
+| Operations/s in the split | 10,062; 8,677; 13,305 | 21,081; 26,733; 25,914 |
+| p99 in the split, ms | 44; 82; 47 | 20; 20; 18 |
+| Convergence, s | 1.7; 1.9; 2.6 | 2.2; 2.4; 2.1 |
+| p99 in the heal, ms | 241; 260; 312 | 40; 85; 61 |
+
+No request failed, no answer was wrong, and every final comparison passed. The ratio of the median throughputs is 2.6, but **neither version was warm**:
+after 70 s of warm-up, 01f3781 [reached 36,700 operations/s](figures-0.1.0.md#against-the-baseline), which is about half of the figure of a46b7376 above.
+Each version healed at half of its own throughput, so the newer one had more than twice as many changes. The search for the highest rate within the latency limits was not run.
