@@ -43,6 +43,9 @@ Each file in [bugs/](bugs/) records a bug: who found it, how it showed, its caus
 | | [idle-cpu](idle-cpu.md) | Fewer wake-ups on an idle node |
 | | [scrub](scrub.md) | Comparing replicas while they change |
 | | [one-pass-verify](one-pass-verify.md) | Verifying in one scan, with progress and cancellation |
+| | [stage-table](stage-table.md) | The stages' cost in 0.2.0 and 0.3.0, and the causes of the missed speed targets |
+| | [lagging-members](lagging-members.md) | A node that was down replays a spool instead of receiving snapshots |
+| | [overloaded-large-site](overloaded-large-site.md) | Why overloaded large sites stayed overloaded |
 | Between sites | [epoch-exchange](epoch-exchange.md) | One level-triggered message for epochs and catch-ups |
 | | [stream-cost](stream-cost.md) | What streams cost per request, and the steps that would lower it |
 | | [catch-up](catch-up.md) | A heal whose cost follows the keys changed, not the writes |
@@ -61,6 +64,7 @@ Each file in [bugs/](bugs/) records a bug: who found it, how it showed, its caus
 | | [unchecked-restores](unchecked-restores.md) | A restore or rejoin that cannot be checked needs `--force` |
 | | [rollback-admission](rollback-admission.md) | Admitting one branch of a rolled-back site, and what such a site cannot know |
 | | [peer-transport](peer-transport.md) | Noticing a silent cut, and its heal |
+| | [heal-latency](heal-latency.md) | Why requests are slow during a heal: the compilers, blocking reads and large counts |
 | Storage | [shared-log](shared-log.md) | One write-ahead log for all groups of a shard |
 | | [log-tail](log-tail.md) | Telling a torn write from lost log data |
 | | [write-back-store](write-back-store.md) | A write buffer and checkpoints in front of RocksDB |
@@ -114,6 +118,10 @@ Each file in [bugs/](bugs/) records a bug: who found it, how it showed, its caus
 | | [reimporting-exports](reimporting-exports.md) | An export carries its read's context, and the partition merges the row |
 | | [headers-and-footers](headers-and-footers.md) | Options that declare a CSV file's header and footer, and the checks that stay |
 | | [web-console](web-console.md) | A console without a build step |
+| Measurements | [five-sites-of-40](five-sites-of-40.md) | The peak and the heal on 200 machines, and why the peak did not hold |
+| | [sizing-of-clusters](sizing-of-clusters.md) | The cluster runs behind the sizing advice |
+| | [postgresql-comparison](postgresql-comparison.md) | Comparing one site with PostgreSQL and two synchronous standbys |
+| | [figures-before-0.3.0](figures-before-0.3.0.md) | The manual's measurements between 0.1.0 and 0.3.0 |
 | Testing | [fault-injection](fault-injection.md) | Delays and cuts on one machine, through a proxy |
 | | [fault-audit](fault-audit.md) | New variants of the fixed faults, and a review of the changed tests |
 | | [suspected-recovery-bugs](suspected-recovery-bugs.md) | What became of eight suspected bugs |

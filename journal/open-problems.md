@@ -4,16 +4,10 @@ The manual lists the [reproduced bugs](../docs/known-issues.md).
 
 ## Simulator
 
-No run of 100,000 seeds has passed yet. The two seeds that [failed](simulation-checker.md#large-runs) at `69b58546` have been traced, but the runs on
-the fixes of 0.2.0 were smaller, and the mutations were not all run again.
+No run of 100,000 seeds has passed yet; see the [large runs](simulation-checker.md#large-runs). These seeds fail a check of availability, not of an answer:
 
-These seeds fail a check of availability, not of an answer:
-
-- 2133 with `-DrecordHistory=true`, and 3001 with site operations, both at b46ad0fc: [contended batches](atomic-batches.md#contention) get `overloaded` in a healthy site.
-- 1149 with history and site operations, on an unmerged build: the change feed answered `no_quorum` right after a retirement.
-- 8810050 at 45ccabb2: a snapshot [expired during a catch-up](snapshots.md#a-snapshot-lost-in-a-catch-up), with no local fault.
-
-Seed 9310063 at 638c19e4 fails a check of an answer: the history of a very busy key lacks an early write. It is untraced. The checker's final read follows no cursor, so it may only have reached a page's size limit.
+- 10005271 and 10005682 at ff665730, and 7400007 at 036afd03: a [backlog of batches](atomic-batches.md#what-the-queue-does-not-fix) gets `overloaded`, or delays a multi-get. The queue made the multi-gets' wait longer.
+- 1149 with history and site operations, on an unmerged build: the change feed answered `no_quorum` right after a retirement. It was not reproduced, and has no test.
 
 ## Weak tests
 
@@ -22,9 +16,10 @@ Seed 9310063 at 638c19e4 fails a check of an answer: the history of a very busy 
 - No test fails if `AdmissionWindow` ignores the sealed epoch. `SiteRestoreTest` passes if the command sends no `closed_actors`.
 - The simulator has no corrupt or unreadable store, so it does not cover the [quarantine rule](damaged-files.md).
 - No fixture of an earlier release holds a restore or a rejoin in progress, or a heal of more than two sites.
-- `SlowStoreTest.longerWriteBacklogFailsNoRequest` [fails](apply-backpressure.md) for 19 of 100 seeds, because a snapshot's retained buffers shrink the sender's write buffer.
+- `SlowStoreTest.longerWriteBacklogFailsNoRequest` [fails](apply-backpressure.md) for 17 of 100 seeds, because a snapshot's retained buffers shrink the sender's write buffer.
 - `curie check` cannot detect a needless `cursor_expired`, and neither it nor the simulator sends `omit_context`.
-- The simulator has no value files. No test runs the faults `site_failover` and `site_drain` of `curie check`.
+- The simulator has no value files, so its disk images of earlier releases [missed a bug](bugs/old-row-read-as-escape.md) that halted upgraded nodes. No RocksDB fixture holds a record that a catch-up created.
+- No test runs the faults `site_failover` and `site_drain` of `curie check`.
 - `ScrubDuringHealTest` also passes without the drain of [deferred joins](deferred-joins.md) before a scrub step.
 
 ## Suspected from the code
@@ -39,7 +34,6 @@ None of these has been reproduced with a control, and none has a test.
 - `backup.check` is [not atomic](unchecked-restores.md#limits) with the restore, so a simultaneous retirement in a cut-off site shows only at the heal.
 - A removed node that reaches the replicas, but never learns the layout that lacks it, [could accept](bugs/new-node-misses-revocation.md) a revoked token for 2 s.
 - A start replaces up to 8 unreadable blocks of one log file by zeros after 10 s, without asking its peers. That was not tried with blocks of segments on two nodes at once.
-- A pin right after a stalled epoch writes one partition's unpruned keys to the change index in one step (`ChangeIndex.indexWholeBacklog`).
 - `DetachedWrites` counts one dot for each lost log entry, but an imported row with conflicts takes several. That can affect only the listed estimates after a log gap.
 - A logged write of format version 2 or 3 still bounds its expansion by the record's encoded size, which [can now differ](slot-tables.md) between replicas. By the code, only a restore that expands to over 16 MiB, or a write of mostly first assignments of existing counters, could replay differently.
 - A JWT that a brand-new key has signed may get 401 for up to a second.
@@ -49,9 +43,8 @@ None of these has been reproduced with a control, and none has a test.
 Each counts as a bug until its cause is known.
 
 - `LargeRequestsTest` twice got 503 instead of 429 on a saturated machine. Pauses of the node reproduced that in one of four runs, and in none of six after [a fix](bugs/slow-read-gets-no-quorum.md). The original failures may have had another cause.
-- One heal without load lost two leaderships.
 - One failover took 6.7 s on cold, overloaded cores.
-- On saturated cores, once each: two sites served almost nothing for 200 s after one's restart, `curie check` reported 4 violations of availability, and a diverged node gave no status for 60 s.
+- On saturated cores, once each: two sites served almost nothing for 200 s after one's restart (no log of it remains), `curie check` reported 4 violations of availability, and a diverged node gave no status for 60 s.
 - On saturated cores, 700 writers of 40 KB [still get](bugs/write-burst-is-shed.md) 74 to 1,264 `outcome_unknown` in 40 s, and up to 101 `no_quorum`. Nodes pause for full collections and lose leaderships meanwhile.
 - A load of 5 x 3 nodes on 6 cores had 60 `outcome_unknown` writes, a site of 40 nodes had 2,919 client timeouts, and one scheduler trial stalled for 5 s.
 - Epochs of 133,000 and 40,000 changes once took 69 s and 34 s to be admitted. [One cause](bugs/large-epoch-waits-for-credit.md) is fixed, but those times were not reproduced.
@@ -73,12 +66,11 @@ Each counts as a bug until its cause is known.
 - The memory budget's shares fit in the heap, but its [overshoots and guarantees](products-of-sizes.md#what-remains) together do not.
 - A context grows by 39 characters for each restart of a site after which a counter was incremented, and by 51 for each imported edit. Floors are not pruned through a relay.
 
-## Cost of a healed row
+## Healing
 
-- In single runs at a shard's full size on two sites, a heal takes 77 s with writes stopped and 179 s at the peak. A row costs 163 µs against 80, and the p99 under load is 10x against 1.5x ([what remains](heal-budget.md#what-remains)). Those runs skipped the final comparison.
-- The reference run's heal had a [p99 of 1.4 s](reference-runs.md) in one run, against 164 ms before the catch-up's share was raised.
-- After a heal, the final comparison of a term of 5 million records did not end within 432 s.
-- A JVM's first heal takes 1.5 times as long as its second, with larger spikes. Deoptimization is suspected.
+- The heal [misses its targets](heal-budget.md#targets-and-causes) for time, CPU and p99. No full-size heal under load has had its final comparison.
+- The reference run's heal has a p99 of 1.2 s [around the admission](heal-latency.md#the-compilers), of which the nodes' histograms show 250 ms. It is not traced.
+- Removing 99% of a term of 5 million records once left replication 124 s behind. That was not measured again.
 - A purge waits until its partition's catch-up is written back.
 
 ## Costs of fixes
@@ -92,7 +84,7 @@ Each counts as a bug until its cause is known.
 ## Dashboard queries
 
 - Two conditions cannot be tied to one object of an array, and date buckets take no time zone.
-- A page with a filter on indexed fields, or of the `null` group of dates, examines each index entry. A node's first weekly count of 500,000 timestamps takes about a second.
+- The first page on each replica with a filter on indexed fields, or of the `null` group of dates, tests each distinct value. A node's first weekly count of 500,000 timestamps takes about a second.
 - A restricted count whose `where` does not fix the token's field reads each matching record. Such a token's feed delivers one deletion for each change of any other record.
 - OpenID Connect was tested only against a mock provider.
 
@@ -104,10 +96,9 @@ Each counts as a bug until its cause is known.
 
 ## Speed
 
-- [Against 0.1.0](speed-against-0.1.0.md), the rate within a p99 of 10 ms is 1.8x (target 4x), and the CPU per operation at saturation 0.88x (target 0.45x). [Cheaper applying](caches-and-followers.md) saves far less than the difference.
-- Data beyond the memory, the other access patterns, hot records, HTTP and the comparison with Cassandra have [no current figures](speed-against-0.1.0.md#not-measured).
-- A [count](query-cost.md) costs about a ninth of Cassandra's, against a tenth.
-- A p99 of 10 ms holds at 600 operations/s per core, but writes miss it at 660. The slow reads [at 2,000](write-tail.md#what-remains) are unexplained.
+- The reference run misses its targets for CPU, allocation and p99. [The profile is flat](stage-table.md), and the off-heap record store was not built.
+- With 256 partitions on a shard, an operation costs [1.5 times](stage-table.md#256-partitions) as much, against 1.25.
+- A young generation of 160 MiB shortened pauses by a third on a contended host. Its effect on the p99 is [not measured](stage-table.md#options-that-were-not-adopted).
 
 ## Serial steps
 
@@ -123,17 +114,6 @@ The [measurements](background-disturbances.md#real-processes) miss these targets
 - A refill or a node addition raises the p99 6x to 8x, against 2x. A backup and an index build are near that limit.
 - An idle node takes 3.4% to 3.9% of a core, against 2%.
 
-## Healing
-
-- The heal [misses its targets](heal-throughput.md#on-separate-machines) on 8 cores: 74 s against 60 with writes stopped, and 386 s against 120 at the peak write rate.
-  The loaded heal had two unexplained windows with a p99 of about 1 s, and its final comparison did not finish.
-- [Leaders still change](heal-throughput.md#leader-changes) in a heal: 4 times without load, and 69 times under load on an earlier build.
-- [Just after a heal](heal-throughput.md#other-figures-of-010), pages and counts of a term of 5 million records have a p99 of 92 to 97 ms, against 16 in 0.1.0.
-  Writes to it run at 0.84x of the cold rate, against 0.9x.
-- A [mass delete](heal-throughput.md#other-figures-of-010) frees its disk space after about 205 s, against 60 s in 0.1.0.
-- In [mass deletes](heal-throughput.md#other-figures-of-010), 18 of 900 bulks timed out with 48 in flight, and one count of the tombstones got `no_quorum`.
-  Removing 99% of the large term left replication 124 s behind.
-
 ## Node changes
 
 - Index pages, and the first change after a start, [exceed twice the normal p99](node-changes.md#latency-during-changes) while nodes change.
@@ -145,24 +125,22 @@ The [measurements](background-disturbances.md#real-processes) miss these targets
 
 ## A node at full size
 
-- At [30 million records](../docs/sizing.md#one-node), a node misses its targets for the p99, the load, exports and backups. No run lasted over 9 minutes, so the collection of value files never reached a steady state.
+- At [30 million records](../docs/sizing.md#one-node), a node misses its targets for the p99, the load, exports and backups. The collection of value files has reached a steady state only with 150,000 records.
 - A restore has run with only 6 million records, and a refill and an upgrade with 4 million.
-- A node's process reached 3.2 GiB beyond its heap and cache. A native leak is not ruled out.
+- Young collections [stop a full-size node](full-size-node.md#pauses) for 14 ms every 3 to 4 s.
 - [Dropping a table with records](full-size-node.md#not-built-dropping-a-table-that-has-records) is not built.
 
 ## History, batches and snapshots
 
-- A write with history costs 1.7 times the CPU with three replicas, against 1.4; [record-history.md](record-history.md) has three untried remedies. The fetch after a catch-up was not measured on a saturated link.
-- A restore of an old backup after a retirement may leave one site with history entries that the others lack. No seed has shown it.
-- A batch of five keys has 2.1 to 2.5 times a write's p99 on shared cores, but 3.4 times in the simulator, against 3.
-- Two snapshots retained 80 MiB of write buffers in a heap of 300 MiB, and [one such node ran out of memory](fault-audit.md). Nothing closes a snapshot for that.
+- A write with history costs 1.75 times the CPU with three replicas, against 1.4; see [record-history.md](record-history.md). The fetch after a catch-up was not measured on a saturated link.
+- A batch of five keys has about 3.0 times a write's p99, and up to 3.5, against 3.
+- The exit of a node with 300 MiB of heap was not reproduced, so [the bound on snapshots' buffers](snapshots.md#retained-write-buffers) is not shown to prevent it.
 
 ## Cost of applying
 
-- An operation takes 178 µs and allocates 36 KB, against 100 µs and 15 KB. [The profile is flat](flat-profile.md).
-- Multi-gets (1.08), the large set (0.94), range pages (0.90), spread edits (0.83) and ordered pages (0.80) miss 0.7 of the CPU of 0.2.0, in one run. The multi-gets' rate also fell from 16,800 to 11,700 a second, which is unexplained. HTTP costs 1.64 times the binary protocol, against 1.5.
-- A peer frame costs about 50 µs and a log commit 200 µs, whatever their size. The [remaining p99](fixed-costs-and-tail.md#what-remains) is not traced.
-- [Loading every miss](reads-from-disk.md) on other threads frees the shards, but takes about 15% more CPU. It has single runs at 5 million records; it and the [key filter](key-filter.md) have none at a node's full size.
+- Multi-gets (1.08), the large set (0.94), range pages (0.90), spread edits (0.83) and ordered pages (0.80) miss 0.7 of the CPU of 0.2.0, in one run. Run alone, multi-gets cost 0.87, and their client limits the rate. HTTP costs 1.64 times the binary protocol, against 1.5.
+- A peer frame costs about 50 µs and a log commit 200 µs, whatever their size. [traced-tail](traced-tail.md) traces the remaining p99.
+- [Loading every miss](reads-from-disk.md) on other threads frees the shards, but takes about 15% more CPU.
 - [Read rounds per peer shard](read-barriers.md) removed most messages, but no gain in CPU is established. Each group still sends its own heartbeats.
 - Contexts and audit records [miss their CPU targets](read-costs.md#what-remains).
 - The high p99 after a load into [warm nodes](heap-and-collector.md#after-a-bulk-load), and one collapse of 4f79e36 to 12,000 operations/s,
@@ -171,11 +149,9 @@ The [measurements](background-disturbances.md#real-processes) miss these targets
 
 ## Large sites
 
-- A site of 105 nodes [collapsed from cold](large-sites.md). Probably overload keeps the [term directory](term-routing.md) from being built, and reads of the register between two grants saturate the control members. Neither is confirmed.
-- 5 x 40 nodes have [no steady phase, highest rate or heal](large-sites.md#with-weights-and-two-way-connections) since 0.1.0. From cold, 750,000 operations/s failed 2.7% of the requests and
-  raised the lag to 26 s within 30 s. Throughput per core by site size was not measured again.
-- 5 x 9 nodes miss the p99 target, at 8 to 12 times the echo's. Their heal lost 386 leaderships, and its final comparison was not finished.
-- The lag of 31 s from nodes that were short of CPU has not been measured again with [weights](load-balance.md), except in the simulator.
+- 5 x 40 nodes [did not hold the peak](five-sites-of-40.md#what-remains). Why their shards were 65% busy at 300,000 operations/s is unknown, and the comparison after the kills did not finish. 750,000/s was not tried on warm nodes with the fixes.
+- A site of 105 nodes collapsed from cold. The [causes that we found](overloaded-large-site.md) are changed, but no site of over 40 nodes has run since.
+- Two slow replicas of one partition stall a site, and the reads of the hottest key are not spread.
 - Nothing separates two busy partitions of one leader unless its shard is [slow](load-balance.md).
 - A page of a rare term still [asks a third of the site](page-fan-out.md), so messages per request [double from 9 to 40 nodes](large-sites.md#cost-by-site-size), and grow another 1.7x to 100.
 - With 256 partitions at saturation, remote visibility had a [p99 of up to 1.0 s](stream-cost.md#results). Epochs were shortened afterward, but not measured again on processes.
@@ -185,5 +161,4 @@ The [measurements](background-disturbances.md#real-processes) miss these targets
 
 ## Checks on separate machines
 
-- The last `curie check` with power losses predates atomic batches, history and snapshots.
-- The heal under load has not run on five sites, and no run on separate machines has the [paced frames](frames-per-operation.md).
+- The heal under load has not run to its end on five sites.
