@@ -120,7 +120,7 @@ The [measurements](background-disturbances.md#real-processes) miss these targets
 
 ## Failover
 
-- In a [failover](failover.md#waiting-for-the-election) at 70% load, other partitions' p99 is 1.3x to 4.1x. A pause leaves little of the second: 2 of 11 had a query just above it.
+- In a [failover](site-availability.md) at about 55% load, other keys' p99 reached 4.3x in one of seven trials. One restart in four delayed its keys for 1.5 s. Neither is profiled.
 - A whole site [serves 69%](load-balance.md#measurements) of its warm throughput 20 s after its start, against 80%.
 
 ## A node at full size

@@ -59,6 +59,11 @@ final class CompatibilityTest {
     return listFixtures().stream().filter(fixture -> !fixture.endsWith("curie-0.1.0.zip"));
   }
 
+  static Stream<Path> listFixturesWithHistory() throws IOException {
+    return listFixtures().stream()
+        .filter(fixture -> fixture.getFileName().toString().compareTo("curie-0.3") > 0);
+  }
+
   @AfterEach
   void stopServers() {
     servers.parallelStream().forEach(Server::close);
@@ -123,6 +128,26 @@ final class CompatibilityTest {
           .as(key)
           .containsAll(expected.get("conflicts").findValues("value"));
     }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFixturesWithHistory")
+  void preservesHistoryFieldTypesEventTimesAndLargeRecords(Path fixture) throws IOException {
+    extractArchive(fixture);
+    startSite("data");
+
+    assertThat(execute("scan audited").getLines()).hasSize(4);
+    assertThat(execute("get audited large").parseJson().at("/fields/notes").asText())
+        .startsWith("1,2,3,")
+        .endsWith(",999,1000");
+    assertThat(execute("query audited by_name -w name.$fold1=zoe").getLines())
+        .containsExactly("person");
+    assertThat(execute("history audited person").getLines()).hasSize(2);
+    execute("update audited first --set age=old --overwrite").assertFailure(1, "type_mismatch");
+    execute("update audited person --set name=Zoe --overwrite --event-time 2027-01-01T00:00:00Z")
+        .assertFailure(1, "precondition_failed");
+    execute("revert audited --job correction").assertSuccess();
+    assertThat(execute("get audited person").parseJson().at("/fields/age").asInt()).isEqualTo(4);
   }
 
   @ParameterizedTest
