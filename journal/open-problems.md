@@ -7,6 +7,8 @@ The manual lists the [reproduced bugs](../docs/known-issues.md).
 No run of 100,000 seeds has passed yet; see the [large runs](simulation-checker.md#large-runs). These seeds fail a check of availability, not of an answer:
 
 - 10005271 and 10005682 at ff665730, and 7400007 at 036afd03: a [backlog of batches](atomic-batches.md#what-the-queue-does-not-fix) gets `overloaded`, or delays a multi-get. The queue made the multi-gets' wait longer.
+- 11002067 and 11002593 at 26c83efd fail with the same message as 10005271, and were not traced.
+- 11000305 at 26c83efd: `backup.restore` did not complete after a rollback. It is not traced.
 - 1149 with history and site operations, on an unmerged build: the change feed answered `no_quorum` right after a retirement. It was not reproduced, and has no test.
 
 ## Weak tests
@@ -69,7 +71,7 @@ Each counts as a bug until its cause is known.
 ## Healing
 
 - The heal [misses its targets](heal-budget.md#targets-and-causes) for time, CPU and p99. No full-size heal under load has had its final comparison.
-- The reference run's heal has a p99 of 1.2 s [around the admission](heal-latency.md#the-compilers), of which the nodes' histograms show 250 ms. It is not traced.
+- The reference run's heal has a p99 of 1.2 s [around the admission](heal-latency.md#the-compilers), of which the nodes' histograms show 250 ms. It is not traced. A later run had 1.5 s, so the change of the compilers' priority is not shown to help.
 - Removing 99% of a term of 5 million records once left replication 124 s behind. That was not measured again.
 - A purge waits until its partition's catch-up is written back.
 

@@ -66,6 +66,10 @@ A seed replays only at its own commit.
 | `2baf8f7e` | 100,000 from 65248000 | 5, all fixed: a value restored after a read that showed none (65334311), replay credit that outlived its leader (65259916), and a multi-get that spent 7 s on optimistic attempts at lagging followers (65296986). In 65249697, a rolled-back site wrote in a sealed epoch and restarted again, and only its last restart was checked; a partition now keeps 256. In 65279633, an interrupted snapshot left a discarded version without its write-back entry, which the row now gets at once. |
 | `52f7ec01`, and `40d7f25b` | 12,000 and 8,000 | None |
 | `69b58546` | 100,200 from 70863390 | No wrong answer or exception, and every seed ended. One of liveness and one of availability, both [open](open-problems.md). |
+| Four builds from `4c6719d6` to `ff665730` | 5,000 from 10000000, in batches | 9: a [start after an interrupted refill](bugs/interrupted-refill-stops-start.md), histories that differed between sites and an unknown outcome in a handoff, which are fixed; a snapshot that two refills had lost, which the checker now excuses; and five under contended batches, of which two remain with the queue |
+| `26c83efd` | 1,700 from 11000000, and a few that were stopped | No wrong answer. Two batches got `overloaded`, and one restore did not complete; all are [open](open-problems.md). |
+
+A seed now takes about 10 s of CPU, so the planned 20,000 did not fit. All 107 mutations were caught, on builds from `05326656` to `26c83efd`.
 
 Another 12,000 seeds shortly before `5c6451c4`, and 1,500 at `698e740`, had no failure.
 

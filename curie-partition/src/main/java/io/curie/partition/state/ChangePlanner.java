@@ -11,7 +11,6 @@ import io.curie.records.PlannedChange;
 import io.curie.records.RecordStore;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -172,17 +171,17 @@ final class ChangePlanner {
     if (missingKeys.size() < MIN_LOADED_KEY_COUNT) {
       return true;
     }
-    // The second of this call's end and the load's end finds it set.
-    var hasOneEnded = new AtomicBoolean();
+    // This call and the load both end on the shard's thread, in either order.
+    int[] pendingCount = {2};
     records.loadForUpdate(
         partition,
         missingKeys,
         () -> {
-          if (hasOneEnded.getAndSet(true)) {
+          if (--pendingCount[0] == 0) {
             onLoaded.run();
           }
         });
-    return hasOneEnded.getAndSet(true);
+    return --pendingCount[0] == 0;
   }
 
   /** Must precede each merge. A read may merge any key while another one is being planned. */
