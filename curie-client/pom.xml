@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.curie</groupId>
     <artifactId>curie-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.3.1</version>
   </parent>
   <artifactId>curie-client</artifactId>
   <description>Java client</description>

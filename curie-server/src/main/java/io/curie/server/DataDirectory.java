@@ -39,7 +39,7 @@ import org.slf4j.LoggerFactory;
  * </pre>
  */
 final class DataDirectory implements AutoCloseable {
-  private static final int FORMAT_VERSION = 4;
+  private static final int FORMAT_VERSION = 5;
   private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
 
   private final Path root;

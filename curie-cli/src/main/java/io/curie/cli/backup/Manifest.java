@@ -33,7 +33,7 @@ public record Manifest(
     @Nullable List<Integer> closedActors,
     @Nullable String terms) {
   /** Version 1 has the same fields, but its readers would misread the records. */
-  static final int FORMAT_VERSION = 4;
+  static final int FORMAT_VERSION = 5;
 
   /**
    * The damaged incarnation.

@@ -28,8 +28,8 @@ final class Handshake {
   static final int MAX_FRAME_BYTES = 8192;
 
   private static final int MAGIC = 0x43555250;
-  private static final int MIN_VERSION = 4;
-  private static final int MAX_VERSION = 4;
+  private static final int MIN_VERSION = 5;
+  private static final int MAX_VERSION = 5;
   private static final int REFUSAL = 0;
 
   /** Every release starts its refusal of a wire version with this text. */

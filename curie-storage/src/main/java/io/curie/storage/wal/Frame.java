@@ -4,6 +4,7 @@ import static io.curie.storage.wal.Sectors.SECTOR_BYTES;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Set;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -26,10 +27,11 @@ record Frame(long position, byte[] payload, int storedBytes) {
 
   private static final int CONTIGUOUS_VERSION = 1;
 
-  /** Format versions 2 and 3 wrote this version, with the present layout. */
-  private static final int FIRST_SECTORED_VERSION = 2;
+  private static final int VERSION = 5;
 
-  private static final int VERSION = 4;
+  /** The versions that have the present layout. Format version 3 wrote version 2. */
+  private static final Set<Integer> SECTORED_VERSIONS = Set.of(2, 4, VERSION);
+
   private static final int VERSION_OFFSET = 4;
   private static final int LENGTH_OFFSET = 8;
   private static final int POSITION_OFFSET = 12;
@@ -74,7 +76,7 @@ record Frame(long position, byte[] payload, int storedBytes) {
     if (buffer.getInt(offset) != computeChecksum(logFileId, data, length)) {
       return null;
     }
-    if (!isContiguous && version != FIRST_SECTORED_VERSION && version != VERSION) {
+    if (!isContiguous && !SECTORED_VERSIONS.contains(version)) {
       throw new IllegalStateException("write-ahead log version=" + version + " is not supported");
     }
     return new Frame(
