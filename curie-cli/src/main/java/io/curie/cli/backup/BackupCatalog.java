@@ -15,8 +15,13 @@ import java.util.Map;
 final class BackupCatalog {
   private BackupCatalog() {}
 
+  /** Returns an empty catalog for a salvage that lacks the system partition. */
   static Catalog readCatalog(BackupDirectory directory, Manifest manifest) throws IOException {
     Map<String, Value> definitions = new HashMap<>();
+    if (manifest.files().stream()
+        .noneMatch(file -> file.partition() == Partitioner.SYSTEM_PARTITION)) {
+      return new Catalog(Value.from(definitions));
+    }
     try (var reader =
         PartitionReader.open(
             directory, directory.readChain(manifest), Partitioner.SYSTEM_PARTITION)) {

@@ -11,9 +11,11 @@ import io.curie.protocol.AdminOperation;
 import io.curie.protocol.RecordContent;
 import io.curie.protocol.RecordData;
 import io.curie.records.KeyedRecord;
+import io.curie.shard.catalog.Catalog;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -51,6 +53,9 @@ public final class TableRestore {
   private final Set<String> printedErrors = new HashSet<>();
   private volatile boolean isTableDeclared;
 
+  /** Is null if the backup lacks it, as a salvage may. */
+  private volatile Catalog.@Nullable Table sourceDefinition;
+
   /** Creates a restore for one use. Both clients are connected to the same site. */
   public TableRestore(
       ApiClient site, CurieClient client, BackupDirectory directory, Consumer<String> remarks) {
@@ -65,11 +70,36 @@ public final class TableRestore {
       throws IOException {
     var writer = new ContentWriter(client, targetTable, WritePolicy.DEFAULT, /* isDryRun= */ false);
     checkTarget(manifest, sourceTable, targetTable);
+    sourceDefinition = BackupCatalog.readCatalog(directory, manifest).findTable(sourceTable);
     directory.forEachPartition(
         manifest,
         reader ->
             forEachBatch(reader, sourceTable, batch -> writeBatch(batch, targetTable, writer)));
+    if (isTableDeclared) {
+      declareTable(targetTable, /* isComplete= */ true);
+    }
     return Objects.requireNonNull(counts.get());
+  }
+
+  /**
+   * Gives {@code targetTable} the options of the source. It gets the field types only once it
+   * {@code isComplete}, because the source may hold values of other types.
+   */
+  private void declareTable(String targetTable, boolean isComplete) throws IOException {
+    Catalog.Table source = sourceDefinition;
+    if (source == null) {
+      site.send(ApiRequest.createTable(targetTable, /* requireContext= */ null));
+      return;
+    }
+    Map<String, String> fieldTypes = new LinkedHashMap<>();
+    if (isComplete) {
+      source
+          .fieldTypes()
+          .forEach((field, type) -> fieldTypes.put(field.toString(), type.getWireName()));
+    }
+    site.send(
+        ApiRequest.createTable(targetTable, source.requiresContext())
+            .withParameter("field_types", fieldTypes));
   }
 
   /**
@@ -153,7 +183,7 @@ public final class TableRestore {
       throws IOException {
 
     if (!isTableDeclared) {
-      site.send(ApiRequest.createTable(targetTable, /* requireContext= */ null));
+      declareTable(targetTable, /* isComplete= */ false);
       String sourceTable = batch.getFirst().key().getTable();
       site.send(
           ApiRequest.administer(

@@ -1,0 +1,44 @@
+package io.curie.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.curie.cli.api.ApiRequest;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The options of the table that {@code backup restore-table} creates. */
+final class TableCopyOptionsTest extends TransferFixture {
+  @ParameterizedTest
+  @ValueSource(strings = {"require-context", "no-require-context"})
+  void copyHasTheOptionsOfItsSourceAndItsValuesOfOtherTypes(String table) throws IOException {
+    execute("table create %s --%1$s".formatted(table)).assertSuccess();
+    execute("update %s k --set age=unknown --overwrite".formatted(table)).assertSuccess();
+    execute("table create %s --field-types {\"age\":\"integer\"}".formatted(table)).assertSuccess();
+    Path backups = directory.resolve(table);
+    execute("backup create " + backups).assertSuccess();
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      execute("backup restore-table %s %s %2$s-copy".formatted(backups, table)).assertSuccess();
+
+      assertThat(readTable(table + "-copy")).isEqualTo(readTable(table));
+      for (String option : new String[] {"require_context", "field_types"}) {
+        assertThat(readOption(table + "-copy", option)).isEqualTo(readOption(table, option));
+      }
+    }
+  }
+
+  private static JsonNode readOption(String table, String option) throws IOException {
+    return cluster
+        .connectToSite(0)
+        .send(ApiRequest.listTables())
+        .path("tables")
+        .valueStream()
+        .filter(definition -> definition.path("name").asText().equals(table))
+        .findFirst()
+        .orElseThrow()
+        .path(option);
+  }
+}
