@@ -128,6 +128,9 @@ public interface Group<R> {
    */
   void announceCommitIndex();
 
+  /** Starts a checkpoint soon, after which no restart replays the entries that are applied now. */
+  void requestCheckpoint();
+
   /**
    * Starts a transfer to the voter {@code node}, if it {@link #isCaughtUp} and has disk space.
    * {@link #isLeader} turns false, but earlier proposals still complete.

@@ -467,6 +467,11 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   }
 
   @Override
+  public void requestCheckpoint() {
+    log.requestCheckpoint(() -> {});
+  }
+
+  @Override
   public void announceCommitIndex() {
     startChange(
         leader -> {

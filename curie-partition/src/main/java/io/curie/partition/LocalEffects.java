@@ -2,19 +2,19 @@ package io.curie.partition;
 
 import io.curie.control.api.Pin;
 import io.curie.crdt.RecordKey;
+import io.curie.multiraft.Group;
 import io.curie.partition.catchup.CatchUpSource;
 import io.curie.partition.catchup.PinnedState;
 import io.curie.partition.state.ReplicaListener;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 
 /** Passes the effects of a replica's commands to the parts of its shard that are not replicated. */
 record LocalEffects(
-    ShardServices services, int partition, CatchUpSource catchUpSource, BooleanSupplier isLeader)
+    ShardServices services, int partition, CatchUpSource catchUpSource, Group<?> group)
     implements ReplicaListener {
   @Override
   public void onPinReached(long pinId, PinnedState pinnedState) {
-    catchUpSource.addPinnedState(pinId, pinnedState, isLeader.getAsBoolean());
+    catchUpSource.addPinnedState(pinId, pinnedState, group.isLeader());
   }
 
   @Override
@@ -41,5 +41,10 @@ record LocalEffects(
   @Override
   public void onCatchUpAdmitting() {
     services.snapshots().prepareAdmission(partition);
+  }
+
+  @Override
+  public void onInternalError() {
+    group.requestCheckpoint();
   }
 }

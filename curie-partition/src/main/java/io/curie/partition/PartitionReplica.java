@@ -610,7 +610,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
             partition,
             environment.cluster().partitionCount(),
             environment.tuning(),
-            new LocalEffects(services, partition, catchUpSource, () -> group.isLeader()));
+            new LocalEffects(services, partition, catchUpSource, group));
     services.snapshots().addReplica(partition, opened);
     return opened;
   }

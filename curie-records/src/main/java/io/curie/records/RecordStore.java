@@ -223,10 +223,10 @@ public final class RecordStore {
     if (!rows.tryAppend(storeKey, key, before, after, deltas, false)) {
       rows.replace(storeKey, key, before, after);
     }
-    if (plan != null && plan.derivedChange.layouts().equals(getIndexes().listLayouts(storeKey))) {
-      derived.applyChange(storeKey, plan.derivedChange);
-      derived.recordHistory(
-          storeKey, RecordVersions.of(before), RecordVersions.of(after), plan.derivedChange);
+    DerivedChange change = plan == null ? null : plan.derivedChange;
+    if (change != null && change.layouts().equals(getIndexes().listLayouts(storeKey))) {
+      derived.applyChange(storeKey, change);
+      derived.recordHistory(storeKey, RecordVersions.of(before), RecordVersions.of(after), change);
     } else if (derived.mayChange(before, after)) {
       derived.updateWithHistory(storeKey, RecordVersions.of(before), RecordVersions.of(after));
     }
@@ -272,6 +272,14 @@ public final class RecordStore {
 
   private boolean hasOneVersion(int partition) {
     return revisions.get(partition).phase() == Revision.Phase.COMPLETE;
+  }
+
+  /**
+   * Computes the record of a {@link #merge}, and changes nothing. The plan is valid until the next
+   * plan or merge.
+   */
+  public PlannedChange planMerge(CrdtRecord before, List<Delta> deltas) {
+    return new PlannedChange(before, deltas, before.applyAll(deltas, afterBuffer));
   }
 
   /** Returns a thread-safe function that plans an {@link #apply} to {@code before}. */

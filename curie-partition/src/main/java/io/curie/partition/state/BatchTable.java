@@ -9,6 +9,7 @@ import io.curie.protocol.Encoded;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Limits;
 import io.curie.protocol.Response.Failure;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -18,6 +19,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A partition's prepared intents, and the manifests of the batches whose home it is. Part of the
@@ -48,6 +51,7 @@ public final class BatchTable {
   public static final Failure RESTARTED =
       new Failure(ErrorCode.PRECONDITION_FAILED, "the attempt was prepared before a restart");
 
+  private static final Logger LOG = LoggerFactory.getLogger(BatchTable.class);
   private static final Outcome COMMITTED = new Outcome(0, null);
   private static final Outcome ABORTED = new Outcome(0, CONFLICT);
   private static final ApplyResult DONE = new ApplyResult.Acknowledged();
@@ -340,11 +344,26 @@ public final class BatchTable {
 
   /** Only the home's result has a version. */
   private ApplyResult applyParts(BatchIntent intent, BiConsumer<RecordKey, Runnable> writeRunner) {
+    List<Integer> failedIndexes = new ArrayList<>(0);
     for (BatchIntent.Part part : intent.parts()) {
       writeRunner.accept(
-          part.write().key(), () -> writes.applyChecked(part.write(), intent.timestampMillis()));
+          part.write().key(),
+          () -> {
+            if (!writes.applyChecked(part.write(), intent.timestampMillis())) {
+              failedIndexes.add(part.index());
+            }
+          });
     }
     BatchManifest manifest = intent.manifest();
+    if (!failedIndexes.isEmpty()) {
+      LOG.error("operations {} of a prepared batch were rejected at its commit", failedIndexes);
+      CurieException error =
+          new CurieException(ErrorCode.INTERNAL, "the batch may be applied without this operation")
+              .withOperationIndex(failedIndexes.getFirst());
+      return manifest == null
+          ? new ApplyResult.Rejected(error)
+          : refuseBatch(manifest.batchId(), error);
+    }
     if (manifest == null) {
       return DONE;
     }

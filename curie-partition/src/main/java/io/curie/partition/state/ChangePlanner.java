@@ -37,12 +37,8 @@ final class ChangePlanner {
       List<Delta> deltas, @Nullable PlannedChange change, @Nullable CurieException rejection) {
     static final Evaluation NONE = new Evaluation(List.of(), null, null);
 
-    /** Returns or throws what {@code evaluation} would, and calls it only if that is unknown. */
-    List<Delta> getDeltas(Supplier<List<Delta>> evaluation) {
-      if (rejection != null) {
-        throw rejection;
-      }
-      return change == null ? evaluation.get() : deltas;
+    boolean isKnown() {
+      return change != null || rejection != null;
     }
   }
 
@@ -243,11 +239,12 @@ final class ChangePlanner {
         List<Delta> deltas =
             evaluator.evaluateMutation(
                 before, write.mutation(), write.context(), command.timestampMillis());
+        EvaluationGuard.checkHistory(deltas);
         evaluation = new Evaluation(deltas, planner.apply(Delta.withoutHistory(deltas)), null);
       } catch (CurieException rejection) {
         evaluation = new Evaluation(List.of(), null, rejection);
       } catch (RuntimeException _) {
-        // The context has not been checked yet. If it passes, the evaluation fails again.
+        // The context has not been checked yet. If it passes, EvaluationGuard decides.
         evaluation = Evaluation.NONE;
       }
       return new WritePlan(command, decoded.entryBytes(), before, evaluation);

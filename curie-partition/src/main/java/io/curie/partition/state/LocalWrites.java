@@ -36,7 +36,7 @@ final class LocalWrites {
   private final StagedRows rows;
   private final IdempotencyTable idempotency;
   private final AppliedBranches branches;
-  private final ChangeFeed feed;
+  private final EvaluationGuard guard;
   private final PurgeTrigger purges;
   private long lastWriteEpoch;
 
@@ -58,7 +58,7 @@ final class LocalWrites {
       StagedRows rows,
       IdempotencyTable idempotency,
       AppliedBranches branches,
-      ChangeFeed feed,
+      EvaluationGuard guard,
       PurgeTrigger purges) {
     this.state = state;
     this.deltas = deltas;
@@ -66,7 +66,7 @@ final class LocalWrites {
     this.rows = rows;
     this.idempotency = idempotency;
     this.branches = branches;
-    this.feed = feed;
+    this.guard = guard;
     this.purges = purges;
   }
 
@@ -172,20 +172,25 @@ final class LocalWrites {
     // A restart before the commit makes each increment start a run, which enlarges the record.
     WriteEvaluator next = createEvaluator();
     var evaluator = new WriteEvaluator(next.dot(), state.getLocalSequence(), next.sequences());
-    try {
-      var _ =
-          evaluator.evaluateMutation(before, write.mutation(), write.context(), timestampMillis);
-      return null;
-    } catch (CurieException rejection) {
-      return rejection;
-    }
+    return guard
+        .evaluateWrite(evaluator, before, write.mutation(), write.context(), timestampMillis)
+        .rejection();
   }
 
-  /** Applies {@code write}, whose record has not changed since {@link #findRejection} passed it. */
-  void applyChecked(WriteCommand write, long timestampMillis) {
+  /**
+   * Applies {@code write}, whose record has not changed since {@link #findRejection} passed it.
+   * Returns false if it is rejected nevertheless, which is a bug.
+   */
+  boolean applyChecked(WriteCommand write, long timestampMillis) {
     CrdtRecord before = borrowRecord(write.key());
-    evaluate(
-        write.key(), before, write.mutation(), write.context(), timestampMillis, Evaluation.NONE);
+    return evaluate(
+            write.key(),
+            before,
+            write.mutation(),
+            write.context(),
+            timestampMillis,
+            Evaluation.NONE)
+        == null;
   }
 
   private @Nullable CurieException findContextRefusal(WriteCommand write, CrdtRecord before) {
@@ -236,26 +241,19 @@ final class LocalWrites {
       long timestampMillis,
       Evaluation planned) {
     Epoch current = state.getEpoch();
-    List<Delta> written;
-    try {
-      written =
-          planned.getDeltas(
-              () ->
-                  createEvaluator()
-                      .evaluateMutation(
-                          before,
-                          mutation,
-                          context,
-                          timestampMillis,
-                          state.getHistory().getScratch()));
-    } catch (CurieException rejection) {
+    Evaluation evaluation =
+        planned.isKnown()
+            ? planned
+            : guard.evaluateWrite(createEvaluator(), before, mutation, context, timestampMillis);
+    if (evaluation.rejection() != null) {
       purges.purgeIfErased(key, before);
-      return rejection;
+      return evaluation.rejection();
     }
+    List<Delta> written = evaluation.deltas();
     if (!written.isEmpty()) {
       written.forEach(delta -> rows.recordDelta(key, delta.getDot()));
-      if (state.applyDeltas(key, before, Delta.withoutHistory(written), planned.change())) {
-        feed.append(key);
+      if (state.applyDeltas(key, before, Delta.withoutHistory(written), evaluation.change())) {
+        state.getFeed().append(key);
       }
       if (written.getLast().isHistory()) {
         state.getHistory().addDelta(key, written.getLast());

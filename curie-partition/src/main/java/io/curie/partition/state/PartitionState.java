@@ -128,8 +128,9 @@ public final class PartitionState implements PartitionView {
         setEpoch(saved.epoch());
       }
     }
+    var guard = new EvaluationGuard(records, listener);
     writes =
-        new LocalWrites(this, deltas, admittedDeltas, rows, idempotency, branches, feed, purges);
+        new LocalWrites(this, deltas, admittedDeltas, rows, idempotency, branches, guard, purges);
     writes.load(parts.find(SavedParts.WRITES));
     batches = new BatchTable(this, writes, idempotency, purges, parts.find(SavedParts.BATCHES));
     var historyBounds =

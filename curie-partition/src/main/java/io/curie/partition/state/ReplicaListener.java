@@ -26,4 +26,7 @@ public interface ReplicaListener {
 
   /** Reports that the rows of a catch-up are about to become visible. */
   default void onCatchUpAdmitting() {}
+
+  /** Reports a write that a bug has rejected, and that a later release might therefore apply. */
+  default void onInternalError() {}
 }

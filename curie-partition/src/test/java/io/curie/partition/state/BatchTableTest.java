@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.control.api.Epoch;
 import io.curie.control.api.Pin;
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.Delta;
+import io.curie.crdt.Dot;
 import io.curie.crdt.Mutation;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
@@ -26,12 +29,14 @@ final class BatchTableTest implements ReplicaListener {
   private static final RecordKey KEY = RecordKey.of("cases", "case");
   private static final WriteId ATTEMPT = new WriteId(new WriteId.Group(2, 2, 0), 0, 0);
   private static final ApplyResult ACKNOWLEDGED = new ApplyResult.Acknowledged();
+  private static final Mutation MALFORMED_REVERT = new Mutation.Revert(new byte[] {-1}, 1);
 
   private final RecordStore records =
       new RecordStore(new MemoryStorage().openStore(Runnable::run), 1 << 16);
   private PartitionState state = new PartitionState(records, 0, 1, Tuning.DEFAULT, this);
   private int writeCount;
   private int purgeCount;
+  private int internalErrorCount;
 
   @BeforeEach
   void startEpoch() {
@@ -118,6 +123,51 @@ final class BatchTableTest implements ReplicaListener {
     assertThat(purgeCount).isOne();
   }
 
+  @Test
+  void exceptionInAnEvaluationRejectsOnlyThatWrite() {
+    write(KEY, Mutation.of(Update.builder().increment("count", 1).build()));
+    WriteCommand faulty = createWrite(KEY, MALFORMED_REVERT);
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(getFailure(state.apply(new Command.Write(faulty, 1))).code())
+          .isEqualTo(ErrorCode.INTERNAL);
+      reopenState();
+    }
+
+    assertThat(internalErrorCount).isOne();
+    assertThat(state.getLocalSequence()).isOne();
+    write(KEY, Mutation.of(Update.builder().increment("count", 1).build()));
+    assertThat(getCount()).isEqualTo(2);
+  }
+
+  @Test
+  void exceptionInAnEvaluationRefusesTheWholeIntent() {
+    var otherKey = RecordKey.of("cases", "other");
+    List<BatchIntent.Part> parts =
+        List.of(
+            new BatchIntent.Part(0, createWrite(KEY, createText(1))),
+            new BatchIntent.Part(1, createWrite(otherKey, MALFORMED_REVERT)));
+
+    ApplyResult vote =
+        run(new BatchCommand.Prepare(new BatchIntent(ATTEMPT, 1, 0, 1, parts, null)));
+
+    assertThat(getFailure(vote).code()).isEqualTo(ErrorCode.INTERNAL);
+    assertThat(state.getBatches().findLock(KEY)).isNull();
+    assertThat(state.getLocalSequence()).isZero();
+  }
+
+  /** Only a bug can change a locked record, so the test bypasses the lock. */
+  @Test
+  void commitWithARejectedWriteIsNotAcknowledged() {
+    prepareIncrements(KEY);
+    Mutation text = Mutation.of(Update.builder().set("count", "text").build());
+    Delta delta = CrdtRecord.EMPTY.evaluate(text, null, new Dot(ACTOR + 1, 1), 0);
+    records.apply(0, KEY, CrdtRecord.EMPTY, List.of(delta));
+
+    assertThat(getFailure(run(new BatchCommand.Commit(ATTEMPT, /* isDecided= */ false))).code())
+        .isEqualTo(ErrorCode.INTERNAL);
+  }
+
   private void reopenState() {
     state.save();
     state = new PartitionState(records, 0, 1, Tuning.DEFAULT, this);
@@ -171,5 +221,10 @@ final class BatchTableTest implements ReplicaListener {
   @Override
   public void onErasedData() {
     purgeCount++;
+  }
+
+  @Override
+  public void onInternalError() {
+    internalErrorCount++;
   }
 }

@@ -13,6 +13,7 @@ import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.PinnedState;
 import io.curie.partition.stream.DeltaRun;
 import io.curie.protocol.ByteWriter;
+import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.Update;
@@ -25,6 +26,7 @@ import io.curie.storage.MemoryStorage;
 import io.curie.storage.StoreStatistics;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
@@ -88,6 +90,20 @@ final class ChangePlannerTest implements ReplicaListener {
 
     assertThat(finishWrite(entry)).isInstanceOf(ApplyResult.Rejected.class);
     assertThat(getCount()).isOne();
+  }
+
+  @Test
+  void exceptionOnTheWorkerRejectsTheWrite() {
+    var plan = new byte[(int) Worker.LARGE_INPUT_BYTES];
+    Arrays.fill(plan, (byte) -1);
+    var id = new WriteId(new WriteId.Group(1, 1, 0), writeCount++, 0);
+    var write = new WriteCommand(KEY, new Mutation.Revert(plan, 1), null, id);
+    byte[] entry = new Command.Write(write, 0).toBytes();
+    assertThat(state.planCommand(entry, pool, () -> {})).isFalse();
+
+    assertThat(((ApplyResult.Rejected) finishWrite(entry)).error().getCode())
+        .isEqualTo(ErrorCode.INTERNAL);
+    assertThat(writeUsesWorker(Update.builder().increment("count", 1))).isFalse();
   }
 
   @Test
