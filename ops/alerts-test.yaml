@@ -30,3 +30,13 @@ tests:
           - exp_labels: {severity: critical, stalled_site: east, nodes_to_start: "4,5"}
             exp_annotations:
               summary: "east does not replicate, because 32 partitions have no majority; nodes to start: 4,5."
+  - name: only a node that no longer fetches the provider's keys has stale ones
+    interval: 5m
+    input_series:
+      - {series: 'curie_oidc_keys_fetched_timestamp_seconds{instance="a"}', values: 0+300x8}
+      - {series: 'curie_oidc_keys_fetched_timestamp_seconds{instance="b"}', values: 0x8}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="CurieProviderKeysStale", alertstate="firing"})
+        eval_time: 35m
+        exp_samples:
+          - {labels: '{instance="b"}', value: 1}

@@ -125,6 +125,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A token expires in {{ $value | humanizeDuration }}; see curie token list."
+      - alert: CurieProviderKeysStale
+        expr: time() - curie_oidc_keys_fetched_timestamp_seconds > 20 * 60
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot fetch the identity provider's keys, so it would still accept a withdrawn one."
       - alert: CurieBackupOverdue
         expr: time() - max(curie_site_last_backup_timestamp_seconds) > 26 * 3600
         for: 1h

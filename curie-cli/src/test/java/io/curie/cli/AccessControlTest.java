@@ -26,6 +26,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -157,6 +159,41 @@ final class AccessControlTest {
         "the audit log names the user",
         Duration.ofSeconds(30),
         () -> readAuditLog().contains("\"credential\":\"south+west\",\"user\":\"manager\""));
+  }
+
+  @Test
+  void joiningAWritingGroupKeepsWhatAReadingGroupPermits() throws Exception {
+    execute("token create analysts --group analysts --role read --table cases").assertSuccess();
+    String token =
+        provider.signClaims(
+            provider
+                .createClaims("u", "analysts", "nurses")
+                .claim("work", Map.of("regions", "north")));
+
+    assertThat(scanKeys(token)).contains("north", "south", "west");
+    execute(token, "update cases north --require exists").assertSuccess();
+    execute(token, "update cases south --require exists").assertFailure(1, "forbidden");
+    assertThat(scanKeys(provider.signClaims(provider.createClaims("u", "south", "nurses"))))
+        .containsExactly("south");
+  }
+
+  @Test
+  void groupsAddUpBeyondTheLimitOfARequestsList() throws Exception {
+    String[] groups =
+        IntStream.range(0, 6).mapToObj(index -> "district" + index).toArray(String[]::new);
+    for (int index = 0; index < groups.length; index++) {
+      String regions =
+          IntStream.range(2000 * index, 2000 * (index + 1))
+              .mapToObj(Integer::toString)
+              .collect(Collectors.joining(","));
+      execute(
+              "token create %1$s --group %1$s --role read -w region:={\"in\":[%2$s,\"west\"]}"
+                  .formatted(groups[index], regions))
+          .assertSuccess();
+    }
+
+    assertThat(scanKeys(provider.signClaims(provider.createClaims("u", groups))))
+        .containsExactly("west");
   }
 
   private static String readAuditLog() throws IOException {

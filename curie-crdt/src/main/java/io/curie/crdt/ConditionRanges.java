@@ -46,7 +46,7 @@ record ConditionRanges(IndexedField field) {
     };
   }
 
-  private List<TermRange> createPointRanges(List<Value> values) {
+  List<TermRange> createPointRanges(List<Value> values) {
     List<TermRange> ranges = new ArrayList<>(values.size());
     for (byte[] term :
         values.stream().map(this::encodeOperand).sorted(Arrays::compareUnsigned).toList()) {

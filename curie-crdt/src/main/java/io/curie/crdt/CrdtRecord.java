@@ -311,11 +311,12 @@ public final class CrdtRecord {
     if (mutation instanceof Mutation.Revert revert) {
       return RevertPlan.fromBytes(revert.plan()).listDeltas(this, firstDot, timestampMillis);
     }
-    if (mutation instanceof Mutation.Restricted(Restriction restriction, Mutation write)) {
-      return new RecordAccess(restriction)
+    if (mutation instanceof Mutation.Restricted restricted) {
+      Mutation write = restricted.mutation();
+      return new RecordAccess(restricted.restriction())
           .evaluateWrite(
               this,
-              write,
+              restricted,
               context,
               read ->
                   evaluateAll(write, read, firstDot, timestampMillis, restartSequence, sequences));

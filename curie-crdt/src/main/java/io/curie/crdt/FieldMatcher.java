@@ -1,6 +1,7 @@
 package io.curie.crdt;
 
 import io.curie.protocol.Condition;
+import io.curie.protocol.Value;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -15,6 +16,11 @@ import org.jspecify.annotations.Nullable;
  */
 record FieldMatcher(
     IndexedField field, List<TermRange> ranges, @Nullable Predicate<byte[]> valueTest) {
+  /** Like a {@link Condition.In}, whose limit applies only to the lists of requests. */
+  static FieldMatcher ofValues(IndexedField field, List<Value> values) {
+    return new FieldMatcher(field, new ConditionRanges(field).createPointRanges(values), null);
+  }
+
   static FieldMatcher of(IndexedField field, Condition condition) {
     return new FieldMatcher(
         field,

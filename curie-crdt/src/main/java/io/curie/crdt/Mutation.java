@@ -119,16 +119,31 @@ public sealed interface Mutation {
   @Tag(7)
   record Refuse(CurieException error) implements Mutation {}
 
-  /** The write of a restricted token; see {@link RecordAccess#evaluateWrite}. */
-  @Tag(30)
-  record Restricted(Restriction restriction, Mutation mutation) implements Mutation {
+  /**
+   * The write of a restricted token; see {@link RecordAccess#evaluateWrite}.
+   *
+   * @param isVersion4 whether format version 4 logged it, whose writes could leave their record
+   *     inaccessible, and whose batches counted hidden bytes exactly
+   */
+  @Tag({40, 30})
+  record Restricted(Restriction restriction, Mutation mutation, boolean isVersion4)
+      implements Mutation {
+    public Restricted(Restriction restriction, Mutation mutation) {
+      this(restriction, mutation, false);
+    }
+
+    int getTag() {
+      return isVersion4 ? 30 : 40;
+    }
+
     void encodeFields(ByteWriter writer) {
       RestrictionCodec.encode(restriction, writer);
       MutationCodec.encode(mutation, writer);
     }
 
-    static Restricted decodeFields(ByteReader reader) {
-      return new Restricted(RestrictionCodec.decode(reader), MutationCodec.decode(reader));
+    static Restricted decodeFields(ByteReader reader, int tag) {
+      return new Restricted(
+          RestrictionCodec.decode(reader), MutationCodec.decode(reader), tag == 30);
     }
   }
 
@@ -169,6 +184,10 @@ public sealed interface Mutation {
 
   static Mutation withoutHistory(Mutation mutation) {
     return mutation instanceof Recorded recorded ? recorded.mutation() : mutation;
+  }
+
+  static @Nullable Restricted findRestricted(Mutation mutation) {
+    return withoutHistory(mutation) instanceof Restricted restricted ? restricted : null;
   }
 
   /** Returns {@code mutation} without its wrappers. */

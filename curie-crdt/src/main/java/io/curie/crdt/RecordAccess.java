@@ -1,6 +1,5 @@
 package io.curie.crdt;
 
-import io.curie.protocol.Condition;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
@@ -23,15 +22,16 @@ public final class RecordAccess {
    */
   static final int MAX_VISIBLE_BYTES = 2 << 20;
 
+  private static final int HIDDEN_SIZE_GRANULARITY_BYTES = 64 << 10;
+
   private final List<FieldMatcher> matchers = new ArrayList<>();
   private final List<byte[]> hiddenPaths = new ArrayList<>();
 
   public RecordAccess(Restriction restriction) {
     for (Restriction.Limit limit : restriction.limits()) {
       matchers.add(
-          FieldMatcher.of(
-              new IndexedField(EntryKey.encodePath(limit.field()), null),
-              new Condition.In(limit.values())));
+          FieldMatcher.ofValues(
+              new IndexedField(EntryKey.encodePath(limit.field()), null), limit.values()));
     }
     restriction.hiddenFields().forEach(field -> hiddenPaths.add(EntryKey.encodePath(field)));
   }
@@ -47,6 +47,20 @@ public final class RecordAccess {
       }
     }
     return true;
+  }
+
+  /**
+   * Returns the size of {@code record} for a limit whose refusal the token can observe. It is 0 for
+   * an inaccessible record, and counts hidden values only in whole multiples of 64 KiB.
+   */
+  public long getObservableSizeBytes(CrdtRecord record) {
+    if (!record.isPresent() || !allowsRecord(record)) {
+      return 0;
+    }
+    long sizeBytes = record.getDataSizeBytes();
+    return hiddenPaths.isEmpty()
+        ? sizeBytes
+        : sizeBytes - (sizeBytes - sumVisibleBytes(record)) % HIDDEN_SIZE_GRANULARITY_BYTES;
   }
 
   /** Returns the part of {@code fields}, or of all if that is null, that is not hidden. */
@@ -93,12 +107,12 @@ public final class RecordAccess {
   /**
    * Returns the deltas that {@code evaluator} computes from the write's context.
    *
-   * @throws CurieException with {@code forbidden} if {@code before} is not accessible, or if a
-   *     limited field would gain a value outside its limit or be left without any
+   * @throws CurieException with {@code forbidden} if the record is not accessible before or after
+   *     the write, or if a limited field would gain a value outside its limit
    */
   List<Delta> evaluateWrite(
       CrdtRecord before,
-      Mutation mutation,
+      Mutation.Restricted write,
       @Nullable ReadContext context,
       Function<@Nullable ReadContext, List<Delta>> evaluator) {
     checkAccess(before);
@@ -108,7 +122,11 @@ public final class RecordAccess {
     } catch (CurieException e) {
       throw e.getCode() == ErrorCode.TOO_LARGE && !hiddenPaths.isEmpty() ? createSizeError() : e;
     }
-    if (!(mutation instanceof Mutation.Delete)) {
+    if (!write.isVersion4()) {
+      CrdtRecord after = before.applyAll(deltas);
+      checkResult(before, after);
+      checkAccess(after);
+    } else if (!(write.mutation() instanceof Mutation.Delete)) {
       checkResult(before, before.applyAll(deltas));
     }
     return deltas;
@@ -119,6 +137,7 @@ public final class RecordAccess {
     try {
       checkAccess(before);
       checkResult(before, after);
+      checkAccess(after);
       return null;
     } catch (CurieException refusal) {
       return refusal;

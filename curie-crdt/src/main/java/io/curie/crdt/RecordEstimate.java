@@ -167,8 +167,8 @@ public final class RecordEstimate {
               edit.edits(), edit.keep(), Requirement.NONE, edit.protection(), edit.rules());
       case Mutation.Delete delete when delete.require() == Requirement.UNCHANGED ->
           new Mutation.Delete(Requirement.NONE, delete.protection(), delete.rules());
-      case Mutation.Restricted(Restriction restriction, Mutation write) ->
-          new Mutation.Restricted(restriction, dropUnchangedCheck(write));
+      case Mutation.Restricted(Restriction restriction, Mutation write, boolean isVersion4) ->
+          new Mutation.Restricted(restriction, dropUnchangedCheck(write), isVersion4);
       case Mutation.Recorded(Author author, int retentionDays, Mutation write) ->
           new Mutation.Recorded(author, retentionDays, dropUnchangedCheck(write));
       case Mutation.Timed(long eventTimeMillis, Mutation.Edit edit) ->

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.curie.server.migration.Version1Directory;
+import io.curie.shard.catalog.BootstrapSetting;
 import io.curie.shard.catalog.Credential;
 import io.curie.storage.FileSync;
 import io.curie.storage.UnreadableFileException;
@@ -32,6 +33,7 @@ import org.slf4j.LoggerFactory;
  * lock
  * identity              the format version, and whose data this is
  * bootstrap-token-disabled  exists once the node has started without the bootstrap token
+ * bootstrap-token-was-disabled  likewise, but stays when the operator deletes the former
  * reserve               see {@link DiskReserve}
  * shardN/               see {@link ShardDirectory}
  * corrupt-shardN-TIME/  kept for the operator, since it may hold the last copy of a write
@@ -47,6 +49,7 @@ final class DataDirectory implements AutoCloseable {
   private final List<String> nodeIdentity;
   private final List<ShardDirectory> shards;
   private @Nullable DiskReserve reserve;
+  private BootstrapSetting bootstrapSetting = BootstrapSetting.DISABLED;
 
   private DataDirectory(NodeConfig config, FileChannel lockFile) {
     this.lockFile = lockFile;
@@ -159,10 +162,23 @@ final class DataDirectory implements AutoCloseable {
           "admin_token_sha256: the bootstrap token was disabled on this node; remove the setting, also in the cluster's directory, or enable the token again by deleting "
               + marker);
     }
-    if (!isEnabled && !wasDisabled) {
-      Files.createFile(marker);
-      FileSync.syncPath(root);
+    // An empty or restored directory lacks the marker too, but also this file.
+    Path pastMarker = root.resolve("bootstrap-token-was-disabled");
+    if (isEnabled) {
+      bootstrapSetting =
+          Files.exists(pastMarker) ? BootstrapSetting.REENABLED : BootstrapSetting.CONFIGURED;
+      return;
     }
+    for (Path file : List.of(marker, pastMarker)) {
+      if (!Files.exists(file)) {
+        Files.createFile(file);
+        FileSync.syncPath(root);
+      }
+    }
+  }
+
+  BootstrapSetting getBootstrapSetting() {
+    return bootstrapSetting;
   }
 
   private List<String> listIdentityLines(int version) {

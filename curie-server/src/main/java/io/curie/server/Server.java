@@ -253,6 +253,7 @@ public final class Server implements AutoCloseable {
                 provider,
                 shardMetrics,
                 metrics,
+                directory.getBootstrapSetting(),
                 isSalvage);
     ShardStarter starter = register(new ShardStarter(config, loops, hostFactory));
     resources.push(this::stopLoops);

@@ -22,6 +22,7 @@ import io.curie.server.net.ShardLoop;
 import io.curie.server.oidc.IdentityProvider;
 import io.curie.server.peer.ShardNetwork;
 import io.curie.shard.Shard;
+import io.curie.shard.catalog.BootstrapSetting;
 import io.curie.shard.catalog.Credential;
 import io.curie.storage.wal.WriteAheadLog;
 import java.io.File;
@@ -42,6 +43,8 @@ final class ShardHost implements Backend {
 
   private final Shard shard;
   private final Gateway gateway;
+  private final BootstrapSetting bootstrapSetting;
+  private final boolean isSalvage;
   private final @Nullable IdentityProvider provider;
 
   ShardHost(
@@ -53,7 +56,10 @@ final class ShardHost implements Backend {
       @Nullable IdentityProvider provider,
       ShardMetrics shardMetrics,
       RequestMetrics metrics,
+      BootstrapSetting bootstrapSetting,
       boolean isSalvage) {
+    this.bootstrapSetting = bootstrapSetting;
+    this.isSalvage = isSalvage;
     this.provider = provider;
     var random = new SplittableRandom(new SecureRandom().nextLong());
     var memory = MemoryBudget.forShard(config.cluster().shardCount());
@@ -100,6 +106,9 @@ final class ShardHost implements Backend {
     loop.getScheduler().repeat(HOST_REPORT_PERIOD, hostReporter);
     if (network.getAddress().shard() == 0) {
       shardMetrics.observeTokenExpiry(loop, shard::getNextTokenExpiryMillis);
+      if (!isSalvage) {
+        shard.startRecordingBootstrapSetting(bootstrapSetting);
+      }
     }
     var limits = new ConnectionLimits(loop, memory, CLIENT_TRANSFER_TIMEOUT);
     AuditBuffer audit = auditLog == null ? null : auditLog.createBuffer(loop.getScheduler());
@@ -137,6 +146,19 @@ final class ShardHost implements Backend {
   @Override
   public @Nullable Credential findCredential(String tokenHash, long nowMillis) {
     return shard.findCredential(tokenHash, nowMillis);
+  }
+
+  @Override
+  public BootstrapState getBootstrapState() {
+    if (bootstrapSetting == BootstrapSetting.REENABLED) {
+      return BootstrapState.ENABLED;
+    }
+    if (shard.isBootstrapDisabled()) {
+      return BootstrapState.DISABLED;
+    }
+    return shard.hasReadCatalog() || shard.isAwaitingFirstSync() || isSalvage
+        ? BootstrapState.ENABLED
+        : BootstrapState.UNCONFIRMED;
   }
 
   @Override

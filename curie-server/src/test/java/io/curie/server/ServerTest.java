@@ -15,6 +15,7 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.server.audit.AuditLogTest;
 import io.curie.server.net.Endpoint;
+import io.curie.server.oidc.ProviderSettings;
 import io.curie.shard.catalog.Credential;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -60,8 +61,16 @@ final class ServerTest {
                 .trustManager(cluster.caCertificate().toFile())
                 .build();
     client = HttpClient.newBuilder().sslContext(tls.context()).build();
+    // A node exports the provider's metric only if it has one. This node serves no keys.
+    var provider =
+        new ProviderSettings(
+            URI.create(getConfig(0).getClientUrl()),
+            "curie",
+            "sub",
+            "groups",
+            cluster.caCertificate());
     for (ClusterInitializer.NodeFile node : cluster.nodes()) {
-      SERVERS.add(Server.start(node.config()));
+      SERVERS.add(Server.start(node.config().withOidc(provider)));
     }
     for (int node = 0; node < SERVERS.size(); node++) {
       waitForStatus(200, node, cluster.adminToken(), "GET", "/readyz", "");

@@ -26,6 +26,7 @@ import io.curie.shard.admin.MaintenanceService;
 import io.curie.shard.admin.SiteBarrier;
 import io.curie.shard.admin.SiteVerification;
 import io.curie.shard.admin.TableDropService;
+import io.curie.shard.catalog.BootstrapSetting;
 import io.curie.shard.catalog.Catalog;
 import io.curie.shard.catalog.cache.CatalogCache;
 import io.curie.shard.query.ChangeFeedRead;
@@ -239,6 +240,11 @@ final class RequestDispatcher {
 
   void confirmSuspendedTokens() {
     credentials.confirmSuspendedTokens(catalogs.get().getCredentials());
+  }
+
+  void recordBootstrapSetting(BootstrapSetting setting) {
+    credentials.recordBootstrapSetting(
+        catalogs.get().getCredentials(), siteClient.environment().address().node(), setting);
   }
 
   private void checkDeadline(ClientRequest origin) {

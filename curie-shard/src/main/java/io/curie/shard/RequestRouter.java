@@ -24,6 +24,7 @@ import io.curie.shard.admin.MaintenanceExecutor;
 import io.curie.shard.admin.ShardVerifier;
 import io.curie.shard.admin.SiteBarrier;
 import io.curie.shard.batch.BatchCoordinator;
+import io.curie.shard.catalog.BootstrapSetting;
 import io.curie.shard.catalog.Catalog;
 import io.curie.shard.catalog.cache.CatalogCache;
 import io.curie.shard.catalog.cache.FirstBuildReporter;
@@ -197,6 +198,17 @@ public final class RequestRouter {
   /** Returns whether {@link #getCatalog} is recent enough to authorize a request. */
   public boolean isCatalogFresh() {
     return catalogs.isFresh();
+  }
+
+  /** Returns whether this process has ever had the site's current catalog. */
+  boolean hasReadCatalog() {
+    return catalogs.hasBeenRead();
+  }
+
+  void startRecordingBootstrapSetting(BootstrapSetting setting) {
+    environment
+        .scheduler()
+        .repeat(CONFIRMATION_PERIOD, () -> dispatcher.recordBootstrapSetting(setting));
   }
 
   public boolean hasCatalogExpired() {

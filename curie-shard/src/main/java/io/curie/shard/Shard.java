@@ -38,6 +38,7 @@ import io.curie.runtime.Scheduler;
 import io.curie.runtime.memory.CacheBudget;
 import io.curie.runtime.work.WorkClass;
 import io.curie.runtime.work.WorkScheduler;
+import io.curie.shard.catalog.BootstrapSetting;
 import io.curie.shard.catalog.Credential;
 import io.curie.shard.rpc.RequestMessage;
 import io.curie.storage.Store;
@@ -275,6 +276,28 @@ public final class Shard {
             .getCredentials()
             .findValid(tokenHash, directory.getLayout(), nowMillis)
         : null;
+  }
+
+  /**
+   * Keeps the site's record of this node's {@code setting} current. One shard of a node calls it.
+   */
+  public void startRecordingBootstrapSetting(BootstrapSetting setting) {
+    router.startRecordingBootstrapSetting(setting);
+  }
+
+  /** Returns whether the latest copy of the catalog disables the bootstrap token on this node. */
+  public boolean isBootstrapDisabled() {
+    SiteDirectory directory = control.getDirectory();
+    return directory.hasLayout()
+        && router
+            .getCatalog()
+            .getCredentials()
+            .isBootstrapDisabled(directory.getLayout(), host.address().node());
+  }
+
+  /** Returns false while the copy of the catalog may be that of an empty or restored disk. */
+  public boolean hasReadCatalog() {
+    return router.hasReadCatalog();
   }
 
   /** Returns whether the catalog is recent enough to authorize a request. */

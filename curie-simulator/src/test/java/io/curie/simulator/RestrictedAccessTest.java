@@ -4,12 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.crdt.ContextAuthenticator;
+import io.curie.crdt.RecordKey;
 import io.curie.crdt.Restriction;
+import io.curie.partition.state.WriteId;
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.IdempotencyKey;
 import io.curie.protocol.Order;
+import io.curie.protocol.Partitioner;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
@@ -24,9 +28,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A token for the region north, in two sites that also hold the records of other regions. */
 final class RestrictedAccessTest {
@@ -275,8 +283,10 @@ final class RestrictedAccessTest {
     assertThat(((Response.KeyPage) call(createRestriction("west"), list)).keys()).isEmpty();
     assertThat(getRecord(CLERK, "tested").decodeBody().conflicts()).isEmpty();
     assertThat(findError(NORTH, createUpdate("moved", Update.builder().set("region", "south"))))
+        .isEqualTo(ErrorCode.FORBIDDEN);
+    assertThat(findError(NORTH, createUpdate("moved", Update.builder().set("region", "north"))))
         .isNull();
-    assertThat(findError(NORTH, new Request.Get(TABLE, "moved", null)))
+    assertThat(findError(createRestriction("south"), new Request.Get(TABLE, "moved", null)))
         .isEqualTo(ErrorCode.NOT_FOUND);
   }
 
@@ -346,5 +356,118 @@ final class RestrictedAccessTest {
           .extracting(item -> item.asMap().get("state").asString())
           .containsExactly("contradictory", "contradictory");
     }
+  }
+
+  @Test
+  void groupWithConcurrentRestrictionsGetsNeither() {
+    sites.isolate(0);
+    List<Map<String, Object>> rules =
+        List.of(
+            Map.of("where", Map.of("region", "north")), Map.of("hidden_fields", List.of("hiv")));
+    for (int site = 0; site < 2; site++) {
+      Map<String, Object> members = new HashMap<>(rules.get(site));
+      members.putAll(Map.of("name", "nurses", "group", "nurses", "role", "read"));
+      sites.call(site, new Request.Admin(AdminOperation.CREDENTIAL_CREATE, Value.from(members)));
+    }
+    sites.heal();
+    sites.runSeconds(8);
+
+    var list =
+        (Response.Admin)
+            sites.call(0, new Request.Admin(AdminOperation.CREDENTIAL_LIST, Value.from(Map.of())));
+    assertThat(list.result().asMap().get("credentials").asList())
+        .extracting(item -> item.asMap().get("state").asString())
+        .containsExactly("contradictory", "contradictory");
+  }
+
+  @Test
+  void deleteCannotLeaveAnInaccessibleRest() {
+    sites.update(0, "k", createCase("north"));
+    byte[] context = getRecord(NORTH, "k").context();
+    sites.update(0, "k", Update.builder().set("phone", "1"));
+
+    assertThat(findError(NORTH, new Request.DeleteRecord(TABLE, "k", context, null)))
+        .isEqualTo(ErrorCode.FORBIDDEN);
+  }
+
+  private static Request createKeyedWrite(String key, Update.Builder update, boolean isAtomic) {
+    var idempotencyKey = new IdempotencyKey.Named("message-1");
+    return isAtomic
+        ? new Request.Bulk(TABLE, List.of(createUpdate(key, update)), idempotencyKey, true)
+        : new Request.UpdateRecord(TABLE, key, update.build(), idempotencyKey);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void idempotencyKeyShowsNoWriteToAnotherRegionsRecord(boolean isAtomic, boolean isDeleted) {
+    sites.call(0, createKeyedWrite("k", createCase("south").set("hiv", "positive"), isAtomic));
+    if (isDeleted) {
+      sites.call(0, new Request.DeleteRecord(TABLE, "k", null, null));
+    }
+
+    assertThat(
+            findError(
+                NORTH, createKeyedWrite("k", createCase("south").set("hiv", "positive"), isAtomic)))
+        .isEqualTo(ErrorCode.FORBIDDEN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusedWriteDoesNotUseAnotherCallersIdempotencyKey(boolean isAtomic) {
+    sites.update(0, "k", createCase("south"));
+    Request write = createKeyedWrite("k", Update.builder().set("hiv", "positive"), isAtomic);
+
+    assertThat(findError(NORTH, write)).isEqualTo(ErrorCode.FORBIDDEN);
+    assertThat(findError(Restriction.NONE, write)).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void retryAppliesOnceWithAnotherTokenAndAfterAMove(boolean isAtomic, boolean isFirstRestricted) {
+    sites.update(0, "k", createCase("north"));
+    Request write = createKeyedWrite("k", Update.builder().increment("visits", 1), isAtomic);
+
+    assertThat(findError(isFirstRestricted ? NORTH : Restriction.NONE, write)).isNull();
+    assertThat(findError(isFirstRestricted ? Restriction.NONE : NORTH, write))
+        .isEqualTo(isAtomic && !isFirstRestricted ? ErrorCode.IDEMPOTENCY_KEY_REUSED : null);
+    sites.update(0, "k", createCase("south"));
+    assertThat(findError(NORTH, write)).isEqualTo(isFirstRestricted ? null : ErrorCode.FORBIDDEN);
+    assertThat(sites.get(0, "k").fields().get("visits")).isEqualTo(Value.of(1));
+  }
+
+  @Test
+  void serialKeyCannotCollideWithANamedKey() {
+    WriteId.Group hash =
+        WriteId.of(new IdempotencyKey.Named("message-1"), 0, RecordKey.of(TABLE, "k"), 1).group();
+    var serial = new IdempotencyKey.Serial(new UUID(hash.high(), hash.low()), 0);
+    sites.call(0, new Request.UpdateRecord(TABLE, "k", createCase("north").build(), serial));
+
+    assertThat(findError(Restriction.NONE, createKeyedWrite("k", createCase("south"), false)))
+        .isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"north,", "south, FORBIDDEN"})
+  void batchLimitMeasuresNeitherHiddenValuesNorOtherRegions(String region, ErrorCode expected) {
+    int partitionCount = sites.cluster.getConfig().partitionCount();
+    List<String> keys =
+        IntStream.range(0, 1000)
+            .mapToObj(index -> "k" + index)
+            .filter(key -> Partitioner.getPartition(TABLE, key, partitionCount) == 0)
+            .limit(3)
+            .toList();
+    for (String key : keys.subList(0, 2)) {
+      sites.update(0, key, createCase("north").set("text", "x".repeat((2 << 20) - 2048)));
+    }
+    sites.update(0, keys.getLast(), createCase(region).set("hiv", "x".repeat(8192)));
+    List<Request.RecordWrite> checks =
+        keys.stream()
+            .<Request.RecordWrite>map(
+                key -> createUpdate(key, Update.builder().require(Requirement.EXISTS)))
+            .toList();
+    var batch = new Request.Bulk(TABLE, checks, null, true);
+
+    assertThat(findError(Restriction.NONE, batch)).isEqualTo(ErrorCode.TOO_LARGE);
+    assertThat(findError(CLERK, batch)).isEqualTo(expected);
   }
 }

@@ -2,6 +2,7 @@ package io.curie.partition.state;
 
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Mutation;
+import io.curie.crdt.RecordAccess;
 import io.curie.crdt.RecordKey;
 import io.curie.partition.state.OutcomeGroup.Outcome;
 import io.curie.protocol.CurieException;
@@ -11,6 +12,8 @@ import io.curie.protocol.Limits;
 import io.curie.protocol.Response.Failure;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -18,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -238,7 +242,7 @@ public final class BatchTable {
         yield DONE;
       }
       case BatchCommand.Refuse(WriteId batchId, CurieException error) -> {
-        ApplyResult earlier = findEarlierResult(batchId);
+        ApplyResult earlier = findEarlierResult(batchId, () -> false);
         yield earlier == null ? refuseBatch(batchId, error) : earlier;
       }
     };
@@ -269,7 +273,10 @@ public final class BatchTable {
       return status == Status.ABORTED ? ApplyResult.reject(CONFLICT) : DONE;
     }
     BatchManifest manifest = intent.manifest();
-    ApplyResult earlier = manifest == null ? null : findEarlierResult(manifest.batchId());
+    ApplyResult earlier =
+        manifest == null
+            ? null
+            : findEarlierResult(manifest.batchId(), () -> isHomeRecordAccessible(intent));
     if (earlier != null) {
       return earlier;
     }
@@ -280,7 +287,7 @@ public final class BatchTable {
     long recordBytes = 0;
     for (BatchIntent.Part part : intent.parts()) {
       CrdtRecord before = writes.borrowRecord(part.write().key());
-      recordBytes += before.getDataSizeBytes();
+      recordBytes += getObservableSizeBytes(part.write(), before);
       CurieException cause =
           recordBytes > Limits.MAX_BATCH_RECORD_BYTES
               ? CurieException.tooLarge(
@@ -297,15 +304,36 @@ public final class BatchTable {
     return null;
   }
 
-  private @Nullable ApplyResult findEarlierResult(WriteId batchId) {
+  private static long getObservableSizeBytes(WriteCommand write, CrdtRecord record) {
+    Mutation.Restricted restricted = Mutation.findRestricted(write.mutation());
+    return restricted == null || restricted.isVersion4()
+        ? record.getDataSizeBytes()
+        : new RecordAccess(restricted.restriction()).getObservableSizeBytes(record);
+  }
+
+  /**
+   * The smallest key of the batch scopes its idempotency key, and is a part of the home's intent.
+   */
+  private boolean isHomeRecordAccessible(BatchIntent intent) {
+    return writes.isRecordAccessible(
+        Collections.min(intent.parts(), Comparator.comparing(part -> part.write().key().getKey()))
+            .write());
+  }
+
+  private @Nullable ApplyResult findEarlierResult(
+      WriteId batchId, BooleanSupplier isHomeRecordAccessible) {
     for (BatchManifest manifest : manifests.values()) {
-      WriteId runningId = manifest.batchId();
-      if (runningId.group().equals(batchId.group()) && runningId.slot() == batchId.slot()) {
+      if (manifest.batchId().hasSameKey(batchId)) {
         return ApplyResult.reject(UNFINISHED);
       }
     }
-    Outcome outcome = idempotency.findOutcome(batchId);
-    return outcome == null ? null : writes.createResult(batchId, outcome);
+    WriteId storedId = idempotency.resolveId(batchId, isHomeRecordAccessible);
+    // Another caller's result would confirm a guess of its operations on inaccessible records.
+    Outcome outcome =
+        storedId.equals(batchId.findUnscopedId())
+            ? IdempotencyTable.KEY_REUSED
+            : idempotency.findOutcome(storedId);
+    return outcome == null ? null : writes.createResult(storedId, outcome);
   }
 
   private ApplyResult refuseBatch(WriteId batchId, CurieException error) {
@@ -369,12 +397,7 @@ public final class BatchTable {
     }
     WriteId batchId = manifest.batchId();
     addOutcome(batchId, new Outcome(batchId.bodyDigest(), null));
-    if (!batchId.isNamed()) {
-      return new ApplyResult.Applied(null);
-    }
-    var version = new WriteVersion(state.getVersion(), state.findLocalTip());
-    idempotency.openGroup(batchId.group()).addVersion(batchId.slot(), version);
-    return new ApplyResult.Applied(version);
+    return new ApplyResult.Applied(batchId.isNamed() ? writes.getWriteVersion() : null);
   }
 
   private ApplyResult abortAttempt(WriteId attempt) {
@@ -390,7 +413,7 @@ public final class BatchTable {
   }
 
   private void addOutcome(WriteId id, Outcome outcome) {
-    idempotency.openGroup(id.group()).add(id.slot(), outcome);
+    idempotency.addOutcome(id, outcome, writes::getWriteVersion);
   }
 
   private void addIntent(BatchIntent intent) {

@@ -9,7 +9,11 @@ import io.curie.storage.Store;
 import io.curie.storage.StoreTable;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class IdempotencyTable {
   private static final int MAX_OPEN_GROUP_COUNT = 256;
-  private static final Outcome KEY_REUSED =
+  static final Outcome KEY_REUSED =
       new Outcome(
           0,
           new Failure(
@@ -75,8 +79,10 @@ final class IdempotencyTable {
     if (period >= version2EndPeriod) {
       return false;
     }
-    Outcome outcome = readGroup(id.group()).find(id.slot());
-    return outcome == null || outcome.bodyDigest() != id.bodyDigest();
+    return Stream.of(id, id.findVersion4Id())
+        .filter(Objects::nonNull)
+        .map(storedId -> readGroup(storedId.group()).find(storedId.slot()))
+        .noneMatch(outcome -> outcome != null && outcome.bodyDigest() == id.bodyDigest());
   }
 
   Saved save() {
@@ -137,9 +143,60 @@ final class IdempotencyTable {
     return isReused ? KEY_REUSED : outcomes.find(id.slot());
   }
 
-  /** Starts to load the rows that {@link #findOutcome} will read; see {@link Store#load}. */
+  /**
+   * Returns the id to pass to {@link #findOutcome} for the write {@code id}: the one under which an
+   * earlier attempt has its outcome, or else {@code id}.
+   *
+   * @param isRecordAccessible whether a restricted caller may learn of other callers' writes
+   */
+  WriteId resolveId(WriteId id, BooleanSupplier isRecordAccessible) {
+    WriteId version4Id = id.findVersion4Id();
+    if (version4Id == null || findOutcome(id) != null) {
+      return id;
+    }
+    // A serial key has no digest, and its source can equal the hash.
+    if (readGroup(version4Id.group()).hasOtherDigest(0) && findOutcome(version4Id) != null) {
+      return version4Id;
+    }
+    WriteId unscopedId = id.findUnscopedId();
+    return unscopedId != null
+            && findOutcome(unscopedId) != null
+            && isRecordAccessible.getAsBoolean()
+        ? unscopedId
+        : id;
+  }
+
+  /**
+   * Records the outcome of the write {@code id}. If a restricted caller's write was applied, a
+   * retry with another token finds that too.
+   *
+   * @param version is stored only for an applied write with a named key
+   */
+  void addOutcome(WriteId id, Outcome outcome, Supplier<WriteVersion> version) {
+    openGroup(id.group()).add(id.slot(), outcome);
+    if (id.isNamed() && outcome.failure() == null) {
+      openGroup(id.group()).addVersion(id.slot(), version.get());
+      WriteId unscopedId = id.findUnscopedId();
+      if (unscopedId != null && findOutcome(unscopedId) == null) {
+        addOutcome(unscopedId, outcome, version);
+      }
+    }
+  }
+
+  /** Starts to load the rows that {@link #resolveId} will read; see {@link Store#load}. */
   void loadOutcome(WriteId id) {
-    WriteId.Group group = id.group();
+    loadGroup(id.group());
+    WriteId version4Id = id.findVersion4Id();
+    if (version4Id != null) {
+      loadGroup(version4Id.group());
+    }
+    WriteId unscopedId = id.findUnscopedId();
+    if (unscopedId != null) {
+      loadGroup(unscopedId.group());
+    }
+  }
+
+  private void loadGroup(WriteId.Group group) {
     if (!openGroups.containsKey(group)) {
       byte[] rowKey = getRowKey(period, group);
       store.load(

@@ -6,6 +6,7 @@ import io.curie.crdt.Delta;
 import io.curie.crdt.Dot;
 import io.curie.crdt.Mutation;
 import io.curie.crdt.ReadContext;
+import io.curie.crdt.RecordAccess;
 import io.curie.crdt.RecordKey;
 import io.curie.partition.catchup.StagedRows;
 import io.curie.partition.state.ChangePlanner.Evaluation;
@@ -110,7 +111,7 @@ final class LocalWrites {
     WritePlan plan = writePlan;
     writePlan = null;
     admittedDeltas.mergeKey(write.key());
-    WriteId id = write.id();
+    WriteId id = idempotency.resolveId(write.id(), () -> isRecordAccessible(write));
     Outcome outcome = idempotency.findOutcome(id);
     if (outcome == null) {
       ReadContext context = write.context();
@@ -134,18 +135,28 @@ final class LocalWrites {
                   context,
                   timestampMillis,
                   plan == null ? Evaluation.NONE : plan.evaluation()));
-      idempotency.openGroup(id.group()).add(id.slot(), outcome);
+      idempotency.addOutcome(id, outcome, this::getWriteVersion);
       if (Mutation.isLegacy(write.mutation())) {
         idempotency.markVersion2Outcomes();
-      }
-      if (id.isNamed() && outcome.failure() == null) {
-        var version = new WriteVersion(state.getVersion(), state.findLocalTip());
-        idempotency.openGroup(id.group()).addVersion(id.slot(), version);
       }
     } else {
       purges.purgeIfErased(write.key());
     }
     return createResult(id, outcome);
+  }
+
+  WriteVersion getWriteVersion() {
+    return new WriteVersion(state.getVersion(), state.findLocalTip());
+  }
+
+  /** Returns whether the record of the restricted {@code write} exists within its restriction. */
+  boolean isRecordAccessible(WriteCommand write) {
+    Mutation.Restricted restricted = Mutation.findRestricted(write.mutation());
+    if (restricted == null) {
+      return false;
+    }
+    CrdtRecord record = borrowRecord(write.key());
+    return record.isPresent() && new RecordAccess(restricted.restriction()).allowsRecord(record);
   }
 
   ApplyResult createResult(WriteId id, Outcome outcome) {

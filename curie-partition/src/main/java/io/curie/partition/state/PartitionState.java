@@ -362,7 +362,7 @@ public final class PartitionState implements PartitionView {
   }
 
   boolean hasOutcome(WriteId id) {
-    return idempotency.findOutcome(id) != null;
+    return idempotency.findOutcome(idempotency.resolveId(id, () -> false)) != null;
   }
 
   /** Call it only after all entries of earlier releases are applied. */

@@ -7,6 +7,7 @@ import io.curie.protocol.IdempotencyKey;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,12 +23,23 @@ public record WriteId(Group group, int slot, long bodyDigest, @Nullable WriteId 
   private static final int SLOT_MASK = (1 << SLOT_BITS) - 1;
   private static final int HAS_VERSION_2_ID = 1 << SLOT_BITS;
 
+  /** Marks the blocks of hashed keys. No serial number reaches it, whatever its source. */
+  private static final long HASHED_BLOCK = 1L << (Long.SIZE - SLOT_BITS);
+
+  /** Marks the block of a named key whose other bits identify a restricted caller. */
+  private static final long SCOPED_BLOCK = 1L << 62;
+
   public WriteId(Group group, int slot, long bodyDigest) {
     this(group, slot, bodyDigest, null);
   }
 
   /** The source of serial keys and the high bits of their numbers, or the hash of a named key. */
   public record Group(long high, long low, long block) {
+    /** Returns the first group of a key that is not random, given the hash of that key. */
+    public static Group ofHash(long high, long low) {
+      return new Group(high, low, HASHED_BLOCK);
+    }
+
     void encode(ByteWriter writer) {
       writer.writeLong(high).writeLong(low).writeVarLong(block);
     }
@@ -46,7 +58,7 @@ public record WriteId(Group group, int slot, long bodyDigest, @Nullable WriteId 
 
   /** Returns the id of write {@code number} of a source whose writes start in {@code first}. */
   public static WriteId of(Group first, long number, long bodyDigest) {
-    var group = new Group(first.high(), first.low(), number >>> SLOT_BITS);
+    var group = new Group(first.high(), first.low(), first.block() + (number >>> SLOT_BITS));
     return new WriteId(group, (int) number & SLOT_MASK, bodyDigest);
   }
 
@@ -62,8 +74,40 @@ public record WriteId(Group group, int slot, long bodyDigest, @Nullable WriteId 
   }
 
   /** Returns whether the key is the application's. A serial key has no digest. */
-  boolean isNamed() {
+  public boolean isNamed() {
     return bodyDigest != 0;
+  }
+
+  /**
+   * Returns the id of a restricted token's write, whose outcomes other callers do not share. A
+   * serial key needs no scope, because its source is secret.
+   */
+  public WriteId withCallerScope(long callerHash) {
+    return isNamed() ? withBlock(SCOPED_BLOCK | (callerHash >>> 2)) : this;
+  }
+
+  /** Returns the id that unrestricted callers have for this write, or null if this is that id. */
+  @Nullable WriteId findUnscopedId() {
+    return (group.block() & SCOPED_BLOCK) == 0 ? null : withBlock(HASHED_BLOCK);
+  }
+
+  /** Returns the id under which format version 4 stored the outcome, or null if this is that id. */
+  @Nullable WriteId findVersion4Id() {
+    long block = Objects.requireNonNullElse(findUnscopedId(), this).group().block();
+    return block < HASHED_BLOCK ? null : withBlock(block - HASHED_BLOCK);
+  }
+
+  /** Returns whether both ids are for one key, whichever callers or releases sent them. */
+  boolean hasSameKey(WriteId other) {
+    WriteId first = Objects.requireNonNullElse(findVersion4Id(), this);
+    WriteId second = Objects.requireNonNullElse(other.findVersion4Id(), other);
+    return first.group.equals(second.group)
+        && slot == other.slot
+        && (isNamed() == other.isNamed() || group.equals(other.group));
+  }
+
+  private WriteId withBlock(long block) {
+    return new WriteId(new Group(group.high(), group.low(), block), slot, bodyDigest);
   }
 
   private static Group hashKey(IdempotencyKey.Named key, RecordKey recordKey) {
@@ -78,7 +122,7 @@ public record WriteId(Group group, int slot, long bodyDigest, @Nullable WriteId 
     recordKey.encode(input.writeVarInt(0));
     digest.update(input.array(), 0, input.size());
     var hash = ByteBuffer.wrap(digest.digest());
-    return new Group(hash.getLong(), hash.getLong(), 0);
+    return Group.ofHash(hash.getLong(), hash.getLong());
   }
 
   public void encode(ByteWriter writer) {

@@ -69,6 +69,17 @@ final class IdempotencyTableTest {
   }
 
   @Test
+  void retryFindsTheOutcomeThatVersion4Stored() {
+    WriteId id = WriteId.of(new IdempotencyKey.Named("key"), 1, RecordKey.of("cases", "case"), 7);
+    var storedId = new WriteId(new WriteId.Group(id.group().high(), id.group().low(), 0), 1, 7);
+    table.openGroup(storedId.group()).add(1, Outcome.of(7, null));
+    reopenTable();
+
+    assertThat(table.resolveId(id, () -> false)).isEqualTo(storedId);
+    assertThat(table.resolveId(id.withCallerScope(-1), () -> false)).isEqualTo(storedId);
+  }
+
+  @Test
   void loggedRetryOfABulkFindsItsVersion2Outcome() {
     var key = new IdempotencyKey.Named("bulk");
     var recordKey = RecordKey.of("cases", "case");

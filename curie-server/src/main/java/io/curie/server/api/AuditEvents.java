@@ -7,6 +7,7 @@ import io.curie.partition.catchup.BackupPage;
 import io.curie.partition.catchup.Row;
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.CurieException;
+import io.curie.protocol.HistoryPage;
 import io.curie.protocol.Limits;
 import io.curie.protocol.ReadHistory;
 import io.curie.protocol.RecordData;
@@ -15,11 +16,13 @@ import io.curie.protocol.Response;
 import io.curie.protocol.RevertJob;
 import io.curie.protocol.RevertPage;
 import io.curie.protocol.RevertResult;
+import io.curie.protocol.Topology;
 import io.curie.protocol.Value;
 import io.curie.server.audit.AuditEvent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Extracts from a request and its response what the audit log may hold. */
@@ -201,8 +204,34 @@ final class AuditEvents {
       case Response.KeyPage page -> page.keys();
       case RevertPage page -> page.results().stream().map(RevertResult::key).toList();
       case Response.RecordPage page -> page.records().stream().map(RecordData::key).toList();
-      case Response.ChangePage page -> page.changes().stream().map(Response.Change::key).toList();
-      case null, default -> List.of();
+      case Response.ChangePage page ->
+          page.changes().stream().flatMap(change -> Stream.ofNullable(findKey(change))).toList();
+      // Each response is named, so that a new one cannot return records unnoticed.
+      case Response.Found _, Response.Records _, Response.ImportPreviews _, HistoryPage _ ->
+          List.of(); // The request names these keys.
+      case Response.Done _,
+          Response.WriteResult _,
+          Response.BulkResults _,
+          Response.Counts _,
+          Response.TableInfo _,
+          Response.Tables _,
+          Response.IndexInfo _,
+          Response.Indexes _,
+          Response.SnapshotInfo _,
+          Response.Admin _,
+          Response.Binary _,
+          Topology _ ->
+          List.of();
+      case null -> List.of();
     };
+  }
+
+  /** Returns null for a deletion under an alias, which discloses no key. */
+  private static @Nullable String findKey(Response.Change change) {
+    RecordData record = change.record();
+    if (record != null) {
+      return record.key();
+    }
+    return change.key().startsWith(Response.Change.ALIAS_PREFIX) ? null : change.key();
   }
 }

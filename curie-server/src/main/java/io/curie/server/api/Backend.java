@@ -11,11 +11,24 @@ import org.jspecify.annotations.Nullable;
 
 /** What a {@link Gateway} needs from its shard. Calls and callbacks run on the shard's loop. */
 public interface Backend {
+  /** Whether the site allows the bootstrap token of this node's configuration. */
+  enum BootstrapState {
+    ENABLED,
+    DISABLED,
+
+    /** The shard has not read the catalog since its start, so its disk may predate a disabling. */
+    UNCONFIRMED
+  }
+
   /** Runs {@code callback} exactly once, possibly during this call. */
   void submit(Request request, Consumer<Response> callback);
 
   /** Returns null unless {@code tokenHash} belongs to a valid token. */
   @Nullable Credential findCredential(String tokenHash, long nowMillis);
+
+  default BootstrapState getBootstrapState() {
+    return BootstrapState.ENABLED;
+  }
 
   /** Returns null if the node accepts no JWTs. */
   default @Nullable IdentityProvider getIdentityProvider() {

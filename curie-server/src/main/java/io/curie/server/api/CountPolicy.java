@@ -10,6 +10,7 @@ import io.curie.protocol.Response.Failure;
 import io.curie.shard.catalog.Credential;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,16 +51,20 @@ final class CountPolicy {
       Credential credential, Request.Count count, Response.Counts counts) {
     // This precedes the groups and includes zero, or else the refusal would confirm the value.
     for (FieldPath field : count.where().conditions().keySet()) {
-      if (!credential.mayListValues(field) && counts.count() < MIN_GROUP_RECORD_COUNT) {
+      if (!credential.mayListValues(field) && isSmall(counts.count(), counts.aggregate())) {
         return createRefusal("a count below " + MIN_GROUP_RECORD_COUNT, field);
       }
     }
-    if (count.groupings().stream()
-        .allMatch(grouping -> credential.mayListValues(grouping.field()))) {
+    if (Stream.concat(
+            count.where().conditions().keySet().stream(),
+            count.groupings().stream().map(Grouping::field))
+        .allMatch(credential::mayListValues)) {
       return counts;
     }
     List<Response.Group> groups =
-        counts.groups().stream().filter(group -> group.count() >= MIN_GROUP_RECORD_COUNT).toList();
+        counts.groups().stream()
+            .filter(group -> !isSmall(group.count(), group.aggregate()))
+            .toList();
     return new Response.Counts(
         counts.count(),
         groups,
@@ -67,6 +72,14 @@ final class CountPolicy {
         counts.asOfMillis(),
         counts.aggregate(),
         /* suppressed= */ groups.size() < counts.groups().size());
+  }
+
+  /** An aggregate of few numbers shows them, however many records lack the field. */
+  private static boolean isSmall(long recordCount, Response.@Nullable Aggregate aggregate) {
+    return recordCount < MIN_GROUP_RECORD_COUNT
+        || (aggregate != null
+            && aggregate.count() > 0
+            && aggregate.count() < MIN_GROUP_RECORD_COUNT);
   }
 
   private static Failure createRefusal(String cause, FieldPath field) {

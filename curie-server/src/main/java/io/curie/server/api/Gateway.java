@@ -16,6 +16,7 @@ import io.curie.server.net.StallDetector;
 import io.curie.server.oidc.Identity;
 import io.curie.server.oidc.IdentityProvider;
 import io.curie.shard.FirstSyncGate;
+import io.curie.shard.access.AccessPolicy;
 import io.curie.shard.catalog.Credential;
 import io.curie.shard.catalog.GroupCredentials;
 import io.curie.shard.catalog.Role;
@@ -56,7 +57,7 @@ public final class Gateway {
   /**
    * Creates a gateway on {@code loop}'s thread.
    *
-   * @param adminTokenHash identifies the bootstrap token, which needs no catalog
+   * @param adminTokenHash identifies the bootstrap token, which needs no fresh catalog
    */
   public Gateway(
       ShardLoop loop,
@@ -176,7 +177,9 @@ public final class Gateway {
       Session session, Request request, List<Value> invalidKeys, Consumer<Response> callback) {
     Request operation = request.unwrap();
     // A missed heal shows in the reply to a read, and in a leader's refusal of a write.
-    if (operation instanceof Request.Write || isReadOnly(operation) || isBootstrap(session)) {
+    if (operation instanceof Request.Write
+        || isReadOnly(operation)
+        || isBootstrap(session, request)) {
       authorizeRequest(session, request, invalidKeys, callback);
     } else {
       callBackend(
@@ -289,21 +292,33 @@ public final class Gateway {
     return activeRequestCount == 0;
   }
 
-  /** The table of {@code request} chooses among the credentials of a user's groups. */
+  /** {@code request} chooses among the credentials of a user's groups. */
   private @Nullable Credential findCredential(Session session, @Nullable Request request) {
-    if (isBootstrap(session)) {
+    if (isBootstrap(session, request)) {
       return bootstrapCredential;
     }
     long nowMillis = loop.getWallMillis();
     Credential credential = backend.findCredential(session.getTokenHash(), nowMillis);
     IdentityProvider provider = credential == null ? backend.getIdentityProvider() : null;
     Identity identity = provider == null ? null : session.findIdentity(provider, nowMillis);
-    return identity == null
-        ? credential
-        : GroupCredentials.combine(
-            backend.listCredentials(identity.getGroups(), nowMillis),
-            request == null ? null : getAuthorizedTable(request.unwrap()),
-            identity::listClaimValues);
+    if (identity == null) {
+      return credential;
+    }
+    Request operation = request == null ? null : request.unwrap();
+    String table = operation == null ? null : getAuthorizedTable(operation);
+    // The status reports the role, so a request about no table takes the highest one.
+    return GroupCredentials.combine(
+        backend.listCredentials(identity.getGroups(), nowMillis),
+        table,
+        group -> operation != null && table != null && permitsRequest(group, operation, table),
+        identity::listClaimValues);
+  }
+
+  private static boolean permitsRequest(Credential credential, Request request, String table) {
+    return Operation.of(request).isAllowed(credential, table)
+        && AccessPolicy.findRefusal(credential.getRestriction(), request) == null
+        && !(request instanceof Request.Count count
+            && CountPolicy.findRefusal(credential, count) != null);
   }
 
   /** Returns the table for which {@code request} needs its role, or null for all tables. */
@@ -316,14 +331,29 @@ public final class Gateway {
   }
 
   private @Nullable Credential findFreshCredential(Session session, @Nullable Request request) {
-    return isBootstrap(session) || backend.isCatalogFresh()
+    return isBootstrap(session, request) || backend.isCatalogFresh()
         ? findCredential(session, request)
         : null;
   }
 
-  private boolean isBootstrap(Session session) {
+  private boolean isBootstrap(Session session, @Nullable Request request) {
     return bootstrapCredential != null
-        && bootstrapCredential.tokenHash().equals(session.getTokenHash());
+        && bootstrapCredential.tokenHash().equals(session.getTokenHash())
+        && switch (backend.getBootstrapState()) {
+          case ENABLED -> true;
+          case DISABLED -> false;
+          case UNCONFIRMED -> request == null || worksWithoutQuorum(request.unwrap());
+        };
+  }
+
+  /** Any other request needs the majorities from which a shard also gets the catalog. */
+  private static boolean worksWithoutQuorum(Request request) {
+    return request instanceof Request.Admin admin
+        ? switch (admin.findOperation()) {
+          case STATUS, SALVAGE_IDENTIFY, SALVAGE_STOP, SALVAGE_READ -> true;
+          case null, default -> false;
+        }
+        : request instanceof Request.GetTopology;
   }
 
   private final class Call implements Consumer<Response> {

@@ -19,25 +19,22 @@ public final class Identity {
   private final String user;
   private final List<String> groups;
   private final long expiryMillis;
-  private final List<JWK> signingKeys;
+  private final JWK signingKey;
 
   /** Throws {@link CurieException} if the claim that names the user is unusable. */
   Identity(
-      Map<String, Object> claims,
-      ProviderSettings settings,
-      long expiryMillis,
-      List<JWK> signingKeys) {
+      Map<String, Object> claims, ProviderSettings settings, long expiryMillis, JWK signingKey) {
     this.claims = claims;
     this.expiryMillis = expiryMillis;
-    this.signingKeys = signingKeys;
-    if (!(findClaim(settings.userClaim()) instanceof String name)
+    this.signingKey = signingKey;
+    String userClaim = isUnverified(settings.userClaim()) ? "sub" : settings.userClaim();
+    if (!(findClaim(userClaim) instanceof String name)
         || name.isEmpty()
         || name.length() > MAX_USER_LENGTH
         || !isEncodable(name)) {
       throw new CurieException(
           ErrorCode.UNAUTHENTICATED,
-          "claim %s of the JWT must have 1 to %d characters"
-              .formatted(settings.userClaim(), MAX_USER_LENGTH));
+          "claim %s of the JWT must have 1 to %d characters".formatted(userClaim, MAX_USER_LENGTH));
     }
     user = name;
     groups =
@@ -45,6 +42,11 @@ public final class Identity {
             .filter(Value.StringValue.class::isInstance)
             .map(Value::asString)
             .toList();
+  }
+
+  /** A user can choose an {@code email} that the provider has not verified, even another's. */
+  private boolean isUnverified(String claim) {
+    return String.valueOf(findClaim(claim + "_verified")).equals("false");
   }
 
   public String getUser() {
@@ -73,9 +75,8 @@ public final class Identity {
     return expiryMillis;
   }
 
-  /** Returns the provider's keys that the JWT's header selects. */
-  List<JWK> getSigningKeys() {
-    return signingKeys;
+  JWK getSigningKey() {
+    return signingKey;
   }
 
   /** A name that no claim has literally is a dotted path, such as {@code realm_access.roles}. */

@@ -5,21 +5,19 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Sets;
 import com.nimbusds.jose.JOSEException;
-import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.factories.DefaultJWSVerifierFactory;
+import com.nimbusds.jose.jwk.AsymmetricJWK;
 import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKMatcher;
 import com.nimbusds.jose.jwk.JWKSelector;
 import com.nimbusds.jose.jwk.JWKSet;
-import com.nimbusds.jose.jwk.source.ImmutableJWKSet;
 import com.nimbusds.jose.proc.BadJOSEException;
-import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
-import com.nimbusds.jose.proc.JWSVerificationKeySelector;
 import com.nimbusds.jose.proc.SecurityContext;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
-import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Hello;
@@ -54,7 +52,7 @@ public final class IdentityProvider implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(IdentityProvider.class);
   private static final Duration REFRESH_PERIOD = Duration.ofMinutes(5);
 
-  /** Bounds the fetches that JWTs with unknown key ids cause. */
+  /** Bounds the fetches that JWTs of unknown keys cause. */
   private static final Duration MIN_REFRESH_INTERVAL = Duration.ofSeconds(1);
 
   private static final int MAX_CLOCK_SKEW_SECONDS = 60;
@@ -94,7 +92,10 @@ public final class IdentityProvider implements AutoCloseable {
           new ArrayBlockingQueue<>(MAX_QUEUED_COUNT),
           Thread.ofPlatform().name("oidc-verifier").daemon().factory());
   private volatile JWKSet keys;
-  private CompletableFuture<Boolean> lastRefresh = CompletableFuture.completedFuture(false);
+
+  /** The fetch that is scheduled and has not started. */
+  private @Nullable CompletableFuture<Boolean> pendingRefresh;
+
   private long nextRefreshNanos = System.nanoTime();
 
   /** Starts with the keys in {@code keyFile}, and fetches the current ones in the background. */
@@ -121,7 +122,7 @@ public final class IdentityProvider implements AutoCloseable {
   /** Returns false once the JWT has expired, or the provider has withdrawn its key. */
   public boolean isValid(Identity identity, long nowMillis) {
     return nowMillis < identity.getExpiryMillis()
-        && keys.getKeys().containsAll(identity.getSigningKeys());
+        && keys.getKeys().contains(identity.getSigningKey());
   }
 
   /**
@@ -139,12 +140,7 @@ public final class IdentityProvider implements AutoCloseable {
     var _ =
         CompletableFuture.completedFuture(token)
             .thenApplyAsync(IdentityProvider::parseToken, verifier)
-            .thenCompose(
-                jwt ->
-                    selectKeys(jwt, keys).isEmpty()
-                        ? refreshKeys()
-                            .thenApplyAsync(isCurrent -> verifyJwt(jwt, isCurrent), verifier)
-                        : CompletableFuture.supplyAsync(() -> verifyJwt(jwt, true), verifier))
+            .thenComposeAsync(this::verifyJwt, verifier)
             .whenComplete(
                 (identity, error) -> {
                   if (error == null) {
@@ -180,68 +176,120 @@ public final class IdentityProvider implements AutoCloseable {
     }
   }
 
-  private static List<JWK> selectKeys(SignedJWT jwt, JWKSet candidates) {
-    return new JWKSelector(JWKMatcher.forJWSHeader(jwt.getHeader())).select(candidates);
+  /** A provider may replace a key without a new {@code kid}, so a wrong signature fetches too. */
+  private CompletableFuture<Identity> verifyJwt(SignedJWT jwt) {
+    JWK key = findSigningKey(jwt);
+    if (key != null) {
+      return CompletableFuture.completedFuture(verifyClaims(jwt, key));
+    }
+    return refreshKeys()
+        .thenApplyAsync(
+            areKeysCurrent -> {
+              JWK currentKey = findSigningKey(jwt);
+              if (currentKey != null) {
+                return verifyClaims(jwt, currentKey);
+              }
+              if (!selectKeys(jwt.getHeader()).isEmpty()) {
+                throw createRefusal("its signature is invalid");
+              }
+              throw areKeysCurrent
+                  ? createRefusal("the provider has no key with its kid and alg")
+                  : new CurieException(
+                      ErrorCode.NO_QUORUM,
+                      "the node lacks the JWT's key, and cannot fetch the provider's keys");
+            },
+            verifier);
   }
 
-  private Identity verifyJwt(SignedJWT jwt, boolean areKeysCurrent) {
-    List<JWK> signingKeys = selectKeys(jwt, keys);
-    if (signingKeys.isEmpty()) {
-      throw areKeysCurrent
-          ? createRefusal("the provider has no key with its kid and alg")
-          : new CurieException(
-              ErrorCode.NO_QUORUM,
-              "the node lacks the JWT's key, and cannot fetch the provider's keys");
+  /** A certificate's thumbprint is optional in the header and in the key, so it selects nothing. */
+  private List<JWK> selectKeys(JWSHeader header) {
+    var selectingHeader =
+        new JWSHeader.Builder(header.getAlgorithm()).keyID(header.getKeyID()).build();
+    return new JWKSelector(JWKMatcher.forJWSHeader(selectingHeader)).select(keys);
+  }
+
+  private @Nullable JWK findSigningKey(SignedJWT jwt) {
+    for (JWK key : selectKeys(jwt.getHeader())) {
+      try {
+        if (jwt.verify(
+            new DefaultJWSVerifierFactory()
+                .createJWSVerifier(jwt.getHeader(), ((AsymmetricJWK) key).toPublicKey()))) {
+          return key;
+        }
+      } catch (JOSEException e) {
+        LOG.debug("kid={} cannot verify a JWT: {}", key.getKeyID(), e.toString());
+      }
     }
+    return null;
+  }
+
+  private Identity verifyClaims(SignedJWT jwt, JWK signingKey) {
     var claimsVerifier =
         new DefaultJWTClaimsVerifier<SecurityContext>(
             settings.audience(),
             new JWTClaimsSet.Builder().issuer(settings.issuer().toString()).build(),
             Sets.newHashSet("exp"));
     claimsVerifier.setMaxClockSkew(MAX_CLOCK_SKEW_SECONDS);
-    var processor = new DefaultJWTProcessor<SecurityContext>();
-    processor.setJWSTypeVerifier(
-        new DefaultJOSEObjectTypeVerifier<>(
-            JOSEObjectType.JWT,
-            new JOSEObjectType("at+jwt"),
-            new JOSEObjectType("application/at+jwt"),
-            null));
-    processor.setJWSKeySelector(
-        new JWSVerificationKeySelector<>(
-            ALGORITHMS, new ImmutableJWKSet<>(new JWKSet(signingKeys))));
-    processor.setJWTClaimsSetVerifier(claimsVerifier);
     try {
-      JWTClaimsSet claims = processor.process(jwt, null);
+      JWTClaimsSet claims = jwt.getJWTClaimsSet();
+      claimsVerifier.verify(claims, null);
+      String refusal = TokenKind.findRefusal(jwt.getHeader().getType(), claims.getClaims());
+      if (refusal != null) {
+        throw createRefusal(refusal);
+      }
       long expiryMillis =
           claims.getExpirationTime().toInstant().plusSeconds(MAX_CLOCK_SKEW_SECONDS).toEpochMilli();
-      return new Identity(claims.getClaims(), settings, expiryMillis, signingKeys);
-    } catch (BadJOSEException | JOSEException e) {
+      return new Identity(claims.getClaims(), settings, expiryMillis, signingKey);
+    } catch (BadJOSEException | ParseException e) {
       throw createRefusal(String.valueOf(e.getMessage()));
     }
   }
 
-  /** Completes with whether a recent fetch has succeeded. Concurrent callers share one. */
+  /**
+   * Completes with the success of a fetch that starts after this call. Concurrent callers share
+   * one.
+   */
   private synchronized CompletableFuture<Boolean> refreshKeys() {
-    if (lastRefresh.isDone() && System.nanoTime() - nextRefreshNanos >= 0) {
-      nextRefreshNanos = System.nanoTime() + MIN_REFRESH_INTERVAL.toNanos();
-      lastRefresh = CompletableFuture.supplyAsync(this::fetchKeys, fetcher);
+    if (pendingRefresh == null) {
+      var refresh = new CompletableFuture<Boolean>();
+      var _ =
+          fetcher.schedule(
+              () -> {
+                markRefreshStarted();
+                refresh.complete(fetchKeys());
+              },
+              nextRefreshNanos - System.nanoTime(),
+              TimeUnit.NANOSECONDS);
+      pendingRefresh = refresh;
     }
-    if (lastRefresh.getNumberOfDependents() >= MAX_QUEUED_COUNT) {
+    if (pendingRefresh.getNumberOfDependents() >= MAX_QUEUED_COUNT) {
       throw new RejectedExecutionException("too many JWTs wait for the provider's keys");
     }
-    return lastRefresh;
+    return pendingRefresh;
+  }
+
+  private synchronized void markRefreshStarted() {
+    pendingRefresh = null;
+    nextRefreshNanos = System.nanoTime() + MIN_REFRESH_INTERVAL.toNanos();
   }
 
   private boolean fetchKeys() {
     try {
       keys = keySource.fetchKeys();
-      keySource.saveKeys(keys);
-      fetchTime.set((double) Instant.now().getEpochSecond());
-      return true;
     } catch (IOException | ParseException | RuntimeException e) {
       LOG.warn("cannot update the keys of issuer={}: {}", settings.issuer(), e.toString());
       return false;
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      return false;
     }
+    fetchTime.set((double) Instant.now().getEpochSecond());
+    try {
+      keySource.saveKeys(keys);
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("cannot save the keys of issuer={}: {}", settings.issuer(), e.toString());
+    }
+    return true;
   }
 
   private static CurieException createRefusal(String reason) {
@@ -252,5 +300,6 @@ public final class IdentityProvider implements AutoCloseable {
   public void close() {
     fetcher.shutdownNow();
     verifier.shutdownNow();
+    keySource.close();
   }
 }

@@ -13,6 +13,7 @@ import io.curie.protocol.Condition;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordContent;
+import io.curie.protocol.RecordData;
 import io.curie.protocol.RecordImport;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
@@ -33,6 +34,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -337,6 +339,43 @@ final class GatewayTest implements Backend {
     assertThat(responses.getLast()).isInstanceOf(Response.Counts.class);
   }
 
+  @Test
+  void countTokenGetsNoSmallCellOfAnEqualityOnAnotherField() {
+    role = Role.COUNT;
+    var where =
+        new Where(Map.of(FieldPath.of("hiv_status"), new Condition.Equal(Value.of("positive"))));
+    var oneNumber = new Response.Aggregate(1, Value.of(7), Value.of(7), Value.of(7), Value.of(7));
+    var town = new Response.Group(Value.of("town"), 5);
+    List<Response.Group> groups =
+        List.of(
+            new Response.Group(Value.of("village"), 1),
+            town,
+            new Response.Group(Value.of("city"), 9, oneNumber));
+    for (Response.Aggregate total : Arrays.asList(null, oneNumber)) {
+      startRequest(new Request.Count("cases", "by_status", where, FieldPath.of("area")));
+      runOnLoop(
+          () -> responder.accept(new Response.Counts(15, groups, false, Map.of(), total, false)));
+    }
+
+    assertThat(responses.getFirst())
+        .isEqualTo(new Response.Counts(15, List.of(town), false, Map.of(), null, true));
+    assertThat(((Response.Failure) responses.getLast()).code()).isEqualTo(ErrorCode.FORBIDDEN);
+  }
+
+  @Test
+  void auditNamesTheRecordsOfAFeedWithAliases() throws IOException {
+    String alias = Response.Change.ALIAS_PREFIX;
+    List<Response.Change> changes =
+        List.of(
+            new Response.Change(
+                alias + "a", new RecordData("case-17", new byte[0], new byte[0], new byte[0])),
+            new Response.Change(alias + "b", null));
+    startRequest(new Request.ReadChanges("cases", 2, null, 0));
+    runOnLoop(() -> responder.accept(new Response.ChangePage(changes, new byte[0])));
+
+    assertThat(readAuditLog()).singleElement().asString().endsWith("\"keys\":[\"case-17\"]}");
+  }
+
   private void startCount(Condition birthDate) {
     var where = new Where(Map.of(FieldPath.of("birth_date"), birthDate));
     startRequest(new Request.Count("cases", "by_birth_date", where, null));
@@ -404,7 +443,9 @@ final class GatewayTest implements Backend {
 
   @Override
   public Credential findCredential(String tokenHash, long nowMillis) {
-    return role == null ? null : new Credential("clinic", role, tables, List.of(), tokenHash);
+    return role == null
+        ? null
+        : new Credential("clinic", role, tables, List.of(FieldPath.of("area")), tokenHash);
   }
 
   @Override

@@ -65,7 +65,7 @@ public final class CatalogWriter {
     var input = new ByteWriter();
     request.encode(input);
     var hash = new ByteReader(Hashing.sha256().hashBytes(input.toByteArray()).asBytes());
-    return new WriteId.Group(hash.readLong(), hash.readLong(), 0);
+    return WriteId.Group.ofHash(hash.readLong(), hash.readLong());
   }
 
   /**

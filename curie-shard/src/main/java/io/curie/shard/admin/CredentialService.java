@@ -14,6 +14,7 @@ import io.curie.protocol.Response;
 import io.curie.protocol.Value;
 import io.curie.runtime.Clock;
 import io.curie.shard.catalog.AccessRules;
+import io.curie.shard.catalog.BootstrapSetting;
 import io.curie.shard.catalog.Catalog;
 import io.curie.shard.catalog.Credential;
 import io.curie.shard.catalog.Credentials;
@@ -42,6 +43,7 @@ public final class CredentialService {
   private final SiteDirectory directory;
   private final Clock clock;
   private boolean isConfirming;
+  private boolean isRecordingBootstrap;
 
   public CredentialService(CatalogService catalogService, SiteDirectory directory, Clock clock) {
     this.catalogService = catalogService;
@@ -154,6 +156,39 @@ public final class CredentialService {
         onDone,
         catalog ->
             catalogService.writeChanges(listConfirmations(catalog.getCredentials()), onDone));
+  }
+
+  /** Records whether the node {@code nodeId} refuses the bootstrap token. */
+  public void recordBootstrapSetting(Credentials cached, int nodeId, BootstrapSetting setting) {
+    if (isRecordingBootstrap
+        || !directory.hasLayout()
+        || listBootstrapChanges(cached, nodeId, setting).isEmpty()) {
+      return;
+    }
+    isRecordingBootstrap = true;
+    Consumer<Response> onDone = _ -> isRecordingBootstrap = false;
+    catalogService.withCurrentCatalog(
+        onDone,
+        catalog ->
+            catalogService.writeChanges(
+                listBootstrapChanges(catalog.getCredentials(), nodeId, setting), onDone));
+  }
+
+  private List<CatalogChange> listBootstrapChanges(
+      Credentials current, int nodeId, BootstrapSetting setting) {
+    SiteLayout layout = directory.getLayout();
+    boolean isDisabled =
+        switch (setting) {
+          case DISABLED -> true;
+          case CONFIGURED -> current.isBootstrapDisabled(layout, nodeId);
+          case REENABLED -> false;
+        };
+    if (!layout.isOpen() || isDisabled == current.hasBootstrapRecord(layout, nodeId)) {
+      return List.of();
+    }
+    String key = Credentials.getBootstrapKey(layout.actor(), nodeId);
+    return List.of(
+        isDisabled ? CatalogChange.put(key, Value.from(List.of())) : CatalogChange.delete(key));
   }
 
   private List<CatalogChange> listConfirmations(Credentials current) {
@@ -404,7 +439,7 @@ public final class CredentialService {
           "state",
           hasExpired(current, hash)
               ? "expired"
-              : current.isContradictory(hash)
+              : current.isContradictory(hash, directory.getLayout())
                   ? "contradictory"
                   : current.isSuspended(hash, directory.getLayout()) ? "suspended" : "valid");
       if (current.getExpiryMillis(hash) != Long.MAX_VALUE) {

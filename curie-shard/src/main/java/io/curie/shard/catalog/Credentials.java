@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * suspension/HASH/BACKUP  [actor, ...]
  * accepted/ACTOR          [hashPrefix, ...]
  * approval/HASH/ACTOR     [actor]
+ * bootstrap/ACTOR/NODE    []
  * </pre>
  *
  * <p>A credential's record is never rewritten, because that would undo a concurrent revocation. So
@@ -45,6 +46,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A rolled-back incarnation may have lost any revocation, and receives no more. It suspends each
  * token that has no approval for its actor. Other incarnations ignore that approval.
+ *
+ * <p>A node records that its bootstrap token is disabled. The record names the incarnation, because
+ * a wiped or restored site needs that token.
  */
 public final class Credentials {
   private static final String CREDENTIAL = "credential";
@@ -53,6 +57,11 @@ public final class Credentials {
   private static final String SUSPENSION = "suspension";
   private static final String APPROVAL = "approval";
   private static final String ACCEPTED = "accepted";
+  private static final String BOOTSTRAP = "bootstrap";
+
+  /** One node whose configuration lacks the setting by mistake must not lock out the operator. */
+  private static final int MIN_DISABLING_NODE_COUNT = 2;
+
   private static final int HASH_PREFIX_LENGTH = 16;
   private static final int REQUIRED_HASHES_INDEX = 6;
   private static final int PREDECESSOR_HASHES_INDEX = 7;
@@ -73,6 +82,7 @@ public final class Credentials {
   /** The tokens to which two sites gave different restrictions. Neither applies. */
   private final Set<String> contradictoryHashes = new HashSet<>();
 
+  private final Set<String> bootstrapKeys = new HashSet<>();
   private final Set<String> replacedHashes = new HashSet<>();
   private final Set<String> version1Hashes = new HashSet<>();
   private final SetMultimap<String, String> lineagesByHash = LinkedHashMultimap.create();
@@ -102,6 +112,7 @@ public final class Credentials {
       }
       case ACCEPTED -> acceptedPrefixesByKey.putAll(key, Catalog.toStrings(items));
       case APPROVAL -> keysByHash.put(parts[1], key);
+      case BOOTSTRAP -> bootstrapKeys.add(key);
       default -> {} // Written by a newer version during a rolling upgrade.
     }
   }
@@ -136,7 +147,10 @@ public final class Credentials {
     if (rules.group() != null) {
       credentialsByGroup.put(rules.group(), credential);
     }
-    if (!credentialsByHash.getOrDefault(hash, credential).rules().equals(rules)) {
+    Credential other = credentialsByHash.getOrDefault(hash, credential);
+    if (!other.rules().equals(rules)
+        || !Set.copyOf(other.tables()).equals(Set.copyOf(credential.tables()))
+        || (other.role() == role && !Set.copyOf(other.fields()).equals(Set.copyOf(fields)))) {
       contradictoryHashes.add(hash);
     }
     credentials.add(credential);
@@ -155,7 +169,7 @@ public final class Credentials {
    */
   public @Nullable Credential findValid(String tokenHash, SiteLayout layout, long nowMillis) {
     return isSuspended(tokenHash, layout)
-            || isContradictory(tokenHash)
+            || isContradictory(tokenHash, layout)
             || nowMillis >= getExpiryMillis(tokenHash)
         ? null
         : credentialsByHash.get(tokenHash);
@@ -169,8 +183,42 @@ public final class Credentials {
         .toList();
   }
 
-  public boolean isContradictory(String tokenHash) {
-    return contradictoryHashes.contains(tokenHash);
+  /**
+   * Returns whether two sites gave different permissions to one token, or to one group under one
+   * name. A definition that a restore has suspended contradicts nothing.
+   */
+  public boolean isContradictory(String tokenHash, SiteLayout layout) {
+    Credential credential = credentialsByHash.get(tokenHash);
+    String group = credential == null ? null : credential.rules().group();
+    if (credential == null || group == null) {
+      return contradictoryHashes.contains(tokenHash);
+    }
+    return !isSuspended(tokenHash, layout)
+        && credentialsByGroup.get(group).stream()
+            .anyMatch(
+                other ->
+                    other.name().equals(credential.name())
+                        && !other.tokenHash().equals(tokenHash)
+                        && !isSuspended(other.tokenHash(), layout));
+  }
+
+  /** Returns whether the site has disabled the bootstrap token on the node {@code nodeId}. */
+  public boolean isBootstrapDisabled(SiteLayout layout, int nodeId) {
+    if (bootstrapKeys.isEmpty()) {
+      return false;
+    }
+    long disabledCount =
+        layout.nodes().stream().filter(node -> hasBootstrapRecord(layout, node.id())).count();
+    return hasBootstrapRecord(layout, nodeId)
+        || disabledCount >= Math.clamp(layout.nodes().size() - 1, 1, MIN_DISABLING_NODE_COUNT);
+  }
+
+  public boolean hasBootstrapRecord(SiteLayout layout, int nodeId) {
+    return bootstrapKeys.contains(getBootstrapKey(layout.actor(), nodeId));
+  }
+
+  public static String getBootstrapKey(int actor, int nodeId) {
+    return BOOTSTRAP + "/" + Integer.toHexString(actor) + "/" + nodeId;
   }
 
   /** Returns all credentials in name order. A name has several after a rotation or a split. */

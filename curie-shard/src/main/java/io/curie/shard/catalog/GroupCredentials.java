@@ -10,24 +10,33 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Combines the credentials of a user's groups into the one that authorizes a request. */
 public final class GroupCredentials {
-  private static final Comparator<Credential> PRECEDENCE =
-      Comparator.comparing(Credential::role)
-          .reversed()
+  private static final Comparator<Credential> HIGHEST_ROLE =
+      Comparator.comparing(Credential::role).reversed();
+
+  /** A limit without values, whose claim the JWT lacks, permits no record. */
+  private static final Comparator<Credential> LEAST_RESTRICTED =
+      Comparator.comparing(
+              (Credential credential) ->
+                  credential.getRestriction().limits().stream()
+                      .anyMatch(limit -> limit.values().isEmpty()))
           .thenComparingInt(credential -> credential.getRestriction().limits().size())
           .thenComparingInt(credential -> credential.getRestriction().hiddenFields().size())
+          .thenComparing(HIGHEST_ROLE)
           .thenComparing(Credential::name)
           .thenComparing(Credential::tokenHash);
 
   private GroupCredentials() {}
 
   /**
-   * Returns the strongest of {@code credentials} for {@code table}, or null if there is none. It
-   * has the values of all others that differ from it only in the values of their one limit, so it
-   * permits nothing that none of them permits.
+   * Returns the least restricted of the {@code credentials} that permit a request. It has the
+   * values of all others of those that differ from it only in the values of their one limit, so it
+   * permits nothing that none of them permits. If none permits the request, it returns the one with
+   * the highest role for {@code table}, or null if there is no credential.
    *
    * @param table null for a request about the whole cluster
    * @param claimReader returns the values of one of the user's claims, which may be none
@@ -35,16 +44,19 @@ public final class GroupCredentials {
   public static @Nullable Credential combine(
       List<Credential> credentials,
       @Nullable String table,
+      Predicate<Credential> permitsRequest,
       Function<String, List<Value>> claimReader) {
+    List<Credential> resolved =
+        credentials.stream().map(credential -> resolveClaims(credential, claimReader)).toList();
     List<Credential> sorted =
-        credentials.stream()
-            .sorted(
-                Comparator.comparing((Credential each) -> !each.allows(Role.COUNT, table))
-                    .thenComparing(PRECEDENCE))
-            .map(credential -> resolveClaims(credential, claimReader))
-            .toList();
+        resolved.stream().filter(permitsRequest).sorted(LEAST_RESTRICTED).toList();
     if (sorted.isEmpty()) {
-      return null;
+      return resolved.stream()
+          .min(
+              Comparator.comparing((Credential each) -> !each.allows(Role.COUNT, table))
+                  .thenComparing(HIGHEST_ROLE)
+                  .thenComparing(LEAST_RESTRICTED))
+          .orElse(null);
     }
     Credential first = sorted.getFirst();
     if (first.getRestriction().limits().size() != 1) {
@@ -55,8 +67,7 @@ public final class GroupCredentials {
     Set<String> names = new LinkedHashSet<>();
     for (Credential other : sorted) {
       List<Restriction.Limit> limits = other.getRestriction().limits();
-      if (other.allows(Role.COUNT, table) == first.allows(Role.COUNT, table)
-          && other.role() == first.role()
+      if ((other.role() == Role.COUNT) == (first.role() == Role.COUNT)
           && other.fields().equals(first.fields())
           && other.getRestriction().hiddenFields().equals(first.getRestriction().hiddenFields())
           && limits.size() == 1

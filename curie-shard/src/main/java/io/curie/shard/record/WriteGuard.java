@@ -1,8 +1,12 @@
 package io.curie.shard.record;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
 import io.curie.crdt.Author;
 import io.curie.crdt.Mutation;
 import io.curie.crdt.Restriction;
+import io.curie.partition.state.WriteId;
 import io.curie.protocol.Limits;
 import io.curie.protocol.Partitioner;
 import io.curie.protocol.Response;
@@ -58,6 +62,15 @@ final class WriteGuard {
     }
     // The caller expects that the job can be reverted.
     return author.job() == null ? restricted : new Mutation.Refuse(table.createHistoryError());
+  }
+
+  /** Keeps a restricted token from the outcomes of other callers' keys, and them from its own. */
+  WriteId restrictId(WriteId id) {
+    if (!id.isNamed() || ClientCallback.getRestriction(callback).isEmpty()) {
+      return id;
+    }
+    String caller = ClientCallback.getCallerName(callback);
+    return id.withCallerScope(Hashing.sha256().hashString(caller, UTF_8).asLong());
   }
 
   long getCatalogEpoch() {

@@ -129,7 +129,9 @@ public final class WriteService {
       Catalog.Table table, Request.Bulk bulk, Consumer<Response> callback) {
     var guard = new WriteGuard(catalogs, table, callback);
     WriteId batchId =
-        assignWriteIds(bulk, 1).get(0, RecordKey.of(table.name(), bulk.getHomeOperation().key()));
+        guard.restrictId(
+            assignWriteIds(bulk, 1)
+                .get(0, RecordKey.of(table.name(), bulk.getHomeOperation().key())));
     Function<Request.RecordWrite, WriteCommand> partFactory =
         operation -> {
           var key = RecordKey.of(table.name(), operation.key());
@@ -188,7 +190,7 @@ public final class WriteService {
                     key,
                     guard.restrictMutation(draft.mutation()),
                     draft.context(),
-                    ids.get(operationIndex, key)),
+                    guard.restrictId(ids.get(operationIndex, key))),
                 ids instanceof CallerKeyIds),
         command ->
             write.startAttempt(new LeaderWrite.CheckedWrite(command, catalogEpoch, onOutdated)));

@@ -184,6 +184,11 @@ public final class CatalogCache {
     return stored.catalogEpoch();
   }
 
+  /** Returns whether any refresh has succeeded since the shard's start. */
+  public boolean hasBeenRead() {
+    return expiryNanos != Long.MIN_VALUE;
+  }
+
   /** Returns whether no refresh has succeeded for {@link #MAX_AGE}. */
   public boolean hasExpired() {
     return siteClient.hasPassed(expiryNanos);
