@@ -18,6 +18,7 @@ import io.curie.server.ServerCommand;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
@@ -136,7 +137,11 @@ final class BackupCommand {
         Manifest manifest;
         try {
           manifest = directory.readManifest(id);
-          directory.checkFileSizes(directory.readChain(manifest));
+          List<Manifest> chain = directory.readChain(manifest);
+          directory.checkFileSizes(chain);
+          if (chain.stream().anyMatch(Manifest::mayHaveAmbiguousDots)) {
+            directory.verifyBackup(manifest);
+          }
         } catch (IOException e) {
           table.addRow(id, "damaged", "-", "-", "-");
           printRemark(id + " cannot be restored: " + ServerCommand.describeFailure(e));

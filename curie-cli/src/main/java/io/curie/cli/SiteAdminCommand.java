@@ -13,6 +13,7 @@ import io.curie.runtime.ClusterConfig;
 import io.curie.server.ClusterInitializer;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -155,12 +156,20 @@ final class SiteAdminCommand {
         description = "Confirm that the site serves nothing until its nodes restart.")
     private boolean isConfirmed;
 
+    @Option(
+        names = "--accept-loss",
+        paramLabel = "LOSS",
+        split = ",",
+        description = "Give up what an earlier run has named, such as node-2.")
+    private List<String> acceptedLosses = new ArrayList<>();
+
     @Override
     void run() throws IOException {
       checkConfirmed(isConfirmed, "a salvage stops the site until its nodes restart");
-      for (Manifest manifest :
+      BackupWriter.Salvages salvages =
           BackupWriter.createSalvages(
-              target.connectToNodes(site), new BackupDirectory(root), this::printRemark)) {
+              target.connectToNodes(site), new BackupDirectory(root), this::printRemark);
+      for (Manifest manifest : salvages.manifests()) {
         printResult(manifest.id());
         if (manifest.holdsEstimates()) {
           printRemark(
@@ -178,6 +187,11 @@ final class SiteAdminCommand {
           printRemark(
               "If a backup has unreplicated writes of the other partitions, restore it before the rejoin.");
         }
+      }
+      if (!acceptedLosses.containsAll(salvages.losses())) {
+        throw new IOException(
+            "the salvage is incomplete, so keep the site's disks; if the missing data cannot be recovered, repeat this with --accept-loss "
+                + String.join(",", salvages.losses()));
       }
       printRemark("Wipe and restart the site, then run `curie site rejoin`.");
     }
@@ -220,6 +234,10 @@ final class SiteAdminCommand {
                 key ->
                     printResult(
                         key.getTable() + "/" + key.getKey() + ": the merge may be inexact"));
+      }
+      if (rejoin.lacksPartitions()) {
+        throw new IOException(
+            "the salvage lacks partitions, so their unreplicated writes were not merged");
       }
       if (!rejoin.getIncompleteKeys().isEmpty()) {
         throw new IOException(

@@ -104,7 +104,14 @@ final class SiteCommandsTest {
       assertThat(readableKeys).hasSizeBetween(1, 39);
 
       Path salvage = directory.resolve("salvage");
-      execute("site salvage --yes " + salvage).assertSuccess();
+      CommandResult incomplete = execute("site salvage --yes --accept-loss node-1 " + salvage);
+      incomplete.assertFailure(1, "--accept-loss node-1,node-2");
+      assertThat(incomplete.errors()).doesNotContain("Wipe");
+      assertThat(
+              execute("site salvage --yes --accept-loss node-1,node-2 " + salvage)
+                  .assertSuccess()
+                  .errors())
+          .contains("Wipe");
       cluster.wipe(cluster.listNodes(0));
       cluster.start(RunOptions.SMALL);
       cluster.heal();

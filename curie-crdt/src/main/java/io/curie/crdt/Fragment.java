@@ -265,12 +265,16 @@ final class Fragment extends AbstractList<Entry> implements RandomAccess {
 
   @Override
   public Entry get(int index) {
+    return getWithStamp(index, getStamp(index));
+  }
+
+  Entry getWithStamp(int index, Stamp stamp) {
     return Entry.wrap(
         bytes,
         getKeyOffset(index),
         getKeyLength(index),
         getEndOffset(index) - getCell(index, VALUE_OFFSET),
-        getStamp(index),
+        stamp,
         getOrdinal(index));
   }
 

@@ -29,7 +29,7 @@ public final class RecordDiff {
   private static final int BITS_PER_BYTE = 7;
   private static final int CONTINUATION_BIT = 1 << BITS_PER_BYTE;
 
-  /** The components of the record's frontier that are new to the receiver. */
+  /** The components of the record's frontier that are new to the receiver, or a history row's. */
   private final VersionVector frontier;
 
   private final List<Entry> newEntries;
@@ -43,13 +43,16 @@ public final class RecordDiff {
   }
 
   static RecordDiff create(List<Entry> entries, VersionVector frontier, VersionVector seen) {
+    // A receiver may lack the history of a write that it has seen.
+    if (entries.size() == 1 && entries.getFirst().getKind() == EntryKey.HISTORY) {
+      return new RecordDiff(frontier, entries, new TreeMap<>());
+    }
     List<Entry> newEntries = entries;
     SortedMap<Dot, BitSet> oldOrdinals = new TreeMap<>();
     if (!isUnseenFragment(entries, seen)) {
       newEntries = new ArrayList<>();
       for (Entry entry : entries) {
-        // A receiver may lack the history of a write that it has seen.
-        if (entry.getDot().isCoveredBy(seen) && entry.getKind() != EntryKey.HISTORY) {
+        if (entry.getDot().isCoveredBy(seen)) {
           addId(oldOrdinals, entry);
         } else {
           newEntries.add(entry);
@@ -144,7 +147,10 @@ public final class RecordDiff {
         fragments.size() == 1
             ? new Fragment(fragments.getFirst(), 0, frontier)
             : Fragments.decodeFragments(fragments, frontier);
-    Formats.checkSorted("diff", newEntries);
+    // The stamp of a single entry is read later; see Version4HistoryDiff.
+    if (newEntries.size() > 1) {
+      Formats.checkSorted("diff", newEntries);
+    }
     SortedMap<Dot, BitSet> oldOrdinals = new TreeMap<>();
     for (int actorCount = reader.readCount(); actorCount > 0; actorCount--) {
       int actor = reader.readInt();

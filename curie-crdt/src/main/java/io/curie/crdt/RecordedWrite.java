@@ -112,7 +112,7 @@ public record RecordedWrite(
     return decode(row.openReader().getEntry(0));
   }
 
-  private static RecordedWrite decode(Entry entry) {
+  static RecordedWrite decode(Entry entry) {
     if (entry.getKind() != EntryKey.HISTORY) {
       throw new MalformedDataException("entry of kind=" + entry.getKind() + " is no history");
     }

@@ -96,8 +96,12 @@ final class StampTable {
     int dotWidth = Long.BYTES - Long.numberOfLeadingZeros(sequenceBits << actorBits) / Byte.SIZE;
     for (int number = 0; number < numberedCount; number++) {
       int index = numberedStamps[number];
-      writer.writeFixed(
-          getSequence(index) << actorBits | actors.indexOf(getActor(index)), dotWidth);
+      int actorIndex = actors.indexOf(getActor(index));
+      if (actorIndex < 0) {
+        throw new IllegalArgumentException(
+            "actors=%s lacks the actor=%x of a stamp".formatted(actors, getActor(index)));
+      }
+      writer.writeFixed(getSequence(index) << actorBits | actorIndex, dotWidth);
       writer.writeFixed(cells[index * COLUMN_COUNT + TIMESTAMP], Fragment.TIMESTAMP_BYTES);
     }
     writer.array()[headerOffset + 1] = (byte) numberedCount;

@@ -200,15 +200,9 @@ public record BackupDirectory(Path root) {
     return salvages;
   }
 
-  /** Rebuilds every record of a backup from its chain, and throws if anything is damaged. */
+  /** Rebuilds every record of a backup from its chain, and throws if a restore would fail. */
   public void verifyBackup(Manifest manifest) throws IOException {
-    forEachPartition(
-        manifest,
-        reader -> {
-          while (reader.readRecord() != null) {
-            // The reader checks the digest at the end.
-          }
-        });
+    BackupValidator.checkBackup(this, manifest);
   }
 
   /** Consumes the records of one partition. */

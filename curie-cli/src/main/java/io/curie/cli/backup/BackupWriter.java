@@ -13,7 +13,6 @@ import io.curie.protocol.AdminOperation;
 import io.curie.server.PrivateFiles;
 import io.curie.support.Parallel;
 import io.curie.support.Polling;
-import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Files;
@@ -25,6 +24,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -72,31 +74,79 @@ public record BackupWriter(
     }
   }
 
-  /** Creates a backup. A failure leaves no files. */
-  public Manifest createBackup(Mode mode) throws IOException {
-    PrivateFiles.createDirectories(directory.root());
-    Map<String, Long> arguments =
-        Map.of("request_id", ThreadLocalRandom.current().nextLong(1, 1L << 62));
-    try (Closeable _ = () -> releasePin(arguments);
-        var lease = new Lease(site, ApiRequest.administer(AdminOperation.BACKUP_PIN, arguments))) {
-      JsonNode pin = lease.awaitStateOtherThan("waiting");
-      if (pin.path("is_rolled_back").asBoolean()) {
-        throw new IOException("the site was rolled back; see `curie site salvage`");
-      }
-      return writeDirectory(pin, id -> writeBackup(id, pin, mode));
+  /** Reports an incremental backup that is refused, possibly because of an ancestor. */
+  private static final class InvalidChainException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    InvalidChainException(IOException cause) {
+      super(cause.getMessage(), cause);
     }
   }
+
+  /** Creates a backup that passes {@link BackupValidator}. A failure leaves no files. */
+  public Manifest createBackup(Mode mode) throws IOException {
+    PrivateFiles.createDirectories(directory.root());
+    try (var pin = new Pin()) {
+      JsonNode state = pin.lease.awaitStateOtherThan("waiting");
+      if (state.path("is_rolled_back").asBoolean()) {
+        throw new IOException("the site was rolled back; see `curie site salvage`");
+      }
+      return writeDirectory(
+          state,
+          id -> {
+            Manifest manifest = writeBackup(id, state, mode);
+            // The site does not keep overwritten data during the validation.
+            pin.release();
+            return manifest;
+          });
+    } catch (InvalidChainException e) {
+      warnings.accept(
+          "An incremental backup cannot be restored, so this one is full: " + e.getMessage());
+      return createBackup(Mode.FULL);
+    }
+  }
+
+  /** Keeps the site's state for one backup, until it is released or closed. */
+  private final class Pin implements AutoCloseable {
+    private final Map<String, Long> arguments =
+        Map.of("request_id", ThreadLocalRandom.current().nextLong(1, 1L << 62));
+    private final Lease lease =
+        new Lease(site, ApiRequest.administer(AdminOperation.BACKUP_PIN, arguments));
+    private boolean isReleased;
+
+    void release() {
+      if (!isReleased) {
+        isReleased = true;
+        lease.close();
+        releasePin(arguments);
+      }
+    }
+
+    @Override
+    public void close() {
+      release();
+    }
+  }
+
+  /**
+   * The salvages of a site.
+   *
+   * @param losses names what they may lack: {@code node-ID}, {@code unreachable-nodes}, {@code
+   *     partitions} or {@code log-entries}
+   */
+  public record Salvages(List<Manifest> manifests, SortedSet<String> losses) {}
 
   /**
    * Stops the site, and saves each partition that some node still holds; see {@link
    * Manifest#salvage}. Emptied nodes may have founded another incarnation beside the surviving
    * ones, so each of {@code nodes} is asked, and each incarnation gets a salvage.
    */
-  public static List<Manifest> createSalvages(
+  public static Salvages createSalvages(
       List<ApiClient> nodes, BackupDirectory directory, Consumer<String> warnings)
       throws IOException {
     record Gateway(ApiClient client, long layoutVersion) {}
     Map<Integer, Gateway> gatewaysByActor = new ConcurrentSkipListMap<>();
+    Map<Integer, Integer> actorsByNode = new ConcurrentSkipListMap<>();
     Queue<ApiException> failures = new ConcurrentLinkedQueue<>();
     Parallel.runForEachIndex(
         nodes,
@@ -106,6 +156,7 @@ public record BackupWriter(
                 nodes
                     .get(index)
                     .send(ApiRequest.administer(AdminOperation.SALVAGE_IDENTIFY, Map.of()));
+            actorsByNode.put(node.path("node").asInt(), node.path("actor").asInt());
             // A node that was down may not know the nodes that were added since.
             gatewaysByActor.merge(
                 node.path("actor").asInt(),
@@ -122,35 +173,49 @@ public record BackupWriter(
       throw failures.element();
     }
     failures.forEach(failure -> warnings.accept("Skipping a node: " + failure.getMessage()));
-    List<Manifest> salvages = new ArrayList<>();
+    var salvages = new Salvages(new ArrayList<>(), new TreeSet<>());
+    Set<Integer> silentNodes = new TreeSet<>();
     for (Gateway gateway : gatewaysByActor.values()) {
-      salvages.addAll(new BackupWriter(gateway.client(), directory, warnings).createSalvage());
+      JsonNode stop =
+          gateway.client().send(ApiRequest.administer(AdminOperation.SALVAGE_STOP, Map.of()));
+      int actor = stop.path("actor").asInt();
+      stop.path("silent_nodes")
+          .valueStream()
+          .map(JsonNode::asInt)
+          // A node of another incarnation is saved with that one.
+          .filter(node -> actorsByNode.getOrDefault(node, actor) == actor)
+          .forEach(silentNodes::add);
+      new BackupWriter(gateway.client(), directory, warnings).addSalvages(stop, salvages);
+    }
+    if (!silentNodes.isEmpty()) {
+      warnings.accept(
+          "The nodes %s did not answer, and may hold the only copy of acknowledged writes. If their disks are intact, start them and repeat this."
+              .formatted(silentNodes));
+      silentNodes.forEach(node -> salvages.losses().add("node-" + node));
+    }
+    // A layout does not list the nodes that were added while its node was down.
+    if (failures.size() > silentNodes.size()) {
+      salvages.losses().add("unreachable-nodes");
     }
     return salvages;
   }
 
-  /**
-   * Stops the incarnation that answers {@link #site}, and saves each branch that its nodes hold.
-   */
-  public List<Manifest> createSalvage() throws IOException {
+  /** Saves each branch that the nodes of the incarnation that answered {@code stop} hold. */
+  private void addSalvages(JsonNode stop, Salvages result) throws IOException {
     PrivateFiles.createDirectories(directory.root());
-    JsonNode stop = site.send(ApiRequest.administer(AdminOperation.SALVAGE_STOP, Map.of()));
-    if (!stop.path("silent_nodes").isEmpty()) {
-      warnings.accept(
-          "The nodes %s did not answer. If their disks are intact, start them and repeat this."
-              .formatted(stop.path("silent_nodes")));
-    }
-    List<Manifest> salvages = new ArrayList<>();
+    List<Manifest> salvages = result.manifests();
     for (JsonNode detachedNodes : stop.path("detached_nodes")) {
       // It precedes the salvages, so that no command selects it as the latest.
       var estimate = new Manifest.Salvage(stop.path("actor").asInt(), null, /* isEstimate= */ true);
       salvages.add(writeDirectory(stop, id -> writeSalvage(id, stop, detachedNodes, estimate)));
+      result.losses().add("log-entries");
     }
     for (JsonNode branch : Iterables.concat(List.of(stop), stop.path("other_branches"))) {
       if (!branch.path("damaged_nodes").isEmpty()) {
         warnings.accept(
             "The nodes %s have lost data, and no other has more of their partitions. The salvage may lack their last writes."
                 .formatted(branch.path("damaged_nodes")));
+        branch.path("damaged_nodes").forEach(node -> result.losses().add("node-" + node.asInt()));
       }
       var salvage =
           new Manifest.Salvage(
@@ -159,8 +224,10 @@ public record BackupWriter(
               /* isEstimate= */ false);
       salvages.add(
           writeDirectory(stop, id -> writeSalvage(id, stop, branch.path("source_nodes"), salvage)));
+      if (salvages.getLast().files().size() < salvages.getLast().partitionCount()) {
+        result.losses().add("partitions");
+      }
     }
-    return salvages;
   }
 
   @FunctionalInterface
@@ -173,6 +240,13 @@ public record BackupWriter(
     String id = directory.createId(Instant.now(), source.path("site").asText());
     try (var backup = new UnfinishedBackup(directory, id)) {
       Manifest manifest = writer.write(id);
+      try {
+        directory.verifyBackup(manifest);
+      } catch (InterruptedIOException e) {
+        throw e;
+      } catch (IOException e) {
+        throw manifest.parent() == null ? e : new InvalidChainException(e);
+      }
       backup.complete(manifest);
       return manifest;
     }
@@ -206,11 +280,7 @@ public record BackupWriter(
             files.put(partition, writer.writeSalvage(partition, request));
           }
         });
-    Manifest manifest =
-        createManifest(id, null, stop, salvage, sourceNodes.size(), List.copyOf(files.values()));
-    // The operator wipes the site next.
-    directory.verifyBackup(manifest);
-    return manifest;
+    return createManifest(id, null, stop, salvage, sourceNodes.size(), List.copyOf(files.values()));
   }
 
   private static Manifest createManifest(

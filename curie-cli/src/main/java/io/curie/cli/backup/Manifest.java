@@ -1,6 +1,8 @@
 package io.curie.cli.backup;
 
 import io.curie.control.api.AdminArguments;
+import io.curie.crdt.Actor;
+import io.curie.crdt.Version4HistoryDiff;
 import io.curie.crdt.VersionVector;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -82,6 +84,13 @@ public record Manifest(
 
   public long countBytes() {
     return files.stream().mapToLong(PartitionFile::sizeBytes).sum();
+  }
+
+  /** Returns whether only its digests tell if {@link Version4HistoryDiff} finds the right dots. */
+  public boolean mayHaveAmbiguousDots() {
+    return formatVersion == 4
+        && parent != null
+        && Actor.selectSalvageActors(decodeVector()).size() > 0;
   }
 
   public boolean holdsEstimates() {

@@ -3,10 +3,13 @@ package io.curie.cli.backup;
 import com.github.luben.zstd.ZstdInputStream;
 import io.curie.cli.backup.Manifest.PartitionFile;
 import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.RecordDiff;
 import io.curie.crdt.RecordKey;
+import io.curie.crdt.Version4HistoryDiff;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.BackupPage;
 import io.curie.partition.catchup.Row;
+import io.curie.records.HistoryRows;
 import io.curie.records.KeyedRecord;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
@@ -23,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class PartitionReader implements Closeable {
   private final Path path;
   private final PartitionFile file;
+  private final Manifest manifest;
   private final VersionVector sequences;
   private final @Nullable PartitionReader parent;
   private final DataInputStream input;
@@ -31,8 +35,10 @@ final class PartitionReader implements Closeable {
   private long digest;
   private boolean isAtEnd;
 
-  private PartitionReader(Path path, PartitionFile file, @Nullable PartitionReader parent)
+  private PartitionReader(
+      Path path, Manifest manifest, PartitionFile file, @Nullable PartitionReader parent)
       throws IOException {
+    this.manifest = manifest;
     this.path = path;
     this.file = file;
     this.parent = parent;
@@ -51,7 +57,7 @@ final class PartitionReader implements Closeable {
     BackupDirectory.checkFile(path, file.sha256());
     List<Manifest> ancestors = chain.subList(0, chain.size() - 1);
     return new PartitionReader(
-        path, file, ancestors.isEmpty() ? null : open(directory, ancestors, partition));
+        path, manifest, file, ancestors.isEmpty() ? null : open(directory, ancestors, partition));
   }
 
   int getPartition() {
@@ -75,7 +81,8 @@ final class PartitionReader implements Closeable {
       if (merged == null) {
         return null;
       }
-      next = file.isSparse() && merged.record().isEmpty() ? null : merged;
+      // A row is empty if it is a removal, or names only what the parent's site had pruned.
+      next = merged.record().isEmpty() && !manifest.holdsEstimates() ? null : merged;
     }
     return next;
   }
@@ -104,12 +111,24 @@ final class PartitionReader implements Closeable {
 
       return null;
     }
-    CrdtRecord record =
-        parent == null
-            ? CrdtRecord.EMPTY.join(VersionVector.EMPTY, row.diff(), sequences)
-            : parent.takeRecord(row.key()).join(parent.sequences, row.diff(), sequences);
+    CrdtRecord record = joinRow(row);
     digest += BackupPage.computeDigest(row.key(), record);
     return new KeyedRecord(row.key(), record);
+  }
+
+  private CrdtRecord joinRow(Row row) throws IOException {
+    RecordDiff diff = row.diff();
+    if (parent != null) {
+      CrdtRecord parentRecord = parent.takeRecord(row.key());
+      if (!HistoryRows.isRowKey(row.key())) {
+        return parentRecord.join(parent.sequences, diff, sequences);
+      }
+      // A history row is whole, and replaces the parent's, which may have another dot.
+      if (manifest.formatVersion() == 4) {
+        diff = Version4HistoryDiff.restoreDot(diff, parentRecord, parent.sequences);
+      }
+    }
+    return CrdtRecord.EMPTY.join(VersionVector.EMPTY, diff, sequences);
   }
 
   /** Returns the record of {@code key}, which is empty if there is none. Keys must ascend. */

@@ -67,6 +67,7 @@ public final class SiteRejoin {
   private String lastPendingStep = "";
   private final Stopwatch divergenceTime = Stopwatch.createUnstarted();
   private String siteIncarnation = "";
+  private boolean lacksPartitions;
 
   /** With {@code isForced}, it also merges records whose result depends on an unknown fork. */
   public SiteRejoin(ApiClient site, BackupDirectory directory, boolean isForced) {
@@ -86,6 +87,7 @@ public final class SiteRejoin {
   public long run(Consumer<String> progress) throws IOException {
     List<Manifest> salvages = new ArrayList<>();
     for (Manifest manifest : directory.listSalvages()) {
+      directory.verifyBackup(manifest);
       if (manifest.holdsEstimates()) {
         addEstimatedKeys(manifest, progress);
       } else {
@@ -144,6 +146,11 @@ public final class SiteRejoin {
   /** Returns the keys that {@link #run} could not merge exactly. */
   public Set<RecordKey> getIncompleteKeys() {
     return incompleteKeys;
+  }
+
+  /** Returns whether the salvages of some incarnation in {@link #run} lacked a partition. */
+  public boolean lacksPartitions() {
+    return lacksPartitions;
   }
 
   /** Erases {@code keys}, and returns those whose table this site has never had. */
@@ -249,7 +256,7 @@ public final class SiteRejoin {
     }
   }
 
-  private static void reportMissingPartitions(List<Manifest> salvages, Consumer<String> progress) {
+  private void reportMissingPartitions(List<Manifest> salvages, Consumer<String> progress) {
     for (List<Manifest> ofActor :
         salvages.stream().collect(Collectors.groupingBy(SiteRejoin::getActor)).values()) {
       Manifest newest = ofActor.getFirst();
@@ -260,6 +267,7 @@ public final class SiteRejoin {
               .distinct()
               .count();
       if (savedCount < newest.partitionCount()) {
+        lacksPartitions = true;
         progress.accept(
             "%s lacks %d of %d partitions. Their unreplicated writes are not merged; `curie backup restore-table` can copy them from a backup."
                 .formatted(

@@ -84,7 +84,7 @@ public final class ManagedDevCluster implements ManagedCluster {
   @Override
   public void salvageAndRejoin(int site) throws IOException {
     var directory = new BackupDirectory(cluster.getDirectory().resolve("salvage"));
-    new BackupWriter(cluster.connectToSite(site), directory, _ -> {}).createSalvage();
+    BackupWriter.createSalvages(List.of(cluster.connectToSite(site)), directory, _ -> {});
     cluster.kill(cluster.listNodes(site));
     cluster.wipe(cluster.listNodes(site));
     cluster.heal();

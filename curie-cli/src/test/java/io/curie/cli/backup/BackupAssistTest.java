@@ -18,6 +18,7 @@ import io.curie.crdt.Mutation;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.BackupPage;
+import io.curie.protocol.Partitioner;
 import io.curie.protocol.Update;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -32,6 +33,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -134,7 +136,9 @@ final class BackupAssistTest {
     int status = 200;
     if (exchange.getRequestURI().getPath().endsWith(".read")) {
       readsByToken.add(token);
-      body = createPage().toBytes();
+      int partition =
+          Json.parse(exchange.getRequestBody().readAllBytes()).path("partition").asInt();
+      body = createPage(partition).toBytes();
       if (token.equals("creator")) {
         creatorClaims.countDown();
         Uninterruptibles.awaitUninterruptibly(assistantEnd);
@@ -148,10 +152,16 @@ final class BackupAssistTest {
     exchange.close();
   }
 
-  private static BackupPage createPage() {
+  private static BackupPage createPage(int partition) {
+    String key =
+        IntStream.iterate(0, index -> index + 1)
+            .mapToObj(index -> "k" + index)
+            .filter(name -> Partitioner.getPartition("cases", name, PARTITION_COUNT) == partition)
+            .findFirst()
+            .orElseThrow();
     Mutation mutation = Mutation.of(Update.builder().set("status", "open").build());
     CrdtRecord record =
         CrdtRecord.EMPTY.apply(CrdtRecord.EMPTY.evaluate(mutation, null, new Dot(2, 1), 0));
-    return BackupPage.readAll(new TreeMap<>(Map.of(RecordKey.of("cases", "k"), record)), SEQUENCES);
+    return BackupPage.readAll(new TreeMap<>(Map.of(RecordKey.of("cases", key), record)), SEQUENCES);
   }
 }

@@ -72,6 +72,64 @@ final class BackupWriterTest {
   }
 
   @Test
+  void salvageNamesEachLoss(@TempDir Path root) throws IOException {
+    ApiClient survivor =
+        startNode(
+            Map.of(
+                "actor",
+                2,
+                "node",
+                0,
+                "source_nodes",
+                List.of(-1),
+                "damaged_nodes",
+                List.of(0),
+                "silent_nodes",
+                List.of(1, 2)));
+    ApiClient emptied =
+        startNode(
+            Map.of(
+                "actor", 4, "node", 1, "silent_nodes", List.of(0, 2), "source_nodes", List.of(-1)));
+
+    BackupWriter.Salvages salvages =
+        BackupWriter.createSalvages(List.of(survivor, emptied), new BackupDirectory(root), _ -> {});
+
+    assertThat(salvages.losses()).containsExactly("node-0", "node-2", "partitions");
+  }
+
+  @Test
+  void rejoinReportsMissingPartitions(@TempDir Path root) throws IOException {
+    SiteRejoin rejoin = createRejoin(root);
+
+    rejoin.run(_ -> {});
+
+    assertThat(rejoin.lacksPartitions()).isTrue();
+  }
+
+  @Test
+  void backupOrSalvageThatARestoreWouldRefuseIsNotCompleted(@TempDir Path root) throws IOException {
+    // Both partitions get this page, whose key belongs to one of them.
+    CrdtRecord record = createRecord(Update.builder().set("status", "open"), 1);
+    Map<String, Object> response =
+        createSiteResponse(
+            BackupPage.readAll(
+                new TreeMap<>(Map.of(RecordKey.of("cases", "k"), record)), record.getFrontier()));
+    response.putAll(Map.of("partition_count", 2, "source_nodes", List.of(0, 0)));
+    ApiClient node = startNode(response);
+    var directory = new BackupDirectory(root);
+
+    assertThatIOException()
+        .isThrownBy(
+            () -> new BackupWriter(node, directory, _ -> {}).createBackup(BackupWriter.Mode.FULL))
+        .withMessageContaining("cannot be restored");
+    assertThatIOException()
+        .isThrownBy(() -> BackupWriter.createSalvages(List.of(node), directory, _ -> {}))
+        .withMessageContaining("cannot be restored");
+
+    assertThat(root).isEmptyDirectory();
+  }
+
+  @Test
   void writesAfterAGapAreSavedAndListedByTheRejoin(@TempDir Path root) throws IOException {
     RecordKey deletedKey = RecordKey.of("cases", "deleted");
     BackupPage page =
@@ -90,6 +148,8 @@ final class BackupWriterTest {
                 List.of(-1),
                 "detached_nodes",
                 List.of(List.of(0)),
+                "vector",
+                AdminArguments.encode(VersionVector.EMPTY::encode),
                 "page",
                 page.toBytes()));
     var directory = new BackupDirectory(root);

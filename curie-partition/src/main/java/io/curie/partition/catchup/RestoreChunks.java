@@ -1,9 +1,15 @@
 package io.curie.partition.catchup;
 
+import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
+import io.curie.crdt.RecordedWrite;
 import io.curie.crdt.VersionVector;
+import io.curie.protocol.MalformedDataException;
+import io.curie.protocol.Partitioner;
+import io.curie.records.HistoryRows;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Packs the rows that a client restores into one partition. Their keys must ascend. */
@@ -41,6 +47,36 @@ public final class RestoreChunks {
   /** Returns the last chunk, which may be empty. */
   public CatchUpMessage.RowChunk finish() {
     return createChunk(true);
+  }
+
+  /**
+   * Throws a {@link RuntimeException} unless a site can stage {@code chunk}. A row that cannot be
+   * joined would stop every replica, so each one is joined here first.
+   */
+  public static void checkChunk(CatchUpMessage.RowChunk chunk, int partitionCount) {
+    RecordKey lastKey = chunk.afterKey();
+    boolean isValid =
+        chunk.rows().length < MAX_CHUNK_BYTES
+            && chunk.partition() >= 0
+            && chunk.partition() < partitionCount
+            && (lastKey == null) == (chunk.pinSequences() != null);
+    for (Row row : Row.decodeAll(chunk.rows())) {
+      RecordKey key = HistoryRows.getRecordKey(row.key());
+      CrdtRecord record =
+          CrdtRecord.EMPTY.join(VersionVector.EMPTY, row.diff(), VersionVector.EMPTY);
+      if (HistoryRows.isRowKey(row.key()) && !record.isEmpty()) {
+        RecordedWrite.fromRow(record).checkEffect();
+      }
+      isValid &=
+          (lastKey == null || lastKey.compareTo(row.key()) < 0)
+              && Partitioner.getPartition(key.getTable(), key.getKey(), partitionCount)
+                  == chunk.partition()
+              && !(record.isEmpty() && chunk.end().isFullSync());
+      lastKey = row.key();
+    }
+    if (!isValid || !Objects.equals(lastKey, chunk.end().lastKey())) {
+      throw new MalformedDataException("chunk is not part of a catch-up of its partition");
+    }
   }
 
   private CatchUpMessage.RowChunk createChunk(boolean isEnd) {

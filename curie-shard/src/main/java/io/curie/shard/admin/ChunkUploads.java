@@ -1,21 +1,15 @@
 package io.curie.shard.admin;
 
-import io.curie.crdt.CrdtRecord;
-import io.curie.crdt.RecordKey;
-import io.curie.crdt.RecordedWrite;
-import io.curie.crdt.VersionVector;
 import io.curie.partition.Maintenance;
 import io.curie.partition.Partition;
 import io.curie.partition.Partitions;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
+import io.curie.partition.catchup.RestoreChunks;
 import io.curie.partition.catchup.Row;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.ErrorCode;
-import io.curie.protocol.MalformedDataException;
-import io.curie.protocol.Partitioner;
 import io.curie.protocol.Response;
-import io.curie.records.HistoryRows;
 import io.curie.runtime.Environment;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest.UploadChunkPart;
@@ -23,7 +17,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 
 /**
@@ -110,31 +103,9 @@ public final class ChunkUploads {
     }
   }
 
-  /** A row that cannot be joined would stop every replica, so each one is joined here first. */
   static RowChunk decodeChunk(ByteReader reader, int partitionCount) {
     var chunk = RowChunk.decode(reader);
-    RecordKey lastKey = chunk.afterKey();
-    boolean isValid =
-        chunk.partition() >= 0
-            && chunk.partition() < partitionCount
-            && (lastKey == null) == (chunk.pinSequences() != null);
-    for (Row row : Row.decodeAll(chunk.rows())) {
-      RecordKey key = HistoryRows.getRecordKey(row.key());
-      CrdtRecord record =
-          CrdtRecord.EMPTY.join(VersionVector.EMPTY, row.diff(), VersionVector.EMPTY);
-      if (HistoryRows.isRowKey(row.key()) && !record.isEmpty()) {
-        RecordedWrite.fromRow(record).checkEffect();
-      }
-      isValid &=
-          (lastKey == null || lastKey.compareTo(row.key()) < 0)
-              && Partitioner.getPartition(key.getTable(), key.getKey(), partitionCount)
-                  == chunk.partition()
-              && !(record.isEmpty() && chunk.end().isFullSync());
-      lastKey = row.key();
-    }
-    if (!isValid || !Objects.equals(lastKey, chunk.end().lastKey())) {
-      throw new MalformedDataException("chunk is not part of a catch-up of its partition");
-    }
+    RestoreChunks.checkChunk(chunk, partitionCount);
     return chunk;
   }
 }

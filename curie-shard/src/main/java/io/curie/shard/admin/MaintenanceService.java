@@ -54,6 +54,8 @@ public record MaintenanceService(
               Map.of(
                   "actor",
                   directory.getLayout().actor(),
+                  "node",
+                  siteClient.environment().address().node(),
                   "layout_version",
                   directory.getLayout().version()),
               callback);
