@@ -117,12 +117,13 @@ Each shard gets an equal part of the heap, and divides it:
 
 | Use | Share | When it is full |
 | --- | --- | --- |
-| Cached records and postings | 43% of what exceeds 128 MiB | Eviction |
+| Cached records and postings | 40% of what exceeds 128 MiB | Eviction |
 | [Sorted term history](term-history-log.md) of old cursors | 1/64, from 4 to 256 MiB | Eviction. A cursor that alone needs more expires. |
 | Write buffers | Three of a tenth each, at most 192 MiB | A [checkpoint](../docs/storage.md#checkpoints) starts |
 | Requests as received | 1/64, from 24 to 256 MiB | `overloaded` above 8 KiB |
 | Decoded and expanded requests | 1/20, at least 20 MiB | The same |
 | Replies that reads collect; hits and groups on replicas | One [response](../docs/http-api.md#limits); half of one. Two reads may each reach a whole response. | `overloaded` above 32 KiB |
+| Records that replicas hold for scans, feeds, histories, previews and snapshot reads | 1/32, at least 9 MiB | The reads [queue](bugs/concurrent-reads-exhaust-heap.md), and get `overloaded` once the queue is a second long. |
 | Writes that are not yet applied | 1/32 | `overloaded` above 64 KiB per partition |
 | Responses that clients have not read, in direct memory | 1/16, at least 32 MiB | `overloaded` above 16 KiB. Connections that made no progress for a second are closed. |
 | Messages to the node's other shards; to other nodes, in direct memory | 1/32, from 16 to 64 MiB; 64 MiB | They are dropped and sent again. |

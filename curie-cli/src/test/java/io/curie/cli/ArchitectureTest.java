@@ -3,6 +3,7 @@ package io.curie.cli;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
+import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
@@ -99,6 +100,26 @@ final class ArchitectureTest {
         .callConstructor(Random.class)
         .orShould()
         .callConstructor(SplittableRandom.class)
+        .check(CLASSES);
+  }
+
+  /** {@code ReplicaCall} reserves a read's memory and checks its cancellation before each step. */
+  @Test
+  void readsOfRecordsWaitOnlyThroughTheirCall() {
+    noClasses()
+        .that()
+        .resideInAPackage("io.curie.shard.replica")
+        .and()
+        .haveNameNotMatching(".*\\.(ReplicaCall|IndexTaskRunner)(\\$.*)?")
+        .should()
+        .accessTargetWhere(
+            DescribedPredicate.describe(
+                "a method that continues in a later event",
+                access ->
+                    access
+                        .getName()
+                        .matches(
+                            "tryRead|readInBackground|scanInBackground|loadRange|computeResult|submit(Task|OffThread|UntilDone|InOrder)?|runOffThread")))
         .check(CLASSES);
   }
 

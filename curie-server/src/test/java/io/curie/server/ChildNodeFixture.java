@@ -99,6 +99,16 @@ abstract class ChildNodeFixture {
     }
   }
 
+  /** Opens an authenticated connection of the binary protocol to the child process. */
+  PipelinedClient connect(String token) throws IOException {
+    return new PipelinedClient(
+        URI.create(cluster.nodes().getFirst().config().getClientUrl()), token);
+  }
+
+  String getAdminToken() {
+    return cluster.adminToken();
+  }
+
   /** Runs before the first start of the child process. */
   void prepareDisk() throws Exception {}
 

@@ -11,8 +11,11 @@ import io.curie.shard.replica.CatalogExecutor;
 import io.curie.shard.replica.ChangeExecutor;
 import io.curie.shard.replica.HistoryExecutor;
 import io.curie.shard.replica.QueryExecutor;
+import io.curie.shard.replica.ReadDemands;
+import io.curie.shard.replica.ReadQueue;
 import io.curie.shard.replica.RecordExecutor;
 import io.curie.shard.replica.RefusalClassifier;
+import io.curie.shard.replica.ReplicaCall;
 import io.curie.shard.replica.SnapshotExecutor;
 import io.curie.shard.routing.TermDirectory;
 import io.curie.shard.routing.TermExecutor;
@@ -39,85 +42,85 @@ record ReplicaServer(
     CatalogExecutor catalog,
     ShardVerifier verifier,
     MaintenanceExecutor maintenance,
-    RefusalClassifier refusals)
+    RefusalClassifier refusals,
+    ReadQueue readQueue,
+    ReadDemands demands)
     implements CallClient.Handler {
   @Override
   public void execute(
       ReplicaRequest request, BooleanSupplier isCancelled, Consumer<ReplicaReply> callback) {
-    dispatch(request, isCancelled, reply -> callback.accept(refusals.classify(reply)));
+    dispatch(
+        request,
+        new ReplicaCall(
+            readQueue,
+            demands.estimateDemand(request),
+            isCancelled,
+            reply -> callback.accept(refusals.classify(reply))));
   }
 
-  private void dispatch(
-      ReplicaRequest request, BooleanSupplier isCancelled, Consumer<ReplicaReply> callback) {
+  private void dispatch(ReplicaRequest request, ReplicaCall call) {
     switch (request) {
-      case ReplicaRequest.WriteRecord write -> records.writeRecord(write, callback);
-      case ReplicaRequest.GetRecord get -> records.getRecord(get, callback);
-      case ReplicaRequest.WriteBatch batch -> batches.writeBatch(batch, callback);
-      case ReplicaRequest.RunBatchCommand step -> batches.runCommand(step, callback);
-      case ReplicaRequest.ClaimKeys claim -> batches.claimKeys(claim, callback);
-      case ReplicaRequest.Restricted read -> dispatchRestricted(read, isCancelled, callback);
-      case ReplicaRequest.AtSnapshot read -> snapshots.execute(read, isCancelled, callback);
+      case ReplicaRequest.WriteRecord write -> records.writeRecord(write, call);
+      case ReplicaRequest.GetRecord get -> records.getRecord(get, call);
+      case ReplicaRequest.WriteBatch batch -> batches.writeBatch(batch, call);
+      case ReplicaRequest.RunBatchCommand step -> batches.runCommand(step, call);
+      case ReplicaRequest.ClaimKeys claim -> batches.claimKeys(claim, call);
+      case ReplicaRequest.Restricted read -> dispatchRestricted(read, call);
+      case ReplicaRequest.AtSnapshot read -> snapshots.execute(read, call);
       case ReplicaRequest.CheckSnapshot _ ->
           throw new IllegalArgumentException("the check names no snapshot");
-      case ReplicaRequest.HoldWrites hold -> records.holdWrites(hold, callback);
-      case ReplicaRequest.ReadRecords read -> records.readRecords(read, callback);
-      case ReplicaRequest.CheckRecords check -> records.checkRecords(check, callback);
-      case ReplicaRequest.PreviewImports preview -> records.previewImports(preview, callback);
-      case ReplicaRequest.CheckTip check -> records.checkTip(check, callback);
-      case ReplicaRequest.ReadPage read -> queries.readPage(read, isCancelled, callback);
-      case ReplicaRequest.CountMatches count -> queries.countMatches(count, isCancelled, callback);
-      case ReplicaRequest.CountSite count -> counter.countSite(count, callback);
-      case ReplicaRequest.FindRoute find -> termDirectory.findRoute(find, callback);
-      case ReplicaRequest.ReadTerms read -> terms.readTerms(read, callback);
-      case ReplicaRequest.ReadChanges read -> changes.readChanges(read, callback);
-      case ReplicaRequest.ReadHistoryRows read ->
-          history.readRows(read, Restriction.NONE, callback);
-      case ReplicaRequest.PlanReverts plan -> history.planReverts(plan, callback);
-      case ReplicaRequest.ReadCatalog read -> catalog.readCatalog(read, callback);
-      case ReplicaRequest.ListStoredTables list -> catalog.listStoredTables(list, callback);
-      case ReplicaRequest.SyncCatalog sync -> catalog.syncCatalog(sync, callback);
-      case ReplicaRequest.ReadCatalogCopy read -> callback.accept(catalog.readCopy(read));
-      case ReplicaRequest.StoreCatalogCopy store -> catalog.storeCopy(store, callback);
-      case ReplicaRequest.VerifyShard verify -> verifier.verifyShard(verify, isCancelled, callback);
-      case ReplicaRequest.ReadVerificationProgress _ -> callback.accept(verifier.getProgress());
-      case ReplicaRequest.ReadBackupPage read -> maintenance.readBackupPage(read, callback);
-      case ReplicaRequest.ListBackupChanges list -> maintenance.listBackupChanges(list, callback);
-      case ReplicaRequest.StageRestoredChunk stage -> maintenance.stageChunk(stage, callback);
-      case ReplicaRequest.UploadChunkPart part -> maintenance.uploads().addPart(part, callback);
-      case ReplicaRequest.ReadTips read -> maintenance.readTips(read, callback);
-      case ReplicaRequest.FindErasedKeys find -> maintenance.findErasedKeys(find, callback);
-      case ReplicaRequest.StopReplicas _ -> callback.accept(maintenance.stopReplicas());
+      case ReplicaRequest.HoldWrites hold -> records.holdWrites(hold, call);
+      case ReplicaRequest.ReadRecords read -> records.readRecords(read, call);
+      case ReplicaRequest.CheckRecords check -> records.checkRecords(check, call);
+      case ReplicaRequest.PreviewImports preview -> records.previewImports(preview, call);
+      case ReplicaRequest.CheckTip check -> records.checkTip(check, call);
+      case ReplicaRequest.ReadPage read -> queries.readPage(read, call);
+      case ReplicaRequest.CountMatches count -> queries.countMatches(count, call);
+      case ReplicaRequest.CountSite count -> counter.countSite(count, call::isCancelled, call);
+      case ReplicaRequest.FindRoute find -> termDirectory.findRoute(find, call);
+      case ReplicaRequest.ReadTerms read -> terms.readTerms(read, call);
+      case ReplicaRequest.ReadChanges read -> changes.readChanges(read, call);
+      case ReplicaRequest.ReadHistoryRows read -> history.readRows(read, Restriction.NONE, call);
+      case ReplicaRequest.PlanReverts plan -> history.planReverts(plan, call);
+      case ReplicaRequest.ReadCatalog read -> catalog.readCatalog(read, call);
+      case ReplicaRequest.ListStoredTables list -> catalog.listStoredTables(list, call);
+      case ReplicaRequest.SyncCatalog sync -> catalog.syncCatalog(sync, call);
+      case ReplicaRequest.ReadCatalogCopy read -> call.accept(catalog.readCopy(read));
+      case ReplicaRequest.StoreCatalogCopy store -> catalog.storeCopy(store, call);
+      case ReplicaRequest.VerifyShard verify ->
+          verifier.verifyShard(verify, call::isCancelled, call);
+      case ReplicaRequest.ReadVerificationProgress _ -> call.accept(verifier.getProgress());
+      case ReplicaRequest.ReadBackupPage read -> maintenance.readBackupPage(read, call);
+      case ReplicaRequest.ListBackupChanges list -> maintenance.listBackupChanges(list, call);
+      case ReplicaRequest.StageRestoredChunk stage -> maintenance.stageChunk(stage, call);
+      case ReplicaRequest.UploadChunkPart part -> maintenance.uploads().addPart(part, call);
+      case ReplicaRequest.ReadTips read -> maintenance.readTips(read, call);
+      case ReplicaRequest.FindErasedKeys find -> maintenance.findErasedKeys(find, call);
+      case ReplicaRequest.StopReplicas _ -> call.accept(maintenance.stopReplicas());
       case ReplicaRequest.ResolveStoppedBatches resolve ->
-          callback.accept(maintenance.resolveStoppedBatches(resolve));
-      case ReplicaRequest.ReadSalvagePage read ->
-          callback.accept(maintenance.readSalvagePage(read));
-      case ReplicaRequest.CheckPurge check -> maintenance.checkPurge(check, callback);
+          call.accept(maintenance.resolveStoppedBatches(resolve));
+      case ReplicaRequest.ReadSalvagePage read -> call.accept(maintenance.readSalvagePage(read));
+      case ReplicaRequest.CheckPurge check -> maintenance.checkPurge(check, call);
     }
   }
 
   /** Refuses every request that is not known to apply the restriction, or to disclose nothing. */
-  private void dispatchRestricted(
-      ReplicaRequest.Restricted restricted,
-      BooleanSupplier isCancelled,
-      Consumer<ReplicaReply> callback) {
+  private void dispatchRestricted(ReplicaRequest.Restricted restricted, ReplicaCall call) {
     var access = new RecordAccess(restricted.restriction());
     switch (restricted.request()) {
-      case ReplicaRequest.GetRecord get -> records.withAccess(access).getRecord(get, callback);
-      case ReplicaRequest.ReadRecords read ->
-          records.withAccess(access).readRecords(read, callback);
-      case ReplicaRequest.ReadPage read ->
-          queries.withAccess(access).readPage(read, isCancelled, callback);
+      case ReplicaRequest.GetRecord get -> records.withAccess(access).getRecord(get, call);
+      case ReplicaRequest.ReadRecords read -> records.withAccess(access).readRecords(read, call);
+      case ReplicaRequest.ReadPage read -> queries.withAccess(access).readPage(read, call);
       case ReplicaRequest.CountMatches count ->
-          queries.withAccess(access).countMatches(count, isCancelled, callback);
-      case ReplicaRequest.ReadChanges read ->
-          changes.withAccess(access).readChanges(read, callback);
+          queries.withAccess(access).countMatches(count, call);
+      case ReplicaRequest.ReadChanges read -> changes.withAccess(access).readChanges(read, call);
       case ReplicaRequest.PreviewImports preview when !restricted.restriction().hidesFields() ->
-          records.withAccess(access).previewImports(preview, callback);
+          records.withAccess(access).previewImports(preview, call);
       case ReplicaRequest.ReadHistoryRows read ->
-          history.readRows(read, restricted.restriction(), callback);
+          history.readRows(read, restricted.restriction(), call);
       case ReplicaRequest.HoldWrites _, ReplicaRequest.CheckRecords _ ->
-          dispatch(restricted.request(), isCancelled, callback);
-      default -> callback.accept(new ReplicaReply.Failed(AccessPolicy.UNSUPPORTED));
+          dispatch(restricted.request(), call);
+      default -> call.accept(new ReplicaReply.Failed(AccessPolicy.UNSUPPORTED));
     }
   }
 }

@@ -6,9 +6,12 @@ import io.curie.control.api.SiteDirectory;
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
+import io.curie.protocol.ReadHistory;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Response.Failure;
+import io.curie.protocol.RevertJob;
+import io.curie.protocol.SnapshotRequest;
 import io.curie.protocol.Value;
 import io.curie.runtime.Clock;
 import io.curie.shard.access.AccessPolicy;
@@ -133,12 +136,26 @@ final class RequestGateway {
 
   private void admit(ClientRequest origin) {
     Failure violation = origin.size().findViolation();
-    if (violation == null
-        && siteClient.admission().tryAcquire(origin.size().getInFlightBytes(), isWrite(origin))) {
+    if (violation == null && tryAcquire(origin)) {
       dispatch(origin);
     } else {
       origin.callback().accept(violation == null ? OVERLOADED : violation);
     }
+  }
+
+  private boolean tryAcquire(ClientRequest origin) {
+    long sizeBytes = origin.size().getInFlightBytes();
+    return isLongRead(origin.request())
+        ? siteClient.admission().tryAcquireLongRead(sizeBytes)
+        : siteClient.admission().tryAcquire(sizeBytes, isWrite(origin));
+  }
+
+  private static boolean isLongRead(Request request) {
+    return switch (request instanceof Request.After after ? after.request() : request) {
+      case Request.Scan _, Request.ListConflicts _, Request.ReadChanges _ -> true;
+      case ReadHistory _, RevertJob _, Request.PreviewImports _, SnapshotRequest.Read _ -> true;
+      default -> false;
+    };
   }
 
   private void respondToAdmittedRequest(ClientRequest origin, Response response) {

@@ -36,6 +36,8 @@ import io.curie.shard.replica.ChangeExecutor;
 import io.curie.shard.replica.HistoryExecutor;
 import io.curie.shard.replica.QueryExecutor;
 import io.curie.shard.replica.ReadBatcher;
+import io.curie.shard.replica.ReadDemands;
+import io.curie.shard.replica.ReadQueue;
 import io.curie.shard.replica.RecordExecutor;
 import io.curie.shard.replica.RecordRenderer;
 import io.curie.shard.replica.RefusalClassifier;
@@ -148,12 +150,14 @@ public final class RequestRouter {
             new TermDirectory(siteClient, epochs),
             new TermExecutor(environment, epochs, readBatcher, records.getIndexes()),
             new ChangeExecutor(readBatcher, records, renderer, limits, environment),
-            new HistoryExecutor(environment, work, monitor, readBatcher, store, siteNames),
+            new HistoryExecutor(environment, monitor, readBatcher, store, siteNames),
             new CatalogExecutor(readBatcher, store, siteNames, catalogs, indexBuilder),
             new ShardVerifier(environment, work, readBatcher, records.getIndexes(), catalogs),
             new MaintenanceExecutor(
                 maintenance, readBatcher, new ChunkUploads(environment, partitions, maintenance)),
-            new RefusalClassifier(environment, partitions, epochs));
+            new RefusalClassifier(environment, partitions, epochs),
+            new ReadQueue(environment, work, store),
+            new ReadDemands(limits));
     callServer = new CallServer(environment, watermark, replicaServer);
     dispatcher =
         new RequestDispatcher(

@@ -53,6 +53,11 @@ public final class NonBlockingReader implements StoreReader {
     }
   }
 
+  /** Returns whether {@code error} aborts a step, which must then pass it to {@link #tryRead}. */
+  public static boolean isAbort(RuntimeException error) {
+    return error instanceof UnloadedRowsException;
+  }
+
   /** Returns how often {@link #tryRead} has aborted since it last returned a result. */
   public int getAbortCount() {
     return abortCount;

@@ -25,6 +25,9 @@ final class RowLoader implements StoreReader {
   static final int MAX_BATCH_KEY_COUNT = 32;
   static final int MAX_QUEUED_KEY_COUNT = 1 << 15;
 
+  /** A range occupies the heap from its read until the store's thread has taken it. */
+  static final int MAX_RUNNING_RANGE_COUNT = 16;
+
   /** Fewer keys wait for a running batch, because a hand-off costs about as much as a read. */
   private static final int MIN_CONCURRENT_BATCH_KEY_COUNT = 4;
 
@@ -90,6 +93,7 @@ final class RowLoader implements StoreReader {
 
   private final Engine engine;
   private final Queue<Load> queuedLoads = new ArrayDeque<>();
+  private final Queue<Runnable> queuedRanges = new ArrayDeque<>();
 
   /** An entry's tag is its revision, negated if the key is absent. */
   private final Supplier<ValueCache> values =
@@ -105,6 +109,7 @@ final class RowLoader implements StoreReader {
   private boolean isStartScheduled;
   private int queuedKeyCount;
   private int runningBatchCount;
+  private int runningRangeCount;
   private int revision = 1;
   private boolean hasValues;
   private long rangeBytes;
@@ -175,10 +180,19 @@ final class RowLoader implements StoreReader {
   }
 
   private void loadRange(Supplier<LoadedRange> read, Consumer<KeyRange> onLoaded) {
+    if (runningRangeCount == MAX_RUNNING_RANGE_COUNT) {
+      queuedRanges.add(() -> loadRange(read, onLoaded));
+      return;
+    }
+    runningRangeCount++;
     int startRevision = revision;
     engine.readInBackground(
         read,
         loaded -> {
+          runningRangeCount--;
+          if (!queuedRanges.isEmpty()) {
+            queuedRanges.remove().run();
+          }
           if (revision == startRevision) {
             putRange(loaded);
           }

@@ -25,7 +25,7 @@ public record MemoryBudget(long heapBytes) {
 
   /** A small heap needs most of its space for the uses that have a minimum. */
   public long getCacheBytes() {
-    return Math.max(heapBytes / 4, heapBytes - 128 * MIB) * 43 / 100;
+    return Math.max(heapBytes / 4, heapBytes - 128 * MIB) * 40 / 100;
   }
 
   /** Bounds the request that is being decoded to a quarter of the heap, at 64 bytes per token. */
@@ -111,6 +111,11 @@ public record MemoryBudget(long heapBytes) {
   /** Bounds the hits and groups that a replica holds between steps, by read. */
   public MemoryLimit getIndexReadLimit() {
     return MemoryLimit.of(getMaxResponseBytes() / 2, 2 * SMALL_BYTES).withCappedCharges();
+  }
+
+  /** Returns what a replica's scans and other reads in several steps may reserve for records. */
+  public long getReplicaReadBytes() {
+    return getShare(32, 9 * MIB, Long.MAX_VALUE);
   }
 
   /** Bounds the snapshots of the index reads that take more than one step. */

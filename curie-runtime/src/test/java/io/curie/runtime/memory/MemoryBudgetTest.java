@@ -18,6 +18,7 @@ final class MemoryBudgetTest {
               + 3 * memory.getWriteBufferBytes()
               + memory.getRetainedLogBytes()
               + memory.getSortedHistoryBytes()
+              + memory.getReplicaReadBytes()
               + Tuning.forHeap(heapBytes, Duration.ZERO, Duration.ZERO).getTermFilterBytes();
       long requestBytes =
           Stream.of(

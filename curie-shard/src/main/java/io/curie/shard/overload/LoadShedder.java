@@ -47,6 +47,15 @@ public final class LoadShedder {
     return true;
   }
 
+  /**
+   * Like {@link #tryAcquire}, for a read that may queue at its replicas. Such reads leave a quarter
+   * of the limit to the other requests.
+   */
+  public boolean tryAcquireLongRead(long requestBytes) {
+    return (readCount < GUARANTEED_READ_COUNT || count < countLimit * 3 / 4)
+        && tryAcquire(requestBytes, /* isWrite= */ false);
+  }
+
   public void release(long requestBytes, boolean isWrite) {
     readCount -= isWrite ? 0 : 1;
     count--;

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,10 @@ public final class ChangeFeedRead {
   private static final String PLACEHOLDER_KEY = "_placeholder";
 
   private final SiteClient siteClient;
+
+  /** Gives each round its own cancellation, so that a long poll's last round still answers. */
+  private final Supplier<SiteClient> roundClient;
+
   private final Tokens tokens;
   private final int actor;
   private final Request.ReadChanges request;
@@ -73,6 +78,7 @@ public final class ChangeFeedRead {
       Request.ReadChanges request,
       Consumer<Response> callback) {
     this.siteClient = siteClient;
+    roundClient = () -> siteClient.forClient(callback);
     this.gets = gets;
     this.watcher = watcher;
     this.tokens = tokens;
@@ -127,7 +133,7 @@ public final class ChangeFeedRead {
   private void startRound() {
     int limit = scanCursor == null ? request.limit() : Math.ceilDiv(request.limit(), 2);
     progress.readRound(
-        siteClient,
+        roundClient.get(),
         watcher.getEpochs(),
         reservation,
         new FeedProgress.Selection(request.table(), limit, request.options()),
@@ -179,7 +185,7 @@ public final class ChangeFeedRead {
     var parameters =
         new PageRead.Parameters(
             source, limit, true, request.options().fields(), request.options().omitsContext());
-    new PageRead(siteClient, reservation, changeBytes, parameters, cursor, onPage, callback)
+    new PageRead(roundClient.get(), reservation, changeBytes, parameters, cursor, onPage, callback)
         .startRound();
   }
 

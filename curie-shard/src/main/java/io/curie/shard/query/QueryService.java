@@ -219,7 +219,7 @@ public final class QueryService {
                   client, query, route.partitions(), bound.limitAsOf(route.asOfMillis()), onReply),
           callback);
     } else {
-      counter.countShared(query, onReply);
+      counter.countShared(query, client.isCancelled(), onReply);
     }
   }
 

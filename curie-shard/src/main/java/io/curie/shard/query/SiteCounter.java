@@ -24,6 +24,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,10 +39,12 @@ public final class SiteCounter {
 
   private static final Duration CALL_TIMEOUT = Duration.ofMinutes(10);
 
+  private record Waiter(BooleanSupplier isCancelled, Consumer<ReplicaReply> callback) {}
+
   /** A count that serves the requests that arrive before {@code expiryNanos}. */
   private static final class Entry {
     final long expiryNanos;
-    final List<Consumer<ReplicaReply>> waiters = new ArrayList<>();
+    final List<Waiter> waiters = new ArrayList<>();
     @Nullable SiteCounts result;
 
     Entry(long expiryNanos) {
@@ -122,9 +125,10 @@ public final class SiteCounter {
   }
 
   /** Like {@link #count} in all partitions, but may share the result with other requests. */
-  void countShared(CountQuery query, Consumer<ReplicaReply> callback) {
+  void countShared(CountQuery query, BooleanSupplier isCancelled, Consumer<ReplicaReply> callback) {
     HashCode key = computeKey(query);
-    if (joinEntry(key, callback)) {
+    var waiter = new Waiter(isCancelled, callback);
+    if (joinEntry(key, waiter)) {
       return;
     }
     int partition =
@@ -136,6 +140,7 @@ public final class SiteCounter {
             siteClient.selector().selectLeader(partition),
             new ReplicaRequest.CountSite(query),
             siteClient.getDeadlineNanos(CALL_TIMEOUT),
+            isCancelled,
             reply -> {
               switch (reply) {
                 case SiteCounts counts -> {
@@ -143,28 +148,33 @@ public final class SiteCounter {
                   callback.accept(counts);
                 }
                 case ReplicaReply.Failed _ -> callback.accept(reply);
-                default -> startOrJoin(key, query, callback);
+                default -> startOrJoin(key, query, waiter);
               }
             });
   }
 
-  public void countSite(ReplicaRequest.CountSite request, Consumer<ReplicaReply> callback) {
+  public void countSite(
+      ReplicaRequest.CountSite request,
+      BooleanSupplier isCancelled,
+      Consumer<ReplicaReply> callback) {
     if (siteClient.selector().hasLayout()) {
-      startOrJoin(computeKey(request.query()), request.query(), callback);
+      startOrJoin(computeKey(request.query()), request.query(), new Waiter(isCancelled, callback));
     } else {
       callback.accept(new ReplicaReply.Unreadable(siteClient.getAllPartitions()));
     }
   }
 
-  private void startOrJoin(HashCode key, CountQuery query, Consumer<ReplicaReply> callback) {
-    if (joinEntry(key, callback)) {
+  /** A count is cancelled once all of its requests are. */
+  private void startOrJoin(HashCode key, CountQuery query, Waiter first) {
+    if (joinEntry(key, first)) {
       return;
     }
     var entry = new Entry(siteClient.getDeadlineNanos(SiteClient.MAX_STALENESS));
-    entry.waiters.add(callback);
+    entry.waiters.add(first);
     putEntry(key, entry);
     count(
-        siteClient,
+        siteClient.withCancellation(
+            () -> entry.waiters.stream().allMatch(each -> each.isCancelled().getAsBoolean())),
         query,
         siteClient.getAllPartitions(),
         Bound.createCurrent(epochs),
@@ -175,22 +185,22 @@ public final class SiteCounter {
             storeResult(key, counts, entry.expiryNanos);
             result = counts.withValidNanos(entry.expiryNanos - getNowNanos());
           }
-          for (Consumer<ReplicaReply> waiter : entry.waiters) {
-            waiter.accept(result);
+          for (Waiter waiter : entry.waiters) {
+            waiter.callback().accept(result);
           }
         });
   }
 
   /** Returns false if no entry can serve a request that arrives now. */
-  private boolean joinEntry(HashCode key, Consumer<ReplicaReply> callback) {
+  private boolean joinEntry(HashCode key, Waiter waiter) {
     Entry entry = entries.get(key);
     if (entry == null || siteClient.hasPassed(entry.expiryNanos)) {
       return false;
     }
     if (entry.result == null) {
-      entry.waiters.add(callback);
+      entry.waiters.add(waiter);
     } else {
-      callback.accept(entry.result.withValidNanos(entry.expiryNanos - getNowNanos()));
+      waiter.callback().accept(entry.result.withValidNanos(entry.expiryNanos - getNowNanos()));
     }
     return true;
   }

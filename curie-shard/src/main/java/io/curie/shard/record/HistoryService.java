@@ -34,7 +34,7 @@ public record HistoryService(SiteClient siteClient, EpochService epochs, Tokens 
                     "cursor is not from this record's history, or from a token with other limits"));
     Map<String, Long> asOfMillis = siteClient.nameOtherSites(epochs.getAsOfMillis());
     Scatter.start(
-        siteClient,
+        siteClient.forClient(callback),
         key.partition(),
         ReplicaReply.History.class,
         new ReplicaRequest.ReadHistoryRows(key, after, request.limit()),

@@ -71,7 +71,7 @@ public final class MultiGet {
       EpochService epochs,
       Request.MultiGet request,
       Consumer<Response> callback) {
-    this.siteClient = siteClient;
+    this.siteClient = siteClient.forClient(callback);
     this.epochs = epochs;
     this.request = request;
     reservation = siteClient.replies().createBoundedReservation();

@@ -17,14 +17,12 @@ import io.curie.shard.replica.ReadBatcher.Replicas;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest.ReadChanges;
 import io.curie.shard.rpc.ReplyLimits;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -70,20 +68,28 @@ public final class ChangeExecutor {
     return new ChangeExecutor(this, access);
   }
 
-  public void readChanges(ReadChanges request, Consumer<ReplicaReply> callback) {
+  public void readChanges(ReadChanges request, ReplicaCall call) {
     VersionVector sealedEpochs = getSealedEpochs();
     readBatcher.await(
         request.partitions(),
         Partition.CURRENT_RECORDS,
-        callback,
-        replicas -> {
-          List<Long> positions = findStartPositions(request, replicas);
-          if (positions == null) {
-            callback.accept(new ReplicaReply.Failed(CURSOR_EXPIRED));
-          } else {
-            new Slice(request, replicas, positions, sealedEpochs, callback).readSteps();
-          }
-        });
+        call,
+        replicas -> call.awaitMemory(() -> startSlice(request, replicas, sealedEpochs, call)));
+  }
+
+  private void startSlice(
+      ReadChanges request, Replicas replicas, VersionVector sealedEpochs, ReplicaCall call) {
+    BitSet unreadable = replicas.findUnreadable(request.partitions());
+    if (!unreadable.isEmpty()) {
+      call.accept(new ReplicaReply.Unreadable(unreadable));
+      return;
+    }
+    List<Long> positions = findStartPositions(request, replicas);
+    if (positions == null) {
+      call.accept(new ReplicaReply.Failed(CURSOR_EXPIRED));
+    } else {
+      new Slice(request, replicas, positions, sealedEpochs, call).readSteps();
+    }
   }
 
   /**
@@ -125,7 +131,7 @@ public final class ChangeExecutor {
     final ReadChanges request;
     final @Nullable Projection projection;
     final Replicas readable;
-    final Consumer<ReplicaReply> callback;
+    final ReplicaCall call;
     final List<Integer> partitions;
     final List<Long> positions;
     final VersionVector sealedEpochs;
@@ -147,11 +153,11 @@ public final class ChangeExecutor {
         Replicas readable,
         List<Long> startPositions,
         VersionVector sealedEpochs,
-        Consumer<ReplicaReply> callback) {
+        ReplicaCall call) {
       this.sealedEpochs = sealedEpochs;
       this.request = request;
       this.readable = readable;
-      this.callback = callback;
+      this.call = call;
       projection = request.options() == null ? null : Projection.of(request.options().fields());
       partitions = request.partitions().stream().boxed().toList();
       endPositions = partitions.stream().map(id -> readable.get(id).getChangePosition()).toList();
@@ -180,7 +186,7 @@ public final class ChangeExecutor {
                 .readChanges(
                     positions.get(index), Math.clamp(remainingCount, 0, STEP_CHANGE_COUNT));
         if (keys == null || remainingCount < 0) {
-          callback.accept(new ReplicaReply.Failed(CURSOR_EXPIRED));
+          call.accept(new ReplicaReply.Failed(CURSOR_EXPIRED));
           return;
         }
         int partition = partitions.get(index);
@@ -193,12 +199,12 @@ public final class ChangeExecutor {
                 .filter(key -> !records.isInMemory(partition, key))
                 .toList();
         if (!missingKeys.isEmpty()) {
-          records.load(partition, missingKeys, () -> resumeStep(keys));
+          records.load(partition, missingKeys, call.createContinuation(() -> resumeStep(keys)));
           return;
         }
         if (changes.size() - initialCount >= STEP_CHANGE_COUNT) {
           // Other requests do not wait until a whole page is rendered.
-          environment.scheduler().schedule(Duration.ZERO, () -> resumeStep(keys));
+          call.scheduleStep(() -> resumeStep(keys));
           return;
         }
         addChanges(keys);
@@ -212,7 +218,7 @@ public final class ChangeExecutor {
         addChanges(keys);
         readSteps();
       } else {
-        callback.accept(new ReplicaReply.Unreadable(unreadable));
+        call.accept(new ReplicaReply.Unreadable(unreadable));
       }
     }
 
@@ -237,7 +243,7 @@ public final class ChangeExecutor {
     }
 
     void reply(boolean hasMore) {
-      callback.accept(
+      call.accept(
           new ReplicaReply.Changes(
               changes,
               positions,

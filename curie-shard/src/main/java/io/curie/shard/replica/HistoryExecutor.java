@@ -15,8 +15,6 @@ import io.curie.protocol.HistoryEntry;
 import io.curie.records.HistoryRows;
 import io.curie.records.RecordStore;
 import io.curie.runtime.Environment;
-import io.curie.runtime.work.WorkClass;
-import io.curie.runtime.work.WorkScheduler;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest;
 import io.curie.shard.rpc.ReplicaRequest.HistoryPosition;
@@ -28,12 +26,10 @@ import io.curie.storage.StoreSnapshot;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Consumer;
 
 /** Reads the histories in this shard's replicas, and plans reverts from them. */
 public record HistoryExecutor(
     Environment environment,
-    WorkScheduler work,
     ReplicaMonitor monitor,
     ReadBatcher readBatcher,
     Store store,
@@ -56,18 +52,16 @@ public record HistoryExecutor(
       boolean hasMore) {}
 
   public void readRows(
-      ReplicaRequest.ReadHistoryRows request,
-      Restriction restriction,
-      Consumer<ReplicaReply> callback) {
+      ReplicaRequest.ReadHistoryRows request, Restriction restriction, ReplicaCall call) {
     int partition = request.key().partition();
     monitor.awaitReplica(
         partition,
         request.key().key(),
         replica -> {
           if (replica == null) {
-            callback.accept(createUnreadable(partition));
+            call.accept(createUnreadable(partition));
           } else {
-            new PageRead(request, restriction, replica, callback).run();
+            call.awaitMemory(new PageRead(request, restriction, replica, call));
           }
         });
   }
@@ -77,7 +71,7 @@ public record HistoryExecutor(
     private final Restriction restriction;
     private final Partition replica;
     private final VersionVector barrierSequences;
-    private final Consumer<ReplicaReply> callback;
+    private final ReplicaCall call;
     private final NonBlockingReader reader = new NonBlockingReader(store);
 
     /** It is random, so that no token can bisect it, and so measure hidden values. */
@@ -87,11 +81,11 @@ public record HistoryExecutor(
         ReplicaRequest.ReadHistoryRows request,
         Restriction restriction,
         Partition replica,
-        Consumer<ReplicaReply> callback) {
+        ReplicaCall call) {
       this.request = request;
       this.restriction = restriction;
       this.replica = replica;
-      this.callback = callback;
+      this.call = call;
       barrierSequences = replica.getSequences();
     }
 
@@ -99,15 +93,13 @@ public record HistoryExecutor(
     public void run() {
       // A snapshot may have replaced the state while the rows were loaded.
       if (!replica.isIntact() || !replica.getSequences().covers(barrierSequences)) {
-        callback.accept(createUnreadable(replica.getId()));
+        call.accept(createUnreadable(replica.getId()));
         return;
       }
-      Rows rows = reader.tryRead(this::collectRows, this);
+      Rows rows = call.tryRead(reader, this::collectRows, this);
       if (rows != null) {
         long nowMillis = environment.clock().getWallMillis();
-        environment
-            .worker()
-            .computeResult(rows.sizeBytes(), () -> renderRows(rows, nowMillis), callback);
+        call.computeReply(rows.sizeBytes(), () -> renderRows(rows, nowMillis));
       }
     }
 
@@ -168,36 +160,39 @@ public record HistoryExecutor(
         .toList();
   }
 
-  public void planReverts(ReplicaRequest.PlanReverts request, Consumer<ReplicaReply> callback) {
+  public void planReverts(ReplicaRequest.PlanReverts request, ReplicaCall call) {
     var partitions = new BitSet();
     partitions.set(request.partition());
     readBatcher.await(
         partitions,
-        callback,
-        replicas -> {
-          Partition replica = replicas.get(request.partition());
-          List<String> pendingSites = listPendingSites(replica);
-          if (!pendingSites.isEmpty()) {
-            callback.accept(
-                new ReplicaReply.Failed(
-                    ErrorCode.SITE_BEHIND,
-                    "this site has not yet received all history of "
-                        + String.join(", ", pendingSites)
-                        + "; if an incarnation of it is lost, retire that"));
-            return;
-          }
-          VersionVector sequences = replica.getSequences();
-          long nowMillis = environment.clock().getWallMillis();
-          StoreSnapshot snapshot = store.openSnapshot();
-          work.<ReplicaReply>submitOffThread(
-              WorkClass.LONG_REQUEST,
-              store::readInBackground,
-              () -> planRecords(snapshot, request, sequences, nowMillis),
-              reply -> {
-                snapshot.close();
-                callback.accept(reply);
-              });
-        });
+        call,
+        replicas ->
+            call.awaitMemory(
+                () -> {
+                  if (replicas.findUnreadable(partitions).isEmpty()) {
+                    startPlan(request, replicas.get(request.partition()), call);
+                  } else {
+                    call.accept(createUnreadable(request.partition()));
+                  }
+                }));
+  }
+
+  private void startPlan(ReplicaRequest.PlanReverts request, Partition replica, ReplicaCall call) {
+    List<String> pendingSites = listPendingSites(replica);
+    if (!pendingSites.isEmpty()) {
+      call.accept(
+          new ReplicaReply.Failed(
+              ErrorCode.SITE_BEHIND,
+              "this site has not yet received all history of "
+                  + String.join(", ", pendingSites)
+                  + "; if an incarnation of it is lost, retire that"));
+      return;
+    }
+    VersionVector sequences = replica.getSequences();
+    long nowMillis = environment.clock().getWallMillis();
+    StoreSnapshot snapshot = store.openSnapshot();
+    call.addCleanup(snapshot::close);
+    call.readOffThread(() -> planRecords(snapshot, request, sequences, nowMillis), call);
   }
 
   private static ReplicaReply planRecords(

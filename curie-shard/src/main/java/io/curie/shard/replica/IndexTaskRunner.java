@@ -110,6 +110,11 @@ public final class IndexTaskRunner {
     new Steps(task, isCancelled, onEnd).continueTask(/* isComplete= */ false);
   }
 
+  /** Returns a reservation for the hits of a complete task, while their records are awaited. */
+  Reservation createReservation() {
+    return taskMemory.createReservation();
+  }
+
   private void resumeWaitingRuns() {
     while (!waitingRuns.isEmpty() && !snapshotMemory.isFull()) {
       Run<?> run = waitingRuns.remove();
@@ -216,7 +221,8 @@ public final class IndexTaskRunner {
         } else {
           query.switchToSnapshot();
         }
-        return new Result<>(starter.apply(query), query, replicas, query.hasSnapshot());
+        T task = ReplicaCall.isolateFailure(() -> starter.apply(query));
+        return new Result<>(task, query, replicas, query.hasSnapshot());
       } catch (CurieException e) {
         onFailure.accept(new ReplicaReply.Failed(Response.Failure.of(e)));
         return null;
@@ -268,7 +274,7 @@ public final class IndexTaskRunner {
 
     boolean runStep() {
       try {
-        return task.step();
+        return ReplicaCall.isolateFailure(task::step);
       } catch (CurieException e) {
         failure = Response.Failure.of(e);
         return true;

@@ -2,6 +2,7 @@ package io.curie.shard.replica;
 
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Projection;
+import io.curie.crdt.RecordAccess;
 import io.curie.partition.state.RecordSource;
 import io.curie.protocol.RecordData;
 import io.curie.records.IndexHit;
@@ -12,6 +13,7 @@ import io.curie.shard.rpc.ReplicaRequest.ReadPage;
 import io.curie.shard.rpc.ReplyLimits;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of one reply to a {@link ReadPage}. */
@@ -35,8 +37,11 @@ class PageSlice {
     remainingBytes = limits.getMaxSliceBytes(request.partitions());
   }
 
-  boolean isAccessible(CrdtRecord record) {
-    return renderer.access() == null || renderer.access().allowsRecord(record);
+  /** Returns whether {@code record} is accessible and passes {@code filter}. */
+  boolean isSelected(CrdtRecord record, Predicate<CrdtRecord> filter) {
+    RecordAccess access = renderer.access();
+    return ReplicaCall.isolateFailure(
+        () -> (access == null || access.allowsRecord(record)) && filter.test(record));
   }
 
   void add(IndexHit hit, CrdtRecord record, RecordSource source) {

@@ -12,17 +12,16 @@ import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.ImportPreview;
 import io.curie.protocol.Response;
-import io.curie.runtime.Worker;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest;
 import io.curie.shard.rpc.ReplicaRequest.PartitionKey;
 import io.curie.shard.rpc.ReplicaRequest.PreviewedRow;
 import io.curie.shard.rpc.ReplyLimits;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +30,6 @@ import org.jspecify.annotations.Nullable;
  * @param access null unless the token is restricted; it hides no field
  */
 record PreviewExecutor(
-    Worker worker,
     ReadBatcher readBatcher,
     ReplyLimits limits,
     long maxStoredBytes,
@@ -43,17 +41,22 @@ record PreviewExecutor(
       VersionVector sequences,
       @Nullable ReadContext context) {}
 
-  void previewImports(ReplicaRequest.PreviewImports request, Consumer<ReplicaReply> callback) {
+  void previewImports(ReplicaRequest.PreviewImports request, ReplicaCall call) {
     readBatcher.awaitKeys(
         request.rows().stream().map(PreviewedRow::key).toList(),
-        callback,
-        replicas -> readInputs(request, replicas, callback));
+        call,
+        replicas -> call.awaitMemory(() -> readInputs(request, replicas, call)));
   }
 
   private void readInputs(
-      ReplicaRequest.PreviewImports request,
-      ReadBatcher.Replicas replicas,
-      Consumer<ReplicaReply> callback) {
+      ReplicaRequest.PreviewImports request, ReadBatcher.Replicas replicas, ReplicaCall call) {
+    BitSet unreadable =
+        replicas.findUnreadable(
+            RecordExecutor.getPartitions(request.rows().stream().map(PreviewedRow::key).toList()));
+    if (!unreadable.isEmpty()) {
+      call.accept(new ReplicaReply.Unreadable(unreadable));
+      return;
+    }
     List<Input> inputs = new ArrayList<>();
     long storedBytes = 0;
     long workBytes = 0;
@@ -62,7 +65,7 @@ record PreviewExecutor(
       CrdtRecord record = replica.getRecord(row.key().key());
       storedBytes += record.getSizeBytes();
       if (exceedsLimit(request, storedBytes, maxStoredBytes)) {
-        callback.accept(new ReplicaReply.Failed(limits.createTooLargeFailure()));
+        call.accept(new ReplicaReply.Failed(limits.createTooLargeFailure()));
         return;
       }
       ReadContext context = row.context();
@@ -72,7 +75,7 @@ record PreviewExecutor(
           inputs.add(new Input(row, record, replica.getSequences(), null));
           continue;
         }
-        callback.accept(
+        call.accept(
             new ReplicaReply.Failed(
                 ErrorCode.SITE_BEHIND,
                 "a row's context has changes that this site has not received"));
@@ -86,7 +89,7 @@ record PreviewExecutor(
       workBytes +=
           (record.getSizeBytes() + row.sizeBytes()) * ChangeCost.estimateDeltaCount(row.mutation());
     }
-    worker.computeResult(workBytes, () -> evaluateInputs(request, inputs), callback);
+    call.computeReply(workBytes, () -> evaluateInputs(request, inputs));
   }
 
   private ReplicaReply evaluateInputs(ReplicaRequest.PreviewImports request, List<Input> inputs) {

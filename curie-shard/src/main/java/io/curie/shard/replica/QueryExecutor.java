@@ -7,6 +7,7 @@ import io.curie.crdt.RecordKey;
 import io.curie.partition.Partition;
 import io.curie.partition.snapshot.ShardSnapshots;
 import io.curie.partition.state.RecordSource;
+import io.curie.protocol.Response.Failure;
 import io.curie.records.IndexHit;
 import io.curie.records.IndexPage;
 import io.curie.records.IndexQuery;
@@ -26,13 +27,12 @@ import io.curie.shard.rpc.ReplicaReply.Row;
 import io.curie.shard.rpc.ReplicaRequest.CountMatches;
 import io.curie.shard.rpc.ReplicaRequest.PartitionKey;
 import io.curie.shard.rpc.ReplicaRequest.ReadPage;
+import io.curie.shard.rpc.ReplyBudget.Reservation;
 import io.curie.shard.rpc.ReplyLimits;
 import io.curie.storage.NonBlockingReader;
 import io.curie.storage.StoreReader;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +44,6 @@ public final class QueryExecutor {
     RecordBatch list(NonBlockingReader reader, int partition, @Nullable RecordKey after, int limit);
   }
 
-  private final WorkScheduler work;
   private final ReadBatcher readBatcher;
   private final RecordRenderer renderer;
   private final ReplyLimits limits;
@@ -60,7 +59,6 @@ public final class QueryExecutor {
       RecordStore records,
       CatalogCache catalogs,
       ReplyLimits limits) {
-    this.work = work;
     this.readBatcher = readBatcher;
     this.renderer = renderer;
     this.limits = limits;
@@ -71,7 +69,6 @@ public final class QueryExecutor {
   }
 
   private QueryExecutor(QueryExecutor shared, RecordAccess access) {
-    work = shared.work;
     readBatcher = shared.readBatcher;
     limits = shared.limits;
     indexTasks = shared.indexTasks;
@@ -89,56 +86,44 @@ public final class QueryExecutor {
   public SnapshotExecutor createSnapshotExecutor(
       ShardSnapshots snapshots, Scheduler scheduler, RecordExecutor recordExecutor) {
     return new SnapshotExecutor(
-        snapshots,
-        scheduler,
-        work,
-        readBatcher,
-        records.getStore(),
-        indexTasks,
-        recordExecutor,
-        renderer,
-        limits,
-        random);
+        snapshots, scheduler, readBatcher, indexTasks, recordExecutor, renderer, limits, random);
   }
 
-  public void readPage(
-      ReadPage request, BooleanSupplier isCancelled, Consumer<ReplicaReply> callback) {
+  public void readPage(ReadPage request, ReplicaCall call) {
     BitSet partitions = request.partitions();
     switch (request.source()) {
       case PageSource.Matches source ->
-          new MatchSlice(request, source, isCancelled, callback).start(request.minEpoch());
+          new MatchSlice(request, source, call).start(request.minEpoch());
       case PageSource.AllRecords(String table) ->
           readBatcher.await(
               partitions,
               Partition.CURRENT_RECORDS,
-              callback,
-              replicas -> readAllRecords(request, table, replicas, callback));
+              call,
+              replicas -> readAllRecords(request, table, replicas, call));
       case PageSource.Conflicts source ->
           readBatcher.await(
-              partitions, callback, replicas -> readConflicts(request, source, replicas, callback));
+              partitions, call, replicas -> readConflicts(request, source, replicas, call));
     }
   }
 
-  public void countMatches(
-      CountMatches request, BooleanSupplier isCancelled, Consumer<ReplicaReply> callback) {
+  public void countMatches(CountMatches request, ReplicaCall call) {
     CountQuery query = request.query();
     RecordAccess access = renderer.findRecordLimit();
     indexTasks.runTask(
         new Selection(query.index(), query.where(), request.partitions(), request.minEpoch()),
         indexQuery ->
             indexQuery.startCount(query.groupings(), query.aggregatedField(), access, random),
-        isCancelled,
-        callback,
+        call::isCancelled,
+        call,
         result ->
-            callback.accept(
+            call.accept(
                 ReplicaReply.Counts.of(
                     result.task().getTotal(),
                     result.task().getNumbers(),
                     result.task().getGroupCounts())));
   }
 
-  private void readAllRecords(
-      ReadPage request, String table, Replicas replicas, Consumer<ReplicaReply> callback) {
+  private void readAllRecords(ReadPage request, String table, Replicas replicas, ReplicaCall call) {
     KeyLister lister =
         new KeyLister() {
           // Once a partition has fit in one batch, a hand-off would cost more than the next.
@@ -153,14 +138,11 @@ public final class QueryExecutor {
             return batch;
           }
         };
-    startScan(request, replicas, lister, CrdtRecord::isPresent, callback);
+    startScan(request, replicas, lister, CrdtRecord::isPresent, call);
   }
 
   private void readConflicts(
-      ReadPage request,
-      PageSource.Conflicts source,
-      Replicas replicas,
-      Consumer<ReplicaReply> callback) {
+      ReadPage request, PageSource.Conflicts source, Replicas replicas, ReplicaCall call) {
     KeyLister lister =
         (reader, id, after, limit) -> {
           List<RecordKey> keys = records.listConflictKeys(reader, id, source.table(), after, limit);
@@ -172,7 +154,7 @@ public final class QueryExecutor {
         access == null ? CrdtRecord::hasConflicts : access::hasVisibleConflicts;
     Predicate<CrdtRecord> filter =
         source.field() == null ? hasConflicts : new ConflictFilter(source.field());
-    startScan(request, replicas, lister, filter, callback);
+    startScan(request, replicas, lister, filter, call);
   }
 
   private void startScan(
@@ -180,7 +162,7 @@ public final class QueryExecutor {
       Replicas replicas,
       KeyLister lister,
       Predicate<CrdtRecord> filter,
-      Consumer<ReplicaReply> callback) {
+      ReplicaCall call) {
     var reader = new NonBlockingReader(records.getStore());
     var source =
         new ScanSlice.Source() {
@@ -193,7 +175,8 @@ public final class QueryExecutor {
           @Override
           public @Nullable RecordBatch tryList(
               int partition, @Nullable RecordKey after, int limit, Runnable onLoaded) {
-            return reader.tryRead(() -> lister.list(reader, partition, after, limit), onLoaded);
+            return call.tryRead(
+                reader, () -> lister.list(reader, partition, after, limit), onLoaded);
           }
 
           @Override
@@ -201,7 +184,7 @@ public final class QueryExecutor {
             return replicas.get(partition);
           }
         };
-    new ScanSlice(request, renderer, limits, work, source, filter, callback).readStep();
+    new ScanSlice(request, renderer, limits, source, filter, call).start();
   }
 
   /** The rows of an index page. */
@@ -209,20 +192,14 @@ public final class QueryExecutor {
     final PageSource.Matches source;
     final boolean hasFilter;
     final boolean readsRecords;
-    final BooleanSupplier isCancelled;
-    final Consumer<ReplicaReply> callback;
+    final ReplicaCall call;
 
-    MatchSlice(
-        ReadPage request,
-        PageSource.Matches source,
-        BooleanSupplier isCancelled,
-        Consumer<ReplicaReply> callback) {
+    MatchSlice(ReadPage request, PageSource.Matches source, ReplicaCall call) {
       super(request, renderer, limits);
       this.source = source;
-      this.isCancelled = isCancelled;
       hasFilter = source.hasFilter() || renderer.findRecordLimit() != null;
       readsRecords = request.includesRecords() || hasFilter;
-      this.callback = callback;
+      this.call = call;
     }
 
     void start(long minEpoch) {
@@ -236,14 +213,14 @@ public final class QueryExecutor {
                   request.after(),
                   mayRejectHits(query) ? maxLimit : Math.min(request.limit(), maxLimit),
                   request.savepoints()),
-          isCancelled,
+          call::isCancelled,
           reply -> {
             // This replica may not have merged all changes of the savepoints yet.
             if (minEpoch != Partition.CURRENT_EPOCH
                 && reply.equals(new ReplicaReply.Failed(IndexQuery.HISTORY_MISSING))) {
               start(Partition.CURRENT_EPOCH);
             } else {
-              callback.accept(reply);
+              call.accept(reply);
             }
           },
           result -> {
@@ -293,15 +270,23 @@ public final class QueryExecutor {
       // for the disk without blocking the shard.
       if (uncertainHits.isEmpty()
           || (!needsBarrier && !isDelayed && areInMemory(hits, uncertainHits))) {
-        callback.accept(collectRows(query, page, uncertainHits, replicas));
+        call.accept(
+            ReplicaCall.catchFailure(() -> collectRows(query, page, uncertainHits, replicas)));
+        return;
+      }
+      Reservation reservation = indexTasks.createReservation();
+      Failure refusal = reservation.tryAdd(page.getHeldBytes());
+      if (refusal != null) {
+        call.accept(new ReplicaReply.Failed(refusal));
       } else {
         readBatcher.readKeys(
             uncertainHits.stream()
                 .mapToObj(hits::get)
                 .map(hit -> new PartitionKey(hit.partition(), hit.key()))
                 .toList(),
-            callback,
-            current -> collectRows(query, page, uncertainHits, current));
+            reservation.releaseBefore(call),
+            current ->
+                ReplicaCall.catchFailure(() -> collectRows(query, page, uncertainHits, current)));
       }
     }
 
@@ -321,7 +306,7 @@ public final class QueryExecutor {
           continue;
         }
         CrdtRecord record = current.get(hit.partition()).getRecord(hit.key());
-        if (isAccessible(record) && query.getTermQuery().matches(record)) {
+        if (isSelected(record, query.getTermQuery()::matches)) {
           add(hit, record, current.get(hit.partition()));
         } else {
           skip(record);

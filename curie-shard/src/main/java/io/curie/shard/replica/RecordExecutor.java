@@ -188,14 +188,17 @@ public final class RecordExecutor {
 
   private ReplicaReply renderReply(
       Partition replica, CrdtRecord record, ReplicaRequest.GetRecord request) {
-    RecordData data =
-        renderer.render(
-            replica,
-            request.key().key(),
-            record,
-            Projection.of(request.fields()),
-            request.omitsContext());
-    return data == null ? new ReplicaReply.Failed(NOT_FOUND) : new ReplicaReply.Found(data);
+    return ReplicaCall.catchFailure(
+        () -> {
+          RecordData data =
+              renderer.render(
+                  replica,
+                  request.key().key(),
+                  record,
+                  Projection.of(request.fields()),
+                  request.omitsContext());
+          return data == null ? new ReplicaReply.Failed(NOT_FOUND) : new ReplicaReply.Found(data);
+        });
   }
 
   private boolean isLargeRead(CrdtRecord record, ReplicaRequest.GetRecord request) {
@@ -257,7 +260,7 @@ public final class RecordExecutor {
     readBatcher.readKeys(
         request.keys(),
         reply -> callback.accept(releaseHold(request, reply)),
-        replicas -> render(request, replicas::get));
+        replicas -> ReplicaCall.catchFailure(() -> render(request, replicas::get)));
   }
 
   /** Returns {@code reply}, or a refusal if the request's hold ended before the read. */
@@ -316,15 +319,10 @@ public final class RecordExecutor {
     return renderer.access() == null ? minBytes : minBytes + random.nextLong(minBytes / 2);
   }
 
-  public void previewImports(
-      ReplicaRequest.PreviewImports request, Consumer<ReplicaReply> callback) {
+  public void previewImports(ReplicaRequest.PreviewImports request, ReplicaCall call) {
     new PreviewExecutor(
-            worker,
-            readBatcher,
-            limits,
-            drawStoredLimit(limits.maxResponseBytes()),
-            renderer.access())
-        .previewImports(request, callback);
+            readBatcher, limits, drawStoredLimit(limits.maxResponseBytes()), renderer.access())
+        .previewImports(request, call);
   }
 
   public void checkRecords(ReplicaRequest.CheckRecords request, Consumer<ReplicaReply> callback) {

@@ -39,9 +39,19 @@ public record RecordRenderer(
 
   /**
    * Returns {@code record}, or its {@code fields} unless that is null; null if it is absent or not
-   * accessible.
+   * accessible. It throws only {@code CurieException}.
    */
   public @Nullable RecordData render(
+      RecordSource partition,
+      RecordKey key,
+      CrdtRecord record,
+      @Nullable Projection fields,
+      boolean omitsContext) {
+    return ReplicaCall.<@Nullable RecordData>isolateFailure(
+        () -> renderRecord(partition, key, record, fields, omitsContext));
+  }
+
+  private @Nullable RecordData renderRecord(
       RecordSource partition,
       RecordKey key,
       CrdtRecord record,

@@ -6,13 +6,10 @@ import io.curie.partition.state.RecordSource;
 import io.curie.records.IndexHit;
 import io.curie.records.KeyedRecord;
 import io.curie.records.RecordBatch;
-import io.curie.runtime.work.WorkClass;
-import io.curie.runtime.work.WorkScheduler;
 import io.curie.shard.rpc.PageSource;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest.ReadPage;
 import io.curie.shard.rpc.ReplyLimits;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -35,10 +32,9 @@ final class ScanSlice extends PageSlice {
     RecordSource getState(int partition);
   }
 
-  private final WorkScheduler work;
   private final Source source;
   private final Predicate<CrdtRecord> filter;
-  private final Consumer<ReplicaReply> callback;
+  private final ReplicaCall call;
   private int partition;
   private @Nullable RecordKey after;
   private int examinedCount;
@@ -48,25 +44,27 @@ final class ScanSlice extends PageSlice {
       ReadPage request,
       RecordRenderer renderer,
       ReplyLimits limits,
-      WorkScheduler work,
       Source source,
       Predicate<CrdtRecord> filter,
-      Consumer<ReplicaReply> callback) {
+      ReplicaCall call) {
     super(request, renderer, limits);
-    this.work = work;
     this.source = source;
     this.filter = filter;
-    this.callback = callback;
+    this.call = call;
     IndexHit start = request.after();
     partition = request.partitions().nextSetBit(start == null ? 0 : start.partition());
     after = start != null && start.partition() == partition ? start.key() : null;
   }
 
+  void start() {
+    call.awaitMemory(this::readStep);
+  }
+
   /** Examines about {@link #STEP_RECORD_COUNT} records; other events run between steps. */
-  void readStep() {
+  private void readStep() {
     ReplicaReply refusal = source.findRefusal();
     if (refusal != null) {
-      callback.accept(refusal);
+      call.accept(refusal);
       return;
     }
     while (partition >= 0 && examinedCount < stepEnd) {
@@ -81,13 +79,13 @@ final class ScanSlice extends PageSlice {
       for (KeyedRecord keyed : batch.records()) {
         after = keyed.key();
         var hit = new IndexHit(NO_TERM, partition, after);
-        if (isAccessible(keyed.record()) && filter.test(keyed.record())) {
+        if (isSelected(keyed.record(), filter)) {
           add(hit, keyed.record(), source.getState(partition));
         } else {
           skip(keyed.record());
         }
         if (isFull() || ++examinedCount == MAX_SLICE_KEY_COUNT) {
-          callback.accept(finish(hit));
+          call.accept(finish(hit));
           return;
         }
       }
@@ -97,10 +95,10 @@ final class ScanSlice extends PageSlice {
       }
     }
     if (partition < 0) {
-      callback.accept(finish(null));
+      call.accept(finish(null));
     } else {
       stepEnd = examinedCount + STEP_RECORD_COUNT;
-      work.submit(WorkClass.LONG_REQUEST, this::readStep);
+      call.submitStep(this::readStep);
     }
   }
 }

@@ -7,21 +7,17 @@ import io.curie.partition.snapshot.SnapshotReplica;
 import io.curie.records.FrozenRecords;
 import io.curie.records.IndexDefinition;
 import io.curie.runtime.Scheduler;
-import io.curie.runtime.work.WorkScheduler;
 import io.curie.shard.rpc.PageSource;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest;
 import io.curie.shard.rpc.ReplyLimits;
 import io.curie.shard.rpc.SnapshotRef;
-import io.curie.storage.Store;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -32,9 +28,7 @@ import org.jspecify.annotations.Nullable;
 public record SnapshotExecutor(
     ShardSnapshots snapshots,
     Scheduler scheduler,
-    WorkScheduler work,
     ReadBatcher readBatcher,
-    Store store,
     IndexTaskRunner indexTasks,
     RecordExecutor records,
     RecordRenderer renderer,
@@ -43,24 +37,19 @@ public record SnapshotExecutor(
   private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
   private static final int MAX_POLL_COUNT = 200;
 
-  public void execute(
-      ReplicaRequest.AtSnapshot request,
-      BooleanSupplier isCancelled,
-      Consumer<ReplicaReply> callback) {
+  public void execute(ReplicaRequest.AtSnapshot request, ReplicaCall call) {
     if (request.request() instanceof ReplicaRequest.Restricted(var restriction, var inner)) {
       var access = new RecordAccess(restriction);
       new SnapshotExecutor(
               snapshots,
               scheduler,
-              work,
               readBatcher,
-              store,
               indexTasks,
               records.withAccess(access),
               renderer.withAccess(access),
               limits,
               random)
-          .execute(new ReplicaRequest.AtSnapshot(request.id(), inner), isCancelled, callback);
+          .execute(new ReplicaRequest.AtSnapshot(request.id(), inner), call);
       return;
     }
     BitSet partitions = getPartitions(request.request());
@@ -68,16 +57,15 @@ public record SnapshotExecutor(
         partitions,
         // An index read asks whether any record is erased, so all admissions must be merged.
         findIndex(request.request()) == null ? Partition.CURRENT_RECORDS : Partition.CURRENT_EPOCH,
-        callback,
-        _ -> awaitFrames(request, partitions, MAX_POLL_COUNT, isCancelled, callback));
+        call,
+        _ -> awaitFrames(request, partitions, MAX_POLL_COUNT, call));
   }
 
   private void awaitFrames(
       ReplicaRequest.AtSnapshot request,
       BitSet partitions,
       int remainingPollCount,
-      BooleanSupplier isCancelled,
-      Consumer<ReplicaReply> callback) {
+      ReplicaCall call) {
     Map<Integer, SnapshotReplica> replicas = new TreeMap<>();
     var pending = new BitSet();
     var missing = new BitSet();
@@ -96,27 +84,23 @@ public record SnapshotExecutor(
       }
     }
     if (snapshots.hasEnded(request.id())) {
-      callback.accept(new ReplicaReply.Failed(SnapshotRef.EXPIRED));
+      call.accept(new ReplicaReply.Failed(SnapshotRef.EXPIRED));
     } else if (!missing.isEmpty()) {
-      callback.accept(new ReplicaReply.SnapshotMissing(missing));
+      call.accept(new ReplicaReply.SnapshotMissing(missing));
     } else if (pending.isEmpty()) {
-      startRead(request.request(), replicas, isCancelled, callback);
-    } else if (remainingPollCount == 0) {
-      callback.accept(new ReplicaReply.Unreadable(pending));
+      startRead(request.request(), replicas, call);
+    } else if (remainingPollCount == 0 || call.isCancelled()) {
+      call.accept(new ReplicaReply.Unreadable(pending));
     } else {
       scheduler.schedule(
-          POLL_INTERVAL,
-          () -> awaitFrames(request, partitions, remainingPollCount - 1, isCancelled, callback));
+          POLL_INTERVAL, () -> awaitFrames(request, partitions, remainingPollCount - 1, call));
     }
   }
 
   private void startRead(
-      ReplicaRequest request,
-      Map<Integer, SnapshotReplica> replicas,
-      BooleanSupplier isCancelled,
-      Consumer<ReplicaReply> callback) {
+      ReplicaRequest request, Map<Integer, SnapshotReplica> replicas, ReplicaCall call) {
     if (request instanceof ReplicaRequest.CheckSnapshot) {
-      callback.accept(new ReplicaReply.Confirmed());
+      call.accept(new ReplicaReply.Confirmed());
       return;
     }
     FrozenRecords frame = Objects.requireNonNull(replicas.values().iterator().next().findFrame());
@@ -124,10 +108,10 @@ public record SnapshotExecutor(
     replicas.forEach(
         (partition, replica) -> inOtherFrames.set(partition, !frame.equals(replica.findFrame())));
     if (inOtherFrames.isEmpty()) {
-      new SnapshotRead(this, frame, replicas, isCancelled, callback).start(request);
+      new SnapshotRead(this, frame, replicas, call).start(request);
     } else {
       // The gateway asks other replicas about these, or this shard in a call of their own.
-      callback.accept(new ReplicaReply.Unreadable(inOtherFrames));
+      call.accept(new ReplicaReply.Unreadable(inOtherFrames));
     }
   }
 

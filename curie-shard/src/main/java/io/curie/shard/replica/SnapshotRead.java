@@ -23,7 +23,6 @@ import io.curie.records.IndexTask;
 import io.curie.records.KeyedRecord;
 import io.curie.records.RecordBatch;
 import io.curie.records.RecordStore;
-import io.curie.runtime.work.WorkClass;
 import io.curie.shard.rpc.CountQuery;
 import io.curie.shard.rpc.PageSource;
 import io.curie.shard.rpc.RecordStamp;
@@ -31,6 +30,7 @@ import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest;
 import io.curie.shard.rpc.ReplicaRequest.PartitionKey;
 import io.curie.shard.rpc.ReplicaRequest.ReadPage;
+import io.curie.shard.rpc.ReplyBudget.Reservation;
 import io.curie.storage.StoreSnapshot;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -39,7 +39,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -60,50 +59,41 @@ final class SnapshotRead {
   private final RecordRenderer renderer;
   private final FrozenRecords frame;
   private final Map<Integer, SnapshotReplica> replicas;
-  private final BooleanSupplier isCancelled;
-  private final Consumer<ReplicaReply> callback;
+  private final ReplicaCall call;
   private final StoreSnapshot reader;
 
   SnapshotRead(
       SnapshotExecutor executor,
       FrozenRecords frame,
       Map<Integer, SnapshotReplica> replicas,
-      BooleanSupplier isCancelled,
-      Consumer<ReplicaReply> callback) {
+      ReplicaCall call) {
     this.executor = executor;
     this.frame = frame;
     this.replicas = replicas;
-    this.isCancelled = isCancelled;
-    this.callback = callback;
+    this.call = call;
     renderer = executor.renderer();
     reader = frame.openReader();
+    call.addCleanup(reader::close);
   }
 
   void start(ReplicaRequest request) {
     switch (request) {
-      case ReplicaRequest.GetRecord get -> getRecord(get);
-      case ReplicaRequest.ReadRecords read -> new KeyRead(read).readStep();
+      case ReplicaRequest.GetRecord get -> call.awaitMemory(() -> getRecord(get));
+      case ReplicaRequest.ReadRecords read -> call.awaitMemory(new KeyRead(read)::readStep);
       case ReplicaRequest.CountMatches count -> countMatches(count);
       case ReadPage read when read.source() instanceof PageSource.Matches source ->
           readMatches(read, source);
       case ReadPage read when read.source() instanceof PageSource.AllRecords(String table) ->
           new ScanSlice(
-                  read,
-                  renderer,
-                  executor.limits(),
-                  executor.work(),
-                  new Scan(table),
-                  CrdtRecord::isPresent,
-                  this::respond)
-              .readStep();
+                  read, renderer, executor.limits(), new Scan(table), CrdtRecord::isPresent, call)
+              .start();
       default -> throw new IllegalArgumentException("no snapshot serves " + request.getClass());
     }
   }
 
   private void respond(ReplicaReply reply) {
-    reader.close();
     ReplicaReply refusal = findClosedReplicas();
-    callback.accept(refusal == null ? reply : refusal);
+    call.accept(refusal == null ? reply : refusal);
   }
 
   private @Nullable ReplicaReply findClosedReplicas() {
@@ -122,20 +112,16 @@ final class SnapshotRead {
 
   /** {@code onRead} does not run if a replica has closed meanwhile. */
   private <T> void readOffThread(Supplier<T> read, Consumer<T> onRead) {
-    executor
-        .work()
-        .submitOffThread(
-            WorkClass.LONG_REQUEST,
-            executor.store()::readInBackground,
-            read,
-            result -> {
-              ReplicaReply refusal = findClosedReplicas();
-              if (refusal == null) {
-                onRead.accept(result);
-              } else {
-                respond(refusal);
-              }
-            });
+    call.readOffThread(
+        read,
+        result -> {
+          ReplicaReply refusal = findClosedReplicas();
+          if (refusal == null) {
+            onRead.accept(result);
+          } else {
+            call.accept(refusal);
+          }
+        });
   }
 
   /** Reads the records of the first of {@code keys}, as many as fit in a batch. */
@@ -216,12 +202,24 @@ final class SnapshotRead {
                 hasFilter ? maxLimit : Math.min(request.limit(), maxLimit)),
         (query, page) -> {
           if (readsRecords) {
-            addHits(slice, query.getTermQuery(), page, 0);
+            awaitHits(slice, query.getTermQuery(), page);
           } else {
             page.getHits().forEach(hit -> slice.rows.add(new ReplicaReply.Row(hit, null)));
             respond(slice.finish(page.getEnd()));
           }
         });
+  }
+
+  /** The hits stay charged to the index reads while they wait for the memory of their records. */
+  private void awaitHits(PageSlice slice, TermQuery query, IndexPage page) {
+    Reservation reservation = executor.indexTasks().createReservation();
+    Response.Failure refusal = reservation.tryAdd(page.getHeldBytes());
+    if (refusal == null) {
+      call.addCleanup(reservation::release);
+      call.awaitMemory(() -> addHits(slice, query, page, 0));
+    } else {
+      respond(new ReplicaReply.Failed(refusal));
+    }
   }
 
   /**
@@ -244,7 +242,7 @@ final class SnapshotRead {
           for (int index = 0; index < found.size(); index++) {
             IndexHit hit = hits.get(index);
             CrdtRecord record = found.get(index);
-            if (slice.isAccessible(record) && query.matches(record)) {
+            if (slice.isSelected(record, query::matches)) {
               slice.add(hit, record, getReplica(hit.partition()));
             } else {
               slice.skip(record);
@@ -269,7 +267,7 @@ final class SnapshotRead {
     T task;
     try {
       query = frame.createQuery(index, where, partitions, taskReader);
-      task = starter.apply(query);
+      task = ReplicaCall.isolateFailure(() -> starter.apply(query));
     } catch (CurieException e) {
       taskReader.close();
       respond(new ReplicaReply.Failed(Response.Failure.of(e)));
@@ -279,7 +277,7 @@ final class SnapshotRead {
         .indexTasks()
         .runSteps(
             task,
-            isCancelled,
+            call::isCancelled,
             failure -> {
               if (hasErasure(index.table())) {
                 respond(TABLE_HAS_ERASURE);

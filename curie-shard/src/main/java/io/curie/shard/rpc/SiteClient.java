@@ -72,10 +72,13 @@ public record SiteClient(
   /** Returns a copy for one read, which is cancelled if the client of {@code callback} closes. */
   public SiteClient forClient(Consumer<Response> callback) {
     long earliestNanos = getDeadlineNanos(MIN_CANCELLATION_AGE);
-    BooleanSupplier hasClientLeft =
-        () -> hasPassed(earliestNanos) && ClientCallback.hasClientClosed(callback);
+    return withCancellation(
+        () -> hasPassed(earliestNanos) && ClientCallback.hasClientClosed(callback));
+  }
+
+  public SiteClient withCancellation(BooleanSupplier condition) {
     return new SiteClient(
-        environment, calls, selector, replies, admission, hasClientLeft, restriction, snapshot);
+        environment, calls, selector, replies, admission, condition, restriction, snapshot);
   }
 
   public SiteClient withRestriction(Restriction newRestriction) {
