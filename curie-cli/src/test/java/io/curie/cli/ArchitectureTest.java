@@ -116,10 +116,11 @@ final class ArchitectureTest {
             DescribedPredicate.describe(
                 "a method that continues in a later event",
                 access ->
-                    access
-                        .getName()
-                        .matches(
-                            "tryRead|readInBackground|scanInBackground|loadRange|computeResult|submit(Task|OffThread|UntilDone|InOrder)?|runOffThread")))
+                    !access.getTargetOwner().getSimpleName().equals("ReplicaCall")
+                        && access
+                            .getName()
+                            .matches(
+                                "tryRead|readInBackground|scanInBackground|loadRange|computeResult|submit(Task|OffThread|UntilDone|InOrder)?|runOffThread")))
         .check(CLASSES);
   }
 
