@@ -8,6 +8,7 @@ import io.curie.protocol.Attribution;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.HistoryEntry;
 import io.curie.protocol.HistoryPage;
+import io.curie.protocol.Partitioner;
 import io.curie.protocol.ReadHistory;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.Request;
@@ -21,6 +22,7 @@ import io.curie.records.HistoryRows;
 import io.curie.storage.StoreTable;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -150,6 +152,38 @@ final class HistoryScenarioTest {
     }
     keys.forEach(key -> awaitHistory(0, key));
     assertThat(revert(0, false)).noneMatch(RevertResult::isChanged);
+  }
+
+  @Test
+  void rejoinAfterAnAbortedRestoreBringsTheHistory() {
+    startSites(2);
+    sites.isolate(0);
+    write(0, "k", JOB, Update.builder().increment("count", 1));
+    var admin = new AdminCalls(sites.cluster);
+    var backups = new Backups(sites.cluster, admin);
+    Backups.Image backup = backups.createBackup(0);
+    Backups.Salvage salvage = backups.createSalvage(0);
+    sites.cluster.wipeSite(0);
+    sites.heal();
+    sites.cluster.getNodes(0).forEach(SimulatedNode::start);
+    sites.awaitConvergence();
+    Map<String, Object> arguments = new HashMap<>(backup.toArguments());
+    arguments.put("cluster", sites.cluster.getConfig().getFingerprint());
+    long restoreId =
+        AdminCalls.getMember(
+                admin.callUntil(0, "backup.restore", arguments, result -> result.containsKey("id")),
+                "id")
+            .asLong();
+    int partition = Partitioner.getPartition(TABLE, "k", backup.partitions().size());
+    assertThat(backup.toChunks(restoreId, partition))
+        .allMatch(chunk -> admin.tryWriteChunk(0, chunk));
+    sites.runSeconds(70);
+
+    backups.rejoin(0, salvage);
+
+    for (int site = 0; site < 2; site++) {
+      assertThat(awaitHistory(site, "k")).hasSize(1);
+    }
   }
 
   @Test

@@ -2,7 +2,6 @@ package io.curie.cli.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Comparators;
-import io.curie.crdt.Actor;
 import io.curie.protocol.AdminOperation;
 import java.io.IOException;
 import java.time.Instant;
@@ -74,16 +73,9 @@ public record SiteRetirement(
       }
     }
     if (runningActors.isEmpty() && sites.containsKey(name)) {
-      // A site that was rebuilt behind a cut may have restored more of its former incarnations.
+      // The site may serve behind a cut.
       Integer current = findRunningIncarnation(sites.get(name));
-      if (current != null
-          && !retiredActors.contains(current)
-          && (retiredActors.stream()
-                  .anyMatch(actor -> Actor.getSite(actor) == Actor.getSite(current))
-              || !actors.stream()
-                  .filter(actor -> !Actor.isSalvageActor(actor))
-                  .toList()
-                  .equals(List.of(current)))) {
+      if (current != null && !retiredActors.contains(current)) {
         runningActors.add(current);
       }
     }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.base.Stopwatch;
 import io.curie.cli.api.ApiClient;
 import io.curie.cli.api.Json;
 import io.curie.cli.backup.Manifest.PartitionFile;
@@ -32,25 +33,33 @@ import org.jspecify.annotations.Nullable;
  * locks a partition's claim file while it writes the partition, and then stores its {@link
  * PartitionFile} there. So an unlocked claim without one is free, also after a crash.
  *
+ * <p>The holder of a claim writes into the job's directory, and only the creator into the backup's.
+ * So the creator can replace a suspended process, which changes nothing when it resumes.
+ *
  * @param parent the id of the parent backup, or null
  */
 record BackupJob(
     String id, long pinId, int partitionCount, @Nullable String parent, boolean allowsSparse) {
   private static final Duration LOCK_POLL_INTERVAL = Duration.ofMillis(200);
 
-  /** Returns the job of the latest unfinished backup in {@code directory}, or null. */
+  /** Returns the job of the latest backup that is being written to {@code directory}, or null. */
   static @Nullable BackupJob findLatest(BackupDirectory directory) throws IOException {
     for (String id : directory.listIncompleteIds().reversed()) {
       Path file = getJobFile(directory, id);
-      if (Files.exists(file)) {
+      if (Files.exists(file) && UnfinishedBackup.hasWriter(directory, id)) {
         return Json.readFile(file, BackupJob.class);
       }
     }
     return null;
   }
 
-  /** Offers the partitions to other processes, writes those that none takes, and returns all. */
-  List<PartitionFile> runToCompletion(ApiClient site, BackupDirectory directory, Progress progress)
+  /**
+   * Offers the partitions to other processes, writes those that none takes, and returns all.
+   *
+   * @param assistantTimeout how long it then waits for the others, before it writes theirs too
+   */
+  List<PartitionFile> runToCompletion(
+      ApiClient site, BackupDirectory directory, Progress progress, Duration assistantTimeout)
       throws IOException {
     Path jobFile = getJobFile(directory, id);
     Path jobDirectory = PrivateFiles.createDirectories(PrivateFiles.getDirectory(jobFile));
@@ -60,10 +69,25 @@ record BackupJob(
     PrivateFiles.write(jobFile, Json.toTree(this).toString());
     SortedMap<Integer, PartitionFile> files = new ConcurrentSkipListMap<>();
     writeFreePartitions(site, directory, progress, files);
-    while (files.size() < partitionCount) {
+    Stopwatch waitTime = Stopwatch.createStarted();
+    while (files.size() < partitionCount && waitTime.elapsed().compareTo(assistantTimeout) < 0) {
       Polling.sleep(LOCK_POLL_INTERVAL);
       writeFreePartitions(site, directory, progress, files);
     }
+    for (int partition : files.keySet()) {
+      Files.move(getRowFile(directory, partition), directory.getPartitionFile(id, partition));
+    }
+    List<Manifest> ancestors = readAncestors(directory);
+    var writer =
+        new PartitionWriter(site, partition -> directory.getPartitionFile(id, partition), _ -> {});
+    Parallel.runForRange(
+        partitionCount,
+        BackupDirectory.THREAD_COUNT,
+        partition -> {
+          if (!files.containsKey(partition)) {
+            files.put(partition, writer.writeBackup(partition, pinId, ancestors, allowsSparse));
+          }
+        });
     FileTrees.deleteTree(jobDirectory);
     return List.copyOf(files.values());
   }
@@ -75,14 +99,12 @@ record BackupJob(
       Progress progress,
       Map<Integer, PartitionFile> files)
       throws IOException {
-    List<Manifest> ancestors =
-        parent == null ? List.of() : directory.readChain(directory.readManifest(parent));
+    List<Manifest> ancestors = readAncestors(directory);
     var passedCount = new AtomicInteger();
     var writer =
         new PartitionWriter(
             site,
-            directory,
-            id,
+            partition -> getRowFile(directory, partition),
             rowCount -> progress.addRows(rowCount, (double) passedCount.get() / partitionCount));
     Parallel.runForRange(
         partitionCount,
@@ -104,6 +126,20 @@ record BackupJob(
           }
           passedCount.incrementAndGet();
         });
+  }
+
+  /** Returns whether the creator has all partitions, and has ended this job. */
+  boolean hasEnded(BackupDirectory directory) {
+    return Files.isDirectory(directory.root().resolve(id))
+        && !Files.exists(getJobFile(directory, id));
+  }
+
+  private List<Manifest> readAncestors(BackupDirectory directory) throws IOException {
+    return parent == null ? List.of() : directory.readChain(directory.readManifest(parent));
+  }
+
+  private Path getRowFile(BackupDirectory directory, int partition) {
+    return getJobFile(directory, id).resolveSibling("rows-" + partition + ".zst");
   }
 
   private static boolean tryLock(FileChannel claim) throws IOException {

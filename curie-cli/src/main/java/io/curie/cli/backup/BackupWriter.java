@@ -36,7 +36,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Copies a site's state at the end of one epoch into a directory, while the site serves. */
 public record BackupWriter(
-    ApiClient site, BackupDirectory directory, Consumer<String> warnings, Progress progress) {
+    ApiClient site,
+    BackupDirectory directory,
+    Consumer<String> warnings,
+    Progress progress,
+    Duration assistantTimeout) {
+  /** Bounds the time for which a suspended assistant keeps the site's pin. */
+  private static final Duration ASSISTANT_TIMEOUT = Duration.ofSeconds(30);
+
   /** Bounds the files that a restore reads at once, and the backups that one damaged file ruins. */
   private static final int MAX_CHAIN_LENGTH = 32;
 
@@ -51,6 +58,11 @@ public record BackupWriter(
 
   public BackupWriter(ApiClient site, BackupDirectory directory, Consumer<String> warnings) {
     this(site, directory, warnings, Progress.createSilent());
+  }
+
+  public BackupWriter(
+      ApiClient site, BackupDirectory directory, Consumer<String> warnings, Progress progress) {
+    this(site, directory, warnings, progress, ASSISTANT_TIMEOUT);
   }
 
   /** Writes partitions of the backup that another process is creating, until none is free. */
@@ -70,7 +82,7 @@ public record BackupWriter(
       Polling.waitUntil(
           "the backup completes without " + e.getFile(),
           startTimeout,
-          () -> directory.hasManifest(job.id()));
+          () -> job.hasEnded(directory));
     }
   }
 
@@ -259,13 +271,14 @@ public record BackupWriter(
     List<PartitionFile> files =
         new BackupJob(
                 id, pin.path("id").asLong(), partitionCount, parentId, mode == Mode.INCREMENTAL)
-            .runToCompletion(site, directory, progress);
+            .runToCompletion(site, directory, progress, assistantTimeout);
     return createManifest(id, parentId, pin, null, partitionCount, files);
   }
 
   private Manifest writeSalvage(
       String id, JsonNode stop, JsonNode sourceNodes, Manifest.Salvage salvage) throws IOException {
-    var writer = new PartitionWriter(site, directory, id, _ -> {});
+    var writer =
+        new PartitionWriter(site, partition -> directory.getPartitionFile(id, partition), _ -> {});
     Map<Integer, PartitionFile> files = new ConcurrentSkipListMap<>();
     Parallel.runForRange(
         sourceNodes.size(),

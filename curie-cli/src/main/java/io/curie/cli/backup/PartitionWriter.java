@@ -25,12 +25,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Copies partitions from a site into the files of the backup {@code id}. Thread-safe. */
-record PartitionWriter(
-    ApiClient site, BackupDirectory directory, String id, LongConsumer rowCounter) {
+/** Copies partitions from a site into the files that {@code paths} names. Thread-safe. */
+record PartitionWriter(ApiClient site, IntFunction<Path> paths, LongConsumer rowCounter) {
   /** Bounds the memory for one partition's changed keys. */
   private static final int MAX_CHANGED_KEY_BYTES = 16 << 20;
 
@@ -104,7 +104,7 @@ record PartitionWriter(
 
   private PartitionFile writePages(
       ApiClient node, int partition, ApiRequest request, Changes changes) throws IOException {
-    Path path = directory.getPartitionFile(id, partition);
+    Path path = paths.apply(partition);
     Files.deleteIfExists(path);
     Files.createFile(
         path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));

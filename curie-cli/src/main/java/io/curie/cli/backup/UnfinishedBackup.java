@@ -48,6 +48,17 @@ final class UnfinishedBackup implements Closeable {
     }
   }
 
+  /** Returns whether the writer of the backup {@code id} is alive. */
+  static boolean hasWriter(BackupDirectory backups, String id) throws IOException {
+    try (FileChannel marker = FileChannel.open(backups.root().resolve(id, MARKER), WRITE)) {
+      return marker.tryLock() == null;
+    } catch (NoSuchFileException _) {
+      return false;
+    } catch (OverlappingFileLockException _) {
+      return true;
+    }
+  }
+
   /** Returns whether a backup that precedes {@code id} is still being written. */
   static boolean hasEarlierWriter(BackupDirectory backups, String id) throws IOException {
     return backups.listIncompleteIds().stream()

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.curie.cli.api.ApiException;
 import io.curie.cli.api.ApiRequest;
 import io.curie.cli.verify.Verifier.Site;
+import io.curie.protocol.Limits;
 import io.curie.protocol.ScanSegment;
 import io.curie.records.HistoryRows;
 import io.curie.support.Parallel;
@@ -12,6 +13,8 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
@@ -105,10 +108,7 @@ record NodeReports(Map<Site, JsonNode> resultsBySite) {
 
   /** Compares the histories of the records of {@code table}, which follow those after a heal. */
   void compareHistory(String table, List<Site> sites, Consumer<Difference> differenceListener) {
-    long differingCount =
-        IntStream.range(0, getResult(sites.getFirst()).path("partition_digests").size())
-            .filter(partition -> hasDifferentDigests(HistoryRows.getTable(table), partition, sites))
-            .count();
+    long differingCount = countDifferingPartitions(HistoryRows.getTable(table), sites);
     if (differingCount > 0) {
       differenceListener.accept(
           new Difference(
@@ -116,6 +116,39 @@ record NodeReports(Map<Site, JsonNode> resultsBySite) {
               null,
               "the sites' histories differ in %d partitions".formatted(differingCount)));
     }
+  }
+
+  /**
+   * Compares all that the nodes hold besides {@code listedTables} and their histories: the
+   * definitions, the dropped tables, and the internal records.
+   */
+  void compareOtherTables(
+      Set<String> listedTables, List<Site> sites, Consumer<Difference> differenceListener) {
+    Set<String> tables = new TreeSet<>();
+    for (Site site : sites) {
+      for (JsonNode digests : getResult(site).path("partition_digests")) {
+        digests.fieldNames().forEachRemaining(tables::add);
+      }
+    }
+    tables.removeAll(listedTables);
+    listedTables.forEach(table -> tables.remove(HistoryRows.getTable(table)));
+    for (String table : tables) {
+      long differingCount = countDifferingPartitions(table, sites);
+      if (differingCount > 0) {
+        String description =
+            table.equals(Limits.SYSTEM_TABLE)
+                ? "the sites' stored definitions or tokens differ"
+                : "the sites differ in %d partitions of the dropped or internal table %s"
+                    .formatted(differingCount, table);
+        differenceListener.accept(new Difference(null, null, description));
+      }
+    }
+  }
+
+  private long countDifferingPartitions(String table, List<Site> sites) {
+    return IntStream.range(0, getResult(sites.getFirst()).path("partition_digests").size())
+        .filter(partition -> hasDifferentDigests(table, partition, sites))
+        .count();
   }
 
   private boolean hasDifferentDigests(String table, int partition, List<Site> sites) {

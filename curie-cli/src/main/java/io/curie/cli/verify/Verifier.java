@@ -41,8 +41,8 @@ public final class Verifier {
     CLIENT_SCAN
   }
 
-  private record TableDefinition(
-      boolean requireContext, int historyDays, Map<String, List<String>> fieldsByIndex) {}
+  /** The {@code options} are all that the site reports of the table. */
+  private record TableDefinition(JsonNode options, Map<String, List<String>> fieldsByIndex) {}
 
   private final List<Site> sites;
   private final List<String> selectedTables;
@@ -96,8 +96,7 @@ public final class Verifier {
       }
     }
     tables.forEach(table -> findDefinition(catalogs, table));
-    boolean asksNodes = method == Method.NODE_DIGESTS || selectedTables.isEmpty();
-    NodeReports nodeReports = asksNodes ? NodeReports.collect(sites, selectedTables) : null;
+    NodeReports nodeReports = NodeReports.collect(sites, selectedTables);
     Set<Difference> differences =
         new ConcurrentSkipListSet<>(Comparator.comparing(Difference::toString));
     List<String> warnings = new ArrayList<>();
@@ -106,12 +105,15 @@ public final class Verifier {
       if (method == Method.NODE_DIGESTS) {
         sites.forEach(site -> nodeReports.addUncheckedIndexes(site, differences));
       }
-      differences.removeIf(found -> found.table() != null && !tables.contains(found.table()));
       if (selectedTables.isEmpty()) {
         compareTokens(differences);
+        nodeReports.compareOtherTables(tables, sites, differences::add);
+      } else {
+        differences.removeIf(found -> found.table() != null && !tables.contains(found.table()));
       }
-    } else if (asksNodes) {
-      warnings.add("comparing the replicas needs an admin token and nodes of this version");
+    } else {
+      warnings.add(
+          "comparing the replicas and histories needs an admin token and nodes of this version");
     }
     int indexCount = 0;
     long recordCount = 0;
@@ -195,12 +197,7 @@ public final class Verifier {
         List<String> fields = index.path("fields").valueStream().map(JsonNode::asText).toList();
         fieldsByIndex.put(index.path("name").asText(), fields);
       }
-      catalog.put(
-          name,
-          new TableDefinition(
-              table.path("require_context").asBoolean(),
-              table.path("history_days").asInt(),
-              fieldsByIndex));
+      catalog.put(name, new TableDefinition(table, fieldsByIndex));
     }
     return catalog;
   }

@@ -20,8 +20,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 final class SiteRetirementTest {
   @ParameterizedTest(name = "incarnation={0}")
-  @CsvSource({"2, false,", "a, true,", "2, true, 4"})
-  void siteThatWasRebuiltBehindACutIsNotRetiredItself(
+  @CsvSource({"2, false,", "a, true,", "2, false, 4"})
+  void incarnationThatServesBehindACutIsNotRetired(
       String incarnation, boolean isRebuilt, String retiredActor) throws IOException {
     byte[] body =
         "{\"actors\": [2], \"incarnation\": \"%s\", \"retired_actors\": [%s]}"
@@ -41,7 +41,7 @@ final class SiteRetirementTest {
       var client = new ApiClient(List.of(url), "token", null, ApiClient.DEFAULT_TIMEOUT);
 
       Map<String, ApiClient> sites = Map.of("east", client, "north", client);
-      if (retiredActor != null) {
+      if (!isRebuilt) {
         assertThatIOException()
             .isThrownBy(() -> SiteRetirement.plan(sites, "north", _ -> {}))
             .withMessageContaining("stop that site first");
@@ -49,7 +49,7 @@ final class SiteRetirementTest {
       }
       var retirement = SiteRetirement.plan(sites, "north", _ -> {});
 
-      assertThat(retirement.isRebuilt()).isEqualTo(isRebuilt);
+      assertThat(retirement.isRebuilt()).isTrue();
       assertThat(retirement.actors()).containsExactly(2);
     } finally {
       server.stop(0);

@@ -11,6 +11,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.curie.cli.api.ApiClient;
 import io.curie.cli.api.Json;
+import io.curie.cli.transfer.Progress;
 import io.curie.control.api.AdminArguments;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Dot;
@@ -20,11 +21,14 @@ import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.BackupPage;
 import io.curie.protocol.Partitioner;
 import io.curie.protocol.Update;
+import io.curie.support.Polling;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -49,6 +53,7 @@ final class BackupAssistTest {
 
   private final ExecutorService executor = Executors.newCachedThreadPool();
   private final CountDownLatch assistantEnd = new CountDownLatch(1);
+  private final CountDownLatch assistantResumption = new CountDownLatch(1);
   private final CountDownLatch creatorClaims = new CountDownLatch(BackupDirectory.THREAD_COUNT);
   private final Multiset<String> readsByToken = ConcurrentHashMultiset.create();
   private HttpServer server;
@@ -66,6 +71,7 @@ final class BackupAssistTest {
   @AfterEach
   void stopSite() {
     assistantEnd.countDown();
+    assistantResumption.countDown();
     server.stop(0);
     executor.close();
   }
@@ -99,6 +105,37 @@ final class BackupAssistTest {
         .withMessageContaining("a backup is being created");
   }
 
+  @Test
+  void creatorReplacesASuspendedAssistant() throws Exception {
+    Future<Manifest> backup = startBackup();
+    Future<?> assistant =
+        executor.submit(
+            () -> {
+              createWriter("suspended").assistBackup(TIMEOUT);
+              return null;
+            });
+    Polling.waitUntil(
+        "the assistant has claims", TIMEOUT, () -> readsByToken.count("suspended") == 5);
+
+    assertComplete(backup);
+    assistantResumption.countDown();
+    assistant.get();
+
+    assertComplete(backup);
+    assertThat(readsByToken.count("creator")).isEqualTo(PARTITION_COUNT);
+  }
+
+  @Test
+  void assistantIgnoresAnAbandonedBackup() throws IOException {
+    String id = directory.createId(Instant.EPOCH, "east");
+    Path job = Files.createDirectories(directory.root().resolve(id, "job"));
+    Files.createFile(job.resolveSibling(UnfinishedBackup.MARKER));
+    Files.writeString(
+        job.resolve("job.json"), Json.toTree(new BackupJob(id, 1, 1, null, false)).toString());
+
+    assertThat(BackupJob.findLatest(directory)).isNull();
+  }
+
   /** Returns once each thread of the creator waits for its first page. */
   private Future<Manifest> startBackup() throws InterruptedException {
     Future<Manifest> backup =
@@ -109,7 +146,7 @@ final class BackupAssistTest {
 
   private void assertComplete(Future<Manifest> backup) throws Exception {
     assistantEnd.countDown();
-    Manifest manifest = backup.get();
+    Manifest manifest = backup.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
     directory.verifyBackup(manifest);
     assertThat(manifest.files()).hasSize(PARTITION_COUNT).allMatch(file -> file.rowCount() == 1);
     assertThat(directory.root().resolve(manifest.id(), "job")).doesNotExist();
@@ -117,7 +154,12 @@ final class BackupAssistTest {
 
   private BackupWriter createWriter(String token) throws IOException {
     String url = "http://127.0.0.1:" + server.getAddress().getPort();
-    return new BackupWriter(new ApiClient(List.of(url), token, null, TIMEOUT), directory, _ -> {});
+    return new BackupWriter(
+        new ApiClient(List.of(url), token, null, TIMEOUT),
+        directory,
+        _ -> {},
+        Progress.createSilent(),
+        Duration.ofSeconds(1));
   }
 
   private void respond(HttpExchange exchange) throws IOException {
@@ -142,6 +184,8 @@ final class BackupAssistTest {
       if (token.equals("creator")) {
         creatorClaims.countDown();
         Uninterruptibles.awaitUninterruptibly(assistantEnd);
+      } else if (token.equals("suspended")) {
+        Uninterruptibles.awaitUninterruptibly(assistantResumption);
       } else if (token.equals("refused")) {
         status = 403;
         body = "{\"error\": {\"code\": \"forbidden\"}}".getBytes(UTF_8);

@@ -21,11 +21,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Plants faults in a mock site, because a real one does not have them. */
 final class VerifierTest {
   private final List<HttpServer> servers = new ArrayList<>();
   private String replicaReport = "{}";
+  private Map<String, ?> tableDefinition = Map.of("name", "cases");
 
   @AfterEach
   void stopServers() {
@@ -123,6 +125,37 @@ final class VerifierTest {
     assertThat(report.differences()).singleElement().asString().contains("partition 0 differ");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"_system", "dropped", "_history.dropped", "_floors"})
+  void reportsATableThatNoSiteLists(String table) throws IOException {
+    replicaReport = "{\"partition_digests\": [{\"%s\": {\"digest\": \"1\"}}]}".formatted(table);
+    Verifier.Site first = startSite("a=x", "a=x", 0);
+    replicaReport = "{\"partition_digests\": [{}]}";
+    List<Verifier.Site> sites = List.of(first, startSite("a=x", "a=x", 0));
+
+    Report report = new Verifier(sites, List.of(), Verifier.Method.NODE_DIGESTS).verifyOnce();
+
+    assertThat(report.differences()).hasSize(1);
+  }
+
+  @Test
+  void scanOfATableComparesItsOptionsAndHistory() throws IOException {
+    Verifier.Site first = startSite("a=x", "a=x", 0);
+    tableDefinition = Map.of("name", "cases", "field_types", Map.of("age", "integer"));
+    List<Verifier.Site> sites = List.of(first, startSite("a=x", "a=x", 0));
+    assertThat(scanCases(sites).differences()).singleElement().asString().contains("options");
+
+    replicaReport = "{\"partition_digests\": [{\"_history.cases\": {\"digest\": \"1\"}}]}";
+    first = startSite("a=x", "a=x", 0);
+    replicaReport = replicaReport.replace('1', '2');
+    sites = List.of(first, startSite("a=x", "a=x", 0));
+    assertThat(scanCases(sites).differences()).singleElement().asString().contains("histories");
+  }
+
+  private static Report scanCases(List<Verifier.Site> sites) throws IOException {
+    return new Verifier(sites, List.of("cases"), Verifier.Method.CLIENT_SCAN).verifyOnce();
+  }
+
   @Test
   void reportsARevocationThatHasNotReplicated() throws IOException {
     replicaReport = "{\"partition_digests\": [], \"credentials\": []}";
@@ -151,11 +184,12 @@ final class VerifierTest {
   private Verifier.Site startSite(String records, String postings, int countError)
       throws IOException {
     String report = replicaReport;
+    Map<String, ?> table = tableDefinition;
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext(
         "/",
         exchange -> {
-          Object response = createResponse(exchange, report, records, postings, countError);
+          Object response = createResponse(exchange, report, table, records, postings, countError);
           byte[] body = Json.toTree(response).toString().getBytes(UTF_8);
           exchange.sendResponseHeaders(200, body.length);
           exchange.getResponseBody().write(body);
@@ -169,11 +203,16 @@ final class VerifierTest {
   }
 
   private static Object createResponse(
-      HttpExchange exchange, String report, String records, String postings, int countError)
+      HttpExchange exchange,
+      String report,
+      Map<String, ?> table,
+      String records,
+      String postings,
+      int countError)
       throws IOException {
     return switch (exchange.getRequestURI().getPath().replaceAll(".*/", "")) {
       case "verify", "credential.list" -> Json.parse(report);
-      case "tables" -> Map.of("tables", List.of(Map.of("name", "cases")));
+      case "tables" -> Map.of("tables", List.of(table));
       case "indexes" ->
           Map.of("indexes", List.of(Map.of("name", "i", "fields", List.of("status"))));
       case "records" ->

@@ -3,11 +3,13 @@ package io.curie.partition.catchup;
 import com.google.common.collect.Iterators;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
+import io.curie.crdt.RecordedWrite;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.Encoded;
 import io.curie.protocol.Encoded.Fixed;
+import io.curie.records.HistoryRows;
 import io.curie.records.KeyedRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -105,15 +107,23 @@ public record BackupPage(
       if (next == null) {
         break;
       }
-      if (includesEmpty || !next.record().isEmpty()) {
-        rows.add(new Row(next.key(), next.record().diff(knownSequences)));
-        digest += computeDigest(next.key(), next.record());
-        byteCount += next.record().getSizeBytes();
+      CrdtRecord record = isHidden(next, sequences) ? CrdtRecord.EMPTY : next.record();
+      if (includesEmpty || !record.isEmpty()) {
+        rows.add(new Row(next.key(), record.diff(knownSequences)));
+        digest += computeDigest(next.key(), record);
       }
+      byteCount += next.record().getSizeBytes();
       if (readCount == MAX_ROW_COUNT || byteCount >= TARGET_BYTES) {
         lastKey = next.key();
       }
     }
     return new BackupPage(sequences, rows.size(), Row.encodeAll(rows), digest, lastKey);
+  }
+
+  /** A restore adds its history rows before their writes are applied, and may then be aborted. */
+  private static boolean isHidden(KeyedRecord row, VersionVector sequences) {
+    return HistoryRows.isRowKey(row.key())
+        && !row.record().isEmpty()
+        && !RecordedWrite.getDot(row.record()).isCoveredBy(sequences);
   }
 }
