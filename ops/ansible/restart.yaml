@@ -1,14 +1,31 @@
 # Restarts one node at a time with its current configuration and certificate. With curie_archive,
 # it also switches to that release, which must share a wire version with the running one.
-- name: Restart the nodes in turn
+- name: Check all nodes, and start the stopped ones
   hosts: curie
+  become: true
+  gather_facts: false
+  any_errors_fatal: true
+  tasks:
+    - ansible.builtin.import_tasks: tasks/unpack.yaml
+      when: curie_archive is defined
+    - ansible.builtin.import_tasks: tasks/inspect.yaml
+    - name: Group the nodes by their state
+      ansible.builtin.group_by:
+        key: "{{ 'curie_ready' if curie_is_ready else 'curie_unready' }}"
+      changed_when: false
+    - when: not curie_is_running
+      block:
+        - ansible.builtin.import_tasks: tasks/configure.yaml
+        - ansible.builtin.import_tasks: tasks/restart-node.yaml
+
+# A site cannot spare a ready node while another one is not ready.
+- name: Restart the nodes in turn
+  hosts: "{{ groups.curie_unready | default([]) + groups.curie }}"
   become: true
   gather_facts: false
   any_errors_fatal: true
   serial: 1
   tasks:
-    - ansible.builtin.import_tasks: tasks/unpack.yaml
-      when: curie_archive is defined
     - ansible.builtin.import_tasks: tasks/configure.yaml
     - name: Wait until the site can spare the node
       ansible.builtin.command:
@@ -20,10 +37,4 @@
       retries: "{{ curie_wait_seconds | int // 3 }}"
       delay: 1
       changed_when: false
-    - name: Stop the node
-      ansible.builtin.systemd: {name: "{{ curie_service }}", state: stopped}
-    - ansible.builtin.import_tasks: tasks/activate.yaml
-      when: curie_archive is defined
-    - name: Start the node
-      ansible.builtin.systemd: {name: "{{ curie_service }}", state: started, daemon_reload: true}
-    - ansible.builtin.import_tasks: tasks/wait-until-ready.yaml
+    - ansible.builtin.import_tasks: tasks/restart-node.yaml

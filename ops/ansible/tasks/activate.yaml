@@ -1,3 +1,10 @@
+# A directory, as an installation by hand leaves it, joins the old releases.
 - name: Select the release
-  ansible.builtin.file:
-    {src: "{{ curie_release_directory }}", dest: "{{ curie_home }}", state: link, follow: false}
+  ansible.builtin.shell: |
+    set -e
+    home={{ curie_home | quote }}
+    if [ -d "$home" ] && [ ! -L "$home" ]; then
+      mv -T "$home" "$(mktemp -d "$home-releases/manual-XXXXXX")"
+    fi
+    ln -sfT {{ curie_release_directory | quote }} "$home"
+  register: curie_activation
