@@ -8,7 +8,6 @@ No run of 100,000 seeds has passed yet; see the [large runs](simulation-checker.
 
 - 10005271 and 10005682 at ff665730, and 7400007 at 036afd03: a [backlog of batches](atomic-batches.md#what-the-queue-does-not-fix) gets `overloaded`, or delays a multi-get. The queue made the multi-gets' wait longer.
 - 11002067 and 11002593 at 26c83efd fail with the same message as 10005271, and were not traced.
-- 11000305 at 26c83efd: `backup.restore` did not complete after a rollback. It is not traced.
 - 1149 with history and site operations, on an unmerged build: the change feed answered `no_quorum` right after a retirement. It was not reproduced, and has no test.
 
 ## Weak tests
@@ -31,7 +30,6 @@ None of these has been reproduced with a control, and none has a test.
 - A disk on which 480df3e4 overwrote a staged row of format version 1 cannot be repaired locally.
 - A request for a key with a large pending merge merges it on the shard's thread, and a queued large get can finish an admission's listing in one step.
 - A cut-off restored site rejects the marked rows of `import --replace`, which sends `keep`.
-- Sites of a chain may keep selecting each other as relays if a link fails during their catch-up. [Eight seeds](suspected-recovery-bugs.md) did not show it.
 - If a key is recreated while only some sites have pruned its tombstone, its ETag may differ between sites, so `If-Match` in another site gets a needless 412.
 - `backup.check` is [not atomic](unchecked-restores.md#limits) with the restore, so a simultaneous retirement in a cut-off site shows only at the heal.
 - A removed node that reaches the replicas, but never learns the layout that lacks it, [could accept](bugs/new-node-misses-revocation.md) a revoked token for 2 s.

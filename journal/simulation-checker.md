@@ -164,6 +164,7 @@ In half of the seeds, messages, store writes and disk reads occupy a shard for s
 | `linearizability`, `precondition` | Two writes of one site to a key are unordered, or both find it unchanged |
 | `rejected write`, `atomicity`, `erasure` | A refused write or a part of a write is visible; a write follows an erasure |
 | `divergence`, `replicas` | The same updates give different fields; replicas of a partition differ; a link is `diverged` without a rollback |
+| `seal`, `verdict` | A leader's status seals an epoch of which it lacks a delta; a site concludes a rollback that did not happen |
 | `index`, `scan` | A hit does not match; a stable key is missed, repeated or miscounted |
 | `history` | A complete [record history](record-history.md) lacks a write, or repeats one, or lists it before a cause or with other edits; an erased record has one; a restricted token sees too much |
 | `revocation` | A shard accepts a token for a record that was written after the token's revocation |

@@ -15,6 +15,7 @@ No reader sees a tagged posting before its publication, so it need not be in the
 3. When all replicas of the shard have joined their round, or none has staged a row for 3 s, another thread sorts one bucket at a time. Each leaf gets its changes as one sorted run, and the ordinary [merge](leaf-merges.md) rewrites it.
 4. A leader reports its round only when its shard's spools are empty. A replica that still has spooled changes at the admission drains them first, in the foreground.
 
+Live writes cannot [keep the drain from ending](bugs/live-writes-prevent-admission.md).
 A discarded partition's changes are skipped, and its later ones bypass the spool. A term reaches the term directory's log when it reaches the tree. A purge waits for the spool, whose bounds are parts of terms.
 
 | Option | Verdict |

@@ -41,6 +41,7 @@ public record ShardServices(
         largeMessages,
         statusPacer,
         outbox,
-        admissionBudget);
+        admissionBudget,
+        purges);
   }
 }

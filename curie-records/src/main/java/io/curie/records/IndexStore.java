@@ -230,6 +230,11 @@ public final class IndexStore {
     return writers.stream().allMatch(writer -> writer.getSpool().releaseTerms());
   }
 
+  /** Lets tagged changes start a spool, until the next {@link #startSpoolDrain}. */
+  public void allowSpooling() {
+    writers.forEach(writer -> writer.getSpool().allowStart());
+  }
+
   /** Starts to drain the spools, if any has changes. {@code onDrained} runs for each of those. */
   public void startSpoolDrain(TagSweep.Pacer pacer, Runnable onDrained) {
     writers.forEach(writer -> writer.getSpool().startDrain(pacer, onDrained));

@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * <p>It is a distribution sort. The first changes go to the tree, and a sample of them divides the
  * keys into buckets. The changes of one posting keep their order.
  *
+ * <p>Live writes add tagged changes during the drain too. It ends nevertheless, because they start
+ * no new spool, and because they help to drain the chunks that they add to the first bucket.
+ *
  * <pre>
  * POSTING_BLOCKS  0x00, index id, bucket, int32(number)  ->  unsorted changes
  * POSTING_BLOCKS  0x00, index id, 0xFF                   ->  {@link Saved}
@@ -47,6 +50,10 @@ final class TagSpool {
   private static final int LOG_TO_BUFFER_RATIO = 32;
 
   private static final int MAX_BATCH_CHUNK_COUNT = 256;
+
+  /** The batches of a {@linkplain Bucket#isClosing closing} bucket may delay a write. */
+  private static final int MAX_CLOSING_BATCH_CHUNK_COUNT = 8;
+
   private static final int STEP_CHANGE_COUNT = 512;
 
   /**
@@ -72,6 +79,9 @@ final class TagSpool {
     private int firstChunk;
     private int endChunk;
 
+    /** The {@link #endChunk} at the start of this bucket's drain. It is not saved. */
+    private int initialEndChunk = Integer.MAX_VALUE;
+
     Bucket(SavedBucket saved) {
       number = saved.number;
       lowerBound = saved.lowerBound;
@@ -84,6 +94,15 @@ final class TagSpool {
         store.insert(StoreTable.POSTING_BLOCKS, encodeKey(endChunk++), openChunk.toByteArray());
         openChunk.truncate(0);
       }
+    }
+
+    /** Returns whether only chunks remain that were added during this bucket's drain. */
+    boolean isClosing() {
+      return firstChunk >= initialEndChunk;
+    }
+
+    int countChunks() {
+      return endChunk - firstChunk;
     }
 
     List<byte[]> listKeys(int chunkCount) {
@@ -112,6 +131,7 @@ final class TagSpool {
   private final BitSet droppedPartitions = new BitSet();
 
   private long sampledBytes;
+  private boolean mayStart = true;
 
   /** The first {@link #batchChunkCount} chunks of the first bucket, sorted. */
   private @Nullable BlockReader batch;
@@ -151,7 +171,7 @@ final class TagSpool {
     Bucket bucket = droppedPartitions.get(partition) ? null : findBucket(change.key());
     if (bucket == null) {
       applyChange(change);
-      if (isEmpty()) {
+      if (isEmpty() && mayStart) {
         sampleKey(change.key());
       }
       return;
@@ -160,6 +180,22 @@ final class TagSpool {
     change.encode(bucket.openChunk);
     if (bucket.openChunk.size() >= tree.getMaxLogBytes() / LOG_TO_BUFFER_RATIO / BUCKET_COUNT) {
       bucket.storeOpenChunk();
+      if (bucket.isClosing()) {
+        shrinkBucket(bucket);
+      }
+    }
+  }
+
+  /** Undoes the effect of {@link #startDrain} on later changes, which may start a spool again. */
+  void allowStart() {
+    mayStart = true;
+  }
+
+  /** Drains two chunks of the first bucket for the one that it has gained, or else all of it. */
+  private void shrinkBucket(Bucket bucket) {
+    int targetChunkCount = bucket.countChunks() - 2;
+    while (buckets.contains(bucket) && bucket.countChunks() > targetChunkCount) {
+      drainStep();
     }
   }
 
@@ -184,6 +220,7 @@ final class TagSpool {
 
   /** Drains the spool in the background, and then runs {@code onDrained}, unless that has begun. */
   void startDrain(TagSweep.Pacer pacer, Runnable onDrained) {
+    mayStart = false;
     clearSamples();
     if (!isEmpty() && !isDrainRunning) {
       isDrainRunning = true;
@@ -310,15 +347,16 @@ final class TagSpool {
   }
 
   private boolean needsBatch() {
-    return batch == null
-        && !isEmpty()
-        && buckets.getFirst().firstChunk < buckets.getFirst().endChunk;
+    return batch == null && !isEmpty() && buckets.getFirst().countChunks() > 0;
   }
 
   private KeySnapshot openBatch() {
     Bucket bucket = buckets.getFirst();
+    bucket.initialEndChunk = Math.min(bucket.initialEndChunk, bucket.endChunk);
     if (batchChunkCount == 0) {
-      batchChunkCount = Math.min(MAX_BATCH_CHUNK_COUNT, bucket.endChunk - bucket.firstChunk);
+      int maxChunkCount =
+          bucket.isClosing() ? MAX_CLOSING_BATCH_CHUNK_COUNT : MAX_BATCH_CHUNK_COUNT;
+      batchChunkCount = Math.min(maxChunkCount, bucket.countChunks());
     }
     return store.openSnapshot(StoreTable.POSTING_BLOCKS, bucket.listKeys(batchChunkCount));
   }

@@ -70,6 +70,33 @@ final class TagSpoolTest {
     verifyEnd(isPublished);
   }
 
+  /** Each task of the drain is followed by writes whose terms all belong to the first bucket. */
+  @Test
+  void drainEndsAndStaysEndedUnderContinuousWrites() {
+    records.getIndexes().startSpoolDrain(pacer, () -> {});
+    int writeCount = 0;
+    while (records.getIndexes().hasSpooledTags()) {
+      assertThat(writeCount).isLessThan(10 * KEY_COUNT);
+      pacer.runNextTask();
+      for (int count = 0; count < 10; count++) {
+        replaceTerm(writeCount++);
+      }
+    }
+    for (int count = 0; count < KEY_COUNT; count++) {
+      replaceTerm(writeCount++);
+    }
+
+    assertThat(records.getIndexes().hasSpooledTags()).isFalse();
+    verifyEnd(true);
+  }
+
+  private void replaceTerm(int number) {
+    var key = RecordKey.of(RecordWriter.TABLE, "k" + number % KEY_COUNT);
+    CrdtRecord before = records.getForUpdate(0, key);
+    Mutation mutation = Mutation.of(Update.builder().set("x", -1000 - number).build());
+    records.getPrepared().applyToCurrent(0, key, before, writer.evaluate(before, mutation));
+  }
+
   private RecordStore openRecords() {
     return new RecordStore(storage.openStore(Runnable::run), 200_000);
   }

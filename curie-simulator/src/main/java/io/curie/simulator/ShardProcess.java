@@ -75,7 +75,7 @@ final class ShardProcess implements Clock, Network {
     this.storage = storage;
     costs = cluster.getSettings().costs();
     chargedStoreNanos = getStoreNanos();
-    Tuning tuning = cluster.getSettings().tuning();
+    Tuning tuning = cluster.getTuning(address.site());
     var environment =
         new Environment(
             address,

@@ -5,11 +5,14 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.runtime.Address;
 import io.curie.runtime.ClusterConfig;
+import io.curie.runtime.Tuning;
 import java.io.PrintStream;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -36,6 +39,8 @@ final class SimulatedCluster {
   private final List<List<SimulatedNode>> sites = new ArrayList<>();
   private final int[] wipeCounts;
   private final Incarnation[] incarnations;
+  private final BitSet restoredSites = new BitSet();
+  private final Map<Integer, Tuning> tuningsBySite = new HashMap<>();
   private ClusterConfig config;
   private int siteCount;
   private int pendingRequestCount;
@@ -83,6 +88,15 @@ final class SimulatedCluster {
     return settings;
   }
 
+  Tuning getTuning(int site) {
+    return tuningsBySite.getOrDefault(site, settings.tuning());
+  }
+
+  /** Applies to the shards of {@code site} that start later. */
+  void setTuning(int site, Tuning tuning) {
+    tuningsBySite.put(site, tuning);
+  }
+
   long getRecordCacheBytes() {
     return recordCacheBytes;
   }
@@ -123,6 +137,7 @@ final class SimulatedCluster {
   /** Replaces the machines of {@code site} with empty, stopped ones as in the configuration. */
   void wipeSite(int site) {
     wipeCounts[site]++;
+    restoredSites.clear(site);
     incarnations[site] = new Incarnation(/* awaitsFirstSync= */ true);
     for (SimulatedNode node : sites.get(site)) {
       node.wipe();
@@ -142,6 +157,7 @@ final class SimulatedCluster {
    */
   void restoreSite(int site, Map<Integer, List<SimulatedNode.ShardDisk>> image) {
     wipeSite(site);
+    restoredSites.set(site);
     incarnations[site] = new Incarnation(/* awaitsFirstSync= */ false);
     for (SimulatedNode node : sites.get(site)) {
       List<SimulatedNode.ShardDisk> disks = image.get(node.getId());
@@ -168,6 +184,11 @@ final class SimulatedCluster {
 
   Incarnation getIncarnation(int site) {
     return incarnations[site];
+  }
+
+  /** Returns whether {@code site} runs from the image of {@link #restoreSite}. */
+  boolean isRestored(int site) {
+    return restoredSites.get(site);
   }
 
   int getWipeCount(int site) {

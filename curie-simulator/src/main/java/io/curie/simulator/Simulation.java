@@ -58,6 +58,7 @@ final class Simulation {
     workload = new Workload(cluster, history, faults);
     operations = new SiteOperations(cluster, history, faults, workload, this::recordWipe);
     cluster.getNetwork().addObserver(new TransitionDetector(cluster, this::disturbTransition));
+    cluster.getNetwork().addObserver(new SealChecker(cluster));
   }
 
   SimulatedCluster getCluster() {

@@ -135,10 +135,17 @@ final class SiteOperations {
   }
 
   private void checkDivergenceReport(Address source, Address destination, Message message) {
-    if (message instanceof PeerUpdate update && update.seesDivergence() && !isRollingBack) {
+    if (isRollingBack || !(message instanceof PeerUpdate update)) {
+      return;
+    }
+    if (update.seesDivergence()) {
       throw new Violation(
           "divergence",
           "site=" + source.site() + " reports site=" + destination.site() + " without a rollback");
+    }
+    if (update.isRolledBack()) {
+      throw new Violation(
+          "verdict", "site=" + source.site() + " is rolled_back without a rollback");
     }
   }
 

@@ -143,6 +143,8 @@ final class HealQueryTest {
       }
       case ABORT -> {
         Runnable reconnect = sites.cluster.getNetwork().cut((from, to) -> from.site() != to.site());
+        // Only work that waits for the catch-up's end, such as a purge, aborts it.
+        sites.call(0, new Request.EraseRecord(TABLE, "purged-" + round, null));
         for (int second = 0; second < 600 && !listRows(StoreTable.STAGING).isEmpty(); second += 2) {
           probe.verify();
           sites.runSeconds(2);

@@ -62,6 +62,8 @@ public enum Guarantee {
   FIRST_SYNC,
   /** Within 5 minutes of the last fault, all replicas of all sites hold identical records. */
   CONVERGENCE,
+  /** No site is {@code rolled_back}, and no link {@code diverged}, unless disks were restored. */
+  NO_FALSE_ROLLBACK,
   /** After convergence, queries, counts and the conflict list equal a full scan. */
   INDEX_EQUALS_SCAN,
   /** The Java client reports no error while its site has a majority, whatever links are cut. */

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class HistoryCheck {
   private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration STEP_DELAY = Duration.ofMillis(10);
+  private static final Duration STATUS_INTERVAL = Duration.ofMillis(500);
   private static final Duration FEED_TIMEOUT = Duration.ofMinutes(1);
   private static final int LARGE_SITE_SIZE = 7;
   private static final long QUERY_STALENESS_MICROS = 1_000_000;
@@ -39,6 +40,7 @@ public final class HistoryCheck {
   private final JavaTransport javaClients;
   private final Recorder recorder;
   private final Findings findings = new Findings();
+  private final RollbackChecker rollbacks = new RollbackChecker();
   private final Random seeds;
   private final CaseWorkload cases = new CaseWorkload();
   private final BatchWorkload batches = new BatchWorkload();
@@ -176,11 +178,13 @@ public final class HistoryCheck {
     finalReader.recordFinalReads();
     for (CheckSession session : finalSessions) {
       SearchWorkload.compareWithScan(session, findings);
+      sampleStatus(session);
       sources.checkRecords(session);
       batches.readAllGroups(session);
     }
 
     History history = recorder.toHistory();
+    rollbacks.checkStatuses(history.faults(), findings);
     audits.checkHistories(finalSessions, history.faults(), findings);
     recorder.printProgress("checking " + history.operations().size() + " operations");
     if (options.historyFile() != null) {
@@ -203,6 +207,15 @@ public final class HistoryCheck {
         convergenceSeconds,
         faultScheduler == null ? List.of() : faultScheduler.listFailovers(),
         findings.listVerdicts());
+  }
+
+  private void sampleStatus(CheckSession session) throws InterruptedException {
+    long startMicros = recorder.getMicros();
+    Reply reply = http.readStatus(session.getSite());
+    if (reply.isOk()) {
+      rollbacks.recordStatus(session.getSite(), startMicros, recorder.getMicros(), reply.body());
+    }
+    Thread.sleep(STATUS_INTERVAL);
   }
 
   private long getLocalStalenessMicros() {
@@ -324,6 +337,7 @@ public final class HistoryCheck {
       feedSessions.add(createSession(site, site));
       clients.add(repeatStep(feedSessions.getLast(), cases::readChanges));
       clients.add(repeatStep(createSession(site, 0), MergeWorkload::runBacklogStep));
+      clients.add(repeatStep(finalSessions.get(site), this::sampleStatus));
     }
     List<CheckSession> sessions =
         IntStream.range(0, siteCount).mapToObj(site -> createSession(site, 0)).toList();

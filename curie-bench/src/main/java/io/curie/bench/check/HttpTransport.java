@@ -155,7 +155,15 @@ final class HttpTransport implements Transport, AutoCloseable {
   }
 
   private String readState(String url) throws InterruptedException {
-    return exchange(url, buildRequest("GET", "/v1/status", ""), REQUEST_TIMEOUT).getText("/state");
+    return readStatus(url).getText("/state");
+  }
+
+  Reply readStatus(int site) throws InterruptedException {
+    return readStatus(selectUrl(site));
+  }
+
+  private Reply readStatus(String url) throws InterruptedException {
+    return exchange(url, buildRequest("GET", "/v1/status", ""), REQUEST_TIMEOUT);
   }
 
   /** Compares the replicas within {@code site}. */

@@ -146,6 +146,10 @@ final class BackupOperations {
     return Objects.requireNonNull(restoreSource).terms;
   }
 
+  boolean isRestoreRequested() {
+    return requestedRestore != null && !isRestoreAbandoned();
+  }
+
   boolean isRestoreAbandoned() {
     return getNowNanos() - restoreUseNanos > CLIENT_TIMEOUT_NANOS;
   }

@@ -2,9 +2,11 @@ package io.curie.control.coordinator;
 
 import io.curie.control.api.CatchUp;
 import io.curie.control.api.Epoch;
+import io.curie.control.api.PartitionProgress;
 import io.curie.control.api.Pin;
 import io.curie.control.api.TransferSize;
 import io.curie.control.coordinator.CatchUpRounds.Step;
+import io.curie.control.coordinator.PeerUpdate.ChainProgress;
 import io.curie.crdt.VersionVector;
 import io.curie.runtime.Environment;
 import java.time.Duration;
@@ -33,6 +35,7 @@ final class CatchUpPlanner {
   private final BackupOperations backups;
   private final List<SiteLink> links;
   private final InSyncSites inSyncSites;
+  private final StallDetector stalls;
   private final SourceSelector sources;
   private final CatchUpRelays relays;
 
@@ -47,7 +50,9 @@ final class CatchUpPlanner {
       HistoryExchange exchange,
       BackupOperations backups,
       List<SiteLink> links,
-      InSyncSites inSyncSites) {
+      InSyncSites inSyncSites,
+      StallDetector stalls) {
+    this.stalls = stalls;
     this.backups = backups;
     this.environment = environment;
     this.state = state;
@@ -111,7 +116,9 @@ final class CatchUpPlanner {
       boolean isAborted =
           catchUp.isRestore()
               ? backups.isRestoreAbandoned()
-              : isPinLost(catchUp) && !mayGetNextPin(catchUp) && !maySourceReconnect(source);
+              : isPinLost(catchUp)
+                  && !mayGetNextPin(catchUp)
+                  && !maySourceReconnect(source, catchUp);
       return isAborted ? null : catchUp;
     }
     Step step = catchUp.isRestore() ? Step.ADMIT : chooseStep(catchUp);
@@ -153,11 +160,12 @@ final class CatchUpPlanner {
     return relays.selectRelaySites();
   }
 
-  RoundStatus getRoundStatus(int recipientSite) {
-    return relays.addChainProgress(getRoundStatus(), recipientSite);
+  /** See {@link CatchUpRelays#listChainProgress}. */
+  List<ChainProgress> listChainProgress(int recipientSite) {
+    return relays.listChainProgress(recipientSite);
   }
 
-  private RoundStatus getRoundStatus() {
+  RoundStatus getRoundStatus() {
     CatchUp catchUp = state.getEpoch().catchUp();
     if (catchUp == null || catchUp.isRestore()) {
       return request == null
@@ -247,11 +255,27 @@ final class CatchUpPlanner {
             .anyMatch(report -> report.lostPinId() == catchUp.pinId());
   }
 
-  /** A restarted source's partitions can report a lost pin before it has a coordinator. */
-  private static boolean maySourceReconnect(@Nullable SiteLink source) {
+  /**
+   * A restarted source's partitions can report a lost pin before it has a coordinator. After that
+   * time, the staged rows are kept for the source's return unless they are in the way.
+   */
+  private boolean maySourceReconnect(@Nullable SiteLink source, CatchUp catchUp) {
     return source != null
         && source.findLiveUpdate() == null
-        && !source.isDisconnectedFor(Duration.ofNanos(REQUEST_TIMEOUT_NANOS));
+        && (!source.isDisconnectedFor(Duration.ofNanos(REQUEST_TIMEOUT_NANOS))
+            || !isBlockingOtherWork(catchUp));
+  }
+
+  /**
+   * Returns whether a connected site's changes, a purge, a retirement or a restore waits for the
+   * end of {@code catchUp}.
+   */
+  private boolean isBlockingOtherWork(CatchUp catchUp) {
+    return sources.hasOtherSource(catchUp)
+        || !stalls.getStalls().isEmpty()
+        || progress.listCurrent().stream().anyMatch(PartitionProgress::isPurgeWaiting)
+        || !state.getEpoch().closedActors().containsAll(state.getLayout().endedActors().fenced())
+        || backups.isRestoreRequested();
   }
 
   /** A pin of another branch of a rolled-back site is never accepted, so its request times out. */

@@ -1,13 +1,18 @@
 package io.curie.control.coordinator;
 
+import com.google.common.collect.Maps;
+import io.curie.control.coordinator.PeerUpdate.ChainProgress;
 import io.curie.crdt.VersionVector;
 import io.curie.runtime.Clock;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,32 +103,59 @@ final class CatchUpRelays {
     return new TreeMap<>(relaySites);
   }
 
-  /** Returns the catch-up of each in-sync site, including one that is about to start. */
+  /**
+   * Returns the catch-up of each in-sync site, including one that is about to start, and of the
+   * sites that follow those in a chain.
+   */
   Map<Integer, RoundStatus> getRoundStatuses() {
-    Map<Integer, RoundStatus> statuses = inSyncSites.getRoundStatuses();
-    listStartingSites().forEach(site -> statuses.replace(site, new RoundStatus(0, 1, 0)));
-    return statuses;
+    List<ChainProgress> progress = new ArrayList<>();
+    inSyncSites.listLinks().forEach(link -> progress.addAll(listProgress(link)));
+    return Maps.transformValues(selectNearest(progress), ChainProgress::rounds);
   }
 
   /**
-   * Returns the status to report to {@code recipientSite}. If this site relays a source that it
+   * Returns the progress to pass on to {@code recipientSite}. If this site relays a source that it
    * reaches through another relay, its two neighbors in that chain may have no link. Each is then
-   * told the other's progress as part of {@code localStatus}, so that the chain runs in lockstep.
+   * told the other's progress, so that the chain runs in lockstep.
    */
-  RoundStatus addChainProgress(RoundStatus localStatus, int recipientSite) {
-    RoundStatus status = localStatus;
+  List<ChainProgress> listChainProgress(int recipientSite) {
+    List<ChainProgress> progress = new ArrayList<>();
     for (Ends ends : relays.keySet()) {
-      int downstreamSite = ends.inSyncSite().getSite();
+      SiteLink downstream = ends.inSyncSite();
       for (SiteLink upstream : links) {
-        int upstreamSite = upstream.getSite();
+        boolean isToUpstream = recipientSite == upstream.getSite();
         if (isRelaying(upstream, ends.source())
-            && (recipientSite == upstreamSite) != (recipientSite == downstreamSite)) {
-          int otherSite = recipientSite == upstreamSite ? downstreamSite : upstreamSite;
-          status = status.combineWith(getRoundStatuses().getOrDefault(otherSite, RoundStatus.IDLE));
+            && isToUpstream != (recipientSite == downstream.getSite())) {
+          progress.addAll(listProgress(isToUpstream ? downstream : upstream));
         }
       }
     }
-    return status;
+    // Relays can form a cycle. No path is as long as the number of links, so an old entry ends.
+    return selectNearest(progress).values().stream()
+        .filter(entry -> entry.site() != recipientSite && entry.hopCount() + 1 < links.size())
+        .map(entry -> new ChainProgress(entry.site(), entry.hopCount() + 1, entry.rounds()))
+        .toList();
+  }
+
+  /** Returns what the site of {@code link} reports of itself and its chain, if it is in sync. */
+  private List<ChainProgress> listProgress(SiteLink link) {
+    if (!inSyncSites.listLinks().contains(link)) {
+      return List.of();
+    }
+    PeerUpdate.CatchUpState catchUp = Objects.requireNonNull(link.findLastUpdate()).catchUp();
+    RoundStatus rounds =
+        listStartingSites().contains(link.getSite()) ? new RoundStatus(0, 1, 0) : catchUp.rounds();
+    List<ChainProgress> progress = new ArrayList<>(catchUp.chain());
+    progress.add(new ChainProgress(link.getSite(), /* hopCount= */ 0, rounds));
+    return progress;
+  }
+
+  private static Map<Integer, ChainProgress> selectNearest(List<ChainProgress> progress) {
+    Map<Integer, ChainProgress> progressBySite = new TreeMap<>();
+    BinaryOperator<ChainProgress> nearer =
+        BinaryOperator.minBy(Comparator.comparingInt(ChainProgress::hopCount));
+    progress.forEach(entry -> progressBySite.merge(entry.site(), entry, nearer));
+    return progressBySite;
   }
 
   /** Returns the in-sync sites that are expected to start a catch-up through this site. */

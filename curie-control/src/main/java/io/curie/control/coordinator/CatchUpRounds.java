@@ -33,9 +33,6 @@ final class CatchUpRounds {
   /** An outage may cause one such round. More show that writes outpace the transfer. */
   private static final int MAX_NONCONVERGING_ROUND_COUNT = 1;
 
-  /** An in-sync site that receives no rows for this long is ignored. */
-  private static final long IN_SYNC_TIMEOUT_NANOS = Duration.ofSeconds(60).toNanos();
-
   private record SiteProgress(long byteCount, long sinceNanos) {}
 
   private final Clock clock;
@@ -148,6 +145,6 @@ final class CatchUpRounds {
       progress = new SiteProgress(status.byteCount(), nowNanos);
       progressBySite.put(site, progress);
     }
-    return nowNanos - progress.sinceNanos() < IN_SYNC_TIMEOUT_NANOS;
+    return nowNanos - progress.sinceNanos() < InSyncSites.TRANSFER_TIMEOUT.toNanos();
   }
 }

@@ -98,7 +98,7 @@ public final class Coordinator {
     inSyncSites = new InSyncSites(environment.clock(), links);
     var received = new ReceivedHistory();
     progress = new ProgressTable(environment.clock(), environment.cluster().partitionCount());
-    stalls = new StallDetector(environment.clock(), progress, links);
+    stalls = new StallDetector(environment.clock(), progress, links, inSyncSites);
     nodes = new NodeTracker(environment, services.directory());
     outages = new OutageDetector(environment, nodes, progress);
     returnTracker = new ReturnTracker(environment, links);
@@ -111,7 +111,8 @@ public final class Coordinator {
     backups = new BackupOperations(environment, state, progress);
     var snapshots = new SnapshotLeases(environment.clock(), state.findEpoch());
     catchUpPlanner =
-        new CatchUpPlanner(environment, state, progress, exchange, backups, links, inSyncSites);
+        new CatchUpPlanner(
+            environment, state, progress, exchange, backups, links, inSyncSites, stalls);
 
     SiteLayout layout =
         Objects.requireNonNullElse(state.findLayout(), services.directory().getLayout());

@@ -6,6 +6,7 @@ import io.curie.crdt.Actor;
 import io.curie.crdt.VersionVector;
 import io.curie.runtime.Clock;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -32,12 +33,24 @@ final class InSyncSites {
 
   private static final int REPLAY_END_EPOCH_COUNT = 4;
 
+  /** The wait for a site that neither stages a replayed actor nor starts a catch-up. */
+  private static final long REPLAY_TIMEOUT_NANOS = Duration.ofSeconds(6).toNanos();
+
+  /** An in-sync site that receives no rows of its catch-up for this long is ignored. */
+  static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(60);
+
   /** Time for all sites to find out, after a link has returned, whether they need a catch-up. */
   static final Duration SETTLING_TIME = Duration.ofSeconds(4);
+
+  /** Since {@code startNanos}, a site has limited a replay to {@code admissibleEpoch}. */
+  private record ReplayWait(long admissibleEpoch, long startNanos, boolean hasTimedOut) {}
 
   /** Measures how long one site takes to admit a local epoch, for one epoch at a time. */
   private final class LagMeter {
     final SiteLink link;
+    final Map<Integer, ReplayWait> waitsByActor = new HashMap<>();
+    long transferredBytes;
+    long lastRowsNanos;
     long awaitedEpoch;
     long awaitedSinceNanos;
     long lastLagNanos = MAX_LAG_NANOS;
@@ -48,6 +61,7 @@ final class InSyncSites {
 
     LagMeter(SiteLink link) {
       this.link = link;
+      lastRowsNanos = clock.getMonotonicNanos();
     }
 
     void update(Epoch epoch) {
@@ -59,6 +73,33 @@ final class InSyncSites {
         awaitedSinceNanos = clock.getMonotonicNanos();
       }
       isInSync = getLagNanos() < (isInSync ? MAX_LAG_NANOS : PROMPT_LAG_NANOS);
+      long byteCount = update == null ? transferredBytes : update.catchUp().rounds().byteCount();
+      if (byteCount != transferredBytes) {
+        transferredBytes = byteCount;
+        lastRowsNanos = clock.getMonotonicNanos();
+      }
+    }
+
+    /**
+     * Returns whether to wait any longer for the site to get beyond {@code admissibleEpoch} of
+     * {@code actor}. It may itself be waiting for this site to apply that epoch's successor, so the
+     * wait lasts for one catch-up at most.
+     */
+    boolean updateWait(int actor, long admissibleEpoch, boolean isTransferring) {
+      long nowNanos = clock.getMonotonicNanos();
+      ReplayWait wait = waitsByActor.get(actor);
+      if (wait == null || admissibleEpoch > wait.admissibleEpoch()) {
+        wait = new ReplayWait(admissibleEpoch, nowNanos, /* hasTimedOut= */ false);
+      }
+      long deadlineNanos =
+          isTransferring
+              ? Math.max(wait.startNanos(), lastRowsNanos) + TRANSFER_TIMEOUT.toNanos()
+              : wait.startNanos() + REPLAY_TIMEOUT_NANOS;
+      if (nowNanos >= deadlineNanos) {
+        wait = new ReplayWait(wait.admissibleEpoch(), wait.startNanos(), /* hasTimedOut= */ true);
+      }
+      waitsByActor.put(actor, wait);
+      return !wait.hasTimedOut();
     }
 
     long getLagNanos() {
@@ -147,19 +188,47 @@ final class InSyncSites {
     VersionVector limit = staged;
     for (LagMeter meter : meters) {
       PeerUpdate peer = meter.link.findLiveUpdate();
+      Set<Integer> awaitedActors = new HashSet<>();
       if (peer != null
           && (meter.isInSync || (precedesCatchUp && !checkReplay(peer.actor(), admitted)))) {
         VersionVector admissible = peer.vector().max(peer.catchUp().admissibleEpochs());
         for (int index = 0; index < staged.size(); index++) {
           int actor = staged.getActor(index);
-          if (checkReplay(actor, admitted)
-              || (meter.isInSync && clock.getMonotonicNanos() < meter.relayEndNanos)) {
-            limit = limit.with(actor, Math.min(limit.get(actor), admissible.get(actor)));
+          long admissibleEpoch = admissible.get(actor);
+          if ((checkReplay(actor, admitted)
+                  || (meter.isInSync && clock.getMonotonicNanos() < meter.relayEndNanos))
+              && admissibleEpoch < staged.get(actor)) {
+            awaitedActors.add(actor);
+            if (meter.updateWait(
+                actor, admissibleEpoch, peer.catchUp().rounds().isTransferring())) {
+              limit = limit.with(actor, Math.min(limit.get(actor), admissibleEpoch));
+            }
           }
         }
       }
+      meter.waitsByActor.keySet().retainAll(awaitedActors);
     }
     return limit;
+  }
+
+  /** Returns whether the last {@link #limitReplay} has lowered {@code actor}. */
+  boolean isReplayLimited(int actor) {
+    return meters.stream()
+        .map(meter -> meter.waitsByActor.get(actor))
+        .anyMatch(wait -> wait != null && !wait.hasTimedOut());
+  }
+
+  /** Returns whether an in-sync site awaits rows, and has received none for {@code duration}. */
+  boolean isAnyTransferIdle(Duration duration) {
+    for (LagMeter meter : meters) {
+      PeerUpdate update = meter.findInSyncSiteUpdate();
+      if (update != null
+          && update.catchUp().rounds().isAwaitingRows()
+          && clock.getMonotonicNanos() - meter.lastRowsNanos >= duration.toNanos()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean isAnyLinkSettling() {

@@ -83,6 +83,7 @@ public record PeerUpdate(
    * @param pinRequestId nonzero while the sender asks the recipient for a pin
    * @param heldPinId nonzero while the sender transfers from that pin of the recipient
    * @param rounds the catch-up that the sender receives from any site
+   * @param chain the catch-ups of the sites that follow the sender in a chain of relays
    * @param admissibleEpochs per actor, the last epoch that all partitions of the sender have staged
    * @param grantedPin the pin that the sender keeps for the recipient
    * @param terms the sender's while it keeps that pin, and otherwise empty
@@ -92,6 +93,7 @@ public record PeerUpdate(
       long pinRequestId,
       long heldPinId,
       RoundStatus rounds,
+      List<ChainProgress> chain,
       VersionVector admissibleEpochs,
       @Nullable Pin grantedPin,
       CoordinatorTermHistory terms,
@@ -105,6 +107,13 @@ public record PeerUpdate(
               .isEmpty();
     }
   }
+
+  /**
+   * The catch-up of {@code site}, as its neighbors pass it on.
+   *
+   * @param hopCount the number of sites that have passed it on
+   */
+  public record ChainProgress(int site, int hopCount, RoundStatus rounds) {}
 
   /**
    * Per site index, the time up to which the sender's vector has that site's writes. The lists of

@@ -97,7 +97,8 @@ final class PeerUpdateSender {
               new PeerUpdate.CatchUpState(
                   catchUpPlanner.getPinRequestId(site),
                   catchUpPlanner.getHeldPinId(site),
-                  catchUpPlanner.getRoundStatus(site),
+                  catchUpPlanner.getRoundStatus(),
+                  catchUpPlanner.listChainProgress(site),
                   admissibleEpochs,
                   pin,
                   pin == null ? CoordinatorTermHistory.EMPTY : state.getTerms(),

@@ -17,15 +17,8 @@ public record RoundStatus(int stagedRound, int targetRound, long byteCount) {
     return targetRound != 0;
   }
 
-  /** Returns the progress of the slower of two transfers, and the later of their targets. */
-  RoundStatus combineWith(RoundStatus other) {
-    if (!isTransferring() || !other.isTransferring()) {
-      return this;
-    }
-    return new RoundStatus(
-        Math.min(stagedRound, other.stagedRound),
-        Math.max(targetRound, other.targetRound),
-        Math.min(byteCount, other.byteCount));
+  boolean isAwaitingRows() {
+    return stagedRound < targetRound;
   }
 
   boolean isAdmitted() {

@@ -172,7 +172,7 @@ final class SourceSelector {
    * Its link must be stable: after a flap of all links, the source's may just be the last to
    * return.
    */
-  private boolean hasOtherSource(CatchUp catchUp) {
+  boolean hasOtherSource(CatchUp catchUp) {
     long expectedCount = countUnseenEpochs(catchUp.vectorAfter());
     return links.stream()
         .filter(link -> link.isConnectedFor(SOURCE_SWITCH_TIMEOUT))

@@ -25,6 +25,8 @@ final class StallDetector {
     CATCH_UP,
     /** Some partitions receive no deltas. */
     STREAM,
+    /** The changes are staged, but one of the {@link InSyncSites} has yet to get them. */
+    NEIGHBOR,
     /** The changes are staged, but depend on those of a third site. */
     DEPENDENCY
   }
@@ -37,12 +39,15 @@ final class StallDetector {
   private final Clock clock;
   private final ProgressTable progress;
   private final List<SiteLink> links;
+  private final InSyncSites inSyncSites;
   private final Map<Integer, Progress> lastProgressBySite = new HashMap<>();
   private final Map<Integer, Stall> stallsBySite = new HashMap<>();
   private long epochNumber;
   private long epochStartNanos;
 
-  StallDetector(Clock clock, ProgressTable progress, List<SiteLink> links) {
+  StallDetector(
+      Clock clock, ProgressTable progress, List<SiteLink> links, InSyncSites inSyncSites) {
+    this.inSyncSites = inSyncSites;
     this.clock = clock;
     this.progress = progress;
     this.links = links;
@@ -82,7 +87,10 @@ final class StallDetector {
     }
   }
 
-  /** Returns null while a catch-up has all its rows, and sweeps or waits for a neighbor. */
+  /**
+   * Returns null while a catch-up has all its rows, and sweeps or waits for a neighbor's
+   * progressing transfer.
+   */
   private @Nullable Stall findStall(Epoch epoch, int actor) {
     List<Integer> unreleased =
         progress.listPartitionsWithout(report -> report.releasedEpoch() >= epoch.number());
@@ -93,11 +101,20 @@ final class StallDetector {
     if (catchUp != null && !catchUp.isAdmitted()) {
       List<Integer> incomplete =
           progress.listPartitionsWithout(report -> report.catchUpFraction() >= 1);
-      return incomplete.isEmpty() ? null : new Stall(Cause.CATCH_UP, incomplete);
+      if (!incomplete.isEmpty()) {
+        return new Stall(Cause.CATCH_UP, incomplete);
+      }
+      return inSyncSites.isAnyTransferIdle(Duration.ofNanos(STALL_NANOS))
+          ? new Stall(Cause.NEIGHBOR, List.of())
+          : null;
     }
     List<Integer> unstaged =
         progress.listPartitionsWithout(
             report -> report.admissibleEpochs().get(actor) > epoch.vector().get(actor));
-    return new Stall(unstaged.isEmpty() ? Cause.DEPENDENCY : Cause.STREAM, unstaged);
+    if (!unstaged.isEmpty()) {
+      return new Stall(Cause.STREAM, unstaged);
+    }
+    return new Stall(
+        inSyncSites.isReplayLimited(actor) ? Cause.NEIGHBOR : Cause.DEPENDENCY, List.of());
   }
 }

@@ -127,7 +127,7 @@ final class InSyncSitesTest implements Clock {
     RoundStatus rounds = isTransferring ? new RoundStatus(0, 1, 0) : RoundStatus.IDLE;
     var catchUp =
         new PeerUpdate.CatchUpState(
-            0, 0, rounds, stagedByPeer, null, CoordinatorTermHistory.EMPTY, List.of());
+            0, 0, rounds, List.of(), stagedByPeer, null, CoordinatorTermHistory.EMPTY, List.of());
     return new PeerUpdate(
         CURRENT,
         0,

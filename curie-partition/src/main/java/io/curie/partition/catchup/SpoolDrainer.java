@@ -43,6 +43,8 @@ public final class SpoolDrainer {
     }
     if (!isJoining || clock.getMonotonicNanos() - lastProgressNanos > MAX_STALL_NANOS) {
       indexes.startSpoolDrain(pacer, onDrained);
+    } else {
+      indexes.allowSpooling();
     }
   }
 }

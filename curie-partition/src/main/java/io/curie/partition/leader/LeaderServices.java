@@ -2,6 +2,7 @@ package io.curie.partition.leader;
 
 import io.curie.control.api.EpochService;
 import io.curie.control.api.SiteDirectory;
+import io.curie.partition.purge.PurgeQueue;
 import io.curie.partition.stream.AdmissionBudget;
 import io.curie.partition.stream.LargeMessageLimit;
 import io.curie.partition.stream.StatusPacer;
@@ -20,4 +21,5 @@ public record LeaderServices(
     LargeMessageLimit largeMessages,
     StatusPacer statusPacer,
     StreamOutbox outbox,
-    AdmissionBudget admissionBudget) {}
+    AdmissionBudget admissionBudget,
+    PurgeQueue purges) {}

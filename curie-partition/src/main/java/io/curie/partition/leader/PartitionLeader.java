@@ -112,7 +112,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
             writeHolds,
             lockWaiters,
             epochHolds);
-    sealer = new Sealer(group, update);
+    sealer = new Sealer(group, state, update);
     delayedCommands =
         new DelayedCommands(
             services.environment().tuning().getSmallRunBytes(), () -> !isReleased(), this::propose);
@@ -478,6 +478,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
         hasWork,
         rows.getPhase() == StagedRows.Phase.STAGED ? -1 : streams.findCatchUpSource(),
         rows.getPhase() != StagedRows.Phase.IDLE,
+        rows.getPhase() != StagedRows.Phase.IDLE && services.purges().countPartitions() > 0,
         isJoined ? rows.getTransfer().getPinId() : 0,
         rows.getAppliedCatchUpId(),
         catchUp != null && catchUp.isPinLost() ? catchUp.getPinId() : 0,

@@ -3,6 +3,7 @@ package io.curie.partition.leader;
 import io.curie.control.api.Epoch;
 import io.curie.multiraft.BarrierListener;
 import io.curie.multiraft.Group;
+import io.curie.partition.state.PartitionView;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,9 +11,13 @@ import org.jspecify.annotations.Nullable;
  * leader has learned {@code e}, so that it stamps no more writes with them; the entries that it had
  * proposed by then are applied; and it has confirmed its leadership afterward, so that any later
  * leader reads an epoch of at least {@code e}.
+ *
+ * <p>An advance counts as applied from its first step on. It has admitted a catch-up only after its
+ * last, so the seal waits for that too.
  */
 final class Sealer implements BarrierListener {
   private final Group<?> group;
+  private final PartitionView state;
   private final Runnable onConfirmed;
   private @Nullable Epoch candidate;
   private long candidateIndex;
@@ -20,8 +25,9 @@ final class Sealer implements BarrierListener {
   private long sealedNumber;
 
   /** Creates a sealer that runs {@code onConfirmed} when {@link #poll} may have a result. */
-  Sealer(Group<?> group, Runnable onConfirmed) {
+  Sealer(Group<?> group, PartitionView state, Runnable onConfirmed) {
     this.group = group;
+    this.state = state;
     this.onConfirmed = onConfirmed;
   }
 
@@ -31,7 +37,7 @@ final class Sealer implements BarrierListener {
    */
   @Nullable Epoch poll(Epoch latest) {
     Epoch sealed = null;
-    if (candidate != null && isConfirmed && group.getAppliedIndex() >= candidateIndex) {
+    if (candidate != null && isConfirmed && isLogApplied()) {
       sealed = candidate;
       sealedNumber = candidate.number();
       candidate = null;
@@ -43,6 +49,10 @@ final class Sealer implements BarrierListener {
       group.awaitReadBarrier(this);
     }
     return sealed;
+  }
+
+  private boolean isLogApplied() {
+    return group.getAppliedIndex() >= candidateIndex && !state.isBetweenEpochs();
   }
 
   /** Returns an epoch that the first read of any later leader is certain to reach, or 0. */
