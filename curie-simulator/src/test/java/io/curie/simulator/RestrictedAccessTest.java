@@ -418,6 +418,8 @@ final class RestrictedAccessTest {
     Request write = createKeyedWrite("k", Update.builder().set("hiv", "positive"), isAtomic);
 
     assertThat(findError(NORTH, write)).isEqualTo(ErrorCode.FORBIDDEN);
+    assertThat(findError(NORTH, createKeyedWrite("k", createCase("north"), isAtomic)))
+        .isEqualTo(ErrorCode.FORBIDDEN);
     assertThat(findError(Restriction.NONE, write)).isNull();
   }
 

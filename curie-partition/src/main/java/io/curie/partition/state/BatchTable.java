@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -242,7 +241,7 @@ public final class BatchTable {
         yield DONE;
       }
       case BatchCommand.Refuse(WriteId batchId, CurieException error) -> {
-        ApplyResult earlier = findEarlierResult(batchId, () -> false);
+        ApplyResult earlier = findEarlierResult(batchId, null);
         yield earlier == null ? refuseBatch(batchId, error) : earlier;
       }
     };
@@ -274,9 +273,7 @@ public final class BatchTable {
     }
     BatchManifest manifest = intent.manifest();
     ApplyResult earlier =
-        manifest == null
-            ? null
-            : findEarlierResult(manifest.batchId(), () -> isHomeRecordAccessible(intent));
+        manifest == null ? null : findEarlierResult(manifest.batchId(), getHomeWrite(intent));
     if (earlier != null) {
       return earlier;
     }
@@ -314,26 +311,28 @@ public final class BatchTable {
   /**
    * The smallest key of the batch scopes its idempotency key, and is a part of the home's intent.
    */
-  private boolean isHomeRecordAccessible(BatchIntent intent) {
-    return writes.isRecordAccessible(
-        Collections.min(intent.parts(), Comparator.comparing(part -> part.write().key().getKey()))
-            .write());
+  private static WriteCommand getHomeWrite(BatchIntent intent) {
+    return Collections.min(
+            intent.parts(), Comparator.comparing(part -> part.write().key().getKey()))
+        .write();
   }
 
   private @Nullable ApplyResult findEarlierResult(
-      WriteId batchId, BooleanSupplier isHomeRecordAccessible) {
+      WriteId batchId, @Nullable WriteCommand homeWrite) {
     for (BatchManifest manifest : manifests.values()) {
       if (manifest.batchId().hasSameKey(batchId)) {
         return ApplyResult.reject(UNFINISHED);
       }
     }
-    WriteId storedId = idempotency.resolveId(batchId, isHomeRecordAccessible);
+    WriteId storedId =
+        idempotency.resolveId(
+            batchId, () -> homeWrite != null && writes.isRecordAccessible(homeWrite));
     // Another caller's result would confirm a guess of its operations on inaccessible records.
     Outcome outcome =
         storedId.equals(batchId.findUnscopedId())
             ? IdempotencyTable.KEY_REUSED
             : idempotency.findOutcome(storedId);
-    return outcome == null ? null : writes.createResult(storedId, outcome);
+    return outcome == null ? null : writes.createResult(storedId, outcome, homeWrite);
   }
 
   private ApplyResult refuseBatch(WriteId batchId, CurieException error) {

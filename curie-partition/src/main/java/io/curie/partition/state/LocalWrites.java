@@ -142,6 +142,21 @@ final class LocalWrites {
     } else {
       purges.purgeIfErased(write.key());
     }
+    return createResult(id, outcome, write);
+  }
+
+  /** Access is checked before the reuse of a key, as before every other cause of a refusal. */
+  ApplyResult createResult(WriteId id, Outcome outcome, @Nullable WriteCommand write) {
+    Mutation.Restricted restricted =
+        write == null ? null : Mutation.findRestricted(write.mutation());
+    if (write != null && restricted != null && outcome.equals(IdempotencyTable.KEY_REUSED)) {
+      CrdtRecord record = borrowRecord(write.key());
+      CurieException refusal =
+          new RecordAccess(restricted.restriction()).findRefusal(record, record);
+      if (refusal != null) {
+        return new ApplyResult.Rejected(refusal);
+      }
+    }
     return createResult(id, outcome);
   }
 
@@ -159,7 +174,7 @@ final class LocalWrites {
     return record.isPresent() && new RecordAccess(restricted.restriction()).allowsRecord(record);
   }
 
-  ApplyResult createResult(WriteId id, Outcome outcome) {
+  private ApplyResult createResult(WriteId id, Outcome outcome) {
     CurieException error = outcome.getError();
     return error == null
         ? new ApplyResult.Applied(
