@@ -76,14 +76,20 @@ Matching the job's dots in the record is not enough: an unset leaves none, and a
 A property test found one more case in 3,000 seeds: a later `set` of a whole object over an absent field clears nothing, and must still block the restoration of a member.
 
 An independent test then ran one job in two sites of a split, which our property tests had not. Both sites unset a counter of 100, and the revert added up both differences to 200.
-`FormerCounter` now takes the union of the runs that the resets have observed. The same test found a record that both sites had created, of which the revert kept one half.
+The planner now takes the union of the runs that the resets have observed. The same test found a record that both sites had created, of which the revert kept one half.
 A property test with a concurrent job found three more such cases in 3,000 seeds, such as a counter left at 0 and an empty record that vanished.
 
 Another independent test reverted one job after another in two sites at once. Each site restored every hidden copy of a value, so the copies doubled: after 14 jobs a record of one field had 395 KB, and a revert took 5 s.
 The planner now restores one of the writes that have the same entries and time. Comparing single values would have split concurrent objects that share a member. Our test of that found a second bug:
 two adds of one set element gave a delta with a repeated key, and the revert threw. An element is now restored once.
 
-Subtractions are idempotent increments whose id is that of the write. A concurrent assignment in another site is lowered by them. Giving each of a job's increments a run of its own would fix that, and would grow the record with each one.
+That planner undid one write after another, in the order of their ids, and skipped those that an earlier revert's site had received. Independent testers then showed about twenty wrong results with that one cause.
+It was replaced by the specification in docs/history.md: `JobHistory` says which entries are the job's and which writes are blocked, and the planner computes each slot's target and plans the difference.
+`RevertPropertyTest` compares it with `RevertModel`, and with the record before the job. The files in bugs/ whose names start with `revert-` have the single cases.
+
+- An earlier revert matters in one way only. An entry that it has copied is replaced by its copy, or a repetition would restore a second object beside the first.
+- A repetition does not remove a restored value whose blocking write arrived later. It is a foreign value, and a user may have seen it.
+- A restored value gets a dot of the reverting site. So of two conflicting values with the same millisecond, the other one may be displayed afterward.
 
 ## Cost
 

@@ -43,6 +43,14 @@ public final class Actor {
         && streamSalvageActors(actor).anyMatch(candidate -> candidate == successor);
   }
 
+  /** Returns whether two actors are equal, or a rejoin may have renamed one to the other. */
+  static boolean isSameWriter(int first, int second) {
+    return first == second
+        || (getSite(first) == getSite(second)
+            && ((isSalvageActor(second) && isSalvageSuccessor(first, second))
+                || (isSalvageActor(first) && isSalvageSuccessor(second, first))));
+  }
+
   /** Returns the actors to which rejoins give the writes of {@code actor}, in order of use. */
   public static IntStream streamSalvageActors(int actor) {
     return IntStream.iterate(getSalvageActor(actor), Actor::getNextSalvageActor)

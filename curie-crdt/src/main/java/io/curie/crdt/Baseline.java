@@ -325,6 +325,8 @@ final class Baseline {
         if (total != null) {
           remaining.add(total);
         }
+      } else if (Counters.isSubtraction(entry)) {
+        remaining.add(entry);
       }
     }
     return remaining;

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * one value each. It removes the others, or else holds floors for them that only its own value
  * subtracts. Idempotent increments with one id count once. Both kinds are runs of a single write,
  * whose removal needs no floor. An assignment includes the ids that it replaces, because a copy of
- * such an increment may still arrive. See also {@link ConditionalFloors}.
+ * such an increment may still arrive. See also {@link ConditionalFloors} and {@link Subtraction}.
  *
  * <pre>
  * run         = dot [IDEMPOTENT long(id)] | ASSIGNMENT dot | CONDITIONAL dot
@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Counters {
   private static final int IDEMPOTENT = 3;
+  static final int SUBTRACTION = 4;
 
   /** Above the first byte of any dot, so a counter's assignments are its last entries. */
   private static final byte ASSIGNMENT = (byte) 0x80;
@@ -116,7 +117,7 @@ final class Counters {
   /** Returns the floors that remove all increments of a counter's {@code entries}. */
   static List<Entry> createFloors(List<Entry> entries) {
     return selectIncrements(entries).stream()
-        .filter(Entry::isTotal)
+        .filter(entry -> entry.isTotal() && !isSubtraction(entry))
         .map(Counters::createFloor)
         .toList();
   }
@@ -229,7 +230,14 @@ final class Counters {
 
   /** Returns whether a later increment may continue the run of the counter's {@code entry}. */
   static boolean isContinuable(Entry entry) {
-    return !isAssignment(entry) && findIncrementId(entry) == null;
+    return !isAssignment(entry) && findIncrementId(entry) == null && !isSubtraction(entry);
+  }
+
+  /** Returns whether the counter's {@code entry} is that of a {@link Subtraction}. */
+  static boolean isSubtraction(Entry entry) {
+    ByteReader suffix = readRun(entry);
+    DotCodec.decode(suffix);
+    return suffix.readByte() == SUBTRACTION;
   }
 
   private static ByteReader readRun(Entry entry) {
@@ -256,11 +264,7 @@ final class Counters {
   /** Returns a total or a floor as one of {@code run}, with its amount lowered by {@code base}. */
   static Entry moveToRun(Entry entry, Dot run, BigInteger base, Stamp stamp) {
     byte[] path = entry.copyPrefix(entry.pathLength());
-    Long id = findIncrementId(entry);
-    byte[] key =
-        isAssignment(entry)
-            ? createAssignmentKey(path, run)
-            : id != null ? createIdempotentKey(path, run, id) : createTotalKey(path, run);
+    byte[] key = createKeyInRun(entry, path, run);
     key[key.length - 1] = (byte) (entry.isFloor() ? EntryKey.FLOOR : EntryKey.TOTAL);
     var writer = new ByteWriter().writeRaw(key);
     if (entry.isFloor()) {
@@ -268,6 +272,17 @@ final class Counters {
     }
     byte[] bytes = writer.writeRaw(getAmount(entry).subtract(base).toByteArray()).toByteArray();
     return Entry.wrap(bytes, 0, key.length, bytes.length - key.length, stamp, entry.ordinal());
+  }
+
+  private static byte[] createKeyInRun(Entry entry, byte[] path, Dot run) {
+    if (isAssignment(entry)) {
+      return createAssignmentKey(path, run);
+    }
+    if (isSubtraction(entry)) {
+      return Subtraction.of(entry).createKey(path, run);
+    }
+    Long id = findIncrementId(entry);
+    return id != null ? createIdempotentKey(path, run, id) : createTotalKey(path, run);
   }
 
   /** Returns the first dot of the run of a total or a floor. */
@@ -319,11 +334,16 @@ final class Counters {
     BigInteger sum = BigInteger.ZERO;
     Set<Long> ids = null;
     Entry latestAssignment = null;
+    boolean hasSubtraction = false;
     for (Entry entry : entries) {
       if (isAssignment(entry)) {
         if (latestAssignment == null || entry.stamp().compareTo(latestAssignment.stamp()) > 0) {
           latestAssignment = entry;
         }
+        continue;
+      }
+      if (isSubtraction(entry)) {
+        hasSubtraction = true;
         continue;
       }
       Long id = findIncrementId(entry);
@@ -334,6 +354,9 @@ final class Counters {
         }
       }
       sum = entry.isFloor() ? sum.subtract(getAmount(entry)) : sum.add(getAmount(entry));
+    }
+    if (hasSubtraction) {
+      sum = sum.add(Subtraction.sumParts(entries, List.of()));
     }
     return latestAssignment == null
         ? sum
@@ -347,7 +370,14 @@ final class Counters {
   private static BigInteger getOffset(Entry assignment, List<Entry> entries, Set<Long> ids) {
     BigInteger offset = getAmount(assignment);
     Set<Long> includedIds = new HashSet<>();
-    for (Entry included : listIncludedFloors(assignment)) {
+    List<Entry> floors = listIncludedFloors(assignment);
+    if (!floors.isEmpty()) {
+      offset =
+          offset
+              .add(Subtraction.sumParts(entries, floors))
+              .subtract(Subtraction.sumParts(entries, List.of()));
+    }
+    for (Entry included : floors) {
       Long id = findIncrementId(included);
       if (id == null) {
         offset = offset.subtract(sumRemainingIncrements(included, entries));

@@ -316,7 +316,7 @@ final class DeltaBuilder {
   /** Removes the existence entries of the given {@code kinds}, whether observed or not. */
   void clearExistence(Set<Existence> kinds) {
     for (Entry entry : reader.list(EntryKey.EXISTENCE_KEY)) {
-      if (kinds.contains(Existence.of(entry))) {
+      if (kinds.contains(Existence.of(entry)) && !Existence.isRevert(entry)) {
         removed.add(entry);
         clearedDots = clearedDots.including(entry.getDot());
         clearedPrefixes.add(EntryKey.EXISTENCE_KEY);

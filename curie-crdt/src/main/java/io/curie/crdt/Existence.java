@@ -24,7 +24,10 @@ enum Existence {
   CONFIRMATION,
 
   /** The keep of an unmarked record. It survives a concurrent delete, and confirms nothing. */
-  PRESENCE;
+  PRESENCE,
+
+  /** Names the dot of the latest revert that has added entries; see {@link UnreadRevert}. */
+  REVERT;
 
   private static final List<byte[]> TOMBSTONE_PREFIXES =
       List.of(Version3Existence.TOMBSTONE_PREFIX, EntryKey.TOMBSTONE_KEY);
@@ -39,6 +42,10 @@ enum Existence {
   @SuppressWarnings("EnumOrdinal") // The ordinal is the stored value.
   byte[] toValue() {
     return this == CREATION ? DeltaBuilder.NO_VALUE : new byte[] {(byte) ordinal()};
+  }
+
+  static boolean isRevert(Entry entry) {
+    return entry.pathLength() == 0 && entry.getKind() == EntryKey.MARKER && of(entry) == REVERT;
   }
 
   static Set<Existence> listKinds(EntryReader entries) {

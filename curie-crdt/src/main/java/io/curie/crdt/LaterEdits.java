@@ -1,88 +1,84 @@
 package io.curie.crdt;
 
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
-/** The changes of other writers that follow a job's write in a record's history. */
+/**
+ * The changes of other writers to one record, each with the latest dots that made it. A change is a
+ * later edit for each write that had not observed it, whatever their order in the history.
+ */
 final class LaterEdits {
-  private final Set<ByteBuffer> clearedPrefixes = new HashSet<>();
+  /** A marker and a member both make a field a map. */
+  private static final List<Integer> TYPES =
+      List.of(EntryKey.CHILD, EntryKey.ELEMENT, EntryKey.COUNTER, EntryKey.REGISTER);
 
-  /** The keys of the changed slots, except for counters that were only incremented. */
-  private final Set<ByteBuffer> keys = new HashSet<>();
+  private record TypedPath(ByteBuffer path, int type) {}
 
-  /** For each changed path and each of its ancestors, a bit set of the kinds that it was given. */
-  private final Map<ByteBuffer, Integer> kindsByPath = new HashMap<>();
+  /** By the key of a slot, or by a prefix of keys that was replaced as a whole. */
+  private final Map<ByteBuffer, VersionVector> dotsByPrefix = new HashMap<>();
 
-  private boolean isEmpty = true;
+  /** For each changed path and each of its ancestors, the writes that gave it each type. */
+  private final Map<TypedPath, VersionVector> dotsByType = new HashMap<>();
 
-  private boolean hasCreation;
+  /** Adds the replacement or removal of all entries that start with {@code prefix}. */
+  void addReplacement(byte[] prefix, Dot dot) {
+    dotsByPrefix.merge(
+        ByteBuffer.wrap(prefix), VersionVector.EMPTY.including(dot), VersionVector::max);
+  }
 
-  /** Follows the job's delete. If the record was created again, nothing older belongs in it. */
-  void passDelete() {
-    if (hasCreation) {
-      clearedPrefixes.add(ByteBuffer.wrap(EntryKey.ROOT_PATH));
+  /**
+   * Adds a change of {@code slot}. One that {@code isMerged}, like an increment, replaces nothing.
+   */
+  void addChange(Slot slot, Dot dot, boolean isMerged) {
+    if (!isMerged) {
+      addReplacement(slot.key(), dot);
+    }
+    // A whole object replaces its field, also if there was nothing to clear.
+    if (slot.getKind() == EntryKey.MARKER && slot.pathLength() > 0) {
+      addReplacement(slot.getPath(), dot);
+    }
+    for (int length : slot.listPathLengths()) {
+      dotsByType.merge(
+          new TypedPath(ByteBuffer.wrap(slot.key(), 0, length), getType(slot, length)),
+          VersionVector.EMPTY.including(dot),
+          VersionVector::max);
     }
   }
 
-  void addEffect(WriteEffect effect, boolean isCreation) {
-    isEmpty = false;
-    hasCreation |= isCreation;
-    effect.clearedPrefixes().forEach(prefix -> clearedPrefixes.add(ByteBuffer.wrap(prefix)));
-    for (Slot slot : effect.listSlots()) {
-      if (!slot.isIncrement()) {
-        keys.add(ByteBuffer.wrap(slot.key()));
-      }
-      // A whole object replaces its field, also if there was nothing to clear.
-      if (slot.getKind() == EntryKey.MARKER) {
-        clearedPrefixes.add(ByteBuffer.wrap(slot.key(), 0, slot.pathLength()));
-      }
-      for (int length : listPathLengths(slot)) {
-        kindsByPath.merge(
-            ByteBuffer.wrap(slot.key(), 0, length),
-            getKindBit(slot, length),
-            (first, second) -> first | second);
-      }
-    }
-  }
-
-  boolean isEmpty() {
-    return isEmpty;
-  }
-
-  /** Returns whether an edit has changed {@code slot}, replaced its field or changed its type. */
-  boolean affectsSlot(Slot slot) {
+  /**
+   * Returns whether an edit that {@code write} had not observed has changed {@code slot}, replaced
+   * its field or record, or changed its type.
+   */
+  boolean affectsSlot(Slot slot, RecordedWrite write) {
     byte[] key = slot.key();
-    if (keys.contains(ByteBuffer.wrap(key))
-        || clearedPrefixes.contains(ByteBuffer.wrap(EntryKey.ROOT_PATH))
-        || clearedPrefixes.contains(ByteBuffer.wrap(key, 0, slot.pathLength() + 1))) {
+    if (isReplaced(key, key.length, write)
+        || isReplaced(key, 0, write)
+        || isReplaced(key, slot.pathLength() + 1, write)) {
       return true;
     }
-    for (int length : listPathLengths(slot)) {
-      ByteBuffer path = ByteBuffer.wrap(key, 0, length);
-      if (clearedPrefixes.contains(path)
-          || (kindsByPath.getOrDefault(path, 0) & ~getKindBit(slot, length)) != 0) {
+    for (int length : slot.listPathLengths()) {
+      if (isReplaced(key, length, write)) {
         return true;
+      }
+      for (int type : TYPES) {
+        var other = new TypedPath(ByteBuffer.wrap(key, 0, length), type);
+        if (type != getType(slot, length)
+            && !write.hasObserved(dotsByType.getOrDefault(other, VersionVector.EMPTY))) {
+          return true;
+        }
       }
     }
     return false;
   }
 
-  /** Returns the lengths of the slot's path and of its ancestors. */
-  private static List<Integer> listPathLengths(Slot slot) {
-    List<Integer> lengths = new ArrayList<>();
-    for (int length = 0; length < slot.pathLength(); lengths.add(length)) {
-      length = EntryKey.skipName(slot.key(), length);
-    }
-    return lengths;
+  private boolean isReplaced(byte[] key, int length, RecordedWrite write) {
+    return !write.hasObserved(
+        dotsByPrefix.getOrDefault(ByteBuffer.wrap(key, 0, length), VersionVector.EMPTY));
   }
 
-  /** A marker and a member both make a field a map. */
-  private static int getKindBit(Slot slot, int pathLength) {
-    return 1 << Math.max(EntryKey.CHILD, slot.key()[pathLength]);
+  private static int getType(Slot slot, int pathLength) {
+    return Math.max(EntryKey.CHILD, slot.key()[pathLength]);
   }
 }

@@ -163,24 +163,60 @@ public sealed interface Mutation {
     }
   }
 
-  /** A write to a table with history. Its last delta holds a {@link RecordedWrite}. */
-  @Tag(120)
-  record Recorded(Author author, int retentionDays, Mutation mutation) implements Mutation {
+  /**
+   * A write to a table with history. Its last delta holds a {@link RecordedWrite}.
+   *
+   * @param isVersion4 whether format version 4 logged it, whose entries have no {@link
+   *     WriteEffect.Details}
+   */
+  @Tag({122, 120})
+  record Recorded(Author author, int retentionDays, Mutation mutation, boolean isVersion4)
+      implements Mutation {
+    public Recorded(Author author, int retentionDays, Mutation mutation) {
+      this(author, retentionDays, mutation, false);
+    }
+
+    int getTag() {
+      return isVersion4 ? 120 : 122;
+    }
+
     void encodeFields(ByteWriter writer) {
       AuthorCodec.encode(author, writer);
       MutationCodec.encode(mutation, writer.writeVarInt(retentionDays));
     }
 
-    static Recorded decodeFields(ByteReader reader) {
+    static Recorded decodeFields(ByteReader reader, int tag) {
       return new Recorded(
-          AuthorCodec.decode(reader), reader.readVarInt(), MutationCodec.decode(reader));
+          AuthorCodec.decode(reader),
+          reader.readVarInt(),
+          MutationCodec.decode(reader),
+          tag == 120);
     }
   }
 
-  /** Applies an encoded {@link RevertPlan}, which gives up to {@code deltaCount} deltas. */
-  @Encoded
-  @Tag(121)
-  record Revert(byte[] plan, int deltaCount) implements Mutation {}
+  /**
+   * Applies an encoded {@link RevertPlan}, which gives up to {@code deltaCount} deltas.
+   *
+   * @param oldestWriteId the job's oldest write that the plan has read; null in format version 4
+   */
+  @Tag({123, 121})
+  record Revert(byte[] plan, int deltaCount, @Nullable String oldestWriteId) implements Mutation {
+    int getTag() {
+      return oldestWriteId == null ? 121 : 123;
+    }
+
+    void encodeFields(ByteWriter writer) {
+      writer.writeBytes(plan).writeVarInt(deltaCount);
+      if (oldestWriteId != null) {
+        writer.writeString(oldestWriteId);
+      }
+    }
+
+    static Revert decodeFields(ByteReader reader, int tag) {
+      return new Revert(
+          reader.readBytes(), reader.readVarInt(), tag == 121 ? null : reader.readString());
+    }
+  }
 
   static Mutation withoutHistory(Mutation mutation) {
     return mutation instanceof Recorded recorded ? recorded.mutation() : mutation;

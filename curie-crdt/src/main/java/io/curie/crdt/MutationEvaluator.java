@@ -125,6 +125,9 @@ final class MutationEvaluator {
   private Delta evaluateDelete() {
     delta.checkMayRemove(EntryKey.ROOT_PATH, List.of());
     baseline.checkIsFullyRead(EntryKey.ROOT_PATH);
+    if (UnreadRevert.find(record, context) != null) {
+      throw UnreadRevert.createError();
+    }
     delta.deleteRecord();
     return delta.build();
   }
@@ -146,7 +149,11 @@ final class MutationEvaluator {
 
     var assigner = new ValueAssigner(baseline, reader, delta, followsRead);
     var hiddenObjects = new HiddenObjects(reader);
+    UnreadRevert revert = UnreadRevert.find(record, context);
     for (FieldEdit edit : mutation.edits()) {
+      if (revert != null) {
+        revert.checkEdit(edit, assigner, delta);
+      }
       switch (edit) {
         case FieldEdit.Unset _ -> {
           byte[] path = EntryKey.encodePath(edit.path());

@@ -68,11 +68,18 @@ public record RecordedWrite(
     VersionVector sequences = appliedSequences.including(dot);
     CrdtRecord after = before.applyAll(deltas, scratch);
     SlotTablePool tables = scratch == null ? new SlotTablePool() : scratch.tables;
-    WriteEffect effect = WriteEffect.compute(before, after, deltas);
+    boolean isDelete =
+        !mutation.isVersion4() && Mutation.unwrap(mutation) instanceof Mutation.Delete;
+    String oldestWriteId =
+        mutation.mutation() instanceof Mutation.Revert revert ? revert.oldestWriteId() : null;
+    WriteEffect effect =
+        mutation.isVersion4()
+            ? WriteEffect.compute(before, after, deltas)
+            : WriteEffect.computeWithDetails(before, after, deltas, isDelete, oldestWriteId);
     Operation operation;
     if (mutation.mutation() instanceof Mutation.Revert) {
       operation = Operation.REVERT;
-    } else if (!after.isPresent()) {
+    } else if (isDelete || !after.isPresent()) {
       operation = Operation.DELETE;
     } else {
       operation = before.isPresent() ? Operation.UPDATE : Operation.CREATE;
@@ -166,11 +173,29 @@ public record RecordedWrite(
     return operation != Operation.REVERT && job.equals(author.job());
   }
 
-  /** Returns whether the site had applied {@code other} when it made this write. */
-  boolean hasObserved(RecordedWrite other) {
-    long sequence = other.sequences.get(other.actor);
-    return sequences.get(other.actor) >= sequence
-        || sequences.get(Actor.getSalvageActor(other.actor)) >= sequence;
+  /** Returns the dot that the write's site gave this entry. */
+  Dot getWrittenDot() {
+    return new Dot(actor, sequences.get(actor));
+  }
+
+  /** Returns whether the site had applied {@code dot}, under any name, when it made this write. */
+  boolean hasObserved(Dot dot) {
+    for (int index = 0; index < sequences.size(); index++) {
+      if (sequences.getCounter(index) >= dot.sequence()
+          && Actor.isSameWriter(sequences.getActor(index), dot.actor())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  boolean hasObserved(VersionVector dots) {
+    for (int index = 0; index < dots.size(); index++) {
+      if (!hasObserved(new Dot(dots.getActor(index), dots.getCounter(index)))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Throws {@link MalformedDataException} if a read could not show the write. */
@@ -183,9 +208,14 @@ public record RecordedWrite(
   }
 
   WriteEffect decodeEffect() {
+    return decodeEffect(Integer.MAX_VALUE);
+  }
+
+  /** See {@link WriteEffect#fromBytes}. */
+  WriteEffect decodeEffect(int maxEntryCount) {
     return isEffectOmitted()
-        ? new WriteEffect(List.of(), List.of(), List.of(EntryKey.ROOT_PATH))
-        : WriteEffect.fromBytes(effect, sequences);
+        ? new WriteEffect(List.of(), List.of(), List.of(EntryKey.ROOT_PATH), null)
+        : WriteEffect.fromBytes(effect, sequences, maxEntryCount);
   }
 
   HistoryEntry toEntry(List<FieldChange> changes, List<String> siteNames) {

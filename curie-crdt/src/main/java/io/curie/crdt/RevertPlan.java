@@ -44,20 +44,46 @@ record RevertPlan(
   private static final Mutation DELETE =
       new Mutation.Delete(Requirement.NONE, Mutation.Protection.NONE, Mutation.Rules.VERSION_4);
 
-  record Removal(byte[] key, Dot dot, int ordinal) {}
+  /** The stamp of an added entry that has no former one. */
+  static final Stamp UNTIMED_STAMP = new Stamp(new Dot(Actor.MAX_SITE_COUNT, 1), 0);
 
-  /** For a counter, {@code key} is that of its slot, and {@code value} the amount to assign. */
+  record Removal(byte[] key, Dot dot, int ordinal) {
+    static Removal of(Entry entry) {
+      return new Removal(entry.copyPrefix(entry.keyLength()), entry.getDot(), entry.ordinal());
+    }
+  }
+
+  /**
+   * In format version 4, the {@code key} of a counter was that of its slot, and {@code value} the
+   * amount to assign.
+   */
   record Restoration(byte[] key, byte[] value, Dot dot, long timestampMillis) {
+    static Restoration of(Entry entry) {
+      Stamp stamp = Slot.getSiteStamp(entry);
+      return new Restoration(
+          entry.copyPrefix(entry.keyLength()),
+          entry.readValue().readRaw(entry.valueLength()),
+          stamp.dot(),
+          stamp.timestampMillis());
+    }
+
     boolean isElement() {
       return getKind(this) == EntryKey.ELEMENT;
     }
   }
 
   /**
-   * Adds the floor {@code key}, or if there is an {@code incrementId} the amount {@code value} to
-   * the counter whose path is {@code key}. Increments with one id count once in all sites.
+   * Adds the floor {@code key}, or with the {@code incrementId} of format version 4 the amount
+   * {@code value} to the counter whose path is {@code key}.
    */
-  record CounterEdit(byte[] key, byte[] value, @Nullable Long incrementId) {}
+  record CounterEdit(byte[] key, byte[] value, @Nullable Long incrementId) {
+    static CounterEdit of(Entry floor) {
+      return new CounterEdit(
+          floor.copyPrefix(floor.keyLength()),
+          floor.readValue().readRaw(floor.valueLength()),
+          null);
+    }
+  }
 
   static RevertPlan fromBytes(byte[] bytes) {
     return RevertPlanCodec.decode(new ByteReader(bytes));
@@ -101,11 +127,14 @@ record RevertPlan(
     counterEdits.forEach(edit -> added.add(createEntry(edit, stamp)));
     // With its former time, a restored value is not displayed in place of a concurrent edit.
     Map<Stamp, List<Restoration>> timedRestorations = new TreeMap<>();
+    // A plan of format version 4 adds no Existence.REVERT, and restores elements without a time.
+    boolean keepsEventTimes =
+        restorations.stream().anyMatch(each -> Arrays.equals(each.key(), EntryKey.EXISTENCE_KEY));
     for (Restoration restoration : restorations) {
-      if (restoration.isElement()) {
+      var former = new Stamp(restoration.dot(), restoration.timestampMillis());
+      if (restoration.isElement() && !(keepsEventTimes && former.hasEventTime())) {
         added.add(createEntry(restoration, stamp));
       } else {
-        var former = new Stamp(restoration.dot(), restoration.timestampMillis());
         timedRestorations.computeIfAbsent(former, _ -> new ArrayList<>()).add(restoration);
       }
     }
@@ -153,13 +182,17 @@ record RevertPlan(
 
   private static Entry createEntry(Restoration restoration, Stamp stamp) {
     byte[] key = restoration.key();
-    return getKind(restoration) == EntryKey.COUNTER
-        ? Counters.createAssignment(
-            Arrays.copyOf(key, key.length - 1),
-            new BigInteger(restoration.value()),
-            List.of(),
-            stamp)
-        : Entry.of(key, restoration.value(), stamp);
+    if (getKind(restoration) != EntryKey.COUNTER) {
+      return Entry.of(key, restoration.value(), stamp);
+    }
+    byte[] path = Arrays.copyOf(key, WriteEffect.findPathLength(key));
+    if (key.length == path.length + 1) {
+      return Counters.createAssignment(path, new BigInteger(restoration.value()), List.of(), stamp);
+    }
+    Entry former = Entry.of(key, restoration.value(), stamp);
+    return Counters.isAssignment(former)
+        ? Counters.replaceIncludedFloors(former, Counters.listIncludedFloors(former), stamp)
+        : Subtraction.of(former).toEntry(path, stamp);
   }
 
   private static Entry createEntry(CounterEdit edit, Stamp stamp) {

@@ -2,7 +2,10 @@ package io.curie.crdt;
 
 import io.curie.protocol.FieldPath;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The entries that hold one register, object marker, set element or counter, before and after a
@@ -11,6 +14,17 @@ import java.util.List;
  * @param key their common key, or for a counter its path and kind
  */
 record Slot(byte[] key, int pathLength, List<Entry> before, List<Entry> after) {
+  /** Identifies an entry, even if a rejoin has renamed its dot. */
+  record EntryName(int site, long sequence, long timestampMillis, int ordinal) {
+    static EntryName of(Entry entry) {
+      Dot dot = entry.getDot();
+      return new EntryName(
+          Actor.getSite(dot.actor()),
+          dot.sequence(),
+          entry.stamp().timestampMillis(),
+          entry.ordinal());
+    }
+  }
 
   /** Groups two sorted lists of entries. The result is sorted too. */
   static List<Slot> groupEntries(List<Entry> before, List<Entry> after) {
@@ -51,19 +65,37 @@ record Slot(byte[] key, int pathLength, List<Entry> before, List<Entry> after) {
     return end;
   }
 
-  /** Returns whether two entries of one slot are the same, even if a rejoin has renamed one. */
-  static boolean isSameEntry(Entry first, Entry second) {
-    Dot dot = first.getDot();
-    return dot.sequence() == second.getDot().sequence()
-        && Actor.getSite(dot.actor()) == Actor.getSite(second.getDot().actor())
-        && first.stamp().timestampMillis() == second.stamp().timestampMillis()
-        && first.ordinal() == second.ordinal();
+  /** Returns the stamp of {@code entry} with its site as the actor, which no rejoin changes. */
+  static Stamp getSiteStamp(Entry entry) {
+    Dot dot = entry.getDot();
+    return new Stamp(
+        new Dot(Actor.getSite(dot.actor()), dot.sequence()), entry.stamp().timestampMillis());
   }
 
-  /** Returns the {@code entries} of one slot that {@code others} lacks. */
+  /** Returns the {@code entries} that {@code others} lacks, in linear time. */
   static List<Entry> subtract(List<Entry> entries, List<Entry> others) {
-    return Entries.filter(
-        entries, entry -> others.stream().noneMatch(other -> isSameEntry(entry, other)));
+    if (entries.isEmpty() || others.isEmpty()) {
+      return new ArrayList<>(entries);
+    }
+    Set<EntryName> names = others.stream().map(EntryName::of).collect(Collectors.toSet());
+    return Entries.filter(entries, entry -> !names.contains(EntryName.of(entry)));
+  }
+
+  byte[] getPath() {
+    return Arrays.copyOf(key, pathLength);
+  }
+
+  byte[] getTopLevelPath() {
+    return Arrays.copyOf(key, EntryKey.skipName(key, 0));
+  }
+
+  /** Returns the lengths of the paths of the slot's ancestors, and then of its own. */
+  List<Integer> listPathLengths() {
+    List<Integer> lengths = new ArrayList<>();
+    for (int length = 0; length < pathLength; lengths.add(length)) {
+      length = EntryKey.skipName(key, length);
+    }
+    return lengths;
   }
 
   int getKind() {
@@ -84,19 +116,6 @@ record Slot(byte[] key, int pathLength, List<Entry> before, List<Entry> after) {
 
   List<Entry> listRemoved() {
     return subtract(before, after);
-  }
-
-  /** Returns whether the value of a counter with the sorted {@code entries} has this increment. */
-  boolean isCountedIn(List<Entry> entries) {
-    Entry floor = Counters.createFloor(listAdded().getFirst());
-    return !Counters.listRemainingRun(floor, entries).isEmpty()
-        && entries.stream()
-            .filter(entry -> entry.isTotal() && Counters.isAssignment(entry))
-            .flatMap(assignment -> Counters.listIncludedFloors(assignment).stream())
-            .noneMatch(
-                included ->
-                    Counters.isSameRun(included, floor)
-                        && Counters.getLastSequence(included) >= Counters.getLastSequence(floor));
   }
 
   /** Returns whether the write has only incremented a counter. */

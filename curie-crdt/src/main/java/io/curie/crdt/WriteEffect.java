@@ -3,14 +3,15 @@ package io.curie.crdt;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.FieldChange;
-import io.curie.protocol.FieldPath;
-import io.curie.protocol.Value;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one write did to a record. Logs are replayed through it, so the effect of a logged write
@@ -19,9 +20,34 @@ import java.util.TreeMap;
  * @param before the sorted entries of each changed {@link Slot} before the write
  * @param after those after it
  * @param clearedPrefixes the whole fields and sets that the write has replaced or removed
+ * @param details null in an entry of format version 4
  */
-record WriteEffect(List<Entry> before, List<Entry> after, List<byte[]> clearedPrefixes) {
-  private static final Value EMPTY_OBJECT = new Value.ObjectValue(Map.of());
+record WriteEffect(
+    List<Entry> before,
+    List<Entry> after,
+    List<byte[]> clearedPrefixes,
+    @Nullable Details details) {
+
+  /**
+   * The optional last section of an effect. With it, the changed slots include that of {@link
+   * Existence}, and each delete has the root among its cleared prefixes.
+   *
+   * @param wasMarked whether the record was {@code deleted_concurrently} before the write
+   * @param discardedPaths the fields of which the write has discarded values
+   * @param unchanged the sorted entries of the unchanged slots that give the changed ones their
+   *     meaning: those of the record's existence, of a conflict, and of a replaced object
+   * @param oldestWriteId for a revert, the id of the oldest write of the job that it has read
+   */
+  record Details(
+      boolean wasMarked,
+      List<byte[]> discardedPaths,
+      List<Entry> unchanged,
+      @Nullable String oldestWriteId) {}
+
+  /** Reports an effect with more entries than its reader may hold. */
+  static final class TooManyEntriesException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
 
   /** Compares only the parts of the two records that {@code deltas} name. */
   static WriteEffect compute(CrdtRecord oldRecord, CrdtRecord newRecord, List<Delta> deltas) {
@@ -48,7 +74,7 @@ record WriteEffect(List<Entry> before, List<Entry> after, List<byte[]> clearedPr
     if (!oldRecord.isPresent() || !newRecord.isPresent()) {
       prefixes = new ArrayList<>(List.of(EntryKey.ROOT_PATH));
     }
-    var effect = new WriteEffect(new ArrayList<>(), new ArrayList<>(), clearedPrefixes);
+    var effect = new WriteEffect(new ArrayList<>(), new ArrayList<>(), clearedPrefixes, null);
     for (byte[] prefix : EntryKey.sortPrefixes(prefixes)) {
       for (Slot slot :
           Slot.groupEntries(
@@ -60,6 +86,81 @@ record WriteEffect(List<Entry> before, List<Entry> after, List<byte[]> clearedPr
       }
     }
     return effect;
+  }
+
+  /** Like {@link #compute}, for the writes since format version 5. */
+  static WriteEffect computeWithDetails(
+      CrdtRecord oldRecord,
+      CrdtRecord newRecord,
+      List<Delta> deltas,
+      boolean isDelete,
+      @Nullable String oldestWriteId) {
+    WriteEffect effect = compute(oldRecord, newRecord, deltas);
+    if (isDelete && !effect.isDelete()) {
+      effect.clearedPrefixes.add(EntryKey.ROOT_PATH);
+    }
+    List<byte[]> discardedPaths = new ArrayList<>();
+    for (Delta delta : deltas) {
+      if (delta.hasKind(EntryKey.RESOLUTION)) {
+        Entries.filter(delta.listEntries(), Entry::isResolution)
+            .forEach(entry -> discardedPaths.add(entry.copyPrefix(entry.pathLength())));
+      }
+    }
+    List<byte[]> wholePaths = effect.listWholePaths(oldRecord, newRecord);
+    wholePaths.addAll(discardedPaths);
+    wholePaths.add(EntryKey.EXISTENCE_KEY);
+    List<Entry> unchanged = new ArrayList<>();
+    for (byte[] path : EntryKey.sortPrefixes(wholePaths)) {
+      for (Slot slot :
+          Slot.groupEntries(oldRecord.openReader().list(path), newRecord.openReader().list(path))) {
+        if (!slot.isChanged()) {
+          unchanged.addAll(slot.before());
+        } else if (slot.pathLength() == 0) {
+          effect.before.addAll(0, slot.before());
+          effect.after.addAll(0, slot.after());
+        }
+      }
+    }
+    var details =
+        new Details(
+            oldRecord.isDeletedConcurrently(),
+            EntryKey.sortPrefixes(discardedPaths),
+            unchanged,
+            oldestWriteId);
+    return new WriteEffect(effect.before, effect.after, effect.clearedPrefixes, details);
+  }
+
+  /** Returns the changed fields whose values do not follow from their changed slots. */
+  private List<byte[]> listWholePaths(CrdtRecord oldRecord, CrdtRecord newRecord) {
+    boolean hasConflicts = oldRecord.hasConflicts() || newRecord.hasConflicts();
+    Set<ByteBuffer> visited = new HashSet<>();
+    List<byte[]> paths = new ArrayList<>();
+    for (Slot slot : listSlots()) {
+      if (slot.getKind() == EntryKey.MARKER) {
+        paths.add(slot.getPath());
+      }
+      for (int length : hasConflicts ? slot.listPathLengths() : List.<Integer>of()) {
+        byte[] path = Arrays.copyOf(slot.key(), length);
+        if (visited.add(ByteBuffer.wrap(path))
+            && (spansSlots(oldRecord.openReader(), path)
+                || spansSlots(newRecord.openReader(), path))) {
+          paths.add(path);
+        }
+      }
+    }
+    return paths;
+  }
+
+  /** Returns whether the field at {@code path} has several objects, or values of several types. */
+  private static boolean spansSlots(EntryReader reader, byte[] path) {
+    int markerCount = reader.list(EntryKey.appendKind(path, EntryKey.MARKER)).size();
+    int valueCount = markerCount;
+    for (int kind = markerCount == 0 ? EntryKey.CHILD : EntryKey.ELEMENT;
+        kind <= EntryKey.REGISTER;
+        kind++) {
+      valueCount += reader.findFirst(EntryKey.appendKind(path, kind)) == null ? 0 : 1;
+    }
+    return valueCount > 1;
   }
 
   /** Returns the length of the path with which a key or a prefix of keys starts. */
@@ -84,7 +185,9 @@ record WriteEffect(List<Entry> before, List<Entry> after, List<byte[]> clearedPr
 
   /** Returns the same number on all replicas. */
   long getSizeBytes() {
-    return (long) Fragments.estimateSize(before) + Fragments.estimateSize(after);
+    return (long) Fragments.estimateSize(before)
+        + Fragments.estimateSize(after)
+        + (details == null ? 0 : Fragments.estimateSize(details.unchanged));
   }
 
   /** {@code sequences} must cover the dot of each entry. */
@@ -92,80 +195,88 @@ record WriteEffect(List<Entry> before, List<Entry> after, List<byte[]> clearedPr
     var writer = new ByteWriter((int) getSizeBytes());
     Fragments.encodeList(before, sequences, writer, tables);
     Fragments.encodeList(after, sequences, writer, tables);
-    return writer
-        .writeList(clearedPrefixes, (prefix, output) -> output.writeBytes(prefix))
-        .toByteArray();
+    writer.writeList(clearedPrefixes, (prefix, output) -> output.writeBytes(prefix));
+    if (details != null) {
+      writer.writeBoolean(details.wasMarked);
+      writer.writeList(details.discardedPaths, (path, output) -> output.writeBytes(path));
+      Fragments.encodeList(details.unchanged, sequences, writer, tables);
+      writer.writeNullable(details.oldestWriteId, (id, output) -> output.writeString(id));
+    }
+    return writer.toByteArray();
   }
 
-  static WriteEffect fromBytes(byte[] bytes, VersionVector sequences) {
+  /** Throws {@link TooManyEntriesException} instead of decoding over {@code maxEntryCount}. */
+  static WriteEffect fromBytes(byte[] bytes, VersionVector sequences, int maxEntryCount) {
     var reader = new ByteReader(bytes);
-    return new WriteEffect(
-        Fragments.decodeList(reader, sequences),
-        Fragments.decodeList(reader, sequences),
-        reader.readList(ByteReader::readBytes));
+    List<Entry> before = decodeEntries(reader, sequences, maxEntryCount);
+    List<Entry> after = decodeEntries(reader, sequences, maxEntryCount - before.size());
+    List<byte[]> clearedPrefixes = reader.readList(ByteReader::readBytes);
+    Details details =
+        reader.hasRemaining()
+            ? new Details(
+                reader.readBoolean(),
+                reader.readList(ByteReader::readBytes),
+                decodeEntries(reader, sequences, maxEntryCount - before.size() - after.size()),
+                reader.readNullable(ByteReader::readString))
+            : null;
+    return new WriteEffect(before, after, clearedPrefixes, details);
+  }
+
+  private static List<Entry> decodeEntries(
+      ByteReader reader, VersionVector sequences, int maxEntryCount) {
+    List<Entry> entries = new ArrayList<>();
+    for (int count = reader.readCount(); count > 0; count--) {
+      entries.addAll(Fragments.decodeFragments(List.of(reader.readBytes()), sequences));
+      if (entries.size() > maxEntryCount) {
+        throw new TooManyEntriesException();
+      }
+    }
+    return entries;
   }
 
   List<Slot> listSlots() {
     return Slot.groupEntries(before, after);
   }
 
-  /** Returns one change for each field, but none for an object that has changed members. */
+  boolean isDelete() {
+    return clearedPrefixes.stream().anyMatch(prefix -> prefix.length == 0);
+  }
+
+  /** Returns the record's existence entries, or null if the effect has no {@link #details}. */
+  @Nullable Slot findExistence() {
+    byte[] key = EntryKey.EXISTENCE_KEY;
+    return details == null
+        ? null
+        : new Slot(key, 0, selectWhole(before, key), selectWhole(after, key));
+  }
+
+  /** Returns, by the path of each field of which the write has discarded values, what it kept. */
+  Map<byte[], List<Entry>> listChoices() {
+    Map<byte[], List<Entry>> choices = new TreeMap<>(Arrays::compareUnsigned);
+    if (details != null) {
+      details.discardedPaths.forEach(path -> choices.put(path, selectWhole(after, path)));
+      return choices;
+    }
+    // Format version 4 does not tell a discard from another removal of some of a slot's values.
+    for (Slot slot : listSlots()) {
+      if (slot.getKind() != EntryKey.ELEMENT && slot.listAdded().isEmpty()) {
+        choices.put(slot.getPath(), slot.after());
+      }
+    }
+    return choices;
+  }
+
+  /** Returns the {@code changed} and the unchanged entries that start with {@code prefix}. */
+  private List<Entry> selectWhole(List<Entry> changed, byte[] prefix) {
+    return Entries.merge(
+        Entries.selectPrefix(changed, prefix),
+        details == null ? List.of() : Entries.selectPrefix(details.unchanged, prefix));
+  }
+
+  /** Returns one change for each field; see {@link FieldChanges}. */
   List<FieldChange> listChanges() {
-    List<Slot> slots = listSlots();
-    Map<FieldPath, FieldChange> changes = new TreeMap<>();
-    for (int index = 0; index < slots.size(); index++) {
-      Slot slot = slots.get(index);
-      byte[] members = Arrays.copyOf(slot.key(), slot.pathLength() + 1);
-      members[slot.pathLength()] = EntryKey.CHILD;
-      if (slot.getKind() == EntryKey.MARKER
-          && index + 1 < slots.size()
-          && EntryKey.startsWith(slots.get(index + 1).key(), members)) {
-        continue;
-      }
-      FieldChange change =
-          changes.computeIfAbsent(
-              slot.getField(),
-              field ->
-                  new FieldChange(
-                      field,
-                      new ArrayList<>(),
-                      new ArrayList<>(),
-                      new ArrayList<>(),
-                      new ArrayList<>()));
-      if (slot.getKind() != EntryKey.ELEMENT) {
-        change.before().addAll(listValues(slot.before()));
-        change.after().addAll(listValues(slot.after()));
-      } else if (!slot.listAdded().isEmpty()) {
-        change.added().add(decodeValue(slot.after().getLast()));
-      } else if (slot.after().isEmpty()) {
-        change.removed().add(decodeValue(slot.before().getLast()));
-      }
-    }
-    return List.copyOf(changes.values());
-  }
-
-  /** Returns the distinct values of one slot, the displayed one first. */
-  private static List<Value> listValues(List<Entry> entries) {
-    if (!entries.isEmpty() && entries.getFirst().getKind() == EntryKey.COUNTER) {
-      return Counters.groupValues(entries).stream()
-          .map(group -> Counters.getValue(group.getFirst().entries()))
-          .<Value>map(sum -> new Value.NumberValue(sum.toString()))
-          .toList();
-    }
-    return entries.stream()
-        .sorted(Comparator.comparing(Entry::stamp).reversed())
-        .map(WriteEffect::decodeValue)
-        .distinct()
-        .toList();
-  }
-
-  private static Value decodeValue(Entry entry) {
-    if (entry.valueLength() > 0) {
-      return Value.decode(entry.readValue());
-    }
-    ByteReader term = entry.readKeySuffix();
-    return entry.getKind() == EntryKey.MARKER
-        ? EMPTY_OBJECT
-        : TermCodec.decode(term.readRaw(term.remaining()));
+    byte[] fields = {EntryKey.CHILD};
+    return FieldChanges.list(
+        selectWhole(before, fields), selectWhole(after, fields), details != null);
   }
 }

@@ -2,6 +2,7 @@ package io.curie.crdt;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.crdt.RevertPlanner.StoredWrite;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.HistoryEntry;
@@ -17,7 +18,10 @@ import java.util.TreeMap;
 /** One site's copy of one record with its history. */
 final class HistoryReplica {
   final Replica replica;
-  private final Map<String, RecordedWrite> writesById = new TreeMap<>();
+  private final Map<String, CrdtRecord> rowsById = new TreeMap<>();
+
+  /** Whether the writes get the entries of format version 4. */
+  boolean isVersion4;
 
   HistoryReplica(int site) {
     replica = new Replica(site);
@@ -32,7 +36,7 @@ final class HistoryReplica {
   }
 
   void write(String job, Mutation mutation, ReadContext context) {
-    var recorded = new Mutation.Recorded(new Author("app", null, job), 1, mutation);
+    var recorded = new Mutation.Recorded(new Author("app", null, job), 1, mutation, isVersion4);
     var writer = new ByteWriter();
     MutationCodec.encode(recorded, writer);
     var dot = new Dot(replica.actor, replica.sequences.get(replica.actor) + 1);
@@ -48,14 +52,46 @@ final class HistoryReplica {
       if (delta.isHistory()) {
         CrdtRecord row = RecordedWrite.convertToRow(delta, new RecordBuffer());
         assertThat(row.toBytes()).isEqualTo(CrdtRecord.EMPTY.rewrite(delta).toBytes());
-        RecordedWrite write = RecordedWrite.fromRow(row);
-        writesById.put(write.getId(), write);
+        rowsById.put(RecordedWrite.fromRow(row).getId(), row);
       }
     }
   }
 
   RevertPlanner.Result planRevert(String job) {
-    return RevertPlanner.planRevert("k", replica.record, listWrites(), job, replica.sequences);
+    return planRevert(job, Integer.MAX_VALUE);
+  }
+
+  RevertPlanner.Result planRevert(String job, int maxEntryCount) {
+    List<StoredWrite> writes = rowsById.values().stream().map(StoredWrite::fromRow).toList();
+    return RevertPlanner.planRevert(
+        "k", replica.record, writes, job, replica.sequences, maxEntryCount);
+  }
+
+  boolean hasWriteOf(String job) {
+    return listWrites().stream().anyMatch(write -> write.belongsTo(job));
+  }
+
+  void expireOldestEntries(int count) {
+    List.copyOf(rowsById.keySet()).reversed().subList(0, count).forEach(rowsById::remove);
+  }
+
+  /** Merges the writes of {@code lost} that this site lacks, as the rejoin of a salvage does. */
+  void rejoin(HistoryReplica lost, int salvageActor) {
+    int actor = lost.replica.actor;
+    var fork = new Fork(actor, replica.sequences.get(actor), salvageActor);
+    VersionVector sequences = fork.rename(lost.replica.sequences);
+    RecordDiff diff = Fork.rename(List.of(fork), lost.replica.record, replica.record, Map.of());
+    replica.record = replica.record.join(replica.sequences, diff, sequences);
+    replica.sequences = replica.sequences.max(sequences);
+    replica.clockMillis = Math.max(replica.clockMillis, lost.replica.clockMillis);
+    lost.rowsById.forEach(
+        (id, row) ->
+            rowsById.putIfAbsent(
+                id,
+                CrdtRecord.EMPTY.join(
+                    VersionVector.EMPTY,
+                    Fork.rename(List.of(fork), row, CrdtRecord.EMPTY, Map.of()),
+                    VersionVector.EMPTY)));
   }
 
   RevertResult revert(String job) {
@@ -69,14 +105,14 @@ final class HistoryReplica {
   /** Exchanges all writes with {@code other}, and sets both clocks to the later one. */
   void converge(HistoryReplica other) {
     Replica.converge(replica, other.replica);
-    writesById.putAll(other.writesById);
-    other.writesById.putAll(writesById);
+    rowsById.putAll(other.rowsById);
+    other.rowsById.putAll(rowsById);
     replica.clockMillis = Math.max(replica.clockMillis, other.replica.clockMillis);
     other.replica.clockMillis = replica.clockMillis;
   }
 
   List<RecordedWrite> listWrites() {
-    return List.copyOf(writesById.values());
+    return rowsById.values().stream().map(RecordedWrite::fromRow).toList();
   }
 
   List<HistoryEntry> listEntries(Restriction restriction) {
@@ -85,6 +121,11 @@ final class HistoryReplica {
         .map(write -> access.render(write, Replica.SITE_NAMES))
         .filter(Objects::nonNull)
         .toList();
+  }
+
+  /** Returns the record, or null if it is absent. */
+  RecordBody read() {
+    return replica.record.isPresent() ? replica.read() : null;
   }
 
   /** Returns the displayed fields, or null if the record is absent. */

@@ -29,7 +29,7 @@ final class BatchTableTest implements ReplicaListener {
   private static final RecordKey KEY = RecordKey.of("cases", "case");
   private static final WriteId ATTEMPT = new WriteId(new WriteId.Group(2, 2, 0), 0, 0);
   private static final ApplyResult ACKNOWLEDGED = new ApplyResult.Acknowledged();
-  private static final Mutation MALFORMED_REVERT = new Mutation.Revert(new byte[] {-1}, 1);
+  private static final Mutation MALFORMED_REVERT = new Mutation.Revert(new byte[] {-1}, 1, "id");
 
   private final RecordStore records =
       new RecordStore(new MemoryStorage().openStore(Runnable::run), 1 << 16);

@@ -97,7 +97,7 @@ final class ChangePlannerTest implements ReplicaListener {
     var plan = new byte[(int) Worker.LARGE_INPUT_BYTES];
     Arrays.fill(plan, (byte) -1);
     var id = new WriteId(new WriteId.Group(1, 1, 0), writeCount++, 0);
-    var write = new WriteCommand(KEY, new Mutation.Revert(plan, 1), null, id);
+    var write = new WriteCommand(KEY, new Mutation.Revert(plan, 1, "id"), null, id);
     byte[] entry = new Command.Write(write, 0).toBytes();
     assertThat(state.planCommand(entry, pool, () -> {})).isFalse();
 

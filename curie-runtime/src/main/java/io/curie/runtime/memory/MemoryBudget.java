@@ -118,6 +118,14 @@ public record MemoryBudget(long heapBytes) {
     return getShare(32, 9 * MIB, Long.MAX_VALUE);
   }
 
+  /**
+   * Returns what the plan of a revert may hold of one record's history. It is reserved like a
+   * replica's read, and so runs alone if it exceeds {@link #getReplicaReadBytes}.
+   */
+  public long getRevertPlanBytes() {
+    return getShare(4, 32 * MIB, 512 * MIB);
+  }
+
   /** Bounds the snapshots of the index reads that take more than one step. */
   public MemoryLimit getIndexSnapshotLimit() {
     return MemoryLimit.of(getShare(128, 4 * MIB, Long.MAX_VALUE), 0).withCappedCharges();

@@ -18,9 +18,11 @@ import io.curie.protocol.RevertResult;
 import io.curie.shard.catalog.Catalog;
 import io.curie.shard.catalog.cache.CatalogCache;
 import io.curie.shard.replica.Tokens;
+import io.curie.shard.rpc.CallClient;
 import io.curie.shard.rpc.LeaderWrite;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest;
+import io.curie.shard.rpc.ReplyBudget;
 import io.curie.shard.rpc.Scatter;
 import io.curie.shard.rpc.SiteClient;
 import java.time.Duration;
@@ -47,6 +49,7 @@ public final class JobRevert {
   private final Tokens tokens;
   private final RevertJob request;
   private final WriteGuard guard;
+  private final ReplyBudget.Reservation reservation;
   private final Consumer<Response> callback;
   private final byte[] cursorScope;
   private final long planningDeadlineNanos;
@@ -68,10 +71,11 @@ public final class JobRevert {
     if (table.historyDays() == 0) {
       throw table.createHistoryError();
     }
-    this.siteClient = siteClient;
+    this.siteClient = siteClient.forClient(callback);
     this.tokens = tokens;
     this.request = request;
-    this.callback = callback;
+    reservation = siteClient.replies().createReservation();
+    this.callback = reservation.releaseBefore(callback);
     guard = new WriteGuard(catalogs, table, callback);
     planningDeadlineNanos = siteClient.getDeadlineNanos(PLANNING_TIME);
     cursorScope =
@@ -110,6 +114,11 @@ public final class JobRevert {
             /* isOnlyKey= */ false,
             request.limit() - plans.size()),
         reply -> {
+          Failure overload = reservation.tryAdd(reply.sizeBytes());
+          if (overload != null) {
+            callback.accept(overload);
+            return;
+          }
           plans.addAll(reply.results());
           plannedBytes += reply.sizeBytes();
           lastKey = reply.lastKey();
@@ -137,6 +146,10 @@ public final class JobRevert {
     Mutation mutation = plan.mutation();
     if (mutation == null || request.isDryRun()) {
       finishStep();
+      return;
+    }
+    if (siteClient.isCancelled().getAsBoolean()) {
+      failRecord(index, CallClient.CANCELLED);
       return;
     }
     ReplicaRequest.PartitionKey key =
@@ -177,7 +190,10 @@ public final class JobRevert {
         new ReplicaRequest.PlanReverts(
             key.partition(), request.table(), request.job(), key.key(), /* isOnlyKey= */ true, 1),
         reply -> {
-          if (reply.results().isEmpty()) {
+          Failure overload = reservation.tryAdd(reply.sizeBytes());
+          if (overload != null) {
+            failRecord(index, overload);
+          } else if (reply.results().isEmpty()) {
             failRecord(
                 index, new Failure(ErrorCode.NOT_FOUND, "the history was erased or has expired"));
           } else {

@@ -7,9 +7,12 @@ import io.curie.crdt.RecordKey;
 import io.curie.crdt.RecordedWrite;
 import io.curie.crdt.Restriction;
 import io.curie.crdt.RevertPlanner;
+import io.curie.crdt.RevertPlanner.StoredWrite;
+import io.curie.crdt.RevertPlannerResultCodec;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.Partition;
 import io.curie.partition.history.HistoryIndex;
+import io.curie.protocol.ByteWriter;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.HistoryEntry;
 import io.curie.records.HistoryRows;
@@ -192,14 +195,19 @@ public record HistoryExecutor(
     long nowMillis = environment.clock().getWallMillis();
     StoreSnapshot snapshot = store.openSnapshot();
     call.addCleanup(snapshot::close);
-    call.readOffThread(() -> planRecords(snapshot, request, sequences, nowMillis), call);
+    int maxEntryCount =
+        (int)
+            (environment.tuning().getMemory().getRevertPlanBytes() / RevertPlanner.BYTES_PER_ENTRY);
+    call.readOffThread(
+        () -> planRecords(snapshot, request, sequences, nowMillis, maxEntryCount), call);
   }
 
   private static ReplicaReply planRecords(
       StoreReader reader,
       ReplicaRequest.PlanReverts request,
       VersionVector sequences,
-      long nowMillis) {
+      long nowMillis,
+      int maxEntryCount) {
     int partition = request.partition();
     var index = new HistoryIndex(partition);
     List<RevertPlanner.Result> results = new ArrayList<>();
@@ -212,7 +220,7 @@ public record HistoryExecutor(
       if (key == null) {
         break;
       }
-      List<RecordedWrite> history = new ArrayList<>();
+      List<StoredWrite> history = new ArrayList<>();
       long sizeBytes = 0;
       String lastId = "";
       try (StoreCursor cursor = HistoryRows.openCursor(reader, partition, key, null)) {
@@ -220,30 +228,39 @@ public record HistoryExecutor(
             && sizeBytes < MAX_REVERT_BYTES
             && cursor.next()) {
           CrdtRecord row = HistoryRows.decodeRow(cursor.getValue());
-          RecordedWrite write = RecordedWrite.fromRow(row);
+          var stored = StoredWrite.fromRow(row);
           sizeBytes += row.getSizeBytes();
-          lastId = write.getId();
-          if (isApplied(row, sequences) && write.getExpiryMillis() > nowMillis) {
-            history.add(write);
+          lastId = stored.write().getId();
+          if (isApplied(row, sequences)) {
+            history.add(stored);
           }
         }
       }
       totalBytes += sizeBytes;
       boolean isTruncated =
           history.size() == MAX_REVERT_WRITE_COUNT || sizeBytes >= MAX_REVERT_BYTES;
+      List<RecordedWrite> jobWrites =
+          history.stream()
+              .map(StoredWrite::write)
+              .filter(write -> write.belongsTo(request.job()))
+              .toList();
       if (isTruncated && index.hasOlderWrite(reader, key, request.job(), lastId)) {
         results.add(
             RevertPlanner.refuse(
                 key.getKey(),
                 "the record has over %d writes or %d bytes of history since the job's first write"
                     .formatted(MAX_REVERT_WRITE_COUNT, MAX_REVERT_BYTES)));
-      } else if (history.stream().anyMatch(write -> write.belongsTo(request.job()))) {
+      } else if (jobWrites.stream().anyMatch(write -> write.getExpiryMillis() <= nowMillis)) {
+        results.add(RevertPlanner.refuseExpired(key.getKey()));
+      } else if (!jobWrites.isEmpty()) {
         CrdtRecord record = RecordStore.read(reader, partition, key);
         results.add(
-            RevertPlanner.planRevert(key.getKey(), record, history, request.job(), sequences));
+            RevertPlanner.planRevert(
+                key.getKey(), record, history, request.job(), sequences, maxEntryCount));
       }
     }
-    return new ReplicaReply.Reverts(results, key, totalBytes);
+    var encoded = new ByteWriter().writeList(results, RevertPlannerResultCodec::encode);
+    return new ReplicaReply.Reverts(results, key, encoded.size());
   }
 
   private static ReplicaReply createUnreadable(int partition) {

@@ -17,8 +17,6 @@ public record ReadDemands(ReplyLimits limits) {
   /** A page of a history, its last row with the old and new values, and their decoded form. */
   private static final long HISTORY_BYTES = 4 * RECORD_BYTES;
 
-  private static final long REVERT_BYTES = 32 << 20;
-
   public Demand estimateDemand(ReplicaRequest request) {
     return switch (request) {
       case ReplicaRequest.Restricted restricted -> estimateDemand(restricted.request());
@@ -33,7 +31,8 @@ public record ReadDemands(ReplyLimits limits) {
               ? Demand.NONE
               : estimateSliceDemand(read.getClass(), read.partitions());
       case ReplicaRequest.ReadHistoryRows read -> new Demand(read.getClass(), HISTORY_BYTES);
-      case ReplicaRequest.PlanReverts plan -> new Demand(plan.getClass(), REVERT_BYTES);
+      case ReplicaRequest.PlanReverts plan ->
+          new Demand(plan.getClass(), limits.memory().getRevertPlanBytes());
       // Each row has its stored record, its result, and the bodies of both.
       case ReplicaRequest.PreviewImports preview ->
           new Demand(preview.getClass(), 4 * estimateRecordBytes(preview.rows().size()));

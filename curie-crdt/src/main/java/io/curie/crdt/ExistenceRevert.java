@@ -1,0 +1,104 @@
+package io.curie.crdt;
+
+import io.curie.crdt.JobHistory.Change;
+import io.curie.crdt.JobHistory.Role;
+import io.curie.crdt.JobHistory.Step;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Computes a record's {@link Existence} entries as they would be without a job. They decide whether
+ * it is present without a field, and whether it is marked {@code deleted_concurrently}.
+ */
+final class ExistenceRevert {
+  private static final Slot NO_ENTRIES = new Slot(EntryKey.EXISTENCE_KEY, 0, List.of(), List.of());
+
+  private final JobHistory history;
+  private final List<Step> foreignUpdates;
+  private final Map<Step, Boolean> isAdoptedByAuthor = new HashMap<>();
+  private final List<Entry> removals;
+  private final List<Entry> remaining;
+  private boolean hadCreation;
+  private boolean hadOtherEntry;
+
+  /** Plans the slot whose entries in the record are {@code current}. */
+  ExistenceRevert(JobHistory history, List<Entry> current) {
+    this.history = history;
+    foreignUpdates =
+        history.listSteps(Role.FOREIGN).stream()
+            .filter(step -> !step.isDelete && !step.hasAdded(Existence.CREATION))
+            .toList();
+    removals = Entries.filter(current, this::isJobEntry);
+    remaining = Slot.subtract(current, removals);
+    remaining.removeIf(Existence::isRevert);
+    List<Step> steps = new ArrayList<>(history.listSteps(Role.JOB));
+    steps.addAll(history.listSteps(Role.REVERT));
+    for (Step step : steps) {
+      Slot slot = step.existence == null ? NO_ENTRIES : step.existence;
+      if ((step.isDelete || slot.isChanged()) && !history.isBlocked(new Change(step, slot))) {
+        addRemovedEntries(step, slot);
+      }
+    }
+  }
+
+  List<Entry> listRemovals() {
+    return removals;
+  }
+
+  boolean needsCreation() {
+    return hadCreation
+        && remaining.stream().noneMatch(entry -> Existence.of(entry) == Existence.CREATION);
+  }
+
+  boolean needsPresence() {
+    return hadOtherEntry && !hadCreation && remaining.isEmpty();
+  }
+
+  private void addRemovedEntries(Step step, Slot slot) {
+    if (step.existence == null) {
+      hadCreation |= step.role == Role.JOB && hasDeletedForeignRecord(step);
+      return;
+    }
+    // The tombstone of a delete also voids the confirmations that it has not observed.
+    List<Entry> removed = step.isDelete ? slot.before() : slot.listRemoved();
+    boolean wasConfirmed = !step.wasMarked && slot.before().stream().noneMatch(this::isJobEntry);
+    for (Entry entry : Entries.filter(removed, each -> !isJobEntry(each))) {
+      switch (Existence.of(entry)) {
+        case CREATION -> hadCreation = true;
+        case CONFIRMATION, FIELD_CONFIRMATION -> {
+          hadCreation |= wasConfirmed;
+          hadOtherEntry = true;
+        }
+        case PRESENCE -> hadOtherEntry = true;
+        case REVERT -> {}
+      }
+    }
+  }
+
+  /** An entry of format version 4 has no existence entries, so its record counts as unmarked. */
+  private boolean hasDeletedForeignRecord(Step delete) {
+    return delete.hasRemovedForeignValue
+        || history.listSteps(Role.JOB).stream()
+            .noneMatch(step -> step.hasAdded(Existence.CREATION) && delete.hasObserved(step));
+  }
+
+  private boolean isJobEntry(Entry entry) {
+    Step author = history.findAuthor(entry);
+    return author != null
+        && author.role == Role.JOB
+        && !isAdoptedByAuthor.computeIfAbsent(author, this::isAdopted);
+  }
+
+  /** The job's creation stays after a foreign update, and its confirmation after a foreign keep. */
+  private boolean isAdopted(Step author) {
+    return foreignUpdates.stream()
+        .filter(update -> update.hasObserved(author))
+        .anyMatch(
+            update ->
+                author.hasAdded(Existence.CREATION)
+                    || (author.hasAdded(Existence.CONFIRMATION)
+                        && update.hasAdded(Existence.PRESENCE)));
+  }
+}

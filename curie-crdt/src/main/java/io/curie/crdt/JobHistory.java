@@ -1,0 +1,382 @@
+package io.curie.crdt;
+
+import io.curie.crdt.RevertPlanner.StoredWrite;
+import io.curie.crdt.Slot.EntryName;
+import io.curie.protocol.HistoryEntry.Operation;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One record's history, as the revert of one job needs it: which entries are the job's, and in
+ * which slots a foreign write blocks the job's. A write is foreign unless it is the job's, or a
+ * revert of the job. An entry that no write of the history explains counts as a foreign write too.
+ */
+final class JobHistory {
+  enum Role {
+    JOB,
+    REVERT,
+    FOREIGN
+  }
+
+  /** One write of the history. It is compared by identity. */
+  static final class Step {
+    final RecordedWrite write;
+    final Role role;
+
+    /** The write's actor, or the one to which a rejoin has given it. */
+    final int presentActor;
+
+    boolean isDelete;
+    boolean wasMarked;
+    boolean hasRemovedForeignValue;
+
+    /** Null in an entry of format version 4. */
+    @Nullable Slot existence;
+
+    private Step(StoredWrite stored, Role role) {
+      write = stored.write();
+      presentActor = stored.dot().actor();
+      this.role = role;
+    }
+
+    boolean hasObserved(Step other) {
+      return write.hasObserved(other.write.getWrittenDot());
+    }
+
+    /** Returns whether the write has added an existence entry of {@code kind}. */
+    boolean hasAdded(Existence kind) {
+      return existence == null
+          ? kind == Existence.CREATION && write.operation() == Operation.CREATE
+          : existence.listAdded().stream().anyMatch(entry -> Existence.of(entry) == kind);
+    }
+  }
+
+  /** What {@code step} did to {@code slot}. */
+  record Change(Step step, Slot slot) {}
+
+  private final CrdtRecord record;
+
+  /** The oldest first, without the foreign writes that precede all of the job's. */
+  private final List<Step> steps = new ArrayList<>();
+
+  /** For each slot that the job has changed, all changes of the {@link #steps}. */
+  private final NavigableMap<byte[], List<Change>> changesBySlot =
+      new TreeMap<>(Arrays::compareUnsigned);
+
+  /** The paths of the top-level fields that the job has changed. */
+  private final Set<byte[]> fields = new TreeSet<>(Arrays::compareUnsigned);
+
+  private final Map<EntryName, Step> authors = new HashMap<>();
+  private final Map<EntryName, Optional<Step>> version4Creators = new HashMap<>();
+  private final Set<EntryName> removedNames = new HashSet<>();
+
+  /** The job's values that a foreign discard has chosen. */
+  private final Set<EntryName> chosenNames = new HashSet<>();
+
+  /** By slot, what the job or its reverts left there, and a write without an entry has removed. */
+  private final Map<ByteBuffer, List<Entry>> lostEntries = new HashMap<>();
+
+  private final Set<String> revertedIds = new HashSet<>();
+  private final LaterEdits laterEdits = new LaterEdits();
+
+  /** What all of the job's writes have observed. */
+  private final VersionVector commonSequences;
+
+  private int remainingEntryCount;
+
+  /**
+   * Decodes {@code writes}, which are sorted from the newest.
+   *
+   * @throws WriteEffect.TooManyEntriesException if it would hold over {@code maxEntryCount} entries
+   */
+  JobHistory(CrdtRecord record, List<StoredWrite> writes, String job, int maxEntryCount) {
+    this.record = record;
+    remainingEntryCount = maxEntryCount;
+    commonSequences =
+        writes.stream()
+            .map(StoredWrite::write)
+            .filter(write -> write.belongsTo(job))
+            .map(RecordedWrite::sequences)
+            .reduce(VersionVector::min)
+            .orElse(VersionVector.EMPTY);
+    for (StoredWrite stored : writes.reversed()) {
+      Role role = getRole(stored.write(), job);
+      if (role == Role.JOB || !stored.write().getWrittenDot().isCoveredBy(commonSequences)) {
+        steps.add(new Step(stored, role));
+      }
+    }
+    // The job's writes decide which fields of the others matter.
+    for (Role role : Role.values()) {
+      listSteps(role).forEach(this::addStep);
+    }
+    addRecreations();
+    addUnexplainedEntries();
+    findLostEntries();
+  }
+
+  private static Role getRole(RecordedWrite write, String job) {
+    if (write.belongsTo(job)) {
+      return Role.JOB;
+    }
+    return job.equals(write.author().job()) && !write.isEffectOmitted()
+        ? Role.REVERT
+        : Role.FOREIGN;
+  }
+
+  List<Step> listSteps(Role role) {
+    return steps.stream().filter(step -> step.role == role).toList();
+  }
+
+  /** Returns the id of the job's oldest write that each of its reverts has read. */
+  Set<String> listRevertedIds() {
+    return revertedIds;
+  }
+
+  /** Returns, for each slot of a field that the job has changed, the changes of all writers. */
+  NavigableMap<byte[], List<Change>> getChangesBySlot() {
+    return changesBySlot;
+  }
+
+  /** Returns the write that has added {@code entry}, or null if the job's had all observed it. */
+  @Nullable Step findAuthor(Entry entry) {
+    Step author = authors.get(EntryName.of(entry));
+    return author != null || entry.pathLength() > 0
+        ? author
+        : version4Creators
+            .computeIfAbsent(EntryName.of(entry), _ -> findVersion4Creator(entry))
+            .orElse(null);
+  }
+
+  /** Returns whether the revert must remove {@code entry} of a field, and must never restore it. */
+  boolean isJobEntry(Entry entry) {
+    Step author = findAuthor(entry);
+    return author != null && author.role == Role.JOB && !chosenNames.contains(EntryName.of(entry));
+  }
+
+  /**
+   * Returns whether a foreign write keeps the revert from restoring what {@code change} removed.
+   */
+  boolean isBlocked(Change change) {
+    Step step = change.step;
+    return laterEdits.affectsSlot(change.slot, step.write)
+        || precedesLoss(step, change.slot)
+        || (step.existence == null
+            ? !record.isPresent() && steps.stream().noneMatch(JobHistory::mayRemoveRecord)
+            : precedesLoss(step, step.existence));
+  }
+
+  private static boolean mayRemoveRecord(Step step) {
+    return step.isDelete || step.write.operation() == Operation.DELETE;
+  }
+
+  private boolean precedesLoss(Step step, Slot slot) {
+    List<Entry> lost = lostEntries.getOrDefault(ByteBuffer.wrap(slot.key()), List.of());
+    return !lost.isEmpty()
+        && (Slot.subtract(lost, slot.after()).size() < lost.size()
+            || lost.stream().anyMatch(entry -> !step.write.hasObserved(entry.getDot())));
+  }
+
+  private void addStep(Step step) {
+    WriteEffect effect = step.write.decodeEffect(remainingEntryCount);
+    Dot dot = step.write.getWrittenDot();
+    step.isDelete = effect.isDelete();
+    step.wasMarked = effect.details() != null && effect.details().wasMarked();
+    step.existence = effect.findExistence();
+    if (step.role == Role.REVERT
+        && effect.details() != null
+        && effect.details().oldestWriteId() != null) {
+      revertedIds.add(effect.details().oldestWriteId());
+    }
+    for (Slot slot : effect.listSlots()) {
+      if (step.role == Role.JOB && slot.pathLength() > 0) {
+        fields.add(slot.getTopLevelPath());
+        changesBySlot.computeIfAbsent(slot.key(), _ -> new ArrayList<>(1));
+      }
+      if (slot.pathLength() == 0 || fields.contains(slot.getTopLevelPath())) {
+        addChange(new Change(step, slot));
+      }
+    }
+    if (step.role == Role.FOREIGN) {
+      effect.clearedPrefixes().stream()
+          .filter(prefix -> prefix.length == 0 || fields.contains(getTopLevelPath(prefix)))
+          .forEach(prefix -> laterEdits.addReplacement(prefix, dot));
+      effect.listChoices().forEach(this::addChoice);
+    }
+  }
+
+  private static byte[] getTopLevelPath(byte[] prefix) {
+    return Arrays.copyOf(prefix, EntryKey.skipName(prefix, 0));
+  }
+
+  private void addChange(Change change) {
+    Step step = change.step;
+    Slot slot = change.slot;
+    remainingEntryCount -= slot.before().size() + slot.after().size();
+    for (Entry entry : slot.listAdded()) {
+      // The removal of a discard can also reveal an entry of another write.
+      if (entry.getDot().actor() == step.write.actor()) {
+        authors.putIfAbsent(EntryName.of(entry), step);
+      }
+    }
+    // Only an entry that the job or a revert has left can be lost.
+    for (Entry entry : slot.listRemoved()) {
+      step.hasRemovedForeignValue |=
+          slot.pathLength() > 0 && !entry.isFloor() && !isJobEntry(entry);
+      if (slot.pathLength() == 0
+          || step.role == Role.FOREIGN
+          || !entry.getDot().isCoveredBy(commonSequences)
+          || authors.containsKey(EntryName.of(entry))) {
+        removedNames.add(EntryName.of(entry));
+      }
+    }
+    List<Change> changes = changesBySlot.get(slot.key());
+    if (changes != null) {
+      changes.add(change);
+    }
+    if (step.role == Role.FOREIGN) {
+      laterEdits.addChange(slot, step.write.getWrittenDot(), isMerged(change));
+    }
+  }
+
+  /** The revert of another job takes only that job's part out of a counter or an existence slot. */
+  private static boolean isMerged(Change change) {
+    Slot slot = change.slot;
+    boolean isRevert = change.step.write.operation() == Operation.REVERT;
+    return slot.isIncrement()
+        || (isRevert && (slot.getKind() == EntryKey.COUNTER || slot.pathLength() == 0));
+  }
+
+  /** The job's value stays if it is the only one that a discard has kept of the field at path. */
+  private void addChoice(byte[] path, List<Entry> kept) {
+    List<Entry> values = Entries.filter(kept, entry -> !entry.isFloor());
+    List<Entry> own = Entries.filter(values, this::isJobEntry);
+    boolean isWholeValue = own.stream().anyMatch(entry -> entry.pathLength() == path.length);
+    boolean isAssignment = own.stream().anyMatch(Counters::isAssignment);
+    boolean hasRival =
+        values.stream()
+            .filter(entry -> !isJobEntry(entry))
+            .filter(entry -> !isWholeValue || entry.pathLength() == path.length)
+            .anyMatch(
+                entry ->
+                    !isAssignment
+                        || entry.getKind() != EntryKey.COUNTER
+                        || Counters.isAssignment(entry));
+    if (!hasRival) {
+      own.forEach(entry -> chosenNames.add(EntryName.of(entry)));
+    }
+  }
+
+  /** Nothing that precedes the job's delete belongs in a record that was created after it. */
+  private void addRecreations() {
+    List<Step> deletes = listSteps(Role.JOB).stream().filter(JobHistory::mayRemoveRecord).toList();
+    for (Step step : listSteps(Role.FOREIGN)) {
+      if (step.hasAdded(Existence.CREATION) && deletes.stream().anyMatch(step::hasObserved)) {
+        laterEdits.addReplacement(EntryKey.ROOT_PATH, step.write.getWrittenDot());
+      }
+    }
+  }
+
+  /** Finds the writes whose entries the history lacks, as while it was turned off. */
+  private void addUnexplainedEntries() {
+    record.openReader().list(EntryKey.EXISTENCE_KEY).forEach(this::addIfUnexplained);
+    for (byte[] field : fields) {
+      var _ =
+          record
+              .openReader()
+              .scan(
+                  field,
+                  entry -> {
+                    if (entry.startsWith(field)) {
+                      addIfUnexplained(entry);
+                    }
+                    return entry.startsWith(field);
+                  });
+    }
+    for (Step step : steps) {
+      if (step.existence != null) {
+        step.existence.before().forEach(this::addIfUnexplained);
+      }
+    }
+    for (List<Change> changes : changesBySlot.values()) {
+      changes.forEach(change -> change.slot.before().forEach(this::addIfUnexplained));
+    }
+  }
+
+  private void addIfUnexplained(Entry entry) {
+    if (entry.isFloor()
+        || entry.getDot().isCoveredBy(commonSequences)
+        || findAuthor(entry) != null) {
+      return;
+    }
+    if (--remainingEntryCount < 0) {
+      throw new WriteEffect.TooManyEntriesException();
+    }
+    var slot = new Slot(Slot.getKey(entry), entry.pathLength(), List.of(), List.of(entry));
+    laterEdits.addChange(slot, entry.getDot(), slot.isIncrement());
+    if (entry.pathLength() == 0 && Existence.of(entry) == Existence.CREATION) {
+      laterEdits.addReplacement(EntryKey.ROOT_PATH, entry.getDot());
+    }
+  }
+
+  private void findLostEntries() {
+    List<Entry> creations = new ArrayList<>();
+    for (Step step : steps) {
+      if (step.role != Role.FOREIGN && step.existence != null) {
+        creations.addAll(
+            Entries.filter(
+                step.existence.after(), entry -> Existence.of(entry) == Existence.CREATION));
+      }
+    }
+    addLostEntries(EntryKey.EXISTENCE_KEY, creations);
+    changesBySlot.forEach(
+        (key, changes) ->
+            addLostEntries(
+                key,
+                changes.stream()
+                    .filter(change -> change.step.role != Role.FOREIGN)
+                    .flatMap(change -> change.slot.listAdded().stream())
+                    .filter(
+                        entry ->
+                            entry.getKind() != EntryKey.COUNTER || Counters.isAssignment(entry))
+                    .toList()));
+  }
+
+  private void addLostEntries(byte[] key, List<Entry> left) {
+    List<Entry> lost = Entries.filter(left, entry -> !removedNames.contains(EntryName.of(entry)));
+    if (!lost.isEmpty()) {
+      lost = Slot.subtract(lost, record.openReader().list(key));
+    }
+    if (!lost.isEmpty()) {
+      Map<EntryName, Entry> distinct = new HashMap<>();
+      lost.forEach(entry -> distinct.put(EntryName.of(entry), entry));
+      lostEntries.put(ByteBuffer.wrap(key), List.copyOf(distinct.values()));
+    }
+  }
+
+  /** Such an entry omits the existence entries, so the site's next write must have added one. */
+  private Optional<Step> findVersion4Creator(Entry existence) {
+    Dot dot = existence.getDot();
+    return steps.stream()
+        .filter(step -> Actor.isSameWriter(step.write.actor(), dot.actor()))
+        .filter(step -> step.write.getWrittenDot().sequence() > dot.sequence())
+        .min(Comparator.comparingLong(step -> step.write.getWrittenDot().sequence()))
+        .filter(step -> step.existence == null && Existence.of(existence) == Existence.CREATION)
+        .filter(
+            step ->
+                step.write.operation() == Operation.CREATE
+                    || (step.write.operation() == Operation.REVERT
+                        && step.write.timeMillis() == existence.stamp().timestampMillis()));
+  }
+}

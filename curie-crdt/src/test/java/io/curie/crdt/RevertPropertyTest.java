@@ -1,0 +1,458 @@
+package io.curie.crdt;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.crdt.Mutation.Protection;
+import io.curie.crdt.RevertModel.Kind;
+import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.FieldChange;
+import io.curie.protocol.FieldEdit;
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.RecordBody;
+import io.curie.protocol.RecordBody.Candidate;
+import io.curie.protocol.RecordContent;
+import io.curie.protocol.RecordImport;
+import io.curie.protocol.Requirement;
+import io.curie.protocol.RevertResult;
+import io.curie.protocol.TypedValue;
+import io.curie.protocol.Update;
+import io.curie.protocol.Value;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+/** Random histories in three sites, with old contexts, racing plans and repeated reverts. */
+final class RevertPropertyTest {
+  private static final String JOB = "job";
+  private static final int SITE_COUNT = 3;
+
+  /** The sites of one seed. A failure prints their {@link #trace}. */
+  private static final class Cluster {
+    final Random random;
+    final RandomMutations mutations;
+    final List<HistoryReplica> sites = new ArrayList<>();
+    final List<List<ReadContext>> contexts = new ArrayList<>();
+    final List<String> trace = new ArrayList<>();
+    final Map<Integer, Mutation> racingPlans = new HashMap<>();
+    final List<RecordContent> contents = new ArrayList<>();
+
+    Cluster(long seed) {
+      random = new Random(seed * 0x9E3779B97F4A7C15L);
+      mutations = new RandomMutations(random, /* isLarge= */ false);
+      for (int site = 0; site < SITE_COUNT; site++) {
+        sites.add(new HistoryReplica(site));
+        contexts.add(new ArrayList<>());
+      }
+    }
+
+    /** Returns whether the write has changed the record. */
+    boolean tryWrite(int site, String job, Mutation mutation, ReadContext context) {
+      HistoryReplica replica = sites.get(site);
+      int count = replica.listWrites().size();
+      // Of two values with one time, the site of the dot decides, and a revert gives a new dot.
+      replica.replica.clockMillis = 1000L * random.nextInt(20) + trace.size();
+      try {
+        replica.write(job, mutation, context);
+      } catch (CurieException e) {
+        assertThat(e.getCode())
+            .isIn(
+                ErrorCode.TYPE_MISMATCH, ErrorCode.PRECONDITION_FAILED, ErrorCode.INVALID_REQUEST);
+        return false;
+      }
+      trace.add(
+          "site=%d job=%s context=%s %s -> %s"
+              .formatted(
+                  site,
+                  job,
+                  context == null ? null : context.getFrontier(),
+                  replica.listEntries(Restriction.NONE).stream()
+                      .limit(1)
+                      .map(e -> e.operation() + " " + e.changes())
+                      .toList(),
+                  describe(replica.read())));
+      return replica.listWrites().size() > count;
+    }
+
+    /** Writes any type, with any context, or else discards or imports. */
+    void writeRandomly(int site, String job) {
+      HistoryReplica replica = sites.get(site);
+      RecordBody body = replica.read();
+      List<ReadContext> reads = contexts.get(site);
+      if (body != null) {
+        reads.add(replica.replica.getContext());
+        contents.add(replica.replica.record.toContent());
+      }
+      if (body != null && !body.conflicts().isEmpty() && random.nextInt(3) == 0) {
+        FieldPath path = choose(List.copyOf(new TreeMap<>(body.conflicts()).keySet()));
+        List<String> ids = List.of(choose(body.conflicts().get(path)).id());
+        Update discard = Update.builder().discard(path, ids).context(new byte[0]).build();
+        tryWrite(site, job, Mutation.of(discard), reads.getLast());
+      } else if (!contents.isEmpty() && random.nextInt(15) == 0) {
+        var row = new RecordImport(RecordImport.Mode.REPLACE, choose(contents), List.of(), null);
+        tryWrite(site, job, new Mutation.Import(row, Protection.NONE, null), null);
+      } else {
+        ReadContext context = reads.isEmpty() || random.nextInt(3) > 0 ? null : choose(reads);
+        tryWrite(site, job, mutations.createMutation(), context);
+      }
+    }
+
+    <T> T choose(List<T> values) {
+      return values.get(random.nextInt(values.size()));
+    }
+
+    void converge(int first, int second) {
+      sites.get(first).converge(sites.get(second));
+      trace.add("converge " + first + " " + second);
+    }
+
+    void convergeAll() {
+      converge(0, 1);
+      converge(1, 2);
+      converge(0, 1);
+    }
+
+    /** Makes a plan, or applies the one that the site has made earlier. */
+    void advanceRevert(int site) {
+      Mutation plan = racingPlans.remove(site);
+      if (plan == null && sites.get(site).hasWriteOf(JOB)) {
+        plan = sites.get(site).planRevert(JOB).mutation();
+        if (plan != null && random.nextBoolean()) {
+          racingPlans.put(site, plan);
+          trace.add("plan " + site);
+          return;
+        }
+      }
+      if (plan != null) {
+        tryWrite(site, JOB, plan, null);
+      }
+    }
+
+    /** Reverts in one or two sites, and checks that a repetition changes nothing. */
+    RevertResult revertFinally() {
+      convergeAll();
+      if (!sites.getFirst().hasWriteOf(JOB)) {
+        return new RevertResult("k", List.of(), false, List.of(), null);
+      }
+      RevertResult result = sites.getFirst().revert(JOB);
+      trace.add("final revert " + result + " -> " + describe(sites.getFirst().read()));
+      assertThat(result.failure()).isNull();
+      if (random.nextBoolean()) {
+        sites.get(1).revert(JOB);
+      }
+      convergeAll();
+      assertThat(sites.getLast().planRevert(JOB).mutation()).as("repetition").isNull();
+      return result;
+    }
+  }
+
+  /** Reports the shortest history that fails. */
+  private static void runClusters(int seedCount, Consumer<Cluster> test) {
+    List<AssertionError> failures = new ArrayList<>();
+    Seeds.runEach(
+        seedCount,
+        seed -> {
+          var cluster = new Cluster(seed);
+          try {
+            test.accept(cluster);
+          } catch (AssertionError | RuntimeException e) {
+            failures.add(
+                new AssertionError("seed=" + seed + "\n" + String.join("\n", cluster.trace), e));
+          }
+        });
+    if (!failures.isEmpty()) {
+      throw new AssertionError(
+          failures.size() + " seeds failed",
+          Collections.min(failures, Comparator.comparing(error -> error.toString().length())));
+    }
+  }
+
+  /** Omits what names dots, and the order of a conflict. */
+  private static List<Object> describe(RecordBody body) {
+    if (body == null) {
+      return List.of();
+    }
+    Map<FieldPath, Set<Value>> conflicts = new TreeMap<>();
+    body.conflicts()
+        .forEach(
+            (path, values) ->
+                conflicts.put(
+                    path, values.stream().map(Candidate::value).collect(Collectors.toSet())));
+    return List.of(body.fields(), conflicts, body.deletedConcurrently());
+  }
+
+  @Test
+  void restoresAnyFormerRecordAfterAnyJob() {
+    runClusters(
+        4000,
+        cluster -> {
+          Random random = cluster.random;
+          for (int count = random.nextInt(10); count > 0; count--) {
+            cluster.writeRandomly(random.nextInt(SITE_COUNT), null);
+            if (random.nextInt(3) == 0) {
+              cluster.converge(random.nextInt(SITE_COUNT), random.nextInt(SITE_COUNT));
+            }
+          }
+          cluster.convergeAll();
+          List<Object> expected = describe(cluster.sites.getFirst().read());
+          for (int count = 1 + random.nextInt(12); count > 0; count--) {
+            int site = random.nextInt(SITE_COUNT);
+            switch (random.nextInt(5)) {
+              case 0 -> cluster.converge(site, random.nextInt(SITE_COUNT));
+              case 1 -> cluster.advanceRevert(site);
+              default -> cluster.writeRandomly(site, JOB);
+            }
+          }
+
+          RevertResult result = cluster.revertFinally();
+
+          assertThat(describe(cluster.sites.getLast().read())).isEqualTo(expected);
+          assertThat(result.keptFields()).isEmpty();
+        });
+  }
+
+  @Test
+  void isIdempotentAmongAnyForeignWrites() {
+    runClusters(
+        3000,
+        cluster -> {
+          Random random = cluster.random;
+          for (int count = 2 + random.nextInt(20); count > 0; count--) {
+            int site = random.nextInt(SITE_COUNT);
+            switch (random.nextInt(7)) {
+              case 0, 1 -> cluster.converge(site, random.nextInt(SITE_COUNT));
+              case 2 -> cluster.advanceRevert(site);
+              default -> cluster.writeRandomly(site, random.nextBoolean() ? JOB : null);
+            }
+          }
+          cluster.revertFinally();
+        });
+  }
+
+  @Test
+  void matchesTheModel() {
+    runClusters(6000, cluster -> new ModelRun(cluster).checkRevert(/* isRejoined= */ false));
+  }
+
+  @Test
+  void matchesTheModelAfterARejoin() {
+    runClusters(3000, cluster -> new ModelRun(cluster).checkRevert(/* isRejoined= */ true));
+  }
+
+  /** Edits a register, an element or a counter, in the sites and in a {@link RevertModel}. */
+  private static final class ModelRun {
+    private record Read(ReadContext context, BitSet observed) {}
+
+    private final Cluster cluster;
+    private final Random random;
+    private final RevertModel model = new RevertModel();
+    private final List<BitSet> received = new ArrayList<>();
+    private final List<List<Read>> reads = new ArrayList<>();
+    private final String slot;
+    private int valueCount;
+
+    ModelRun(Cluster cluster) {
+      this.cluster = cluster;
+      random = cluster.random;
+      slot = cluster.choose(List.of("register", "set", "counter", "counter", "counter"));
+      for (int site = 0; site < SITE_COUNT; site++) {
+        received.add(new BitSet());
+        reads.add(new ArrayList<>());
+      }
+    }
+
+    void checkRevert(boolean isRejoined) {
+      cluster.sites.getFirst().update(null, Update.builder().set("name", "Ada"));
+      convergeAll();
+      runSteps(/* hasForeignResets= */ true);
+      if (isRejoined) {
+        converge(0, 1);
+        for (int count = random.nextInt(6); count > 0; count--) {
+          write(random.nextInt(SITE_COUNT), random.nextBoolean(), /* mayReset= */ true);
+        }
+        rejoinLastSite();
+      } else {
+        convergeAll();
+        // A restored value stays beside a foreign reset that is concurrent with its revert.
+        runSteps(/* hasForeignResets= */ false);
+      }
+
+      cluster.revertFinally();
+
+      assertThat(listValues(cluster.sites.getFirst().read())).isEqualTo(model.listValues(slot));
+    }
+
+    private void rejoinLastSite() {
+      HistoryReplica lost = cluster.sites.getLast();
+      converge(0, 1);
+      cluster.sites.getFirst().rejoin(lost, Actor.getSalvageActor(lost.replica.actor));
+      cluster.sites.set(SITE_COUNT - 1, new HistoryReplica(SITE_COUNT));
+      cluster.trace.add("rejoin -> " + describe(cluster.sites.getFirst().read()));
+    }
+
+    private void runSteps(boolean hasForeignResets) {
+      for (int count = random.nextInt(14); count > 0; count--) {
+        int site = random.nextInt(SITE_COUNT);
+        int choice = random.nextInt(8);
+        if (choice < 2) {
+          converge(site, random.nextInt(SITE_COUNT));
+        } else if (choice < 4 && !hasForeignResets) {
+          cluster.advanceRevert(site);
+        } else {
+          boolean isJob = random.nextBoolean();
+          write(site, isJob, isJob || hasForeignResets);
+        }
+      }
+    }
+
+    private void converge(int first, int second) {
+      cluster.converge(first, second);
+      received.get(first).or(received.get(second));
+      received.get(second).or(received.get(first));
+    }
+
+    private void convergeAll() {
+      converge(0, 1);
+      converge(1, 2);
+      converge(0, 1);
+    }
+
+    private void write(int site, boolean isJob, boolean mayReset) {
+      var known = (BitSet) received.get(site).clone();
+      reads.get(site).add(new Read(cluster.sites.get(site).replica.getContext(), known));
+      Read read =
+          random.nextBoolean() ? reads.get(site).getLast() : cluster.choose(reads.get(site));
+      boolean isIncrement = slot.equals("counter") && (!mayReset || random.nextBoolean());
+      if (!isIncrement && !mayReset) {
+        return;
+      }
+      Kind kind =
+          isIncrement ? Kind.INCREMENT : random.nextInt(3) == 0 ? Kind.REMOVE : Kind.REPLACE;
+      long value = slot.equals("set") ? 1 : 1L << valueCount++;
+      var edit =
+          new Mutation.Edit(createEdits(kind, value), false, Requirement.NONE, Protection.TYPES);
+      if (cluster.tryWrite(site, isJob ? JOB : null, edit, read.context)) {
+        var write = new RevertModel.Write(slot, kind, value, isJob, known, read.observed);
+        received.get(site).set(model.addWrite(write));
+      }
+    }
+
+    private List<FieldEdit> createEdits(Kind kind, long value) {
+      Update.Builder update = Update.builder();
+      if (kind == Kind.REPLACE && slot.equals("counter")) {
+        var number = new TypedValue(TypedValue.Type.COUNTER, Value.of(value));
+        return List.of(new FieldEdit.Put(FieldPath.of(slot), number, /* isConcurrent= */ false));
+      }
+      return (switch (kind) {
+            case INCREMENT -> update.increment(slot, value);
+            case REPLACE -> slot.equals("set") ? update.add(slot, value) : update.set(slot, value);
+            case REMOVE -> slot.equals("set") ? update.remove(slot, value) : update.unset(slot);
+          })
+          .build()
+          .edits();
+    }
+
+    private Set<Long> listValues(RecordBody body) {
+      Set<Long> numbers = new HashSet<>();
+      for (Value value : readValues(body, FieldPath.of(slot))) {
+        Value number = slot.equals("set") ? value.asList().getFirst() : value;
+        numbers.add(Long.valueOf(((Value.NumberValue) number).text()));
+      }
+      return numbers;
+    }
+  }
+
+  @Test
+  void entryHasTheValuesOfTheReadsBeforeAndAfterItsWrite() {
+    runClusters(
+        2500,
+        cluster -> {
+          for (int count = 0; count < 14; count++) {
+            int site = cluster.random.nextInt(SITE_COUNT);
+            cluster.converge(site, cluster.random.nextInt(SITE_COUNT));
+            HistoryReplica replica = cluster.sites.get(site);
+            RecordBody before = replica.read();
+            int writeCount = replica.listWrites().size();
+            cluster.writeRandomly(site, null);
+            if (replica.listWrites().size() > writeCount) {
+              List<FieldChange> changes =
+                  replica.listEntries(Restriction.NONE).getFirst().changes();
+              checkChanges(changes, before, replica.read());
+            }
+          }
+        });
+  }
+
+  private static void checkChanges(List<FieldChange> changes, RecordBody before, RecordBody after) {
+    Map<FieldPath, FieldChange> changesByField = new HashMap<>();
+    changes.forEach(change -> changesByField.put(change.field(), change));
+    Set<FieldPath> paths = new HashSet<>(changesByField.keySet());
+    for (RecordBody body : new RecordBody[] {before, after}) {
+      if (body != null) {
+        addLeafPaths(List.of(), body.fields(), paths);
+        paths.addAll(body.conflicts().keySet());
+      }
+    }
+    for (FieldPath path : paths) {
+      List<Value> former = readValues(before, path);
+      List<Value> present = readValues(after, path);
+      FieldChange change = changesByField.get(path);
+      if (former.size() > 1 || present.size() > 1) {
+        assertThat(change == null ? present : change.before()).as("%s", path).isEqualTo(former);
+        assertThat(change == null ? former : change.after()).as("%s", path).isEqualTo(present);
+      } else if (change == null) {
+        assertThat(omitObjects(former)).as("%s", path).isEqualTo(omitObjects(present));
+      } else {
+        checkSide(change.before(), former);
+        checkSide(change.after(), present);
+      }
+    }
+  }
+
+  /** Outside a conflict, an entry lists an object by its members, and a set by its elements. */
+  private static void checkSide(List<Value> listed, List<Value> read) {
+    if (!listed.isEmpty()
+        || omitObjects(read).stream().anyMatch(value -> !(value instanceof Value.ArrayValue))) {
+      assertThat(listed).isEqualTo(read);
+    }
+  }
+
+  private static List<Value> omitObjects(List<Value> values) {
+    return values.stream().filter(value -> !(value instanceof Value.ObjectValue)).toList();
+  }
+
+  private static void addLeafPaths(List<String> names, Value value, Set<FieldPath> paths) {
+    if (!(value instanceof Value.ObjectValue object)) {
+      paths.add(new FieldPath(names));
+      return;
+    }
+    object
+        .members()
+        .forEach(
+            (name, member) -> {
+              List<String> memberNames = new ArrayList<>(names);
+              memberNames.add(name);
+              addLeafPaths(memberNames, member, paths);
+            });
+  }
+
+  /** Returns the values of a field, the displayed one first. */
+  private static List<Value> readValues(RecordBody body, FieldPath path) {
+    if (body != null && body.conflicts().containsKey(path)) {
+      return body.conflicts().get(path).stream().map(Candidate::value).toList();
+    }
+    Value value = body == null ? null : body.fields().get(path);
+    return value == null ? List.of() : List.of(value);
+  }
+}
