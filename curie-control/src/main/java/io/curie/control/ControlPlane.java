@@ -400,6 +400,7 @@ public final class ControlPlane implements EpochService {
     coordinatorClient.reportGroups(
         services.reconciler().advanceMoves(),
         services.reconciler().listLaggingNodes(),
+        services.host().listNodesBeyondLog(),
         services.host().hasDiskSpace(),
         services.reconciler().hasRecoveringReplica());
     services.leaderBalancer().measureLoad();

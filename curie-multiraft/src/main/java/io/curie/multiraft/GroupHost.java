@@ -30,6 +30,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +52,6 @@ public final class GroupHost {
   private static final int TAKEOVER_INTERVAL_TICKS = 100;
 
   private final Environment environment;
-  private final Store store;
   private final WorkScheduler work;
   private final StateMachineFactory factory;
   private final ShardLog log;
@@ -59,6 +59,7 @@ public final class GroupHost {
   private final SharedRounds sharedRounds;
   private final ReplicaDriver driver;
   private final DelayProbe delayProbe;
+  private final SpoolSpace spoolSpace;
   private final SnapshotSenders snapshotSenders;
   private final SnapshotReceivers snapshotReceivers;
   private final Map<Integer, GroupReplica<?>> replicasById = new HashMap<>();
@@ -90,7 +91,6 @@ public final class GroupHost {
       StateMachineFactory factory,
       LongSupplier expiredReadTag) {
     this.environment = environment;
-    this.store = store;
     this.work = work;
     this.factory = factory;
     this.log = new ShardLog(environment, log, store);
@@ -98,7 +98,8 @@ public final class GroupHost {
     sharedRounds = new SharedRounds(peers, expiredReadTag);
     driver = new ReplicaDriver(environment, work, this.log, sharedRounds, this::flush);
     delayProbe = new DelayProbe(environment.clock(), this.log);
-    snapshotSenders = new SnapshotSenders(environment, store, work);
+    spoolSpace = new SpoolSpace(environment, store, this.log);
+    snapshotSenders = new SnapshotSenders(environment, store, work, spoolSpace, replicasById::size);
     snapshotReceivers = new SnapshotReceivers(environment, this.log, driver);
   }
 
@@ -115,7 +116,7 @@ public final class GroupHost {
     boolean isCopy =
         !log.state.replicas.isEmpty() && isCopiedAfter.test(log.state.lineage.getStartMillis());
     log.startGeneration(false, 0);
-    LogSpool.deleteAll(store);
+    spoolSpace.deleteAbandonedChunks();
     for (int groupId : log.state.unclearedGroups) {
       GroupReplica<?> replica =
           newReplica(groupId, new StoredReplica(ReplicaState.createEmpty(0), 0));
@@ -378,6 +379,25 @@ public final class GroupHost {
     return peers.listRecoveringNodes();
   }
 
+  /** Returns the voters of the groups led here that need or receive a spool or a snapshot. */
+  public List<Integer> listNodesBeyondLog() {
+    Set<Integer> nodes = new TreeSet<>();
+    for (GroupReplica<?> replica : replicas) {
+      Leader leader = replica.raft.getLeader();
+      for (int node : replica.getLatestMembership().voters()) {
+        if (leader != null && snapshotSenders.isBeyondLog(replica, leader, node)) {
+          nodes.add(node);
+        }
+      }
+    }
+    return List.copyOf(nodes);
+  }
+
+  /** Returns whether the local replica of a group is sending a spool or a snapshot. */
+  public boolean isSendingTransfer(int groupId) {
+    return snapshotSenders.isSending(requireNonNull(replicasById.get(groupId)));
+  }
+
   /**
    * Returns whether the logs of {@code node} may contradict this shard's; see {@link
    * LineageExchange}.
@@ -583,6 +603,7 @@ public final class GroupHost {
     long retainedLogBytes = environment.tuning().retainedLogBytes();
     isApplyLagging = sumApplicableBytes() > retainedLogBytes;
     LogRetention.compactLogs(replicas, snapshotSenders, retainedLogBytes);
+    snapshotSenders.enforceSpoolBound();
     if (!isClearing && !unclearedReplicas.isEmpty()) {
       isClearing = true;
       work.submitUntilDone(

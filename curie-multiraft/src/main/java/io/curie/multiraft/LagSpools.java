@@ -3,12 +3,11 @@ package io.curie.multiraft;
 import io.curie.raft.RaftLog;
 import io.curie.runtime.Tuning;
 import io.curie.storage.Store;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,13 +18,15 @@ final class LagSpools {
   private static final int MAX_CHUNK_COUNT_PER_TICK = 4;
 
   private final Store store;
+  private final SpoolSpace space;
   private final Tuning tuning;
   private final Map<GroupReplica<?>, LogSpool> spools = new LinkedHashMap<>();
 
   /** The replicas that have dropped entries which a member lacks, so that no spool can help it. */
   private final Set<GroupReplica<?>> incompleteReplicas = new HashSet<>();
 
-  LagSpools(Store store, Tuning tuning) {
+  LagSpools(Store store, SpoolSpace space, Tuning tuning) {
+    this.space = space;
     this.store = store;
     this.tuning = tuning;
   }
@@ -59,25 +60,19 @@ final class LagSpools {
     if (isCompacting || fullChunkCount > 0) {
       spools
           .computeIfAbsent(
-              replica, _ -> new LogSpool(store, replica, log.getBaseIndex(), tuning.chunkBytes()))
+              replica,
+              _ -> new LogSpool(store, space, replica, log.getBaseIndex(), tuning.chunkBytes()))
           .append(
               endIndex,
               isCompacting
                   ? Integer.MAX_VALUE
                   : (int) Math.min(fullChunkCount, MAX_CHUNK_COUNT_PER_TICK));
-      enforceBudget();
     }
   }
 
-  private void enforceBudget() {
-    while (spools.values().stream().mapToLong(LogSpool::getSizeBytes).sum()
-        > tuning.spooledLogBytes()) {
-      dropSpool(
-          Collections.max(
-                  spools.entrySet(),
-                  Comparator.comparingLong(entry -> entry.getValue().getSizeBytes()))
-              .getKey());
-    }
+  /** Returns a copy of the spools, by the replica that leads. */
+  Map<GroupReplica<?>, LogSpool> copySpools() {
+    return new LinkedHashMap<>(spools);
   }
 
   /** Deletes the spool of a leadership that has ended, or whose members no longer need it. */
@@ -97,12 +92,14 @@ final class LagSpools {
   }
 
   /**
-   * Hands over the spool if it has all compacted entries after {@code resumeIndex}, and otherwise
-   * deletes it and returns null.
+   * Hands over the spool if it has all compacted entries after {@code resumeIndex} and a snapshot
+   * of about {@code stateBytes} is no better. Otherwise it deletes the spool and returns null.
    */
-  @Nullable LogSpool takeSpool(GroupReplica<?> replica, long resumeIndex) {
+  @Nullable LogSpool takeSpool(GroupReplica<?> replica, long resumeIndex, LongSupplier stateBytes) {
     LogSpool spool = spools.get(replica);
-    if (spool != null && spool.getStartIndex() <= resumeIndex) {
+    if (spool != null
+        && spool.getStartIndex() <= resumeIndex
+        && !space.isSnapshotSmaller(spool, stateBytes.getAsLong())) {
       return spools.remove(replica);
     }
     dropSpool(replica);

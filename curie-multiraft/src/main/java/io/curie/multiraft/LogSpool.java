@@ -24,9 +24,10 @@ import java.util.function.Consumer;
  * RaftMessage.Append}. No row outlives its process.
  */
 final class LogSpool {
-  private static final byte KEY_TAG = 'l';
+  static final byte KEY_TAG = 'l';
 
   private final Store store;
+  private final SpoolSpace space;
   private final GroupReplica<?> replica;
   private final long term;
   private final int chunkBytes;
@@ -41,18 +42,15 @@ final class LogSpool {
   /**
    * Creates an empty spool of the entries after {@code startIndex} of the leader {@code replica}.
    */
-  LogSpool(Store store, GroupReplica<?> replica, long startIndex, int chunkBytes) {
+  LogSpool(
+      Store store, SpoolSpace space, GroupReplica<?> replica, long startIndex, int chunkBytes) {
+    this.space = space;
     this.store = store;
     this.replica = replica;
     this.chunkBytes = chunkBytes;
     term = replica.getTerm();
     this.startIndex = startIndex;
     lastIndex = startIndex;
-  }
-
-  /** Deletes the rows that an earlier process has left. */
-  static void deleteAll(Store store) {
-    store.deletePrefix(StoreTable.METADATA, new byte[] {KEY_TAG});
   }
 
   long getStartIndex() {
@@ -106,6 +104,7 @@ final class LogSpool {
             term, previousIndex, previousTerm, entries, lastIndex, 0, null, /* isDurable= */ false),
         writer);
     sizeBytes += writer.size();
+    space.recordWrite(writer.size());
     unreadChunkSizes.add(writer.size());
     store.put(StoreTable.METADATA, getKey(writeCount++), writer.toByteArray());
     return true;
@@ -113,7 +112,8 @@ final class LogSpool {
 
   /**
    * Passes the next chunks to {@code callback}: at most {@code maxCount}, and no further one after
-   * {@code maxBytes}. Once closed, it passes none.
+   * {@code maxBytes}. It deletes them, because the sender keeps what it may have to repeat. Once
+   * closed, it passes none.
    */
   void readChunks(int maxCount, long maxBytes, Consumer<List<byte[]>> callback) {
     List<byte[]> keys = new ArrayList<>();
@@ -124,16 +124,25 @@ final class LogSpool {
     store.prefetch(
         StoreTable.METADATA,
         keys,
-        () -> callback.accept(isClosed ? List.of() : keys.stream().map(this::getChunk).toList()));
+        () -> callback.accept(isClosed ? List.of() : keys.stream().map(this::takeChunk).toList()));
   }
 
   void close() {
     isClosed = true;
     store.deleteRange(StoreTable.METADATA, getKey(0), getKey(writeCount));
+    recordDeletion(sizeBytes);
   }
 
-  private byte[] getChunk(byte[] key) {
-    return requireNonNull(store.get(StoreTable.METADATA, key));
+  private byte[] takeChunk(byte[] key) {
+    byte[] chunk = requireNonNull(store.get(StoreTable.METADATA, key));
+    store.delete(StoreTable.METADATA, key);
+    recordDeletion(chunk.length);
+    return chunk;
+  }
+
+  private void recordDeletion(long deletedBytes) {
+    sizeBytes -= deletedBytes;
+    space.recordDeletion(deletedBytes);
   }
 
   private byte[] getKey(long sequence) {

@@ -211,6 +211,10 @@ final class ShardLog {
     return log.hasSpace() && !store.isOutOfSpace();
   }
 
+  long getSpareBytes() {
+    return log.getSpareBytes();
+  }
+
   /** Returns whether followers should accept no entries, so that {@link #hasSpace} stays true. */
   boolean isSyncLagging() {
     return log.getEndPosition() - log.getDurablePosition() > maxUnsyncedBytes / 3;

@@ -9,9 +9,11 @@ import io.curie.runtime.Address;
 import io.curie.runtime.Environment;
 import io.curie.runtime.work.WorkScheduler;
 import io.curie.storage.Store;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,12 +31,49 @@ final class SnapshotSenders {
   private final WorkScheduler work;
   private final Map<GroupReplica<?>, SnapshotSender> senders = new LinkedHashMap<>();
   private final LagSpools lagSpools;
+  private final SpoolSpace space;
+  private final IntSupplier replicaCount;
 
-  SnapshotSenders(Environment environment, Store store, WorkScheduler work) {
+  SnapshotSenders(
+      Environment environment,
+      Store store,
+      WorkScheduler work,
+      SpoolSpace space,
+      IntSupplier replicaCount) {
     this.store = store;
     this.work = work;
     this.environment = environment;
-    lagSpools = new LagSpools(store, environment.tuning());
+    this.space = space;
+    this.replicaCount = replicaCount;
+    lagSpools = new LagSpools(store, space, environment.tuning());
+  }
+
+  /**
+   * Deletes the largest spools until the rest fit their {@link SpoolSpace}, and ends their
+   * transfers. The oldest transfer goes last, so that concurrent ones cannot keep ending each
+   * other.
+   */
+  void enforceSpoolBound() {
+    while (space.isExceeded()) {
+      Map<GroupReplica<?>, LogSpool> spools = lagSpools.copySpools();
+      senders.entrySet().stream()
+          .skip(1)
+          .forEach(entry -> spools.put(entry.getKey(), entry.getValue().getSpool()));
+      cancel(
+          spools.entrySet().stream()
+              .filter(entry -> entry.getValue().getSizeBytes() > 0)
+              .max(Comparator.comparingLong(entry -> entry.getValue().getSizeBytes()))
+              .<GroupReplica<?>>map(Map.Entry::getKey)
+              .orElseGet(() -> senders.keySet().iterator().next()));
+    }
+    space.reclaimIfDue();
+  }
+
+  /** Returns whether the leader {@code replica} no longer has in memory what {@code node} lacks. */
+  boolean isBeyondLog(GroupReplica<?> replica, Leader leader, int node) {
+    SnapshotSender sender = senders.get(replica);
+    return leader.needsSnapshot(node)
+        || (sender != null && sender.node == node && !sender.isIdle());
   }
 
   boolean isSending(GroupReplica<?> replica) {
@@ -142,13 +181,20 @@ final class SnapshotSenders {
     Address destination = environment.address().withNode(node);
     Consumer<GroupMessage> channel = message -> environment.network().send(destination, message);
     var id = new TransferId(replica.getId(), replica.getTerm(), tickCount);
-    LogSpool lagSpool = lagSpools.takeSpool(replica, leader.getResumeIndex(node));
+    LogSpool lagSpool =
+        lagSpools.takeSpool(
+            replica,
+            leader.getResumeIndex(node),
+            () -> space.estimateDataBytes() / replicaCount.getAsInt());
     if (lagSpool != null) {
       LOGGER.debug("Sending the spooled entries of group={} to {}", replica.getId(), destination);
       var chunks = new SnapshotChunks(store, work, /* source= */ null, lagSpool);
       senders.put(
           replica,
           new SnapshotSender(new GroupMessage.SpoolOffer(id), node, leader, chunks, channel));
+      return;
+    }
+    if (space.isDeletionPending()) {
       return;
     }
     LOGGER.debug("Sending a snapshot of group={} to {}", replica.getId(), destination);
@@ -170,7 +216,11 @@ final class SnapshotSenders {
                 work,
                 replica.openSnapshot(),
                 new LogSpool(
-                    store, replica, offer.prefix().index(), environment.tuning().chunkBytes())),
+                    store,
+                    space,
+                    replica,
+                    offer.prefix().index(),
+                    environment.tuning().chunkBytes())),
             channel));
   }
 }

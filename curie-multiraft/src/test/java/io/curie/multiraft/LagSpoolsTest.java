@@ -3,6 +3,7 @@ package io.curie.multiraft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.protocol.ByteWriter;
+import io.curie.storage.Store;
 import io.curie.storage.StoreTable;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -122,15 +123,81 @@ final class LagSpoolsTest {
     third.start();
   }
 
+  @Test
+  void spoolOfASlowTransferStaysWithinTheBound() {
+    third.crash();
+    writeCommands(MISSED_COMMAND_COUNT);
+    third.isBackgroundPaused = true;
+    third.start();
+
+    for (int round = 0; round < 12; round++) {
+      writeCommands(MISSED_COMMAND_COUNT);
+      cluster.runFor(100);
+      assertThat(measureSpooledBytes(first)).isLessThanOrEqualTo(SPOOLED_LOG_BYTES);
+    }
+
+    assertThat(first.host.listNodesBeyondLog()).containsExactly(third.id);
+    third.isBackgroundPaused = false;
+    cluster.runUntil(5_000, cluster::isConverged);
+    assertThat(first.host.listNodesBeyondLog()).isEmpty();
+  }
+
+  @Test
+  void spoolLeavesRoomForItsCompaction() {
+    first.disk.setSpareBytes(SPOOLED_LOG_BYTES / 16);
+    third.crash();
+    writeCommands(MISSED_COMMAND_COUNT);
+    cluster.runFor(100);
+
+    assertThat(measureSpooledBytes(first)).isLessThanOrEqualTo(SPOOLED_LOG_BYTES / 16);
+    third.start();
+  }
+
+  @Test
+  void snapshotReplacesASpoolThatIsLarger() {
+    third.crash();
+    writeCommands(3 * MISSED_COMMAND_COUNT);
+    assertThat(hasSpooledChunks(first)).isTrue();
+    third.start();
+    assertThat(countSnapshots(third)).isEqualTo(1);
+  }
+
+  @Test
+  void deletedSpoolLeavesTheFiles() {
+    third.crash();
+    writeCommands(MISSED_COMMAND_COUNT);
+    int compactionCount = first.storage.getCompactionCount();
+
+    first.setDiskNearlyFull(true);
+    cluster.runFor(2_000);
+
+    assertThat(measureSpooledBytes(first.storage.copy().openStore(Runnable::run))).isZero();
+    assertThat(first.storage.getCompactionCount()).isGreaterThan(compactionCount);
+    first.setDiskNearlyFull(false);
+    third.start();
+  }
+
+  private static long measureSpooledBytes(TestNode node) {
+    return measureSpooledBytes(node.store);
+  }
+
+  private static long measureSpooledBytes(Store store) {
+    long sizeBytes = 0;
+    try (var cursor = store.openPrefixCursor(StoreTable.METADATA, new byte[] {'l'})) {
+      while (cursor.next()) {
+        sizeBytes += cursor.getValue().length;
+      }
+    }
+    return sizeBytes;
+  }
+
   private int countSnapshots(TestNode node) {
     cluster.runUntil(5_000, cluster::isConverged);
     return node.stateMachines.get(GROUP).installCount;
   }
 
   private static boolean hasSpooledChunks(TestNode node) {
-    try (var cursor = node.store.openPrefixCursor(StoreTable.METADATA, new byte[] {'l'})) {
-      return cursor.next();
-    }
+    return measureSpooledBytes(node) > 0;
   }
 
   private void writeCommands(int commandCount) {

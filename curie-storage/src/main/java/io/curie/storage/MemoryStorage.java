@@ -17,6 +17,7 @@ public final class MemoryStorage {
   private MemoryTables tables = new MemoryTables();
   private @Nullable MemoryEngine openEngine;
   private boolean isFull;
+  private int compactionCount;
   private boolean isReadSlow;
   private long readRowCount;
   private LongConsumer checkpointObserver = _ -> {};
@@ -63,6 +64,11 @@ public final class MemoryStorage {
   /** Simulates data beyond the memory; see {@link Store#isInMemory}. */
   public void setReadSlow(boolean isReadSlow) {
     this.isReadSlow = isReadSlow;
+  }
+
+  /** Returns how many compactions the stores have requested. */
+  public int getCompactionCount() {
+    return compactionCount;
   }
 
   private final class CountingCursor implements StoreCursor {
@@ -171,6 +177,7 @@ public final class MemoryStorage {
     @Override
     public void compact(
         StoreTable table, byte[] from, byte @Nullable [] toExclusive, Runnable onCompacted) {
+      compactionCount++;
       executeUnlessCrashed(onCompacted);
     }
 

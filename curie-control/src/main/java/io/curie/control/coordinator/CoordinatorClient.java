@@ -28,6 +28,7 @@ public final class CoordinatorClient {
 
   private List<Integer> movedGroups = List.of();
   private List<Integer> laggingNodeIds = List.of();
+  private List<Integer> beyondLogNodeIds = List.of();
   private List<Integer> divergedNodeIds = List.of();
   private List<Address> relayedPeers = List.of();
   private boolean isDiskFull;
@@ -123,10 +124,12 @@ public final class CoordinatorClient {
   public void reportGroups(
       List<Integer> newMovedGroups,
       List<Integer> newLaggingNodeIds,
+      List<Integer> newBeyondLogNodeIds,
       boolean hasDiskSpace,
       boolean hasRecoveringReplica) {
     movedGroups = newMovedGroups;
     laggingNodeIds = newLaggingNodeIds;
+    beyondLogNodeIds = newBeyondLogNodeIds;
     isDiskFull = !hasDiskSpace;
     isRecovering = hasRecoveringReplica;
     if (!movedGroups.isEmpty()
@@ -182,6 +185,7 @@ public final class CoordinatorClient {
               List.copyOf(unsentProgress.values()),
               movedGroups,
               laggingNodeIds,
+              beyondLogNodeIds,
               divergedNodeIds,
               relayedPeers,
               isDiskFull,

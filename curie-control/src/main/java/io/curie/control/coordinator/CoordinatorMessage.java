@@ -55,6 +55,7 @@ public sealed interface CoordinatorMessage extends ControlMessage {
    *
    * @param movedGroups the groups whose move, as listed in {@code layoutVersion}, is complete
    * @param laggingNodeIds the voters that do not keep up in some group that the shard leads
+   * @param beyondLogNodeIds those of them that need or receive a spool or a snapshot
    * @param divergedNodeIds the nodes whose logs may contradict its own
    * @param relayedPeers the shards that it reaches only through a relay
    * @param isRecovering whether a replica is being refilled, other than the new one of a move
@@ -69,6 +70,7 @@ public sealed interface CoordinatorMessage extends ControlMessage {
       List<PartitionProgress> progress,
       List<@Signed Integer> movedGroups,
       List<@Signed Integer> laggingNodeIds,
+      List<Integer> beyondLogNodeIds,
       List<Integer> divergedNodeIds,
       List<Address> relayedPeers,
       boolean isDiskFull,

@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Which nodes of the local site respond, and which one leads each partition. */
@@ -93,17 +94,25 @@ final class NodeTracker {
 
   /** Returns the nodes from which a shard that is up has diverged. */
   List<Integer> listDivergedNodes(SiteLayout layout) {
+    return listReportedNodes(layout, ShardReport::divergedNodeIds);
+  }
+
+  /** Returns the nodes that are refilled, or too far behind to follow their leaders' logs. */
+  Set<Integer> listRecoveringNodes(SiteLayout layout) {
+    Set<Integer> nodeIds = listNodes(layout, ShardReport::isRecovering);
+    nodeIds.addAll(listReportedNodes(layout, ShardReport::beyondLogNodeIds));
+    return nodeIds;
+  }
+
+  private List<Integer> listReportedNodes(
+      SiteLayout layout, Function<ShardReport, List<Integer>> nodeIds) {
     List<Address> shards = listShards(layout);
     shards.removeAll(listDownShards(layout));
     return shards.stream()
         .map(lastReports::get)
         .filter(Objects::nonNull)
-        .flatMap(report -> report.divergedNodeIds().stream())
+        .flatMap(report -> nodeIds.apply(report).stream())
         .toList();
-  }
-
-  Set<Integer> listRecoveringNodes(SiteLayout layout) {
-    return listNodes(layout, ShardReport::isRecovering);
   }
 
   /**

@@ -77,7 +77,11 @@ public final class LeaderBalancer {
   /** Transfers {@code partition} to {@code nodeId} if that is its preferred, caught-up replica. */
   public void grantLeadership(int partition, int nodeId) {
     Group<?> group = host.getGroup(partition);
-    if (group != null && group.isLeader() && getPreferredNode(partition) == nodeId) {
+    // A new leader would start the transfer again.
+    if (group != null
+        && group.isLeader()
+        && getPreferredNode(partition) == nodeId
+        && !host.isSendingTransfer(partition)) {
       group.transferLeadership(nodeId);
     }
   }

@@ -51,7 +51,12 @@ public interface Disk {
   void deleteFile(String name);
 
   /** Returns whether the file system has more free space than the reserve. */
-  boolean hasFreeSpace();
+  default boolean hasFreeSpace() {
+    return getSpareBytes() > 0;
+  }
+
+  /** Returns the free space beyond the reserve, or 0. */
+  long getSpareBytes();
 
   /** Returns whether more than half of the reserve is free. */
   boolean hasReserve();

@@ -159,8 +159,8 @@ public final class FileDisk implements Disk, AutoCloseable {
   }
 
   @Override
-  public boolean hasFreeSpace() {
-    return getUsableBytes() > reserveBytes;
+  public long getSpareBytes() {
+    return Math.max(0, getUsableBytes() - reserveBytes);
   }
 
   @Override

@@ -40,6 +40,7 @@ public final class MemoryDisk implements Disk {
   private int crashCount;
   private boolean isFull;
   private boolean isNearlyFull;
+  private long spareBytes = Long.MAX_VALUE;
 
   /** Creates an empty disk. An operation completes when {@code completionExecutor} runs it. */
   public MemoryDisk(Executor completionExecutor) {
@@ -149,6 +150,11 @@ public final class MemoryDisk implements Disk {
     this.isNearlyFull = isNearlyFull;
   }
 
+  /** Sets the {@link #getSpareBytes} of a disk that is not full. */
+  public void setSpareBytes(long spareBytes) {
+    this.spareBytes = spareBytes;
+  }
+
   @Override
   public List<String> listFiles() {
     return List.copyOf(files.keySet());
@@ -209,8 +215,8 @@ public final class MemoryDisk implements Disk {
   }
 
   @Override
-  public boolean hasFreeSpace() {
-    return !isFull && !isNearlyFull;
+  public long getSpareBytes() {
+    return isFull || isNearlyFull ? 0 : spareBytes;
   }
 
   @Override

@@ -100,7 +100,7 @@ public final class WriteAheadLog {
   private int freeLogFileLimit = MIN_FREE_LOG_FILE_LIMIT;
 
   private boolean hasAllocationFailed;
-  private boolean hasFreeSpace = true;
+  private long spareBytes = Long.MAX_VALUE;
   private boolean hasReserve = true;
 
   /** Creates a log that does no I/O before {@link #recover}. {@code random} names the log files. */
@@ -289,7 +289,7 @@ public final class WriteAheadLog {
     if (checkpointPosition > truncatedPosition) {
       recoveredFrames = List.of();
       int neededCount = Math.max(MIN_FREE_LOG_FILE_LIMIT, usedLogFiles.size() + 1);
-      freeLogFileLimit = hasFreeSpace ? Math.max(neededCount, freeLogFileLimit - 1) : neededCount;
+      freeLogFileLimit = spareBytes > 0 ? Math.max(neededCount, freeLogFileLimit - 1) : neededCount;
     }
     truncatedPosition = checkpointPosition;
     highestCheckpointPosition = Math.max(highestCheckpointPosition, checkpointPosition);
@@ -350,7 +350,12 @@ public final class WriteAheadLog {
    * space remains for votes and for records in flight.
    */
   public boolean hasSpace() {
-    return hasFreeSpace && hasReserve();
+    return spareBytes > 0 && hasReserve();
+  }
+
+  /** Returns {@link Disk#getSpareBytes} as of the last {@link #refreshSpace}. */
+  public long getSpareBytes() {
+    return spareBytes;
   }
 
   /** Returns whether the disk still takes writes, even if it is too full for more client data. */
@@ -368,8 +373,8 @@ public final class WriteAheadLog {
 
   /** Refreshes {@link #hasSpace} and {@link #hasReserve}. */
   public void refreshSpace() {
-    hasFreeSpace = disk.hasFreeSpace();
-    hasReserve = hasFreeSpace || disk.hasReserve();
+    spareBytes = disk.getSpareBytes();
+    hasReserve = spareBytes > 0 || disk.hasReserve();
   }
 
   private boolean isMarked(LogFile logFile) {
