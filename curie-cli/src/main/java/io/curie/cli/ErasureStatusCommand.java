@@ -53,7 +53,8 @@ final class ErasureStatusCommand extends BaseCommand {
     report.sites().forEach((name, site) -> table.addRow(name, site.state(), site.detail()));
     command.printResult(table);
     if (report.needsErasureInCopy()) {
-      throw new IOException("a copy of the table still holds the record; erase the key there too");
+      throw new IOException(
+          "a copy of the table still holds the record or its former values; erase the key there too");
     } else if (!report.isComplete()) {
       throw new IOException("not every site has purged the record yet");
     }

@@ -14,7 +14,8 @@ import java.util.Map;
 public record ErasureReport(Map<String, SiteState> sites) {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
   private static final String COPIED = "copied";
-  private static final String ABSENT = "has no such record";
+  private static final String NOT_ERASED =
+      "may hold former values; erase the key there with --allow-absent";
   private static final String HOLDS_RECORD = "holds the record";
 
   /**
@@ -44,7 +45,7 @@ public record ErasureReport(Map<String, SiteState> sites) {
         for (JsonNode copy : result.path("copies")) {
           String copyState = readCopyState(site.getValue(), copy.asText(), key);
           details.add("copy " + copy.asText() + ": " + copyState);
-          isCopied |= !copyState.equals("purged") && !copyState.equals(ABSENT);
+          isCopied |= !copyState.equals("purged");
         }
         String state = result.path("state").asText();
         sites.put(
@@ -61,20 +62,23 @@ public record ErasureReport(Map<String, SiteState> sites) {
     return new ErasureReport(sites);
   }
 
+  /** Only an erasure counts, since a delete or a drop leaves the values in histories and files. */
   private static String readCopyState(ApiClient site, String copy, String key) throws IOException {
     try {
+      String state = site.send(createRequest(copy, key)).path("state").asText();
+      if (!state.equals("not_erased")) {
+        return state;
+      }
       // The field is arbitrary: the selection only keeps the record's data out of the response.
       site.send(ApiRequest.getRecord(copy, key).withParameter("fields", "_"));
       return HOLDS_RECORD;
     } catch (ApiException e) {
-      if (e.getCode().equals("forbidden")) {
-        return "not checked, because the token may not read it";
-      } else if (!e.getCode().equals("not_found")) {
-        throw e;
-      }
+      return switch (e.getCode()) {
+        case "forbidden" -> "not checked, because the token has no access to it";
+        case "not_found", "unknown_table" -> NOT_ERASED;
+        default -> throw e;
+      };
     }
-    String state = site.send(createRequest(copy, key)).path("state").asText();
-    return state.equals("not_erased") ? ABSENT : state;
   }
 
   private static ApiRequest createRequest(String table, String key) {
@@ -84,7 +88,9 @@ public record ErasureReport(Map<String, SiteState> sites) {
   /** Returns whether the purge is complete, except in a copy in which the key is not erased. */
   public boolean needsErasureInCopy() {
     return sites.values().stream().allMatch(site -> site.state().equals(COPIED))
-        && sites.values().stream().allMatch(site -> site.detail().contains(HOLDS_RECORD));
+        && sites.values().stream()
+            .allMatch(
+                site -> site.detail().contains(HOLDS_RECORD) || site.detail().contains(NOT_ERASED));
   }
 
   /**

@@ -6,10 +6,12 @@ import io.curie.cli.transfer.ContentWriter;
 import io.curie.cli.transfer.KeyedContent;
 import io.curie.cli.transfer.Responses;
 import io.curie.cli.transfer.WritePolicy;
+import io.curie.client.BulkWriter;
 import io.curie.client.CurieClient;
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.RecordContent;
 import io.curie.protocol.RecordData;
+import io.curie.protocol.Response;
 import io.curie.records.KeyedRecord;
 import io.curie.shard.catalog.Catalog;
 import java.io.IOException;
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Copies records from a backup into another table, as new writes that keep their types and
- * conflicts. It skips the keys that are erased now, and is safe to repeat.
+ * conflicts. Keys that are erased in the source are erased in the copy too. It is safe to repeat.
  */
 public final class TableRestore {
 
@@ -140,6 +142,7 @@ public final class TableRestore {
     for (int index = 0; index < batch.size(); index++) {
       RecordData copy = copies.get(index);
       if (copy != null
+          && batch.get(index).record().isPresent()
           && LargeRecordCopy.isPartOf(
               copy.decodeContent(), batch.get(index).record().toContent())) {
         copyCount++;
@@ -163,7 +166,8 @@ public final class TableRestore {
 
     long batchBytes = 0;
     for (KeyedRecord next = reader.readRecord(); next != null; next = reader.readRecord()) {
-      if (!next.record().isPresent() || !next.key().getTable().equals(sourceTable)) {
+      if (!(next.record().isPresent() || next.record().isErased())
+          || !next.key().getTable().equals(sourceTable)) {
         continue;
       }
       if (batch.size() == BATCH_RECORD_COUNT || batchBytes >= BATCH_BYTES) {
@@ -193,11 +197,16 @@ public final class TableRestore {
     Set<String> erasedKeys = findErasedKeys(batch);
     List<KeyedContent> contents = new ArrayList<>();
     List<ContentWriter.Outcome> outcomes = new ArrayList<>();
+    List<String> keysToErase = new ArrayList<>();
+    long skippedCount = 0;
     for (KeyedRecord keyed : batch) {
-      if (erasedKeys.contains(keyed.key().getKey())) {
+      String key = keyed.key().getKey();
+      if (keyed.record().isErased() || erasedKeys.contains(key)) {
+        // An erasure is complete only once the key is erased in each copy.
+        keysToErase.add(key);
+        skippedCount += keyed.record().isErased() ? 0 : 1;
         continue;
       }
-      String key = keyed.key().getKey();
       RecordContent content = keyed.record().toContent();
       if (LargeRecordCopy.isNeeded(keyed.record(), content)) {
         RecordData stored = Responses.fetchRecords(client, targetTable, List.of(key)).getFirst();
@@ -207,6 +216,7 @@ public final class TableRestore {
         contents.add(new KeyedContent(key, content));
       }
     }
+    eraseKeys(targetTable, keysToErase);
     outcomes.addAll(writer.write(contents, /* uncertainKeys= */ Set.of()));
     long rejectedCount = 0;
     for (ContentWriter.Outcome outcome : outcomes) {
@@ -216,7 +226,21 @@ public final class TableRestore {
       }
     }
     counts.accumulateAndGet(
-        new Counts(outcomes.size() - rejectedCount, erasedKeys.size(), rejectedCount), Counts::add);
+        new Counts(outcomes.size() - rejectedCount, skippedCount, rejectedCount), Counts::add);
+  }
+
+  private void eraseKeys(String table, List<String> keys) throws IOException {
+    if (keys.isEmpty()) {
+      return;
+    }
+    BulkWriter bulk = client.getTable(table).createBulk();
+    keys.forEach(bulk::erase);
+    for (Response result : bulk.execute().results()) {
+      if (result instanceof Response.Failure failure) {
+        throw new IOException(
+            "cannot repeat an erasure in table %s: %s".formatted(table, failure.message()));
+      }
+    }
   }
 
   private synchronized void printError(String error) {

@@ -192,12 +192,13 @@ public final class Catalog {
 
   /** Returns the keys of the records that may hold the options of {@code table}. */
   public List<String> listOptionKeys(String table) {
-    List<String> keys = new ArrayList<>(List.of(getTypesKey(table), getHistoryKey(table)));
-    sourcesByCopy.get(table).forEach(source -> keys.add(getCopyKey(table, source)));
-    return keys;
+    return List.of(getTypesKey(table), getHistoryKey(table));
   }
 
-  /** Returns the declared tables that are copies of {@code table}, or of its copies. */
+  /**
+   * Returns the tables that have ever been copies of {@code table}, or of its copies. A drop or a
+   * new use of the name leaves the copied values in histories and files, so no mark is deleted.
+   */
   public List<String> listCopies(String table) {
     List<String> found = new ArrayList<>(List.of(table));
     for (int index = 0; index < found.size(); index++) {
@@ -207,7 +208,7 @@ public final class Catalog {
         }
       }
     }
-    return found.stream().skip(1).filter(tables::containsKey).toList();
+    return found.stream().skip(1).toList();
   }
 
   public List<IndexDefinition> listIndexes(String table) {

@@ -1,0 +1,98 @@
+package io.curie.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.cli.dev.ClusterShape;
+import io.curie.cli.dev.DevCluster;
+import io.curie.cli.dev.RunOptions;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An erasure is complete only when no copy by {@code restore-table} has the values. */
+@Timeout(300)
+final class CopyErasureTest {
+  private static final String MARKER = "~Qx7#Vk2@Zp9!Jw4";
+  private static final String COPIED_ERROR = "a copy of the table still holds the record";
+
+  @TempDir private Path directory;
+  private DevCluster cluster;
+
+  @BeforeEach
+  void writeRecord() throws IOException {
+    cluster = DevCluster.create(directory.resolve("cluster"), ClusterShape.of(1, 1));
+    cluster.start(RunOptions.SMALL);
+    execute("table create cases").assertSuccess();
+    execute("update cases patient --set name=" + MARKER).assertSuccess();
+    execute("update cases other --set name=other").assertSuccess();
+  }
+
+  @AfterEach
+  void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void deleteInACopyDoesNotCompleteTheErasure() throws IOException {
+    execute("table create scratch --history-days 30").assertSuccess();
+    copyTable("cases", "scratch");
+    execute("delete scratch patient --overwrite").assertSuccess();
+
+    execute("erase cases patient --yes").assertFailure(1, COPIED_ERROR);
+
+    eraseInCopies("scratch");
+  }
+
+  @Test
+  void droppedCopyAndItsCopyStayListedAfterItsNameIsReused() throws IOException {
+    execute("table create visits").assertSuccess();
+    execute("update visits visit --set status=planned").assertSuccess();
+    copyTable("cases", "scratch");
+    copyTable("scratch", "review");
+    execute("table drop scratch --delete-all-records").assertSuccess();
+    CommandResult erasure = execute("erase cases patient --yes");
+    erasure.assertFailure(1, COPIED_ERROR);
+    assertThat(erasure.output()).contains("copy scratch: may hold former values");
+
+    copyTable("visits", "scratch");
+
+    assertThat(execute("erasure-status cases patient").output())
+        .contains("copy scratch: may hold former values", "copy review: holds the record");
+    eraseInCopies("review", "scratch");
+  }
+
+  @Test
+  void laterCopyLeavesAnErasureComplete() {
+    execute("erase cases other --yes --wait 0").assertSuccess();
+    Path backups = directory.resolve("backups");
+    execute("backup create " + backups).assertSuccess();
+    execute("erase cases patient --yes --wait 0").assertSuccess();
+
+    execute("backup restore-table " + backups + " cases scratch").assertSuccess();
+
+    execute("erasure-status cases other --wait 120").assertSuccess();
+    execute("erasure-status cases patient --wait 120").assertSuccess();
+  }
+
+  private void eraseInCopies(String... copies) throws IOException {
+    for (String copy : copies) {
+      execute("erase " + copy + " patient --yes --allow-absent --wait 0").assertSuccess();
+    }
+    execute("erasure-status cases patient --wait 120").assertSuccess();
+    assertThat(ClusterFiles.findText(cluster, MARKER)).isEmpty();
+  }
+
+  private void copyTable(String source, String target) {
+    Path backups = directory.resolve("backups");
+    execute("backup create " + backups).assertSuccess();
+    execute("backup restore-table %s %s %s".formatted(backups, source, target)).assertSuccess();
+  }
+
+  private CommandResult execute(String command) {
+    return CommandResult.execute(command + " --directory " + cluster.getDirectory());
+  }
+}
