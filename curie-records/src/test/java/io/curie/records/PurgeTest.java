@@ -64,7 +64,8 @@ final class PurgeTest {
       }
       RecordWriter.flushIndexes(records);
       await(store::checkpoint);
-      await(onPurged -> store.purge(List.of(0), key -> key, onPurged));
+      await(onRetired -> store.retireErasedValues(List.of(0), key -> key, onRetired));
+      await(onPurged -> store.purge(List.of(0), onPurged));
     }
     assertThat(findFiles(List.of(keptTerm))).isNotEmpty();
     assertThat(findFiles(erasedTerms)).isEmpty();
@@ -93,7 +94,8 @@ final class PurgeTest {
           Thread.sleep(1);
         }
       }
-      await(onPurged -> store.purge(List.of(0), key -> key, onPurged));
+      await(onRetired -> store.retireErasedValues(List.of(0), key -> key, onRetired));
+      await(onPurged -> store.purge(List.of(0), onPurged));
     }
     assertThat(findFiles(List.of(marker))).isEmpty();
   }

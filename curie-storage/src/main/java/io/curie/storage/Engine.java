@@ -50,11 +50,32 @@ interface Engine extends StoreReader, AutoCloseable {
   /** Starts to rewrite the files that hold the range, without its deleted and replaced values. */
   void compact(StoreTable table, byte[] from, byte @Nullable [] toExclusive, Runnable onCompacted);
 
-  /** Starts the part of {@link Store#purge} that no {@link #compact} does. */
-  default void purgeValues(List<Integer> partitions, UnaryOperator<byte[]> ownerKey) {}
+  /** See {@link Store#retireErasedValues}. */
+  default void retireValues(
+      List<Integer> partitions, UnaryOperator<byte[]> ownerKey, Runnable onRetired) {
+    onRetired.run();
+  }
+
+  /** Waits until the value files that {@link #retireValues} has found obsolete are deleted. */
+  default void awaitValueFileDeletion(Runnable onDeleted) {
+    onDeleted.run();
+  }
+
+  /** Waits until the inputs of the finished compactions, which a cursor may keep, are deleted. */
+  default void awaitTableFileDeletion(Runnable onDeleted) {
+    onDeleted.run();
+  }
+
+  /** See {@link Store#getRewriteNanos}. */
+  default long getRewriteNanos() {
+    return 0;
+  }
 
   /** After the earlier compactions, starts to drop the engine's notes of their deleted files. */
   void rewriteMetadata(Runnable onRewritten);
+
+  /** See {@link Store#suspendCollection}. */
+  default void suspendCollection() {}
 
   /** Returns whether the write in progress is waiting for disk space. */
   boolean isOutOfSpace();

@@ -2,8 +2,10 @@ package io.curie.storage;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -55,6 +57,7 @@ final class RocksEngine implements Engine {
 
   private static final Duration COLLECTION_INTERVAL = Duration.ofSeconds(1);
   private static final Duration OUT_OF_SPACE_COLLECTION_PAUSE = Duration.ofSeconds(30);
+  private static final Duration DELETION_POLL_INTERVAL = Duration.ofMillis(100);
   private static final int READER_THREAD_COUNT = 4;
 
   /** Fills one huge page. */
@@ -89,6 +92,11 @@ final class RocksEngine implements Engine {
   private final ExecutorService loadExecutor =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("curie-loader").daemon().factory());
 
+  /** A wait for readers can take hours, and must delay no compaction. */
+  private final ExecutorService waitExecutor =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("curie-purge").daemon().factory());
+
+  private final AtomicLong rewriteNanos = new AtomicLong();
   private final ReadOptions liveOptions = new ReadOptions();
 
   /** Reused, because the page faults of a new batch cost more than filling it. */
@@ -96,7 +104,12 @@ final class RocksEngine implements Engine {
 
   private final Set<RocksCursor> openCursors = ConcurrentHashMap.newKeySet();
   private final Set<RocksSnapshot> openSnapshots = ConcurrentHashMap.newKeySet();
+
+  /** The {@link ValueFiles#getVersion} after the last {@link #retireValues}. */
+  private volatile long retiredVersion;
+
   private volatile boolean isOutOfSpace;
+  private volatile boolean isCollectionSuspended;
   private volatile boolean isClosed;
 
   private RocksEngine(
@@ -265,31 +278,75 @@ final class RocksEngine implements Engine {
             // kForceOptimized skips the output of a running compaction, which may serve a closed
             // snapshot.
             options.setBottommostLevelCompaction(BottommostLevelCompaction.kForce);
-            pacer.setCompactingManually(true);
-            retryWhileOutOfSpace(
-                () -> database.compactRange(getFamily(table), from, toExclusive, options),
-                () -> {});
-            pacer.setCompactingManually(false);
+            rewriteFiles(() -> database.compactRange(getFamily(table), from, toExclusive, options));
           }
         };
     runInBackground(compactionExecutor, "compact table=" + table, compaction, onCompacted);
   }
 
   @Override
-  public void purgeValues(List<Integer> partitions, UnaryOperator<byte[]> ownerKey) {
-    RocksTask purge =
+  public void retireValues(
+      List<Integer> partitions, UnaryOperator<byte[]> ownerKey, Runnable onRetired) {
+    RocksTask retirement =
         () -> {
-          pacer.setCompactingManually(true);
-          retryWhileOutOfSpace(() -> collector.purge(partitions, ownerKey), () -> {});
-          pacer.setCompactingManually(false);
-          long version = valueFiles.getVersion();
+          rewriteFiles(() -> collector.purge(partitions, ownerKey));
+          retiredVersion = valueFiles.getVersion();
+        };
+    runInBackground(compactionExecutor, "purge the value files", retirement, onRetired);
+  }
+
+  private void rewriteFiles(RocksTask rewrite)
+      throws RocksDBException, IOException, InterruptedException {
+    pacer.setCompactingManually(true);
+    retryWhileOutOfSpace(
+        () -> {
+          long startNanos = System.nanoTime();
+          rewrite.run();
+          rewriteNanos.addAndGet(System.nanoTime() - startNanos);
+        },
+        () -> {});
+    pacer.setCompactingManually(false);
+  }
+
+  @Override
+  public long getRewriteNanos() {
+    return rewriteNanos.get();
+  }
+
+  @Override
+  public void awaitValueFileDeletion(Runnable onDeleted) {
+    long version = retiredVersion;
+    RocksTask wait =
+        () -> {
           while (valueFiles.hasFileRetiredBefore(version)) {
-            Thread.sleep(COLLECTION_INTERVAL.dividedBy(10));
+            Thread.sleep(DELETION_POLL_INTERVAL);
             valueFiles.deleteUnusedFiles();
           }
           FileSync.syncPath(valueFiles.getDirectory());
         };
-    runInBackground(compactionExecutor, "purge the value files", purge, () -> {});
+    runInBackground(waitExecutor, "delete the retired value files", wait, onDeleted);
+  }
+
+  @Override
+  public void awaitTableFileDeletion(Runnable onDeleted) {
+    RocksTask wait =
+        () -> {
+          // The output of a running flush or compaction is not live yet either.
+          List<Path> files = new ArrayList<>(MoreFiles.listFiles(valueFiles.getDirectory()));
+          files.removeIf(file -> !file.toString().endsWith(".sst"));
+          while (removeLiveAndDeletedFiles(files)) {
+            Thread.sleep(DELETION_POLL_INTERVAL);
+          }
+        };
+    runInBackground(waitExecutor, "delete the obsolete table files", wait, onDeleted);
+  }
+
+  /** Returns whether any of {@code tableFiles} remains. */
+  private boolean removeLiveAndDeletedFiles(List<Path> tableFiles) throws RocksDBException {
+    Set<String> liveNames = Set.copyOf(database.getLiveFiles(/* flushMemtable= */ false).files);
+    tableFiles.removeIf(
+        file -> liveNames.contains("/" + file.getFileName()) || Files.notExists(file));
+    return !tableFiles.isEmpty();
   }
 
   @Override
@@ -301,6 +358,11 @@ final class RocksEngine implements Engine {
             retryWhileOutOfSpace(
                 () -> RocksManifest.replace(database, families.getFirst()), () -> {}),
         onRewritten);
+  }
+
+  @Override
+  public void suspendCollection() {
+    isCollectionSuspended = true;
   }
 
   @Override
@@ -353,7 +415,8 @@ final class RocksEngine implements Engine {
             collectorExecutor,
             readExecutor,
             scanExecutor,
-            loadExecutor);
+            loadExecutor,
+            waitExecutor);
     executors.forEach(ExecutorService::shutdownNow);
     executors.forEach(ExecutorService::close);
     openCursors.forEach(RocksCursor::close);
@@ -445,7 +508,9 @@ final class RocksEngine implements Engine {
   }
 
   private void runCollector() throws RocksDBException, IOException, InterruptedException {
-    while (!isClosed) {
+    // The owner may suspend the collection right after it has opened the store.
+    Thread.sleep(COLLECTION_INTERVAL);
+    while (!isClosed && !isCollectionSuspended) {
       boolean hasSpace = tryWrite(collector::collectIfDue);
       Thread.sleep(hasSpace ? COLLECTION_INTERVAL : OUT_OF_SPACE_COLLECTION_PAUSE);
     }

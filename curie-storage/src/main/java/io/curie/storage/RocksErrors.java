@@ -12,8 +12,11 @@ import org.rocksdb.Status;
 final class RocksErrors {
   private static final Pattern DATA_FILE_NAME = Pattern.compile("[0-9]+\\.sst(?=:)");
 
-  /** Covers the unfinished files that a failed write has deleted. */
-  private static final long NEARLY_FULL_BYTES = 1 << 30;
+  /** A file system may refuse a write while it still reports a few free blocks. */
+  private static final long NEARLY_FULL_BYTES = 8 << 20;
+
+  /** The text of {@code ENOSPC} in the C locale. */
+  private static final String NO_SPACE_MESSAGE = "No space left on device";
 
   private RocksErrors() {}
 
@@ -36,8 +39,17 @@ final class RocksErrors {
 
   /** Java reports {@code ENOSPC} only as text, which a locale may translate. */
   static boolean isOutOfSpace(IOException exception, Path directory) throws IOException {
-    return String.valueOf(exception.getMessage()).contains("No space left on device")
-        || Files.getFileStore(directory).getUsableSpace() < NEARLY_FULL_BYTES;
+    return isOutOfSpace(exception, Files.getFileStore(directory).getUsableSpace());
+  }
+
+  static boolean isOutOfSpace(IOException exception, long usableBytes) {
+    return String.valueOf(exception.getMessage()).contains(NO_SPACE_MESSAGE)
+        || usableBytes < NEARLY_FULL_BYTES;
+  }
+
+  /** Returns an exception that {@link #isOutOfSpace} accepts even after space has been freed. */
+  static IOException createOutOfSpaceException(IOException cause) {
+    return new IOException(NO_SPACE_MESSAGE, cause);
   }
 
   /** Only RocksDB's text names the system call, whichever status code wraps it. */

@@ -355,31 +355,58 @@ public final class Store implements StoreReader, AutoCloseable {
   }
 
   /**
+   * Copies the value files that hold erased values, without those values; see {@link
+   * ValueCollector#purge}. The originals stay for the snapshots and cursors that are open by the
+   * time of {@code onRetired}.
+   */
+  public void retireErasedValues(
+      List<Integer> partitions, UnaryOperator<byte[]> ownerKey, Runnable onRetired) {
+    engine.retireValues(partitions, ownerKey, onRetired);
+  }
+
+  /**
    * Like {@link #compactRange}, for everything that can hold field data of {@code partitions}, the
    * engine's own metadata included. Index rows are not grouped by partition, so all are rewritten.
-   * For the large records that it removes, and for {@code ownerKey}, see {@link
-   * ValueCollector#purge}.
+   * It follows {@link #retireErasedValues}, and ends once no reader keeps an obsolete file.
    */
-  public void purge(List<Integer> partitions, UnaryOperator<byte[]> ownerKey, Runnable onPurged) {
+  public void purge(List<Integer> partitions, Runnable onPurged) {
     for (int partition : partitions) {
       byte[] prefix = StoreKeys.getPartitionPrefix(partition);
       for (StoreTable table : List.of(StoreTable.RECORDS, StoreTable.STREAMS, StoreTable.STAGING)) {
         compactRange(table, prefix, StoreKeys.getPrefixEnd(prefix), () -> {});
       }
     }
-    for (StoreTable table :
-        List.of(StoreTable.POSTINGS, StoreTable.POSTING_BLOCKS, StoreTable.METADATA)) {
+    for (StoreTable table : List.of(StoreTable.POSTINGS, StoreTable.POSTING_BLOCKS)) {
       compactRange(table, new byte[0], null, () -> {});
     }
-    engine.purgeValues(partitions, ownerKey);
-    engine.rewriteMetadata(onPurged);
+    compactRange(
+        StoreTable.METADATA,
+        new byte[0],
+        null,
+        () ->
+            engine.awaitTableFileDeletion(
+                () -> engine.awaitValueFileDeletion(() -> engine.rewriteMetadata(onPurged))));
+  }
+
+  /** Returns the time spent on requested rewrites of files, without waits for readers or space. */
+  public long getRewriteNanos() {
+    return engine.getRewriteNanos();
   }
 
   /** Frees the disk space of a partition's records, once their deletion is checkpointed. */
   public void reclaimRecordSpace(int partition, Runnable onReclaimed) {
-    engine.purgeValues(List.of(partition), UnaryOperator.identity());
+    engine.retireValues(List.of(partition), UnaryOperator.identity(), () -> {});
     byte[] prefix = StoreKeys.getPartitionPrefix(partition);
-    compactRange(StoreTable.RECORDS, prefix, StoreKeys.getPrefixEnd(prefix), onReclaimed);
+    compactRange(
+        StoreTable.RECORDS,
+        prefix,
+        StoreKeys.getPrefixEnd(prefix),
+        () -> engine.awaitValueFileDeletion(onReclaimed));
+  }
+
+  /** Ends the garbage collection of value files, which reads values that no request needs. */
+  public void suspendCollection() {
+    engine.suspendCollection();
   }
 
   /** Discards the buffered writes and invalidates all cursors and snapshots. */

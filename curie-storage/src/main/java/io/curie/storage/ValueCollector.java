@@ -3,6 +3,7 @@ package io.curie.storage;
 import com.google.common.collect.Lists;
 import io.curie.storage.ValueFile.IndexEntry;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -38,6 +39,11 @@ final class ValueCollector {
   /** The files are sampled again once checkpoints may have replaced this fraction of them. */
   private static final int SAMPLING_DIVISOR = 16;
 
+  /** After fewer writes, they are sampled after this multiple of the last sampling's duration. */
+  private static final int SAMPLING_PAUSE_FACTOR = 200;
+
+  private static final long MIN_SAMPLING_PAUSE_NANOS = Duration.ofSeconds(10).toNanos();
+
   /** A shard with few writes adds one small file per checkpoint. */
   private static final int SMALL_FILE_BYTES = 8 << 20;
 
@@ -60,7 +66,7 @@ final class ValueCollector {
 
   private final AtomicLong replacedBytes = new AtomicLong();
   private final SplittableRandom random = new SplittableRandom(0);
-  private boolean hasSampled;
+  private long nextSamplingNanos = System.nanoTime();
 
   ValueCollector(
       RocksDB database,
@@ -99,11 +105,18 @@ final class ValueCollector {
       collectFiles(smallFiles.subList(0, smallFiles.size() - MAX_SMALL_FILE_COUNT / 4), _ -> true);
     }
     long byteCount = replacedBytes.get();
-    // The count does not survive a restart.
-    if (byteCount > (hasSampled ? files.getTotalBytes() / SAMPLING_DIVISOR : 0)) {
-      collectFiles(files.listCollectable(), this::hasExcessGarbage);
+    // The count is only an estimate, and does not survive a restart.
+    boolean isOverdue = System.nanoTime() - nextSamplingNanos >= 0;
+    if (byteCount > (isOverdue ? 0 : files.getTotalBytes() / SAMPLING_DIVISOR)) {
+      long startNanos = System.nanoTime();
+      List<ValueFile> selected =
+          files.listCollectable().stream().filter(this::hasExcessGarbage).toList();
+      long samplingNanos = System.nanoTime() - startNanos;
+      collectFiles(selected, _ -> true);
       replacedBytes.addAndGet(-byteCount);
-      hasSampled = true;
+      nextSamplingNanos =
+          System.nanoTime()
+              + Math.max(MIN_SAMPLING_PAUSE_NANOS, SAMPLING_PAUSE_FACTOR * samplingNanos);
     }
   }
 
@@ -183,6 +196,10 @@ final class ValueCollector {
 
   private void collectGroup(List<ValueFile> group)
       throws RocksDBException, IOException, InterruptedException {
+    try (var emptyBatch = new WriteBatch()) {
+      // RocksDB needs the free space to resume after a full disk, so no copy may take it first.
+      writeBatch(emptyBatch, List.of());
+    }
     List<Move> moves = new ArrayList<>();
     List<ValueFile> outputs;
     try (var writer = new ValueFileWriter(files, pacer::getCollectionBytesPerSecond)) {
@@ -195,19 +212,32 @@ final class ValueCollector {
       }
       outputs = writer.finish();
     }
+    boolean isListed = false;
+    boolean isComplete = false;
     try (var batch = new WriteBatch()) {
       files.addFiles(outputs, batch);
       for (List<Move> batchMoves : Lists.partition(moves, ROWS_PER_BATCH)) {
         writeBatch(batch, batchMoves);
+        isListed = true;
         batch.clear();
       }
       for (ValueFile file : group) {
         batch.delete(ValueFiles.encodeKey(file));
       }
       writeDurably(batch);
+      isComplete = true;
     } finally {
-      // After a full disk, both the sources and the outputs may have live entries.
-      files.markCollectable(outputs);
+      if (isListed) {
+        // After a full disk, both the sources and the outputs may have live entries.
+        files.markCollectable(outputs);
+      } else {
+        outputs.forEach(files::retireFile);
+        files.deleteUnusedFiles();
+      }
+      if (!isComplete) {
+        // The next sampling finds the surplus copies.
+        addReplacedBytes(files.getTotalBytes());
+      }
     }
     group.forEach(files::retireFile);
     files.deleteUnusedFiles();

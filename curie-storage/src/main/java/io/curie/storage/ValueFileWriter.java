@@ -85,7 +85,7 @@ final class ValueFileWriter implements Closeable {
     ValueFile.writeTrailer(index);
     writeBytes(file, ByteBuffer.wrap(index.array(), 0, index.size()));
     flushBuffer(file);
-    file.channel().force(false);
+    syncFile(file);
     completeFiles.add(new ValueFile(file.number(), file.path(), file.channel(), offset));
     current = null;
     offset = 0;
@@ -105,16 +105,35 @@ final class ValueFileWriter implements Closeable {
   }
 
   private void flushBuffer(ValueFile file) throws IOException, InterruptedException {
-    for (buffer.flip(); buffer.hasRemaining(); ) {
-      unsyncedBytes += file.channel().write(buffer);
+    try {
+      for (buffer.flip(); buffer.hasRemaining(); ) {
+        unsyncedBytes += file.channel().write(buffer);
+      }
+    } catch (IOException e) {
+      throw classifyFailure(e);
     }
     buffer.clear();
     if (unsyncedBytes >= SYNC_INTERVAL_BYTES) {
-      file.channel().force(false);
+      syncFile(file);
       long dueNanos = lastSyncNanos + (long) (unsyncedBytes * 1e9 / bytesPerSecond.getAsLong());
       Thread.sleep(Duration.ofNanos(dueNanos - System.nanoTime()));
       lastSyncNanos = System.nanoTime();
       unsyncedBytes = 0;
     }
+  }
+
+  private void syncFile(ValueFile file) throws IOException {
+    try {
+      file.channel().force(false);
+    } catch (IOException e) {
+      throw classifyFailure(e);
+    }
+  }
+
+  /** Tells a full disk from a failing one, before {@link #close} frees the unfinished files. */
+  private IOException classifyFailure(IOException failure) throws IOException {
+    return RocksErrors.isOutOfSpace(failure, files.getDirectory())
+        ? RocksErrors.createOutOfSpaceException(failure)
+        : failure;
   }
 }

@@ -2,6 +2,7 @@ package io.curie.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.rocksdb.RocksDBException;
@@ -23,5 +24,18 @@ final class RocksErrorsTest {
     assertThat(error).isNotInstanceOf(StoreCorruptedException.class);
     assertThat(error instanceof UnreadableFileException e ? e.getFileName() : null)
         .isEqualTo(expectedFileName);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Input/output error, 828, false",
+    "Input/output error, 100, false",
+    "No space left on device, 828, true",
+    "Auf dem Gerät ist kein Speicherplatz mehr verfügbar, 0, true"
+  })
+  void failedWriteMeansAFullDiskOnlyIfNoSpaceIsLeft(
+      String message, long usableMebibytes, boolean isFull) {
+    assertThat(RocksErrors.isOutOfSpace(new IOException(message), usableMebibytes << 20))
+        .isEqualTo(isFull);
   }
 }

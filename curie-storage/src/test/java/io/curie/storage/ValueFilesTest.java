@@ -5,16 +5,21 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.MoreFiles;
 import io.curie.testing.TaskQueue;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -22,6 +27,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 
 @Timeout(60)
 final class ValueFilesTest {
@@ -82,7 +91,7 @@ final class ValueFilesTest {
     tasks.awaitCallback(store::checkpoint);
     assertThat(formerValues).allMatch(this::isInFiles);
 
-    tasks.awaitCallback(onPurged -> store.purge(List.of(0, 1), key -> key, onPurged));
+    tasks.awaitCallback(onPurged -> startPurge(List.of(0, 1), key -> key, onPurged));
 
     assertThat(formerValues).noneMatch(this::isInFiles);
     assertThat(store.get(RECORDS, createKey(1))).isEqualTo(keptValue);
@@ -96,11 +105,11 @@ final class ValueFilesTest {
     store.put(RECORDS, createKey(0), new byte[] {1});
     store.delete(RECORDS, createKey(100));
     tasks.awaitCallback(store::checkpoint);
-    tasks.awaitCallback(onPurged -> store.purge(List.of(0), key -> key, onPurged));
+    tasks.awaitCallback(onPurged -> startPurge(List.of(0), key -> key, onPurged));
     assertThat(isInFiles(deletedValue)).isTrue();
 
     tasks.awaitCallback(
-        onPurged -> store.purge(List.of(0), key -> key[2] == 100 ? createKey(0) : key, onPurged));
+        onPurged -> startPurge(List.of(0), key -> key[2] == 100 ? createKey(0) : key, onPurged));
 
     assertThat(isInFiles(deletedValue)).isFalse();
   }
@@ -115,7 +124,7 @@ final class ValueFilesTest {
       store.put(RECORDS, createKey(255), new byte[] {1});
       tasks.awaitCallback(store::checkpoint);
       var isPurged = new AtomicBoolean();
-      store.purge(List.of(0), key -> key, () -> isPurged.set(true));
+      startPurge(List.of(0), key -> key, () -> isPurged.set(true));
       while (!isPurged.get()) {
         int id = random.nextInt(expected.length);
         store.tryAppend(RECORDS, createKey(id), new byte[] {9});
@@ -156,6 +165,111 @@ final class ValueFilesTest {
     assertThatThrownBy(this::openStore).isInstanceOf(StoreCorruptedException.class);
   }
 
+  @Test
+  void purgeWaitsForACursorThatKeepsAnOldTableFile() throws Exception {
+    var smallValue = new byte[600];
+    random.nextBytes(smallValue);
+    store.put(RECORDS, createKey(0), smallValue);
+    store.put(RECORDS, createKey(1), new byte[] {1});
+    tasks.awaitCallback(store::checkpoint);
+    store.put(RECORDS, createKey(0), new byte[] {1});
+    tasks.awaitCallback(store::checkpoint);
+    var isPurged = new AtomicBoolean();
+
+    try (StoreCursor cursor = store.openPrefixCursor(RECORDS, StoreKeys.getPartitionPrefix(0))) {
+      assertThat(cursor.next()).isTrue();
+      startPurge(List.of(0), key -> key, () -> isPurged.set(true));
+      runTasksUntil(isPurged::get, Duration.ofSeconds(2));
+      assertThat(isInFiles(smallValue)).isTrue();
+      assertThat(isPurged).isFalse();
+    }
+
+    runTasksUntil(isPurged::get, Duration.ofMinutes(1));
+    assertThat(isInFiles(smallValue)).isFalse();
+  }
+
+  @Test
+  void waitForASnapshotIsNoRewriteTimeAndDelaysNoCompaction() throws Exception {
+    IntStream.range(0, 10).forEach(this::putValue);
+    tasks.awaitCallback(store::checkpoint);
+    store.put(RECORDS, createKey(0), new byte[] {1});
+    tasks.awaitCallback(store::checkpoint);
+    var isPurged = new AtomicBoolean();
+
+    try (var _ = store.openSnapshot()) {
+      startPurge(List.of(0), key -> key, () -> isPurged.set(true));
+      tasks.awaitCallback(
+          onCompacted -> store.compactRange(RECORDS, new byte[0], null, onCompacted));
+      long rewriteNanos = store.getRewriteNanos();
+      runTasksUntil(isPurged::get, Duration.ofMillis(500));
+      assertThat(isPurged).isFalse();
+      assertThat(store.getRewriteNanos()).isPositive().isEqualTo(rewriteNanos);
+    }
+
+    runTasksUntil(isPurged::get, Duration.ofMinutes(1));
+  }
+
+  @Test
+  void deletedLargeValuesAmongManySmallRowsAreCollected() throws Exception {
+    for (int id = 0; id < 5000; id++) {
+      store.put(RECORDS, new byte[] {0, 2, (byte) (id >> 8), (byte) id}, new byte[] {1});
+    }
+    byte[] value = putValue(0);
+    tasks.awaitCallback(store::checkpoint);
+    // The first checkpoint always causes a sampling.
+    Thread.sleep(2500);
+
+    store.delete(RECORDS, createKey(0));
+    tasks.awaitCallback(store::checkpoint);
+
+    runTasksUntil(() -> !isInFiles(value), Duration.ofSeconds(40));
+    assertThat(isInFiles(value)).isFalse();
+  }
+
+  @Test
+  void collectionThatRocksDbRefusesLeavesNoCopy() throws Exception {
+    IntStream.range(0, 10).forEach(this::putValue);
+    tasks.awaitCallback(store::checkpoint);
+    store.put(RECORDS, createKey(0), new byte[] {1});
+    tasks.awaitCallback(store::checkpoint);
+    store.close();
+    List<Path> originalFiles = listFiles();
+    List<ColumnFamilyHandle> families = new ArrayList<>();
+    List<ColumnFamilyDescriptor> descriptors =
+        List.of(
+            new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY),
+            new ColumnFamilyDescriptor(RocksEngine.getFamilyName(RECORDS)));
+
+    // Like a database that a full disk has stopped, a read-only one refuses every write.
+    try (RocksDB database = RocksDB.openReadOnly(directory.toString(), descriptors, families);
+        var files = new ValueFiles(directory)) {
+      files.openListedFiles(database);
+      var collector =
+          new ValueCollector(
+              database, families, families.getLast(), files, new WritePacer(System.nanoTime()));
+      assertThatThrownBy(() -> collector.purge(List.of(0), key -> key))
+          .isInstanceOf(RocksDBException.class);
+      families.forEach(ColumnFamilyHandle::close);
+    }
+
+    assertThat(listFiles()).isEqualTo(originalFiles);
+  }
+
+  private void startPurge(
+      List<Integer> partitions, UnaryOperator<byte[]> ownerKey, Runnable onPurged) {
+    store.retireErasedValues(partitions, ownerKey, () -> {});
+    store.purge(partitions, onPurged);
+  }
+
+  private void runTasksUntil(BooleanSupplier condition, Duration timeout)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (!condition.getAsBoolean() && System.nanoTime() - deadlineNanos < 0) {
+      Thread.sleep(20);
+      tasks.awaitCallback(onRead -> store.readInBackground(() -> 0, _ -> onRead.run()));
+    }
+  }
+
   /** The ids from 256 are in partition 1. */
   private static byte[] createKey(int id) {
     return new byte[] {0, (byte) (id >> 8), (byte) id};
@@ -170,9 +284,13 @@ final class ValueFilesTest {
 
   private boolean isInFiles(byte[] value) {
     try {
-      for (Path file : listFiles()) {
-        if (Files.readString(file, ISO_8859_1).contains(new String(value, 500, 32, ISO_8859_1))) {
-          return true;
+      for (Path file : MoreFiles.listFiles(directory)) {
+        try {
+          if (Files.readString(file, ISO_8859_1).contains(new String(value, 500, 32, ISO_8859_1))) {
+            return true;
+          }
+        } catch (NoSuchFileException _) {
+          // The store has deleted it.
         }
       }
       return false;

@@ -213,24 +213,33 @@ public final class Purger {
     // checkpoint.
     waitUntil(
         log::hasLeftObsoleteLogFiles,
-        () -> groups.requestCheckpoint(() -> awaitOldReaders(partitions)));
+        () -> groups.requestCheckpoint(() -> retireValues(partitions)));
   }
 
-  private void awaitOldReaders(List<Integer> partitions) {
+  /** The value files go first, so that one wait covers the snapshots that keep any old file. */
+  private void retireValues(List<Integer> partitions) {
+    long startNanos = store.getRewriteNanos();
+    store.retireErasedValues(
+        partitions,
+        HistoryRows::getRecordStoreKey,
+        () -> awaitOldReaders(partitions, store.getRewriteNanos() - startNanos));
+  }
+
+  private void awaitOldReaders(List<Integer> partitions, long retirementNanos) {
     long snapshotCount = store.getOpenedSnapshotCount();
     waitUntil(
         () -> log.finishReplacingLogFiles() && !store.hasOpenSnapshotAmongFirst(snapshotCount),
-        () -> rewriteFiles(partitions));
+        () -> rewriteFiles(partitions, retirementNanos));
   }
 
-  private void rewriteFiles(List<Integer> partitions) {
-    long startNanos = getNowNanos();
+  private void rewriteFiles(List<Integer> partitions, long retirementNanos) {
+    long startNanos = store.getRewriteNanos();
     store.purge(
         partitions,
-        HistoryRows::getRecordStoreKey,
         () -> {
           queue.finishBatch();
-          Duration duration = Duration.ofNanos(getNowNanos() - startNanos);
+          Duration duration =
+              Duration.ofNanos(retirementNanos + store.getRewriteNanos() - startNanos);
           LOG.info(
               "Purged {} partitions; rewriting took {} ms", partitions.size(), duration.toMillis());
           environment.scheduler().schedule(duration.multipliedBy(PAUSE_FACTOR), this::start);
