@@ -397,6 +397,7 @@ public final class ControlPlane implements EpochService {
     healthMonitor.tick();
     coordinatorClient.reportDelay(services.host().pollDelay());
     coordinatorClient.reportDivergedNodes(services.host().listDivergedNodes());
+    coordinatorClient.reportDamage(services.host().isDamaged());
     coordinatorClient.reportGroups(
         services.reconciler().advanceMoves(),
         services.reconciler().listLaggingNodes(),

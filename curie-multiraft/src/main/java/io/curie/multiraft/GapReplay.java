@@ -14,8 +14,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
-import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 
 /**
@@ -59,16 +57,7 @@ final class GapReplay {
 
   /** Returns false, and replays only entries, if the effect of some lost records is unknown. */
   boolean replayRecords() {
-    NavigableSet<Long> uncoveredGaps = new TreeSet<>();
-    boolean hasEnd =
-        log.readRecordsAfterGaps(
-            uncoveredGaps::add,
-            reader -> {
-              if (ShardRecordCodec.decode(reader) instanceof Summary summary) {
-                uncoveredGaps.tailSet(summary.startPosition()).clear();
-              }
-            });
-    if (!hasEnd || !uncoveredGaps.isEmpty()) {
+    if (LogGaps.findGaps(log) == null) {
       log.readRecordsAfterGaps(_ -> {}, reader -> replayEntries(ShardRecordCodec.decode(reader)));
       return false;
     }

@@ -2,13 +2,14 @@ package io.curie.multiraft;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import io.curie.multiraft.GroupMessage.Batch;
 import io.curie.multiraft.GroupMessage.Envelope;
 import io.curie.multiraft.GroupMessage.SnapshotChunk;
 import io.curie.multiraft.GroupMessage.SnapshotOffer;
 import io.curie.multiraft.GroupMessage.SnapshotReply;
 import io.curie.multiraft.ShardState.StoredReplica;
-import io.curie.raft.Leader;
+import io.curie.raft.LogPrefix;
 import io.curie.raft.Membership;
 import io.curie.raft.Raft;
 import io.curie.raft.RaftMessage;
@@ -30,7 +31,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +59,7 @@ public final class GroupHost {
   private final SharedRounds sharedRounds;
   private final ReplicaDriver driver;
   private final DelayProbe delayProbe;
+  private final Leaderships leaderships;
   private final SpoolSpace spoolSpace;
   private final SnapshotSenders snapshotSenders;
   private final SnapshotReceivers snapshotReceivers;
@@ -71,7 +72,6 @@ public final class GroupHost {
   private List<GroupReplica<?>> replicas = List.of();
 
   private long tickCount;
-  private long lastTickNanos;
   private long nextTakeoverTick;
   private boolean isStopping;
   private boolean isIsolated;
@@ -98,6 +98,7 @@ public final class GroupHost {
     sharedRounds = new SharedRounds(peers, expiredReadTag);
     driver = new ReplicaDriver(environment, work, this.log, sharedRounds, this::flush);
     delayProbe = new DelayProbe(environment.clock(), this.log);
+    leaderships = new Leaderships(environment.clock(), peers);
     spoolSpace = new SpoolSpace(environment, store, this.log);
     snapshotSenders = new SnapshotSenders(environment, store, work, spoolSpace, replicasById::size);
     snapshotReceivers = new SnapshotReceivers(environment, this.log, driver);
@@ -171,6 +172,18 @@ public final class GroupHost {
     isIsolated = true;
   }
 
+  /**
+   * States that a read of some block of the store would halt the node. The replicas still vote and
+   * store entries, but they neither lead nor send a snapshot while a sound voter can.
+   */
+  public void markDamaged() {
+    peers.markDamaged();
+  }
+
+  public boolean isDamaged() {
+    return peers.isDamaged(environment.address().node());
+  }
+
   /** Returns whether the replicas are neither stopped nor isolated. */
   public boolean isReplicating() {
     return stoppedReplicas == null && !isIsolated;
@@ -192,6 +205,13 @@ public final class GroupHost {
       }
     }
     return memberships;
+  }
+
+  /** Returns where the log of each of the {@link #listCompleteReplicas} ends. */
+  public Map<Integer, LogPrefix> listLogEnds() {
+    return Maps.toMap(
+        listCompleteReplicas().keySet(),
+        groupId -> requireNonNull(replicasById.get(groupId)).raft.getVotingEnd());
   }
 
   public void receive(Address source, GroupMessage message) {
@@ -381,16 +401,7 @@ public final class GroupHost {
 
   /** Returns the voters of the groups led here that need or receive a spool or a snapshot. */
   public List<Integer> listNodesBeyondLog() {
-    Set<Integer> nodes = new TreeSet<>();
-    for (GroupReplica<?> replica : replicas) {
-      Leader leader = replica.raft.getLeader();
-      for (int node : replica.getLatestMembership().voters()) {
-        if (leader != null && snapshotSenders.isBeyondLog(replica, leader, node)) {
-          nodes.add(node);
-        }
-      }
-    }
-    return List.copyOf(nodes);
+    return replicas.stream().flatMap(snapshotSenders::streamVotersBeyondLog).distinct().toList();
   }
 
   /** Returns whether the local replica of a group is sending a spool or a snapshot. */
@@ -574,7 +585,7 @@ public final class GroupHost {
     tickCount++;
     sharedRounds.tick();
     delayProbe.tick(replicas);
-    sendOverdueHeartbeats();
+    leaderships.sendOverdueHeartbeats(replicas);
     if (tickCount % SPACE_CHECK_TICKS == 0) {
       log.checkSpace();
     }
@@ -592,7 +603,8 @@ public final class GroupHost {
       replica.tick(tickCount, windows);
       lostLeadershipCount += replica.pollLostLeadershipCount();
       if (!replica.isDestroyed()) {
-        snapshotSenders.tick(replica, tickCount);
+        boolean isHandingOver = isDamaged() && leaderships.handOverToSoundVoter(replica);
+        snapshotSenders.tick(replica, tickCount, /* mayStart= */ !isHandingOver);
       }
       driver.schedule(replica);
     }
@@ -610,20 +622,6 @@ public final class GroupHost {
           WorkClass.CLEANUP, this::clearDestroyedReplica, () -> isClearing = false);
     }
     driver.requestRun();
-  }
-
-  /** A busy shard skips ticks, but its followers' election timeouts may count all of them. */
-  private void sendOverdueHeartbeats() {
-    long nowNanos = environment.clock().getMonotonicNanos();
-    if (nowNanos - lastTickNanos >= 2 * Raft.TICK.toNanos()) {
-      for (GroupReplica<?> replica : replicas) {
-        Leader leader = replica.raft.getLeader();
-        if (leader != null) {
-          leader.requestHeartbeats();
-        }
-      }
-    }
-    lastTickNanos = nowNanos;
   }
 
   /** Clears a part of a destroyed replica, and returns true when none is left. */

@@ -57,6 +57,7 @@ public sealed interface GroupMessage extends Message {
    * @param generationDigest the digest of the sender's {@link KnownGenerations}
    * @param generations all of those, or none if the receiver has reported the same digest
    * @param lineages see {@link LineageExchange}; null unless an exchange is due
+   * @param isDamaged see {@link GroupHost#markDamaged}
    */
   @Tag(0)
   record Batch(
@@ -68,6 +69,7 @@ public sealed interface GroupMessage extends Message {
       @Nullable List<NodeLineage> lineages,
       boolean isDiskFull,
       boolean isRecovering,
+      boolean isDamaged,
       List<Envelope> envelopes,
       @Nullable StatusRequest statusRequest,
       @Nullable StatusReply statusReply)

@@ -46,6 +46,7 @@ final class Peers {
     long generationDigest;
     boolean isDiskFull;
     boolean isRecovering;
+    boolean isDamaged;
 
     /** Whether this process has checked the mark that the peer observed of this shard. */
     boolean isChecked;
@@ -75,6 +76,7 @@ final class Peers {
   private final KnownGenerations generations = new KnownGenerations();
   private List<Integer> unloadedNodes = List.of();
   private boolean isRecovering;
+  private boolean isDamaged;
   private long nextRound;
 
   Peers(Environment environment, ShardLog log, LongSupplier expiredReadTag) {
@@ -182,6 +184,7 @@ final class Peers {
     peer.generationDigest = batch.generationDigest();
     peer.isDiskFull = batch.isDiskFull();
     peer.isRecovering = batch.isRecovering();
+    peer.isDamaged = batch.isDamaged();
     batch.generations().forEach(known -> generations.add(known.node(), known.generation()));
     if (isSenderChecked) {
       generations.add(node, mark.generation());
@@ -224,6 +227,15 @@ final class Peers {
 
   void setRecovering(boolean hasRecoveringReplica) {
     isRecovering = hasRecoveringReplica;
+  }
+
+  void markDamaged() {
+    isDamaged = true;
+  }
+
+  /** See {@link GroupHost#markDamaged}. {@code node} may be this one. */
+  boolean isDamaged(int node) {
+    return node == environment.address().node() ? isDamaged : getPeer(node).isDamaged;
   }
 
   private Set<Integer> listNodes(Predicate<Peer> condition, boolean includesLocalNode) {
@@ -297,6 +309,7 @@ final class Peers {
               lineages,
               !log.hasSpace(),
               isRecovering,
+              isDamaged,
               envelopes.subList(start, end),
               end == envelopes.size() ? request : null,
               end == envelopes.size() ? reply : null);

@@ -4,6 +4,7 @@ import io.curie.multiraft.GroupMessage.SnapshotOffer;
 import io.curie.multiraft.GroupMessage.SnapshotReply;
 import io.curie.multiraft.GroupMessage.TransferId;
 import io.curie.raft.Leader;
+import io.curie.raft.Raft;
 import io.curie.raft.RaftLog;
 import io.curie.runtime.Address;
 import io.curie.runtime.Environment;
@@ -14,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,11 +71,17 @@ final class SnapshotSenders {
     space.reclaimIfDue();
   }
 
-  /** Returns whether the leader {@code replica} no longer has in memory what {@code node} lacks. */
-  boolean isBeyondLog(GroupReplica<?> replica, Leader leader, int node) {
+  /**
+   * Returns the voters whose missing entries {@code replica} no longer has in memory, if it leads.
+   */
+  Stream<Integer> streamVotersBeyondLog(GroupReplica<?> replica) {
+    Leader leader = replica.raft.getLeader();
     SnapshotSender sender = senders.get(replica);
-    return leader.needsSnapshot(node)
-        || (sender != null && sender.node == node && !sender.isIdle());
+    int receivingNode = sender == null || sender.isIdle() ? Raft.NO_NODE : sender.node;
+    return leader == null
+        ? Stream.empty()
+        : replica.getLatestMembership().voters().stream()
+            .filter(node -> node == receivingNode || leader.needsSnapshot(node));
   }
 
   boolean isSending(GroupReplica<?> replica) {
@@ -122,7 +130,7 @@ final class SnapshotSenders {
   }
 
   /** Ends, continues or starts the transfer of {@code replica}'s group. */
-  void tick(GroupReplica<?> replica, long tickCount) {
+  void tick(GroupReplica<?> replica, long tickCount, boolean mayStart) {
     Leader leader = replica.raft.getLeader();
     SnapshotSender sender = senders.get(replica);
     Integer waitingNode = leader == null ? null : findWaitingNode(replica, leader);
@@ -138,7 +146,7 @@ final class SnapshotSenders {
       cancel(replica);
     }
     lagSpools.releaseIfObsolete(replica);
-    if (leader != null && waitingNode != null && hasFreeSlot()) {
+    if (mayStart && leader != null && waitingNode != null && hasFreeSlot()) {
       start(replica, leader, waitingNode, tickCount);
     }
   }

@@ -2,6 +2,8 @@ package io.curie.multiraft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableMultimap;
+import com.google.common.collect.Multimaps;
 import io.curie.multiraft.TestCluster.Outcome;
 import io.curie.multiraft.TestNode.DiskImage;
 import io.curie.storage.wal.MemoryDisk;
@@ -531,6 +533,58 @@ final class GroupHostTest {
   }
 
   /** Commits on the first two nodes only, then damages the second while the first is down. */
+  @Test
+  void damagedLeaderLeavesARefillToTheSoundReplica() {
+    writeCommands(1000);
+    third.crash();
+    third.wipeDisk();
+    third.start();
+    third.runNow(() -> third.host.createEmptyReplica(GROUP));
+    first.runNow(first.host::markDamaged);
+
+    cluster.runUntil(5_000, cluster::isConverged);
+
+    assertThat(cluster.findLeader(GROUP)).isSameAs(second);
+    assertThat(first.stateMachines.get(GROUP).snapshotCount).isZero();
+  }
+
+  @Test
+  void damagedReplicasLeadAndRefillIfNoSoundOneCan() {
+    writeCommands(1000);
+    third.crash();
+    first.runNow(first.host::markDamaged);
+    second.runNow(second.host::markDamaged);
+    cluster.runFor(2_000);
+    long term = cluster.findLeader(GROUP).getGroup(GROUP).getTerm();
+    cluster.runFor(2_000);
+    assertThat(cluster.findLeader(GROUP).getGroup(GROUP).getTerm()).isEqualTo(term);
+
+    third.start();
+
+    cluster.runUntil(5_000, () -> cluster.findLeader(GROUP) == third);
+  }
+
+  @Test
+  void gapInTheLogIsCoveredOnlyByAPeerThatHasItsEntries() {
+    writeCommands(5);
+    cluster.setIsolated(third.id, true);
+    writeCommands(1);
+    long command = cluster.commandCount;
+    writeCommands(1);
+    assertThat(LogGaps.previewGaps(first.disk.copy()).areCoveredBy(ImmutableMultimap.of()))
+        .isTrue();
+    MemoryDisk intactDisk = first.disk;
+    first.disk = intactDisk.copy();
+    assertThat(first.corruptCommand(command)).isTrue();
+
+    LogGaps gaps = LogGaps.previewGaps(first.disk);
+
+    assertThat(gaps.areCoveredBy(Multimaps.forMap(third.host.listLogEnds()))).isFalse();
+    assertThat(gaps.areCoveredBy(Multimaps.forMap(second.host.listLogEnds()))).isTrue();
+    first.disk = intactDisk;
+    cluster.setIsolated(third.id, false);
+  }
+
   private void verifyDamagedReplicaAbstains(Runnable damage) {
     verifyDamagedReplicaAbstains(damage, /* isSummarized= */ false);
   }

@@ -22,6 +22,7 @@ final class ListStateMachine implements StateMachine<Integer> {
   private final History history;
   private int rowCount;
   int installCount;
+  int snapshotCount;
   long readTag;
   WorkClass workClass = WorkClass.LOG_APPLY;
 
@@ -85,6 +86,7 @@ final class ListStateMachine implements StateMachine<Integer> {
 
   @Override
   public SnapshotSource openSnapshot() {
+    snapshotCount++;
     Iterator<List<Long>> chunks =
         readRows().stream().gather(Gatherers.windowFixed(ROWS_PER_STEP)).iterator();
     return new SnapshotSource() {

@@ -82,6 +82,11 @@ public final class Leader implements Role {
     return replicator == null ? node == local.node : replicator.isCaughtUp();
   }
 
+  /** Returns the other voters that can take over the leadership, now or once they have its log. */
+  public List<Integer> listSuccessors() {
+    return otherVoters.stream().filter(Replicator::followsLog).map(voter -> voter.node).toList();
+  }
+
   /** Returns the most committed bytes that a responsive member lacks, but can get from the log. */
   public long getMaxLagBytes() {
     long maxBytes = 0;

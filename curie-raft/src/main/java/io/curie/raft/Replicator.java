@@ -75,6 +75,11 @@ final class Replicator {
     return isResponsive() && (hasDiskSpace || isLagSmall() || (hasDiskReserve && isWithinLog()));
   }
 
+  /** Returns whether the log alone will bring the member up to date. */
+  boolean followsLog() {
+    return isResponsive() && hasDiskSpace && !isRecovering() && isWithinLog();
+  }
+
   boolean isCaughtUp() {
     return isKeepingUp && !isRecovering() && silentTicks < Timeouts.LEADER_CONTACT_TICKS;
   }

@@ -55,6 +55,7 @@ public final class Server implements AutoCloseable {
   private final PrometheusRegistry registry = new PrometheusRegistry();
   private final ShardMetrics shardMetrics = new ShardMetrics(registry);
   private final List<ShardLoop> loops = new ArrayList<>();
+  private final List<ShardHost> hosts = new ArrayList<>();
   private final List<Gateway> gateways = new ArrayList<>();
 
   /** Everything that is open, in closing order. */
@@ -93,7 +94,10 @@ public final class Server implements AutoCloseable {
     return server;
   }
 
-  /** Runs a node as the main job of this process, until SIGTERM or SIGINT stops it gracefully. */
+  /**
+   * Runs a node as the main job of this process, until SIGTERM or SIGINT stops it gracefully, or a
+   * damaged shard can be refilled.
+   */
   public static void run(NodeConfig config, List<String> salvageNames)
       throws IOException, InterruptedException {
     ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
@@ -108,7 +112,19 @@ public final class Server implements AutoCloseable {
           stopped.countDown();
         };
     Runtime.getRuntime().addShutdownHook(new Thread(stop, "shutdown"));
-    stopped.await();
+    while (!stopped.await(ShardOpener.RETRY_INTERVAL.toSeconds(), SECONDS)) {
+      if (server.pollIsRefillDue()) {
+        LOG.error("exiting, because the peers can now refill the damaged shards at the next start");
+        System.exit(FATAL_EXIT_STATUS);
+      }
+    }
+  }
+
+  /** Returns whether a shard runs on damaged files, and no group needs this node any longer. */
+  private synchronized boolean pollIsRefillDue() {
+    return !resources.isEmpty()
+        && hosts.stream().anyMatch(ShardHost::isDamaged)
+        && hosts.stream().filter(ShardHost::pollCanRestart).toList().size() == hosts.size();
   }
 
   private static void checkSiteSize(NodeConfig config) {
@@ -157,7 +173,7 @@ public final class Server implements AutoCloseable {
                     item.site(), item.node(), Endpoint.parse(item.endpoint())));
     ShardStarter starter = startShards(directory, transport);
     listen("node.peer_endpoint", peerEndpoint, (channel, shard) -> transport.accept(channel));
-    List<ShardHost> hosts = starter.awaitAllShards();
+    hosts.addAll(starter.awaitAllShards());
     hosts.forEach(host -> gateways.add(host.getGateway()));
 
     var scraper =

@@ -113,20 +113,48 @@ final class ShardDirectory {
   /**
    * Returns false if the files can hold no write or vote, as after a crash during their creation.
    */
-  boolean hasDataFiles() throws IOException {
-    return !listFiles(getLogPath(), "*.wal").isEmpty()
-        || !listFiles(getStorePath(), "*.sst").isEmpty();
-  }
-
-  /** Throws {@link StoreCorruptedException} if an earlier run has found corrupt data. */
-  void checkCorruptionMarker() {
-    if (Files.exists(path.resolve(CORRUPTION_MARKER))) {
-      throw new StoreCorruptedException("a checksum failed during an earlier run", null);
+  boolean hasDataFiles() {
+    try {
+      return !listFiles(getLogPath(), "*.wal").isEmpty()
+          || !listFiles(getStorePath(), "*.sst").isEmpty();
+    } catch (IOException _) {
+      // A damaged directory may hold any file.
+      return true;
     }
   }
 
+  /** See {@link UnreadableFileException#checkOpenable}. */
+  void checkOpenable() {
+    UnreadableFileException.checkOpenable(path);
+  }
+
   /**
-   * Reads the owner files, and each store file that an earlier run failed to read.
+   * Throws if the damage that halted an earlier run remains. A file that can be read again loses
+   * its marker.
+   *
+   * @throws StoreCorruptedException if a checksum has failed
+   * @throws UnreadableFileException if a read still fails
+   */
+  void checkDamageMarkers() throws IOException {
+    if (Files.exists(path.resolve(CORRUPTION_MARKER))) {
+      throw new StoreCorruptedException("a checksum failed during an earlier run", null);
+    }
+    for (Path marker : listFiles(path, UNREADABLE_PREFIX + "*")) {
+      String name = marker.getFileName().toString().substring(UNREADABLE_PREFIX.length());
+      if (!Files.notExists(getStorePath().resolve(name))) {
+        UnreadableBlocks.scanFile(getStorePath().resolve(name)).checkReadable();
+      }
+      Files.delete(marker);
+    }
+  }
+
+  /** Returns whether {@link #checkDamageMarkers} has left a marker. */
+  boolean hasDamageMarker() throws IOException {
+    return !listFiles(path, "{" + CORRUPTION_MARKER + "," + UNREADABLE_PREFIX + "*}").isEmpty();
+  }
+
+  /**
+   * Reads the owner files.
    *
    * @throws StoreCorruptedException if the store and the log are no pair
    * @throws UnreadableFileException if a read fails
@@ -139,13 +167,6 @@ final class ShardDirectory {
     if (!isPair && !isEmpty()) {
       throw new StoreCorruptedException(
           "store/owner and log/owner are missing, damaged or differ", null);
-    }
-    for (Path marker : listFiles(path, UNREADABLE_PREFIX + "*")) {
-      String name = marker.getFileName().toString().substring(UNREADABLE_PREFIX.length());
-      if (!Files.notExists(getStorePath().resolve(name))) {
-        UnreadableBlocks.scanFile(getStorePath().resolve(name)).checkReadable();
-      }
-      Files.delete(marker);
     }
   }
 

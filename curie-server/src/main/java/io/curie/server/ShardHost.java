@@ -34,15 +34,19 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Connects one shard to its loop, files, peers and clients. Created on the shard's loop. */
 final class ShardHost implements Backend {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardHost.class);
   private static final Duration HAND_OFF_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration HOST_REPORT_PERIOD = Duration.ofSeconds(5);
   private static final Duration CLIENT_TRANSFER_TIMEOUT = Duration.ofSeconds(60);
 
   private final Shard shard;
   private final Gateway gateway;
+  private final boolean isDamaged;
   private final BootstrapSetting bootstrapSetting;
   private final boolean isSalvage;
   private final @Nullable IdentityProvider provider;
@@ -82,6 +86,12 @@ final class ShardHost implements Backend {
     shard = new Shard(environment, log, storage.store(), caches);
     network.setUnreachableListener(shard::onUnreachable);
     network.start(shard::receive);
+    isDamaged = storage.isDamaged() && !isSalvage;
+    if (isDamaged) {
+      LOG.error(
+          "{} runs on damaged files, because its peers cannot refill it yet", network.getAddress());
+      shard.markDamaged();
+    }
     if (isSalvage) {
       shard.restrictToSalvage();
     }
@@ -132,6 +142,15 @@ final class ShardHost implements Backend {
         .submitGuarded(shard::getSiteAvailability)
         .syncUninterruptibly()
         .getNow();
+  }
+
+  boolean isDamaged() {
+    return isDamaged;
+  }
+
+  /** See {@link Shard#pollCanRestart}. It blocks, so it must not run on the shard's loop. */
+  boolean pollCanRestart() {
+    return gateway.getLoop().submitGuarded(shard::pollCanRestart).syncUninterruptibly().getNow();
   }
 
   Gateway getGateway() {

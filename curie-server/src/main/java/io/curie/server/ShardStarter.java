@@ -1,6 +1,8 @@
 package io.curie.server;
 
+import com.google.common.collect.Multimap;
 import com.google.common.io.Closer;
+import io.curie.raft.LogPrefix;
 import io.curie.runtime.ClusterConfig;
 import io.curie.server.net.ShardLoop;
 import io.curie.server.peer.ShardNetwork;
@@ -72,8 +74,16 @@ final class ShardStarter implements AutoCloseable {
       // A failing read can outlast the reports, so each attempt gets its own.
       WaitingShard shard = waitingShards.removeFirst();
       boolean canRefill = askPeers(shard);
+      Multimap<Integer, LogPrefix> peerLogEnds =
+          loops
+              .get(shard.index())
+              .submitGuarded(shard.check()::listLogEnds)
+              .syncUninterruptibly()
+              .getNow();
       ShardStorage storage =
-          shard.opener().tryOpen(Duration.ofNanos(System.nanoTime() - startNanos), canRefill);
+          shard
+              .opener()
+              .tryOpen(Duration.ofNanos(System.nanoTime() - startNanos), canRefill, peerLogEnds);
       if (storage == null) {
         waitingShards.add(shard);
       } else {

@@ -11,12 +11,17 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 
-/** The open files of one shard. */
+/**
+ * The open files of one shard.
+ *
+ * @param isDamaged whether the store has a block that halted an earlier run
+ */
 record ShardStorage(
     Store store,
     FileDisk logDisk,
     String fileIdentity,
     LongPredicate isCopiedAfter,
+    boolean isDamaged,
     RestoreMarker marker,
     ScheduledExecutorService markerTimer)
     implements Closeable {
@@ -31,7 +36,11 @@ record ShardStorage(
     directory.markIfRestored();
     String fileIdentity = directory.readFileIdentity();
     LongPredicate isCopiedAfter = directory.readCopyTimes();
+    boolean isDamaged = directory.hasDamageMarker();
     Store store = rocks.openStore(directory.getStorePath(), executor);
+    if (isDamaged) {
+      store.suspendCollection();
+    }
     try {
       var logDisk = new FileDisk(directory.getLogPath(), FileDisk.DEFAULT_RESERVE_BYTES, executor);
       RestoreMarker marker = directory.getRestoreMarker();
@@ -41,7 +50,8 @@ record ShardStorage(
       var _ =
           timer.scheduleWithFixedDelay(
               marker::replaceFile, MARKER_PERIOD_SECONDS, MARKER_PERIOD_SECONDS, TimeUnit.SECONDS);
-      return new ShardStorage(store, logDisk, fileIdentity, isCopiedAfter, marker, timer);
+      return new ShardStorage(
+          store, logDisk, fileIdentity, isCopiedAfter, isDamaged, marker, timer);
     } catch (IOException e) {
       store.close();
       throw e;

@@ -81,6 +81,11 @@ abstract class ChildNodeFixture {
     peers.removeLast().close();
   }
 
+  /** Starts the peer of the last {@link #stopPeer} again. */
+  void restartPeer() throws IOException {
+    peers.add(Server.start(cluster.nodes().get(peers.size() + 1).config()));
+  }
+
   Path getLogFile() {
     return directory.resolve("output.log");
   }

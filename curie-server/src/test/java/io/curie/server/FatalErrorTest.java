@@ -87,6 +87,26 @@ final class FatalErrorTest extends ChildNodeFixture {
         "the node serves again", () -> send("GET", TABLE_PATH + "/records?limit=1", "") == 200);
   }
 
+  @Test
+  void damagedNodeKeepsTheMajorityAndExitsOnceItsPeersCanRefillIt() throws Exception {
+    waitUntil("a record is saved", () -> writeRecord() == 200);
+    killNode();
+    stopPeer();
+    Files.writeString(getDataDirectory().resolve("shard0/corrupt"), "");
+    startNode();
+    waitUntil("the site has a majority", () -> writeRecord() == 200);
+
+    restartPeer();
+
+    waitUntil("the node exits", () -> !process.isAlive());
+    assertThat(process.exitValue()).isEqualTo(FATAL_EXIT_STATUS);
+    startNode();
+    waitUntil(
+        "the shard is quarantined",
+        () -> Files.readString(getLogFile()).contains("corrupt-shard0-"));
+    waitUntil("the node serves again", () -> writeRecord() == 200);
+  }
+
   private int writeRecord() throws InterruptedException {
     byte[] value = new byte[VALUE_BYTES];
     random.nextBytes(value);

@@ -46,6 +46,7 @@ final class ShardOpenerTest {
     try (var storage = ShardStorage.open(directory, rocks, completions::add)) {
       var isDurable = new AtomicBoolean();
       storage.store().put(StoreTable.METADATA, KEY, KEY);
+      storage.store().put(StoreTable.RECORDS, KEY, new byte[2000]);
       storage.store().checkpoint(() -> isDurable.set(true));
       while (!isDurable.get()) {
         completions.take().run();
@@ -126,12 +127,12 @@ final class ShardOpenerTest {
   @Test
   void startRepeatsTheReadThatHaltedTheNode() throws IOException {
     UnreadableFile file = makeUnreadable("store/*.sst").getFirst();
-    directory.checkFiles();
+    directory.checkDamageMarkers();
     directory.recordFailure(catchThrowable(() -> UnreadableFileException.readText(file.file())));
-    assertThatThrownBy(directory::checkFiles).isInstanceOf(UnreadableFileException.class);
+    assertThatThrownBy(directory::checkDamageMarkers).isInstanceOf(UnreadableFileException.class);
 
     file.restoreFile();
-    directory.checkFiles();
+    directory.checkDamageMarkers();
 
     assertThat(listFiles(root.resolve("shard0"), "{unreadable,corrupt}*")).isEmpty();
   }
@@ -143,6 +144,59 @@ final class ShardOpenerTest {
     assertThat(opener.tryOpen(Duration.ZERO, /* canRefill= */ false)).isNull();
     assertThat(readRow(RETRY_TIMEOUT, /* canRefill= */ false)).isEqualTo(KEY);
     assertThat(readRow(Duration.ZERO, /* canRefill= */ true)).isNull();
+  }
+
+  @Test
+  void shardWithAnUnreadableBlockRunsDamagedUntilThePeersCanRefill() throws IOException {
+    Path file = Files.write(directory.getStorePath().resolve("unopened"), KEY);
+    UnreadableFile.create(file, root);
+    directory.recordFailure(catchThrowable(() -> UnreadableFileException.readText(file)));
+
+    assertThat(opener.tryOpen(Duration.ZERO, /* canRefill= */ false)).isNull();
+    try (var storage = opener.tryOpen(RETRY_TIMEOUT, /* canRefill= */ false)) {
+      assertThat(storage).isNotNull();
+      assertThat(storage.isDamaged()).isTrue();
+      assertThat(storage.store().get(StoreTable.METADATA, KEY)).isEqualTo(KEY);
+    }
+    assertThat(readRow(RETRY_TIMEOUT, /* canRefill= */ true)).isNull();
+  }
+
+  @Test
+  void unreadableLogBlockIsNotReplacedWhileThePeersMayLackItsEntries() throws IOException {
+    UnreadableFile file = makeUnreadable("log/a.wal").getFirst();
+    for (int attempt = 0; attempt < 3; attempt++) {
+      assertThat(opener.tryOpen(LONG_OUTAGE, /* canRefill= */ false)).isNull();
+    }
+
+    file.restoreFile();
+
+    assertThat(readRow(LONG_OUTAGE, /* canRefill= */ false)).isEqualTo(KEY);
+    assertThat(listFiles(root, "corrupt-*")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "log",
+        "log/owner",
+        "log/a.wal",
+        "log/end0",
+        "store",
+        "store/CURRENT",
+        "store/MANIFEST*",
+        "store/*.sst",
+        "store/*.values"
+      })
+  void fileThatDoesNotOpenCountsAsUnreadable(String glob) throws IOException {
+    Path pattern = root.resolve("shard0").resolve(glob);
+    Path file = listFiles(pattern.getParent(), pattern.getFileName().toString()).getLast();
+    // Like a damaged inode, a link to itself fails both stat and open.
+    Files.move(file, root.resolve("original"));
+    Files.createSymbolicLink(file, file);
+
+    assertThat(opener.tryOpen(LONG_OUTAGE, /* canRefill= */ false)).isNull();
+    assertThat(readRow(RETRY_TIMEOUT, /* canRefill= */ true)).isNull();
+    assertThat(listFiles(root, "corrupt-shard0-*")).hasSize(1);
   }
 
   @Test

@@ -1,7 +1,10 @@
 package io.curie.shard;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Multimap;
 import io.curie.control.api.SiteLayout;
 import io.curie.multiraft.GroupHost;
+import io.curie.raft.LogPrefix;
 import io.curie.raft.Membership;
 import io.curie.runtime.Address;
 import io.curie.runtime.ClusterConfig;
@@ -10,6 +13,7 @@ import io.curie.runtime.Network;
 import io.curie.shard.RefillMessage.Query;
 import io.curie.shard.RefillMessage.Report;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -20,8 +24,8 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /**
- * Tells a shard with damaged files whether each of its groups has a majority without it. The shard
- * answers no query while it asks, so two shards that ask at once never count on each other.
+ * Tells a shard with damaged files whether each of its groups has a majority without it. A shard
+ * that has not started answers no query, so two such shards never count on each other.
  */
 public final class RefillCheck {
   private static final Duration REPORT_LIFETIME = Duration.ofSeconds(3);
@@ -39,11 +43,7 @@ public final class RefillCheck {
 
   /** Returns the answer to the {@code query} of the shard {@code sender}. */
   static Report createReport(
-      Address sender,
-      Query query,
-      ClusterConfig cluster,
-      SiteLayout layout,
-      Map<Integer, Membership> completeReplicas) {
+      Address sender, Query query, ClusterConfig cluster, SiteLayout layout, GroupHost groups) {
     Map<Integer, String> peerEndpoints = new TreeMap<>();
     layout.nodes().forEach(node -> peerEndpoints.put(node.id(), node.peerEndpoint()));
     List<Integer> requiredGroups =
@@ -55,16 +55,25 @@ public final class RefillCheck {
             .boxed()
             .toList();
     return new Report(
-        query.sendNanos(), layout.version(), peerEndpoints, requiredGroups, completeReplicas);
+        query.sendNanos(),
+        layout.version(),
+        peerEndpoints,
+        requiredGroups,
+        groups.listCompleteReplicas(),
+        groups.listLogEnds());
   }
 
   /**
    * Asks the site's founders, and every node that has sent a message or that a report has named.
    */
   public void sendQueries(long nowNanos) {
-    for (int nodeId : nodeIds) {
+    sendQueries(nodeIds, new Query(nowNanos, /* isRunning= */ false));
+  }
+
+  void sendQueries(Collection<Integer> peerIds, Query query) {
+    for (int nodeId : peerIds) {
       if (nodeId != address.node()) {
-        network.send(new Address(address.site(), nodeId, address.shard()), new Query(nowNanos));
+        network.send(new Address(address.site(), nodeId, address.shard()), query);
       }
     }
   }
@@ -76,11 +85,24 @@ public final class RefillCheck {
     }
     nodeIds.add(sender.node());
     if (message instanceof Report report) {
-      reportsByNode.put(sender.node(), report);
+      recordReport(sender.node(), report);
       Map<Integer, String> endpoints = findNewestReport().orElseThrow().peerEndpoints();
       endpoints.forEach((id, endpoint) -> network.setEndpoint(address.site(), id, endpoint));
       nodeIds.addAll(endpoints.keySet());
     }
+  }
+
+  void recordReport(int nodeId, Report report) {
+    reportsByNode.put(nodeId, report);
+  }
+
+  /**
+   * Returns the ends of the peers' complete logs, by group id, as of the last {@link #canRefill}.
+   */
+  public Multimap<Integer, LogPrefix> listLogEnds() {
+    Multimap<Integer, LogPrefix> logEnds = ArrayListMultimap.create();
+    reportsByNode.values().forEach(report -> report.logEnds().forEach(logEnds::put));
+    return logEnds;
   }
 
   public boolean canRefill(long nowNanos) {

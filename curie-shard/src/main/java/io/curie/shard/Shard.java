@@ -73,12 +73,14 @@ public final class Shard {
   private final PurgeQueue purges;
   private final Purger purger;
   private final MajorityMonitor majorityMonitor;
+  private final RefillCheck refillCheck;
 
   public Shard(Environment host, WriteAheadLog log, Store store, CacheBudget caches) {
     store.setLoadScheduler(host.scheduler()::defer);
     records = new RecordStore(store, caches);
     this.host = host;
     address = host.address();
+    refillCheck = new RefillCheck(address, List.of(), host.network());
     relays = new RelayNetwork(host, this::getNodeIds, this::getRelaySites, this::dispatchMessage);
     network = new IncarnationNetwork(relays, address.site(), this::getActor);
     Environment environment = host.withNetwork(network);
@@ -150,7 +152,10 @@ public final class Shard {
     router.start(control::reportIndexedEpoch);
     if (groups.isReplicating()) {
       scrubber.start(control::reportScrub);
-      purger.start();
+      // A purge would read the bad block at every start. The refill replaces all files.
+      if (!groups.isDamaged() || host.cluster().sites().get(address.site()).nodes().size() == 1) {
+        purger.start();
+      }
     }
     majorityMonitor.start();
   }
@@ -159,23 +164,40 @@ public final class Shard {
   public void receive(Address sender, Message received) {
     if (received instanceof RefillMessage.Query query) {
       answerRefillQuery(sender, query);
-    } else if (!(received instanceof RefillMessage)) {
+    } else if (!(received instanceof RefillMessage.Report report)) {
       relays.receive(sender, received);
+    } else if (sender.site() == address.site()) {
+      refillCheck.recordReport(sender.node(), report);
     }
+  }
+
+  /** See {@link GroupHost#markDamaged}. It must precede {@link #start}. */
+  public void markDamaged() {
+    groups.markDamaged();
+  }
+
+  /**
+   * Asks the peers whether each group has a majority without this shard, and returns what they have
+   * answered to the calls of the last seconds.
+   */
+  public boolean pollCanRestart() {
+    long nowNanos = host.clock().getMonotonicNanos();
+    refillCheck.sendQueries(
+        getNodeIds(address.site()), new RefillMessage.Query(nowNanos, /* isRunning= */ true));
+    return refillCheck.canRefill(nowNanos);
   }
 
   private void answerRefillQuery(Address sender, RefillMessage.Query query) {
     SiteDirectory directory = control.getDirectory();
-    if (sender.site() == address.site() && directory.hasLayout()) {
+    // Of two damaged nodes, the one with the lower id restarts first.
+    boolean hasPrecedence =
+        query.isRunning() && groups.isDamaged() && address.node() < sender.node();
+    if (sender.site() == address.site() && directory.hasLayout() && !hasPrecedence) {
       host.network()
           .send(
               sender,
               RefillCheck.createReport(
-                  sender,
-                  query,
-                  host.cluster(),
-                  directory.getLayout(),
-                  groups.listCompleteReplicas()));
+                  sender, query, host.cluster(), directory.getLayout(), groups));
     }
   }
 

@@ -68,7 +68,8 @@ final class RefillCheckTest implements Network {
       Map<Integer, Membership> replicas) {
     check.receive(
         new Address(0, node, 0),
-        new RefillMessage.Report(0, layoutVersion, Map.of(3, "added:1"), requiredGroups, replicas));
+        new RefillMessage.Report(
+            0, layoutVersion, Map.of(3, "added:1"), requiredGroups, replicas, Map.of()));
   }
 
   @Override

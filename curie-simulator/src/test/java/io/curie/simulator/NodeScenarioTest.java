@@ -135,6 +135,7 @@ final class NodeScenarioTest {
             null,
             false,
             false,
+            false,
             List.of(),
             null,
             null);

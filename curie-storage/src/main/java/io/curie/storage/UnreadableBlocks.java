@@ -1,12 +1,12 @@
 package io.curie.storage;
 
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,7 +62,14 @@ public record UnreadableBlocks(Path file, List<Long> offsets) {
     }
   }
 
-  /** Writes and syncs a copy with zeros at {@link #offsets}. Any other failed read throws. */
+  /** Returns the content with zeros at {@link #offsets}. Any other failed read throws. */
+  public byte[] readWithZeros() throws IOException {
+    try (FileChannel channel = FileChannel.open(file)) {
+      return readWithZeros(channel.size(), channel::read);
+    }
+  }
+
+  /** Writes and syncs the result of {@link #readWithZeros}. */
   public void copyWithZeros(Path target) throws IOException {
     try (FileChannel channel = FileChannel.open(file)) {
       copyWithZeros(target, channel.size(), channel::read);
@@ -70,20 +77,20 @@ public record UnreadableBlocks(Path file, List<Long> offsets) {
   }
 
   void copyWithZeros(Path target, long sizeBytes, PositionalReader reader) throws IOException {
-    try (FileChannel copy = FileChannel.open(target, CREATE_NEW, WRITE)) {
-      for (long offset = 0; offset < sizeBytes; offset += BLOCK_BYTES) {
-        ByteBuffer block = ByteBuffer.allocate((int) Math.min(BLOCK_BYTES, sizeBytes - offset));
-        while (block.hasRemaining() && !offsets.contains(offset)) {
-          if (reader.read(block, offset + block.position()) < 0) {
-            throw new EOFException(file + " ends before sizeBytes=" + sizeBytes);
-          }
-        }
-        block.clear();
-        while (block.hasRemaining()) {
-          copy.write(block);
+    FileSync.syncPath(Files.write(target, readWithZeros(sizeBytes, reader), CREATE_NEW));
+  }
+
+  private byte[] readWithZeros(long sizeBytes, PositionalReader reader) throws IOException {
+    var content = new byte[Math.toIntExact(sizeBytes)];
+    for (int offset = 0; offset < sizeBytes; offset += BLOCK_BYTES) {
+      ByteBuffer block =
+          ByteBuffer.wrap(content, offset, Math.min(BLOCK_BYTES, content.length - offset));
+      while (block.hasRemaining() && !offsets.contains((long) offset)) {
+        if (reader.read(block, block.position()) < 0) {
+          throw new EOFException(file + " ends before sizeBytes=" + sizeBytes);
         }
       }
-      copy.force(true);
     }
+    return content;
   }
 }

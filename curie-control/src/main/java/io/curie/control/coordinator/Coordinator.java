@@ -449,7 +449,10 @@ public final class Coordinator {
       updateHealth();
       announceEpoch(services.registerClient().getLatestEpoch());
     }
-    weights.recordReport(source, report.delayMicros(), report.laggingNodeIds());
+    // A damaged shard counts as silent, because a read that it serves may halt its node.
+    if (!report.isDamaged()) {
+      weights.recordReport(source, report.delayMicros(), report.laggingNodeIds());
+    }
     long epochNumber = state.getEpoch().number();
     boolean wasReleased = progress.isReleased(epochNumber);
     boolean hasWork = false;

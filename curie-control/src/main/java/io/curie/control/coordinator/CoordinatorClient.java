@@ -36,6 +36,8 @@ public final class CoordinatorClient {
   /** True until the replicas have been inspected. */
   private boolean isRecovering = true;
 
+  private boolean isDamaged;
+
   private long indexedEpoch;
   private long delayMicros;
   private ScrubStatus scrub = ScrubStatus.EMPTY;
@@ -120,6 +122,10 @@ public final class CoordinatorClient {
     delayMicros = TimeUnit.MICROSECONDS.convert(delay);
   }
 
+  public void reportDamage(boolean hasDamagedStore) {
+    isDamaged = hasDamagedStore;
+  }
+
   /** Sets the state of the groups that this shard leads, and sends a heartbeat if one is due. */
   public void reportGroups(
       List<Integer> newMovedGroups,
@@ -190,6 +196,7 @@ public final class CoordinatorClient {
               relayedPeers,
               isDiskFull,
               isRecovering,
+              isDamaged,
               indexedEpoch,
               delayMicros,
               scrub,

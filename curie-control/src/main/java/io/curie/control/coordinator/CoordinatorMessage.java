@@ -59,6 +59,7 @@ public sealed interface CoordinatorMessage extends ControlMessage {
    * @param divergedNodeIds the nodes whose logs may contradict its own
    * @param relayedPeers the shards that it reaches only through a relay
    * @param isRecovering whether a replica is being refilled, other than the new one of a move
+   * @param isDamaged whether it runs on a store with a bad block
    * @param indexedEpoch until the site opens, the last epoch whose indexes the shard has all built
    * @param delayMicros how long its thread, its log and its unapplied entries have lately kept work
    *     waiting
@@ -75,6 +76,7 @@ public sealed interface CoordinatorMessage extends ControlMessage {
       List<Address> relayedPeers,
       boolean isDiskFull,
       boolean isRecovering,
+      boolean isDamaged,
       long indexedEpoch,
       long delayMicros,
       ScrubStatus scrub,

@@ -97,9 +97,12 @@ final class NodeTracker {
     return listReportedNodes(layout, ShardReport::divergedNodeIds);
   }
 
-  /** Returns the nodes that are refilled, or too far behind to follow their leaders' logs. */
+  /**
+   * Returns the nodes that are or will be refilled, or are too far behind to follow their leaders'
+   * logs.
+   */
   Set<Integer> listRecoveringNodes(SiteLayout layout) {
-    Set<Integer> nodeIds = listNodes(layout, ShardReport::isRecovering);
+    Set<Integer> nodeIds = listNodes(layout, report -> report.isRecovering() || report.isDamaged());
     nodeIds.addAll(listReportedNodes(layout, ShardReport::beyondLogNodeIds));
     return nodeIds;
   }

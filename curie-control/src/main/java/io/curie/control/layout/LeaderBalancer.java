@@ -56,7 +56,7 @@ public final class LeaderBalancer {
   /** Asks for the leadership of some partitions that this shard should lead. */
   public void requestLeaderships() {
     // A new leader serves nothing until it has applied its log.
-    if (isStopping || host.hasApplyBacklog()) {
+    if (isStopping || host.isDamaged() || host.hasApplyBacklog()) {
       return;
     }
     int requestCount = 0;
