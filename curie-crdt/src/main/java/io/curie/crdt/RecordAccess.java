@@ -29,9 +29,7 @@ public final class RecordAccess {
 
   public RecordAccess(Restriction restriction) {
     for (Restriction.Limit limit : restriction.limits()) {
-      matchers.add(
-          FieldMatcher.ofValues(
-              new IndexedField(EntryKey.encodePath(limit.field()), null), limit.values()));
+      matchers.add(LimitCache.getCompiled(limit).matcher());
     }
     restriction.hiddenFields().forEach(field -> hiddenPaths.add(EntryKey.encodePath(field)));
   }

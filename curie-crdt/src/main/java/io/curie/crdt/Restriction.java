@@ -15,10 +15,12 @@ import java.util.Set;
  * @param hiddenFields top-level fields that the token can neither read nor write
  */
 @Encoded
-public record Restriction(List<Limit> limits, List<FieldPath> hiddenFields) {
+public record Restriction(
+    @Encoded.With(LimitCache.class) List<Limit> limits, List<FieldPath> hiddenFields) {
   public static final Restriction NONE = new Restriction(List.of(), List.of());
 
   /** Is met if any concurrent value or element of {@code field} is one of {@code values}. */
+  @Encoded
   public record Limit(FieldPath field, List<Value> values) {
     /** Returns whether all records that match {@code where} meet this limit. */
     boolean followsFrom(Where where) {
@@ -40,6 +42,18 @@ public record Restriction(List<Limit> limits, List<FieldPath> hiddenFields) {
 
   public boolean hidesFields() {
     return !hiddenFields.isEmpty();
+  }
+
+  /** Returns about what this restriction adds to each message and log entry of its token. */
+  public long getEncodedBytes() {
+    long sizeBytes = 0;
+    for (Limit limit : limits) {
+      sizeBytes += LimitCache.getCompiled(limit).encodedBytes();
+    }
+    for (FieldPath field : hiddenFields) {
+      sizeBytes += EntryKey.encodePath(field).length;
+    }
+    return sizeBytes;
   }
 
   /** Returns whether {@code path} is a hidden field or is nested in one. */

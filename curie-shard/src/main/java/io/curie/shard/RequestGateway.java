@@ -3,6 +3,7 @@ package io.curie.shard;
 import io.curie.control.api.AdminArguments;
 import io.curie.control.api.EpochService;
 import io.curie.control.api.SiteDirectory;
+import io.curie.crdt.Restriction;
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
@@ -78,14 +79,16 @@ final class RequestGateway {
     Request operation = request.unwrap();
     boolean isControl = isControlRequest(operation);
     boolean hasVersions = request instanceof Request.After;
+    Restriction restriction = ClientCallback.getRestriction(callback);
     var origin =
         new ClientRequest(
             request,
-            RequestSize.of(operation),
+            RequestSize.of(
+                operation, restriction, siteClient.environment().cluster().partitionCount()),
             clock.getMonotonicNanos(),
             callback,
             admittedResponder);
-    Failure refusal = AccessPolicy.findRefusal(ClientCallback.getRestriction(callback), operation);
+    Failure refusal = AccessPolicy.findRefusal(restriction, operation);
     if (refusal != null) {
       callback.accept(refusal);
     } else if (!directory.hasLayout() && (hasVersions || !isForCoordinator(operation))) {

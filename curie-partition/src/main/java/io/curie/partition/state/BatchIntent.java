@@ -19,7 +19,7 @@ public record BatchIntent(
     int home,
     @Encoded.Fixed long priority,
     @Encoded.Signed long timestampMillis,
-    List<Part> parts,
+    @Encoded.With(BatchWriteCodec.Parts.class) List<Part> parts,
     @Nullable BatchManifest manifest) {
   /** The batch's operation at {@code index}. The id of {@code write} is unused. */
   public record Part(int index, WriteCommand write) {}

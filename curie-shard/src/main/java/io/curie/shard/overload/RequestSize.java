@@ -1,6 +1,7 @@
 package io.curie.shard.overload;
 
 import com.google.common.base.Utf8;
+import io.curie.crdt.Restriction;
 import io.curie.protocol.Condition;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldEdit;
@@ -37,6 +38,8 @@ public final class RequestSize {
   private long entryPathBytes;
   private List<RequestSize> operationSizes = List.of();
   private boolean hasOversizedCounter;
+  private long restrictionBytes;
+  private int partitionCount = 1;
 
   private RequestSize(Request request) {
     this.request = request;
@@ -47,6 +50,22 @@ public final class RequestSize {
     var size = new RequestSize(request);
     size.addRequest();
     return size;
+  }
+
+  /**
+   * Also measures the copies of a token's {@code restriction}. They take memory, but count toward
+   * no limit of the request itself.
+   */
+  public static RequestSize of(Request request, Restriction restriction, int partitionCount) {
+    RequestSize size = of(request);
+    size.restrictionBytes = restriction.isEmpty() ? 0 : restriction.getEncodedBytes();
+    size.partitionCount = partitionCount;
+    return size;
+  }
+
+  /** Returns what the operation at {@code index} takes of {@link #BULK_WINDOW_BYTES}. */
+  public long getWindowBytes(int index) {
+    return getOperationSize(index).getExpandedBytes() + restrictionBytes;
   }
 
   /** Returns the size of a bulk's operation at {@code index}. */
@@ -60,9 +79,16 @@ public final class RequestSize {
 
   /** Returns the most that the request occupies at one time. */
   public long getInFlightBytes() {
-    return request instanceof Request.Bulk || request instanceof Request.PreviewImports
-        ? decodedBytes + Math.min(entryPathBytes, BULK_WINDOW_BYTES)
-        : getExpandedBytes();
+    int operationCount = operationSizes.size();
+    return switch (request) {
+      // Each partition of a batch gets one copy of the restriction, all at the same time.
+      case Request.Bulk bulk when bulk.isAtomic() ->
+          getExpandedBytes() + restrictionBytes * Math.min(operationCount, partitionCount);
+      case Request.Bulk _, Request.PreviewImports _ ->
+          decodedBytes
+              + Math.min(entryPathBytes + restrictionBytes * operationCount, BULK_WINDOW_BYTES);
+      default -> getExpandedBytes() + restrictionBytes;
+    };
   }
 
   /** Returns null if the request is within its limit. */

@@ -165,13 +165,13 @@ final class BulkWrite {
       onResult(index, violation);
       return;
     }
-    runningBytes += size.getExpandedBytes();
+    runningBytes += bulkSize.getWindowBytes(index);
     writer.write(
         index,
         size,
         percent -> followerLagPercent = Math.max(followerLagPercent, percent),
         result -> {
-          runningBytes -= size.getExpandedBytes();
+          runningBytes -= bulkSize.getWindowBytes(index);
           onResult(index, result);
         });
   }

@@ -13,6 +13,7 @@ import io.curie.partition.catchup.BackupSelection;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.leader.BatchQueue;
 import io.curie.partition.state.BatchCommand;
+import io.curie.partition.state.BatchWriteCodec;
 import io.curie.partition.state.EncodedWrite;
 import io.curie.partition.state.WriteCommand;
 import io.curie.partition.state.WriteId;
@@ -60,7 +61,7 @@ public sealed interface ReplicaRequest {
   record WriteBatch(
       int partition,
       WriteId batchId,
-      List<WriteCommand> writes,
+      @Encoded.With(BatchWriteCodec.class) List<WriteCommand> writes,
       long maxQueueNanos,
       long catalogEpoch)
       implements ReplicaRequest {}

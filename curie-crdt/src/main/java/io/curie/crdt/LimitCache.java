@@ -1,0 +1,51 @@
+package io.curie.crdt;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
+import io.curie.crdt.Restriction.Limit;
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import java.util.List;
+
+/**
+ * Lets all requests of a token share one decoded and sorted copy of its limits, which can have
+ * thousands of values. An entry lasts while a request or credential refers to it. Thread-safe.
+ */
+final class LimitCache {
+  /** It must not refer to its limit, which would then never be collected. */
+  record Compiled(FieldMatcher matcher, int encodedBytes) {}
+
+  private static final Interner<Limit> LIMITS = Interners.newWeakInterner();
+
+  /** Weak keys compare by identity, so a hit does not read the values. */
+  private static final Cache<Limit, Compiled> COMPILED =
+      CacheBuilder.newBuilder().weakKeys().build();
+
+  private LimitCache() {}
+
+  static void encode(List<Limit> limits, ByteWriter writer) {
+    writer.writeList(limits, RestrictionLimitCodec::encode);
+  }
+
+  static List<Limit> decode(ByteReader reader) {
+    return reader.readList(items -> LIMITS.intern(RestrictionLimitCodec.decode(items)));
+  }
+
+  static Compiled getCompiled(Limit limit) {
+    Compiled compiled = COMPILED.getIfPresent(limit);
+    if (compiled == null) {
+      compiled = COMPILED.asMap().computeIfAbsent(LIMITS.intern(limit), LimitCache::compileLimit);
+      COMPILED.put(limit, compiled);
+    }
+    return compiled;
+  }
+
+  private static Compiled compileLimit(Limit limit) {
+    var field = new IndexedField(EntryKey.encodePath(limit.field()), null);
+    return new Compiled(
+        FieldMatcher.ofValues(field, limit.values()),
+        RestrictionLimitCodec.encode(limit, new ByteWriter()).size());
+  }
+}

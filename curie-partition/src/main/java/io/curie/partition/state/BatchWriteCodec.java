@@ -1,0 +1,88 @@
+package io.curie.partition.state;
+
+import io.curie.crdt.Mutation;
+import io.curie.crdt.Restriction;
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import io.curie.protocol.MalformedDataException;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/**
+ * Encodes the writes of a batch, which all have their token's restriction. Since format version 5,
+ * an empty restriction stands for the last one that is not empty. Earlier versions have no empty
+ * one.
+ */
+public final class BatchWriteCodec {
+  private Restriction lastRestriction = Restriction.NONE;
+
+  private BatchWriteCodec() {}
+
+  public static void encode(List<WriteCommand> writes, ByteWriter writer) {
+    writer.writeList(writes, new BatchWriteCodec()::encodeWrite);
+  }
+
+  public static List<WriteCommand> decode(ByteReader reader) {
+    return reader.readList(new BatchWriteCodec()::decodeWrite);
+  }
+
+  /** The same, with the index of each write before it. */
+  static final class Parts {
+    private Parts() {}
+
+    static void encode(List<BatchIntent.Part> parts, ByteWriter writer) {
+      var codec = new BatchWriteCodec();
+      writer.writeList(
+          parts, (part, _) -> codec.encodeWrite(part.write(), writer.writeVarInt(part.index())));
+    }
+
+    static List<BatchIntent.Part> decode(ByteReader reader) {
+      var codec = new BatchWriteCodec();
+      return reader.readList(
+          _ -> new BatchIntent.Part(reader.readVarInt(), codec.decodeWrite(reader)));
+    }
+  }
+
+  private void encodeWrite(WriteCommand write, ByteWriter writer) {
+    WriteCommandCodec.encode(replaceRestriction(write, this::omitRepetition), writer);
+  }
+
+  private WriteCommand decodeWrite(ByteReader reader) {
+    return replaceRestriction(WriteCommandCodec.decode(reader), this::restoreRepetition);
+  }
+
+  private Restriction omitRepetition(Restriction restriction) {
+    if (restriction.isEmpty()) {
+      throw new IllegalArgumentException("a restricted write has an empty restriction");
+    }
+    boolean isRepeated = restriction.equals(lastRestriction);
+    lastRestriction = restriction;
+    return isRepeated ? Restriction.NONE : restriction;
+  }
+
+  private Restriction restoreRepetition(Restriction restriction) {
+    if (!restriction.isEmpty()) {
+      lastRestriction = restriction;
+    } else if (lastRestriction.isEmpty()) {
+      throw new MalformedDataException("the first restriction of a batch is empty");
+    }
+    return lastRestriction;
+  }
+
+  private static WriteCommand replaceRestriction(
+      WriteCommand write, UnaryOperator<Restriction> function) {
+    Mutation mutation = replaceRestriction(write.mutation(), function);
+    return new WriteCommand(write.key(), mutation, write.context(), write.id());
+  }
+
+  private static Mutation replaceRestriction(
+      Mutation mutation, UnaryOperator<Restriction> function) {
+    return switch (mutation) {
+      case Mutation.Recorded(var author, int retentionDays, Mutation inner) ->
+          new Mutation.Recorded(author, retentionDays, replaceRestriction(inner, function));
+      case Mutation.Restricted(Restriction restriction, Mutation inner, boolean isVersion4) ->
+          new Mutation.Restricted(function.apply(restriction), inner, isVersion4);
+      default -> mutation;
+    };
+  }
+}
