@@ -78,8 +78,9 @@ public final class BatchWriteCodec {
   private static Mutation replaceRestriction(
       Mutation mutation, UnaryOperator<Restriction> function) {
     return switch (mutation) {
-      case Mutation.Recorded(var author, int retentionDays, Mutation inner) ->
-          new Mutation.Recorded(author, retentionDays, replaceRestriction(inner, function));
+      case Mutation.Recorded(var author, int retentionDays, Mutation inner, boolean isVersion4) ->
+          new Mutation.Recorded(
+              author, retentionDays, replaceRestriction(inner, function), isVersion4);
       case Mutation.Restricted(Restriction restriction, Mutation inner, boolean isVersion4) ->
           new Mutation.Restricted(function.apply(restriction), inner, isVersion4);
       default -> mutation;
