@@ -22,6 +22,7 @@ import io.curie.shard.admin.CatalogPublisher;
 import io.curie.shard.admin.CatalogService;
 import io.curie.shard.admin.CatalogWriter;
 import io.curie.shard.admin.CredentialService;
+import io.curie.shard.admin.IndexSwitchService;
 import io.curie.shard.admin.MaintenanceService;
 import io.curie.shard.admin.SiteBarrier;
 import io.curie.shard.admin.SiteVerification;
@@ -67,6 +68,7 @@ final class RequestDispatcher {
   private final CatalogService catalogService;
   private final TableDropService drops;
   private final CredentialService credentials;
+  private final IndexSwitchService indexSwitches;
   private final MaintenanceService maintenance;
 
   RequestDispatcher(
@@ -91,6 +93,8 @@ final class RequestDispatcher {
             siteClient, epochs, directory, tokens, queries, barrier.controlHandler());
     publisher = new CatalogPublisher(siteClient, directory, catalogs, barrier.controlHandler());
     catalogService = new CatalogService(publisher, gets, new CatalogWriter(writes));
+    indexSwitches = new IndexSwitchService(catalogService, directory, epochs);
+    catalogs.getReplacedIndexes().setSwitchWriter(indexSwitches::switchToSuccessor);
     drops = new TableDropService(siteClient, catalogService, queries, barrier);
     credentials =
         new CredentialService(catalogService, directory, siteClient.environment().clock());
@@ -101,6 +105,7 @@ final class RequestDispatcher {
   private RequestDispatcher(RequestDispatcher shared, CatalogWriter writer) {
     siteClient = shared.siteClient;
     epochs = shared.epochs;
+    indexSwitches = shared.indexSwitches;
     directory = shared.directory;
     catalogs = shared.catalogs;
     tokens = shared.tokens;
@@ -128,6 +133,7 @@ final class RequestDispatcher {
     feedWatcher = shared.feedWatcher;
     queries = shared.queries.withClient(client, encryptingTokens);
     epochs = shared.epochs;
+    indexSwitches = shared.indexSwitches;
     directory = shared.directory;
     catalogs = shared.catalogs;
     writes = shared.writes;
@@ -369,9 +375,10 @@ final class RequestDispatcher {
               .startRead();
       case Request.PutTable put -> catalogService.putTable(catalog, put, drops, callback);
       case Request.GetTable _ -> callback.accept(describeTable(table));
-      case Request.PutIndex put -> catalogService.putIndex(put, callback);
+      case Request.PutIndex put -> catalogService.putIndex(put, indexSwitches, callback);
       case Request.DropIndex drop ->
-          catalogService.dropIndex(getIndex(catalog, table, drop.index()), callback);
+          catalogService.dropIndex(
+              catalog, getIndex(catalog, table, drop.index()), indexSwitches, callback);
       case Request.GetIndex get ->
           catalogService.describeIndexes(
               List.of(getIndex(catalog, table, get.index())),

@@ -37,8 +37,11 @@ record CatalogChange(
 
   /** See {@link Catalog#FALLBACK_FIELD}. */
   static CatalogChange putFallback(String key, Value definition) {
-    return new CatalogChange(
-        key, Catalog.FALLBACK_FIELD, definition, Requirement.EXISTS, true, null);
+    return putFallback(Requirement.EXISTS, key, definition);
+  }
+
+  static CatalogChange putFallback(Requirement require, String key, Value definition) {
+    return new CatalogChange(key, Catalog.FALLBACK_FIELD, definition, require, true, null);
   }
 
   static CatalogChange put(String key, Value definition) {

@@ -174,7 +174,8 @@ public final class CatalogService {
         });
   }
 
-  public void putIndex(Request.PutIndex request, Consumer<Response> callback) {
+  public void putIndex(
+      Request.PutIndex request, IndexSwitchService switches, Consumer<Response> callback) {
     var index = new IndexDefinition(request.table(), request.index(), request.fields());
     String key = Catalog.getIndexKey(index.table(), index.name());
     var change = CatalogChange.put(key, Catalog.toDefinition(index.fields()));
@@ -194,13 +195,33 @@ public final class CatalogService {
                     + Limits.MAX_TABLE_INDEX_COUNT
                     + " indexes, which is the maximum");
           }
-          applyChanges(index.equals(existing) ? List.of() : List.of(change), callback);
+          if (existing == null) {
+            switches.deleteRecords(catalog, index, applyAfterSuccess(change, callback));
+          } else if (index.equals(existing)) {
+            applyChanges(List.of(), callback);
+          } else {
+            switches.prepareReplacement(catalog, existing, applyAfterSuccess(change, callback));
+          }
         });
   }
 
-  public void dropIndex(IndexDefinition index, Consumer<Response> callback) {
-    String key = Catalog.getIndexKey(index.table(), index.name());
-    applyChanges(List.of(CatalogChange.delete(key)), callback);
+  public void dropIndex(
+      Catalog catalog,
+      IndexDefinition index,
+      IndexSwitchService switches,
+      Consumer<Response> callback) {
+    var change = CatalogChange.delete(Catalog.getIndexKey(index.table(), index.name()));
+    switches.deleteRecords(catalog, index, applyAfterSuccess(change, callback));
+  }
+
+  private Consumer<Response> applyAfterSuccess(CatalogChange change, Consumer<Response> callback) {
+    return response -> {
+      if (response instanceof Failure) {
+        callback.accept(response);
+      } else {
+        applyChanges(List.of(change), callback);
+      }
+    };
   }
 
   /** Describes {@code indexes}. One is ready if all shards that answer have built it. */

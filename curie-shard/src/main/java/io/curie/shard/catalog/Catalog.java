@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
  * index/TABLE/NAME  [field, ...]
  * </pre>
  *
- * <p>{@link Credentials} describes the other records.
+ * <p>{@link ServingIndexes} and {@link Credentials} describe the other records.
  */
 public final class Catalog {
   /** A table's definition. */
@@ -76,6 +76,7 @@ public final class Catalog {
   private final Map<String, Integer> historyDaysByTable = new HashMap<>();
   private final SetMultimap<String, String> sourcesByCopy = TreeMultimap.create();
   private final List<String> droppedTables = new ArrayList<>();
+  private final ServingIndexes servingIndexes = new ServingIndexes();
   private final Credentials credentials = new Credentials();
 
   /** Parses {@code definitions}, the union of {@link #listDefinitions} of all records. */
@@ -137,6 +138,7 @@ public final class Catalog {
       }
       case "copy" -> sourcesByCopy.put(key[1], key[2]);
       case "index" -> addIndex(key[1], key[2], toStrings(items));
+      case ServingIndexes.KIND -> servingIndexes.addDefinition(recordKey, items);
       default -> credentials.addDefinition(recordKey, items);
     }
   }
@@ -227,6 +229,10 @@ public final class Catalog {
 
   public List<IndexDefinition> getIndexes() {
     return Collections.unmodifiableList(indexes);
+  }
+
+  public ServingIndexes getServingIndexes() {
+    return servingIndexes;
   }
 
   public Credentials getCredentials() {

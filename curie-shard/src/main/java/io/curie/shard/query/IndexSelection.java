@@ -9,7 +9,7 @@ import io.curie.shard.catalog.cache.ReplacedIndexes;
 import io.curie.shard.rpc.ClientCallback;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a query or count to the definition of its index that serves; see {@link ReplacedIndexes}.
@@ -18,28 +18,28 @@ public record IndexSelection(
     QueryService queries, ReplacedIndexes replaced, IndexDefinition index) {
   public void query(Request.Query request, boolean allowsStaleness, Consumer<Response> callback) {
     execute(
-        predecessor ->
-            request.cursor() == null
-                ? replaced.isPredecessorServing(index)
-                : queries.hasCursorOf(predecessor, request),
+        request.cursor() == null
+            ? replaced.findServingPredecessor(index)
+            : replaced.listPredecessors(index).stream()
+                .filter(predecessor -> queries.hasCursorOf(predecessor, request))
+                .findFirst()
+                .orElse(null),
         (selected, onResponse) -> queries.query(selected, request, allowsStaleness, onResponse),
         callback);
   }
 
   public void count(Request.Count request, boolean allowsStaleness, Consumer<Response> callback) {
     execute(
-        _ -> replaced.isPredecessorServing(index),
+        replaced.findServingPredecessor(index),
         (selected, onResponse) -> queries.count(selected, request, allowsStaleness, onResponse),
         callback);
   }
 
   private void execute(
-      Predicate<IndexDefinition> usesPredecessor,
+      @Nullable IndexDefinition predecessor,
       BiConsumer<IndexDefinition, Consumer<Response>> operation,
       Consumer<Response> callback) {
-    IndexDefinition predecessor = replaced.findPredecessor(index);
     if (predecessor == null
-        || !usesPredecessor.test(predecessor)
         || predecessor.fields().stream()
             .anyMatch(ClientCallback.getRestriction(callback)::hidesField)) {
       operation.accept(index, callback);
@@ -47,7 +47,7 @@ public record IndexSelection(
     }
     Consumer<Response> onResponse =
         response -> {
-          // The other shards may have dropped the predecessor while this one was down.
+          // The predecessor may be unbuilt, if it was replaced early or the site has just switched.
           boolean isDropped =
               response instanceof Response.Failure failure
                   && failure.code() == ErrorCode.INDEX_BUILDING;

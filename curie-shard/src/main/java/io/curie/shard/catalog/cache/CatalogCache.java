@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's copy of the catalog. It is persisted, so a restarted shard maintains its indexes from
@@ -101,6 +102,10 @@ public final class CatalogCache {
 
   private long checkedLayoutVersion = -1;
   private boolean isInLayout;
+
+  /** The incarnation whose serving indexes are defined; null before the shard has a layout. */
+  private @Nullable Integer indexedActor;
+
   private boolean isReadingQuorum;
   private long expiryNanos = Long.MIN_VALUE;
   private List<Waiter> waiters = new ArrayList<>();
@@ -132,7 +137,7 @@ public final class CatalogCache {
             : FORMAT.fromBytes(bytes);
     catalog = new Catalog(stored.definitions());
     checkedVersion = stored.version();
-    indexBuilder.setDefinitions(catalog);
+    defineIndexes();
   }
 
   /** Starts to read the system table periodically, and after each admission that changes it. */
@@ -159,6 +164,9 @@ public final class CatalogCache {
 
   /** Returns the expiry of a copy whose read starts now. */
   private long startLease() {
+    if (!Objects.equals(indexedActor, directory.getLayout().actor())) {
+      defineIndexes();
+    }
     long newExpiryNanos = siteClient.getDeadlineNanos(MAX_AGE);
     if (!isNodeInLayout()) {
       unlistedExpiryNanos = newExpiryNanos;
@@ -368,10 +376,15 @@ public final class CatalogCache {
     isDurable = false;
     catalog = new Catalog(copy.definitions());
     store.put(StoreTable.METADATA, STORE_KEY, FORMAT.toBytes(copy));
-    indexBuilder.setDefinitions(catalog);
+    defineIndexes();
     if (quorum.isLocalShardMember()) {
       awaitDurable(() -> {}); // No shard publishes the changes of other sites.
     }
+  }
+
+  private void defineIndexes() {
+    indexedActor = directory.hasLayout() ? directory.getLayout().actor() : null;
+    indexBuilder.setDefinitions(catalog, indexedActor);
   }
 
   private void finishRefresh(boolean isCurrent) {

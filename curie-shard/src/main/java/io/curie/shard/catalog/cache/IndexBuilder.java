@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Builds and flushes this shard's indexes as background work. */
 public final class IndexBuilder {
@@ -43,7 +44,7 @@ public final class IndexBuilder {
    * Each index takes a share of the posting buffer and of each write, so those of a dropped table
    * are built again if it returns. They stay only while this shard has rows of it.
    */
-  void setDefinitions(Catalog catalog) {
+  void setDefinitions(Catalog catalog, @Nullable Integer actor) {
     Set<String> dropped = Set.copyOf(catalog.getDroppedTables());
     Set<IndexDefinition> retained = new HashSet<>(indexes.getDefinitions());
     retained.removeIf(index -> !dropped.contains(index.table()));
@@ -55,7 +56,7 @@ public final class IndexBuilder {
         catalog.getIndexes().stream()
             .filter(index -> !dropped.contains(index.table()) || retained.contains(index))
             .toList();
-    replaced.setDefinitions(definitions);
+    replaced.setDefinitions(definitions, catalog.getServingIndexes(), actor);
     applyDefinitions();
   }
 

@@ -3,37 +3,52 @@ package io.curie.shard.catalog.cache;
 import com.google.common.collect.Comparators;
 import io.curie.records.IndexDefinition;
 import io.curie.records.IndexStore;
+import io.curie.shard.catalog.ServingIndexes;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest;
 import io.curie.shard.rpc.SiteClient;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The former definitions of this shard's indexes. Each one answers the queries that it can until
- * the whole site has built its successor. It then stays a little longer, for open cursors and for
- * the gateways that have yet to notice. Nothing of this is stored but the index itself.
+ * The former definitions of this shard's indexes. The one that the site's {@link ServingIndexes}
+ * name answers the queries that it can until the whole site has built its successor. It then stays
+ * a little longer, for open cursors and for the gateways that have yet to notice.
  */
 public final class ReplacedIndexes {
   private static final Duration MIN_POLL_INTERVAL = Duration.ofMillis(20);
 
-  /** Each shard polls all others, so a larger site polls less often. */
+  /** The first shard of each node polls all shards, so a larger site polls less often. */
   private static final Duration MAX_POLL_INTERVAL_PER_NODE = Duration.ofMillis(200);
 
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration RETENTION = Duration.ofSeconds(60);
 
-  private record Replacement(IndexDefinition predecessor, boolean isServing) {}
-
   private final SiteClient siteClient;
   private final IndexStore indexes;
   private final Runnable onChanged;
-  private Map<IndexDefinition, Replacement> replacementsBySuccessor = Map.of();
+
+  /** The serving predecessors of the definitions that are not in force yet. */
+  private Map<IndexDefinition, IndexDefinition> predecessorsBySuccessor = Map.of();
+
+  /**
+   * The definitions that have served within {@link #RETENTION}, once for each of their switches.
+   */
+  private final List<IndexDefinition> retained = new ArrayList<>();
+
+  /** What may serve, while the shard does not know its incarnation. */
+  private List<IndexDefinition> undecided = List.of();
+
+  private List<IndexDefinition> definitions = List.of();
+  private BiConsumer<IndexDefinition, Runnable> switchWriter = (_, onDone) -> onDone.run();
   private Duration pollInterval = MIN_POLL_INTERVAL;
   private boolean isPolling;
 
@@ -43,56 +58,90 @@ public final class ReplacedIndexes {
     this.onChanged = onChanged;
   }
 
-  /** Returns the former definition of {@code index} that this shard still maintains, if any. */
-  public @Nullable IndexDefinition findPredecessor(IndexDefinition index) {
-    Replacement replacement = replacementsBySuccessor.get(index);
-    return replacement == null ? null : replacement.predecessor();
+  /** {@code writer} tries to put a successor in force, and then runs its second argument. */
+  public void setSwitchWriter(BiConsumer<IndexDefinition, Runnable> writer) {
+    switchWriter = writer;
   }
 
-  /** Returns whether new queries of {@code index} still go to its predecessor. */
-  public boolean isPredecessorServing(IndexDefinition index) {
-    Replacement replacement = replacementsBySuccessor.get(index);
-    return replacement != null && replacement.isServing();
+  /** Returns the former definition of {@code index} that answers new queries, if any. */
+  public @Nullable IndexDefinition findServingPredecessor(IndexDefinition index) {
+    return predecessorsBySuccessor.get(index);
   }
 
-  /** Returns the indexes for which {@link #isPredecessorServing} holds. */
+  /** Returns the former definitions of {@code index} whose cursors still work. */
+  public List<IndexDefinition> listPredecessors(IndexDefinition index) {
+    return listPredecessors().stream().filter(former -> hasSameName(former, index)).toList();
+  }
+
+  /** Returns the indexes that have a {@linkplain #findServingPredecessor serving predecessor}. */
   public List<IndexDefinition> listUnusedSuccessors() {
-    return replacementsBySuccessor.keySet().stream().filter(this::isPredecessorServing).toList();
+    return List.copyOf(predecessorsBySuccessor.keySet());
   }
 
   List<IndexDefinition> listPredecessors() {
-    return replacementsBySuccessor.values().stream().map(Replacement::predecessor).toList();
+    return Stream.of(predecessorsBySuccessor.values(), retained, undecided)
+        .flatMap(Collection::stream)
+        .filter(former -> !definitions.contains(former))
+        .distinct()
+        .toList();
   }
 
-  /**
-   * Selects at most one of the stored indexes as the predecessor of each of {@code definitions}.
-   */
-  void setDefinitions(List<IndexDefinition> definitions) {
-    List<IndexDefinition> candidates = new ArrayList<>(indexes.getDefinitions());
-    // Only the definition that has served last can precede a new one.
-    replacementsBySuccessor.forEach(
-        (successor, replacement) ->
-            candidates.remove(replacement.isServing() ? successor : replacement.predecessor()));
-    candidates.removeAll(new HashSet<>(definitions));
-    candidates.removeIf(candidate -> !indexes.isReady(candidate));
-    Map<IndexDefinition, Replacement> replacements = new LinkedHashMap<>(replacementsBySuccessor);
-    replacements.keySet().retainAll(definitions);
-    for (IndexDefinition candidate : candidates) {
-      for (IndexDefinition index : definitions) {
-        if (index.table().equals(candidate.table())
-            && index.name().equals(candidate.name())
-            && replacements.putIfAbsent(index, new Replacement(candidate, true)) == null) {
-          pollInterval = MIN_POLL_INTERVAL;
-        }
+  private static boolean hasSameName(IndexDefinition first, IndexDefinition second) {
+    return first.table().equals(second.table()) && first.name().equals(second.name());
+  }
+
+  /** {@code actor} is null until the shard has a layout. */
+  void setDefinitions(
+      List<IndexDefinition> latest, ServingIndexes serving, @Nullable Integer actor) {
+    Map<IndexDefinition, IndexDefinition> predecessors = new LinkedHashMap<>();
+    for (IndexDefinition index : latest) {
+      IndexDefinition inForce = actor == null ? null : serving.findServing(index, actor);
+      if (inForce != null && !inForce.equals(index)) {
+        predecessors.put(index, inForce);
       }
     }
-    replacementsBySuccessor = replacements;
+    // A shard can also learn of a replacement and of its switch at once.
+    for (IndexDefinition former : definitions) {
+      IndexDefinition served = predecessorsBySuccessor.getOrDefault(former, former);
+      if (!latest.contains(served)
+          && !predecessors.containsValue(served)
+          && indexes.isReady(served)) {
+        retainDefinition(served);
+      }
+    }
+    retained.removeIf(
+        former ->
+            serving.selectRecords(former).isEmpty()
+                || latest.stream().noneMatch(index -> hasSameName(former, index)));
+    undecided =
+        actor != null
+            ? List.of()
+            : latest.stream()
+                .flatMap(index -> serving.selectRecords(index).values().stream())
+                .filter(indexes.getDefinitions()::contains)
+                .toList();
+    if (!predecessorsBySuccessor.keySet().containsAll(predecessors.keySet())) {
+      pollInterval = MIN_POLL_INTERVAL;
+    }
+    definitions = latest;
+    predecessorsBySuccessor = predecessors;
+  }
+
+  private void retainDefinition(IndexDefinition former) {
+    retained.add(former);
+    siteClient.schedule(
+        RETENTION,
+        () -> {
+          if (retained.remove(former)) {
+            onChanged.run();
+          }
+        });
   }
 
   /** Asks the site about the successors that this shard has built, until they serve. */
   void pollSite() {
     List<IndexDefinition> built = listUnusedSuccessors().stream().filter(indexes::isReady).toList();
-    if (isPolling || built.isEmpty()) {
+    if (isPolling || built.isEmpty() || siteClient.environment().address().shard() != 0) {
       return;
     }
     isPolling = true;
@@ -106,40 +155,29 @@ public final class ReplacedIndexes {
                   .map(ReplicaReply.CatalogSynced.class::cast)
                   .toList();
           // A shard that is cut off must not take the silence of the others for their completion.
-          if (2 * answers.size() > replies.size()) {
-            built.stream()
-                .filter(
-                    index ->
-                        answers.stream()
-                            .noneMatch(answer -> answer.buildingIndexes().contains(index)))
-                .forEach(this::switchToSuccessor);
-          }
-          siteClient.schedule(
-              pollInterval,
-              () -> {
-                isPolling = false;
-                pollSite();
-              });
-          Duration maxInterval =
-              MAX_POLL_INTERVAL_PER_NODE.multipliedBy(siteClient.selector().getNodeCount());
-          pollInterval = Comparators.min(pollInterval.multipliedBy(2), maxInterval);
+          Optional<IndexDefinition> complete =
+              built.stream()
+                  .filter(_ -> 2 * answers.size() > replies.size())
+                  .filter(predecessorsBySuccessor::containsKey)
+                  .filter(
+                      index ->
+                          answers.stream()
+                              .noneMatch(answer -> answer.buildingIndexes().contains(index)))
+                  .findFirst();
+          complete.ifPresentOrElse(
+              index -> switchWriter.accept(index, this::schedulePoll), this::schedulePoll);
         });
   }
 
-  private void switchToSuccessor(IndexDefinition index) {
-    Replacement serving = replacementsBySuccessor.get(index);
-    if (serving == null || !serving.isServing()) {
-      return;
-    }
-    var retained = new Replacement(serving.predecessor(), false);
-    replacementsBySuccessor.put(index, retained);
-    onChanged.run();
+  private void schedulePoll() {
     siteClient.schedule(
-        RETENTION,
+        pollInterval,
         () -> {
-          if (replacementsBySuccessor.remove(index, retained)) {
-            onChanged.run();
-          }
+          isPolling = false;
+          pollSite();
         });
+    Duration maxInterval =
+        MAX_POLL_INTERVAL_PER_NODE.multipliedBy(siteClient.selector().getNodeCount());
+    pollInterval = Comparators.min(pollInterval.multipliedBy(2), maxInterval);
   }
 }

@@ -1,0 +1,114 @@
+package io.curie.simulator;
+
+import static io.curie.simulator.ScriptedCluster.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.Order;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.protocol.Update;
+import io.curie.protocol.Where;
+import io.curie.runtime.Tuning;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The index by_area sorts by age at first, and in the opposite order after its replacement. */
+final class IndexReplacementTest {
+  private static final int RECORD_COUNT = 3000;
+  private static final String FIRST_BY_AGE = "k0";
+  private static final String FIRST_BY_ONSET = "k" + (RECORD_COUNT - 1);
+
+  private final ScriptedCluster sites = new ScriptedCluster(1, 2, Tuning.DEFAULT);
+
+  @BeforeEach
+  void loadRecords() {
+    List<Request.RecordWrite> writes =
+        IntStream.range(0, RECORD_COUNT)
+            .<Request.RecordWrite>mapToObj(
+                id ->
+                    new Request.UpdateRecord(
+                        TABLE,
+                        "k" + id,
+                        Update.builder().set("area", 1).set("age", id).set("onset", -id).build(),
+                        null))
+            .toList();
+    sites.call(0, new Request.Bulk(TABLE, writes, null));
+    defineIndex("area", "age");
+    sites.runSeconds(10);
+  }
+
+  private void defineIndex(String... fields) {
+    assertThat(
+            sites.call(
+                0, new Request.PutIndex(TABLE, "by_area", FieldPath.parseAll(List.of(fields)))))
+        .isEqualTo(new Response.Done());
+  }
+
+  private Response queryPage(SimulatedNode node, byte[] cursor) {
+    return sites.call(
+        node,
+        new Request.Query(
+            TABLE, "by_area", Where.equal("area", 1), Order.ASCENDING, 1, cursor, null));
+  }
+
+  /** Returns the first key of each page that {@code node} answers in the next seconds. */
+  private List<String> listFirstKeys(SimulatedNode node) {
+    assertThat(sites.cluster.getEvents().runUntil(node::acceptsRequests, Duration.ofSeconds(60)))
+        .isTrue();
+    return IntStream.range(0, 100)
+        .mapToObj(
+            _ -> {
+              sites.runSeconds(0.05);
+              return queryPage(node, null);
+            })
+        .filter(Response.QueryPage.class::isInstance)
+        .map(page -> ((Response.QueryPage) page).keys().getFirst())
+        .toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void nodeThatMissedTheSwitchAnswersFromTheSuccessor(int site) {
+    SimulatedNode node = sites.cluster.getNodes(site).getLast();
+    node.crash();
+    defineIndex("area", "onset");
+    sites.runSeconds(90);
+    node.setCpuSlowdown(50);
+    node.start();
+
+    assertThat(listFirstKeys(node)).isNotEmpty().containsOnly(FIRST_BY_ONSET);
+  }
+
+  @Test
+  void nodeThatMissedADropAnswersFromTheNewIndex() {
+    SimulatedNode node = sites.cluster.getNodes(0).getLast();
+    node.crash();
+    sites.call(0, new Request.DropIndex(TABLE, "by_area"));
+    defineIndex("area", "onset");
+    sites.runSeconds(10);
+    node.setCpuSlowdown(50);
+    node.start();
+
+    assertThat(listFirstKeys(node)).isNotEmpty().containsOnly(FIRST_BY_ONSET);
+  }
+
+  @Test
+  void cursorOutlastsTwoReplacements() {
+    SimulatedNode node = sites.cluster.getNodes(1).getFirst();
+    var first = (Response.QueryPage) queryPage(node, null);
+    assertThat(first.keys()).containsExactly(FIRST_BY_AGE);
+    for (String field : List.of("onsat", "onset")) {
+      defineIndex("area", field);
+      sites.runSeconds(10);
+    }
+
+    assertThat(((Response.QueryPage) queryPage(node, first.cursor())).keys()).containsExactly("k1");
+    assertThat(((Response.QueryPage) queryPage(node, null)).keys()).containsExactly(FIRST_BY_ONSET);
+  }
+}
