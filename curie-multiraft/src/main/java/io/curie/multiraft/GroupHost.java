@@ -133,13 +133,15 @@ public final class GroupHost {
       // Until a checkpoint passes the gap, a restart would lose the records after it.
       requestCheckpoint(() -> {});
     }
+    boolean wasUnconfirmed = replicas.stream().anyMatch(replica -> replica.raft.isUnconfirmed());
+    log.saveUncertainTail(wasUnconfirmed || log.hasUncertainTail());
     boolean hasMoved = log.updateLocation(location, isCopy);
     if (hasMoved || log.hasUncertainTail()) {
       LOGGER.warn(
           "The replicas of {} wait for their peers to confirm them: {}",
           environment.address(),
           hasMoved
-              ? "peer_endpoint has changed, or the files are a copy or on another machine"
+              ? "peer_endpoint has changed, the files are a copy or on another machine, or start_unconfirmed applies to this start"
               : "the log has an invalid sector after its last frame");
       for (GroupReplica<?> replica : replicas) {
         replica.raft.requireConfirmation();
@@ -148,6 +150,22 @@ public final class GroupHost {
     }
     environment.scheduler().repeat(Raft.TICK, this::tick);
     driver.requestRun();
+  }
+
+  /**
+   * Lets the unconfirmed replicas vote as usual, because the operator knows that the disk is no
+   * copy. Returns false, without any effect, if a damaged end of the log is a reason too.
+   */
+  public boolean confirmDisk() {
+    if (!isReplicating() || log.hadUncertainTail()) {
+      return false;
+    }
+    for (GroupReplica<?> replica : replicas) {
+      replica.raft.confirmIntegrity();
+      replica.raft.flush();
+      driver.schedule(replica);
+    }
+    return true;
   }
 
   /**

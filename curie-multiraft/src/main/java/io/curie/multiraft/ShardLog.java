@@ -39,6 +39,9 @@ final class ShardLog {
 
   private static final byte[] ENDPOINT_KEY = {'g', 'e'};
 
+  /** Exists while replicas are unconfirmed because of {@link #hasUncertainTail}. */
+  private static final byte[] UNCERTAIN_TAIL_KEY = {'g', 't'};
+
   final ShardState state;
 
   private final Environment environment;
@@ -133,6 +136,23 @@ final class ShardLog {
 
   boolean hasUncertainTail() {
     return log.hasUncertainTail();
+  }
+
+  /**
+   * Remembers {@link #hasUncertainTail} across restarts, as long as a replica {@code
+   * isUnconfirmed}.
+   */
+  void saveUncertainTail(boolean isUnconfirmed) {
+    if (isUnconfirmed && hasUncertainTail()) {
+      store.put(StoreTable.METADATA, UNCERTAIN_TAIL_KEY, new byte[0]);
+      requestCheckpoint(() -> {});
+    } else if (!isUnconfirmed && hadUncertainTail()) {
+      store.delete(StoreTable.METADATA, UNCERTAIN_TAIL_KEY);
+    }
+  }
+
+  boolean hadUncertainTail() {
+    return store.get(StoreTable.METADATA, UNCERTAIN_TAIL_KEY) != null;
   }
 
   /** Logs a change that Raft has already made to a replica's state, and returns its position. */

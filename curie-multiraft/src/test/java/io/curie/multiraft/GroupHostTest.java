@@ -585,6 +585,23 @@ final class GroupHostTest {
     cluster.setIsolated(third.id, false);
   }
 
+  @Test
+  void operatorCannotConfirmALogThatMayHaveLostItsEnd() {
+    List.of(first, second, third).forEach(node -> node.crash(/* mayGarble= */ false));
+    second.rewindEndMark();
+    second.damageLog(MemoryDisk.Damage.CORRUPT_LAST_WRITE);
+    second.start();
+    cluster.runFor(500);
+    second.crash(/* mayGarble= */ false);
+    second.start();
+
+    assertThat(second.host.confirmDisk()).isFalse();
+
+    assertThat(second.getGroup(GROUP).isRecovering()).isTrue();
+    first.start();
+    third.start();
+  }
+
   private void verifyDamagedReplicaAbstains(Runnable damage) {
     verifyDamagedReplicaAbstains(damage, /* isSummarized= */ false);
   }

@@ -183,6 +183,17 @@ public final class Raft {
     startIncarnation(hasLostState() ? Integrity.RECOVERING : Integrity.UNCONFIRMED);
   }
 
+  /** Undoes {@link #requireConfirmation}, because the replica is known to have lost nothing. */
+  public void confirmIntegrity() {
+    if (isUnconfirmed()) {
+      startIncarnation(Integrity.INTACT);
+    }
+  }
+
+  public boolean isUnconfirmed() {
+    return local.getIntegrity() == Integrity.UNCONFIRMED;
+  }
+
   private void startIncarnation(Integrity integrity) {
     int votedFor = local.state.hardState.votedFor();
     local.setHardState(new HardState(getTerm(), votedFor, local.random.nextInt(), integrity));

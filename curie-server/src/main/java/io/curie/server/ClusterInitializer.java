@@ -73,7 +73,7 @@ public final class ClusterInitializer {
             NodeConfig.DEFAULT_AUDIT_MEBIBYTES,
             NodeConfig.DEFAULT_SCRUB_PERIOD_MINUTES,
             NodeConfig.DEFAULT_CHANGE_FEED_HOURS,
-            StartUnconfirmed.AFTER_COPY,
+            StartUnconfirmed.DEFAULT,
             List.of());
     CertificateAuthority authority = useTls ? CertificateAuthority.create(directory) : null;
     List<NodeFile> nodes = new ArrayList<>();

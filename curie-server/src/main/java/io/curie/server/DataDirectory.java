@@ -34,6 +34,7 @@ import org.slf4j.LoggerFactory;
  * identity              the format version, and whose data this is
  * bootstrap-token-disabled  exists once the node has started without the bootstrap token
  * bootstrap-token-was-disabled  likewise, but stays when the operator deletes the former
+ * disk-not-restored     see {@link DiskConfirmation}
  * reserve               see {@link DiskReserve}
  * shardN/               see {@link ShardDirectory}
  * corrupt-shardN-TIME/  kept for the operator, since it may hold the last copy of a write

@@ -77,7 +77,7 @@ final class NodeConfigFile {
             : NodeConfig.DEFAULT_CHANGE_FEED_HOURS,
         section.has("start_unconfirmed")
             ? section.readString("start_unconfirmed", StartUnconfirmed::parse)
-            : StartUnconfirmed.AFTER_COPY,
+            : StartUnconfirmed.DEFAULT,
         section.has("dial_overrides")
             ? section.readSections("dial_overrides", item -> readDialOverride(item, cluster))
             : List.of());

@@ -52,6 +52,7 @@ public final class Server implements AutoCloseable {
 
   private final NodeConfig config;
   private final List<String> salvageNames;
+  private final DiskConfirmation confirmation;
   private final PrometheusRegistry registry = new PrometheusRegistry();
   private final ShardMetrics shardMetrics = new ShardMetrics(registry);
   private final List<ShardLoop> loops = new ArrayList<>();
@@ -64,6 +65,7 @@ public final class Server implements AutoCloseable {
   private Server(NodeConfig config, List<String> salvageNames) {
     this.salvageNames = salvageNames;
     this.config = config;
+    confirmation = new DiskConfirmation(config.dataDirectory());
   }
 
   /**
@@ -113,10 +115,18 @@ public final class Server implements AutoCloseable {
         };
     Runtime.getRuntime().addShutdownHook(new Thread(stop, "shutdown"));
     while (!stopped.await(ShardOpener.RETRY_INTERVAL.toSeconds(), SECONDS)) {
+      server.pollConfirmation();
       if (server.pollIsRefillDue()) {
         LOG.error("exiting, because the peers can now refill the damaged shards at the next start");
         System.exit(FATAL_EXIT_STATUS);
       }
+    }
+  }
+
+  /** See {@link DiskConfirmation#pollFile}. */
+  synchronized void pollConfirmation() {
+    if (!resources.isEmpty()) {
+      confirmation.pollFile(hosts);
     }
   }
 
@@ -148,6 +158,7 @@ public final class Server implements AutoCloseable {
     Endpoint clientEndpoint =
         config.getListenEndpoint("node.client_endpoint", config.node().clientEndpoint());
     DataDirectory directory = register(DataDirectory.open(config));
+    confirmation.discardFile();
     for (String name : salvageNames) {
       directory.selectQuarantined(name);
     }

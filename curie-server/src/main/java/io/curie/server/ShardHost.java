@@ -144,6 +144,11 @@ final class ShardHost implements Backend {
         .getNow();
   }
 
+  /** See {@link Shard#confirmDisk}. It blocks, so it must not run on the shard's loop. */
+  boolean confirmDisk() {
+    return gateway.getLoop().submitGuarded(shard::confirmDisk).syncUninterruptibly().getNow();
+  }
+
   boolean isDamaged() {
     return isDamaged;
   }

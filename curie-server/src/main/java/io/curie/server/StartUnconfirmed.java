@@ -8,16 +8,16 @@ import java.util.Locale;
 import java.util.UUID;
 
 /**
- * When a node's replicas start unconfirmed. The stricter values keep a restored disk image from
- * forming a majority that lacks acknowledged writes, so use one wherever images are restored. They
- * are not the default, because such a start then needs both peers; see
- * journal/limits-of-the-fault-model.md.
+ * When a node's replicas start unconfirmed, which keeps a restored disk image from forming a
+ * majority that lacks acknowledged writes. Such a start needs both peers, or the operator's
+ * confirmation; see journal/bugs/disk-image-loses-writes-by-default.md.
  */
 public enum StartUnconfirmed {
   AFTER_COPY,
   AFTER_REBOOT,
   ALWAYS;
 
+  static final StartUnconfirmed DEFAULT = AFTER_REBOOT;
   static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
 
   static StartUnconfirmed parse(String text) {

@@ -175,13 +175,41 @@ final class DamagedSiteTest {
   void nodeThatStartsUnconfirmedNeedsBothPeers() throws Exception {
     stopNodes(0, 1);
     Path file = cluster.nodes().getFirst().file();
-    Files.writeString(file, Files.readString(file).replace("after_copy", "always"));
+    Files.writeString(file, Files.readString(file).replace("after_reboot", "always"));
     startNodes(0);
 
     assertThat(sendRequest(0, "GET", RECORD_PATH, "").statusCode()).isEqualTo(503);
 
     startNodes(1);
     awaitRecord(0);
+  }
+
+  @Test
+  void operatorConfirmsTheDiskOfANodeWhosePeerIsGone() throws Exception {
+    stopNodes(0, 1);
+    Path file = cluster.nodes().getFirst().file();
+    Files.writeString(file, Files.readString(file).replace("after_reboot", "always"));
+    Path confirmation = Files.createFile(getDataDirectory(0).resolve("disk-not-restored"));
+    startNodes(0);
+    Server server = servers.get(0).get(60, SECONDS);
+    server.pollConfirmation();
+    assertThat(sendRequest(0, "GET", RECORD_PATH, "").statusCode()).isEqualTo(503);
+    assertThat(awaitResponse(0, "POST", "/v1/admin/status", "{}").toString())
+        .contains("disk-not-restored");
+
+    Files.createFile(confirmation);
+    server.pollConfirmation();
+
+    awaitRecord(0, 2);
+    assertThat(confirmation).doesNotExist();
+  }
+
+  @Test
+  void rebootMakesANodeUnconfirmedByDefault() throws IOException {
+    assertThat(readConfig(0).startUnconfirmed()).isEqualTo(StartUnconfirmed.AFTER_REBOOT);
+    Path file = cluster.nodes().getFirst().file();
+    Files.writeString(file, Files.readString(file).replaceAll("start_unconfirmed:.*", ""));
+    assertThat(readConfig(0).startUnconfirmed()).isEqualTo(StartUnconfirmed.AFTER_REBOOT);
   }
 
   /** Leaves only node 0 running, on the files that it has quarantined. */

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class ShardDirectoryTest {
   @Test
@@ -101,7 +102,8 @@ final class ShardDirectoryTest {
   }
 
   @Test
-  void rewriteInPlaceBeforeARecursiveChmodCountsAsAnImage(@TempDir Path root) throws Exception {
+  @ExpectedToFail("the chmod hides the rewrite, and no reboot has changed the identity")
+  void rewriteInPlaceBeforeARecursiveChmodChangesTheIdentity(@TempDir Path root) throws Exception {
     ShardDirectory shard = createShard(root);
     String identity = startShard(shard);
     Path endMark = Files.writeString(shard.getLogPath().resolve("end0"), "copied");
@@ -112,7 +114,7 @@ final class ShardDirectoryTest {
     Files.setLastModifiedTime(Files.writeString(endMark, "copied"), copyTime);
     runCommand(root, "chmod", "-R", "go-rwx", "shard0");
 
-    assertThat(startShard(shard)).isEqualTo(identity);
+    assertThat(startShard(shard)).isNotEqualTo(identity);
   }
 
   private static void runCommand(Path directory, String... command) throws Exception {

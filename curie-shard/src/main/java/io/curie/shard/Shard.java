@@ -171,6 +171,11 @@ public final class Shard {
     }
   }
 
+  /** See {@link GroupHost#confirmDisk}. */
+  public boolean confirmDisk() {
+    return groups.confirmDisk();
+  }
+
   /** See {@link GroupHost#markDamaged}. It must precede {@link #start}. */
   public void markDamaged() {
     groups.markDamaged();

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rollbacks to block-level images, which keep the identity of the machine and of its files. */
 final class UndetectedRollbackTest {
@@ -24,11 +25,19 @@ final class UndetectedRollbackTest {
   private final String key = sites.findKey(1);
 
   @Test
-  void imageOrCloneFormsAMajorityUntilItMeetsTheWitness() {
+  @ExpectedToFail("without a reboot, the files are those of a node that crashed earlier")
+  void imageThatIsRestoredWithoutARebootFormsNoMajority() {
     replaceNodeByItsImage();
 
-    assertThat(sites.get(0, key).fields().get("status")).isEqualTo(Value.of("old"));
-    assertThat(setStatus(key, "other")).isInstanceOf(Response.Written.class);
+    assertThat(sites.call(0, new Request.Get(TABLE, key, null)))
+        .isInstanceOf(Response.Failure.class);
+    assertThat(setStatus(key, "other")).isInstanceOf(Response.Failure.class);
+  }
+
+  @Test
+  void majorityWithAnImageDivergesFromTheWitness() {
+    replaceNodeByItsImage();
+    setStatus(key, "other");
 
     cluster.getNodes(0).getFirst().start();
     sites.runSeconds(10);
@@ -207,13 +216,13 @@ final class UndetectedRollbackTest {
   }
 
   @Test
-  void imageFromJustBeforeTheWitnessCrashedIsNotReported() {
+  @ExpectedToFail("the witness crashed before it had saved the position that it saw")
+  void imageThatIsRestoredWithoutARebootLosesNoWriteOfTheLastSecond() {
     replaceNodeByItsImage(/* secondsBeforeCrash= */ 0, SimulatedNode::start);
     cluster.getNodes(0).getFirst().start();
     sites.runSeconds(10);
 
-    assertThat(listDivergedFlags()).containsOnly(false);
-    assertThat(sites.get(0, key).fields().get("status")).isEqualTo(Value.of("old"));
+    assertThat(sites.get(0, key).fields().get("status")).isEqualTo(Value.of("new"));
   }
 
   @Test

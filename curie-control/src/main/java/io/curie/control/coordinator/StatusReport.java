@@ -90,12 +90,7 @@ final class StatusReport {
             .getWireName());
     status.put("outage", view == null ? null : describeOutage(view.health()));
     status.put("catching_up", describeReturn());
-    status.put(
-        "warnings",
-        view == null || layout == null
-            ? List.of()
-            : StatusWarnings.listWarnings(
-                environment.cluster(), layout, view.nodes().getHostStatuses(layout), view.links()));
+    status.put("warnings", listWarnings());
     status.put("awaiting_first_sync", layout == null ? null : !layout.isOpen());
     status.put("incarnation", layout == null ? null : Integer.toHexString(layout.actor()));
     status.put(
@@ -159,6 +154,20 @@ final class StatusReport {
         .filter(site -> Collections.frequency(sites, site) > 1)
         .mapToObj(this::getSiteName)
         .toList();
+  }
+
+  private List<Map<String, String>> listWarnings() {
+    List<Map<String, String>> warnings = new ArrayList<>();
+    if (view != null && layout != null) {
+      warnings.addAll(
+          StatusWarnings.listWarnings(
+              environment.cluster(), layout, view.nodes().getHostStatuses(layout), view.links()));
+    }
+    boolean lacksMajority = view == null || !view.health().unavailablePartitions().isEmpty();
+    if (lacksMajority && !isSalvaged && !recoveringNodeIds.isEmpty()) {
+      warnings.add(StatusWarnings.createRecoveryWarning(recoveringNodeIds));
+    }
+    return warnings;
   }
 
   private String getSiteState() {

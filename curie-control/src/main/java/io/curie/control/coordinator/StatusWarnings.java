@@ -78,6 +78,13 @@ final class StatusWarnings {
     return warnings;
   }
 
+  static Map<String, String> createRecoveryWarning(Set<Integer> nodeIds) {
+    return createWarning(
+        "recovery_waits",
+        "The nodes %s wait for their peers, and a majority is missing. Start the nodes that are down. If that is impossible, and a waiting node was only rebooted and never restored from an image or cloned, create the file disk-not-restored in its data directory."
+            .formatted(nodeIds));
+  }
+
   private static Map<String, String> createWarning(String code, String message) {
     return Map.of("code", code, "message", message);
   }
