@@ -14,6 +14,7 @@ log blocks read as zeros, so by the code the same outage during a start would ha
 1. A failed read is repeated for 10 s. If it succeeds, nothing was damaged.
 2. Corrupt or still unreadable files are quarantined only while `RefillCheck` finds, for each of the shard's groups, a majority of other voters that hold their data.
 3. Until then the shard waits. If its files open, it starts on them after 10 s instead, and keeps its marker.
+4. Such a damaged shard leaves leaderships and snapshots to sound voters. Its node exits once no group needs it, so that the next start can quarantine it. Of two damaged nodes, the lower id goes first.
 
 The 10 s decide only whether an outage costs a refill, never whether data survives. A shard answers no refill query while it asks, and its empty successor reports no replica until that is
 refilled. Of two members of a three-voter group, at most one can therefore get a yes, however their starts interleave. The files are read once more after the peers' answer, so the last node to
@@ -42,8 +43,7 @@ None of the rejected options was built.
 ## Bad sectors in the log
 
 The log survives a few garbled frames [on several nodes](bugs/two-bad-frames-stop-site.md), and one garbled end mark. Quarantining for a bad sector would lose that. So if exactly one segment or end mark has
-at most 8 unreadable blocks after the 10 s, and the same ones in two successive attempts, a copy with zeros in those blocks replaces it, and the original is kept. That needs no peer: an outage fails more
-than that, or fails the synced copy. `FileDisk` no longer hides any read error. The node's `identity` file only repeats the owner files, so it is written again after the 10 s.
+at most 8 unreadable blocks after the 10 s, and the same ones in two successive attempts, a copy with zeros in those blocks replaces it, and the original is kept. That needed no peer at first, until [an outage of one block on two nodes](bugs/log-block-zeroed-on-two-nodes.md) destroyed a write. `FileDisk` no longer hides any read error. The node's `identity` file only repeats the owner files, so it is written again after the 10 s.
 
 ## Salvage
 

@@ -19,7 +19,7 @@ The change time of `log/owner` was tried first. It missed `rsync`, which skips t
 
 A copy from under 10 s before a crash has the last marker. The marker therefore also describes `log/marker.link`, a symbolic link that `cp -a` and `tar` must recreate. `rsync --inplace` leaves
 an end mark whose change time follows its modification time, while `log/owner` is untouched. A tool that overwrites every file in place and follows links still looks like `chown -R`. So does `rsync --inplace` if a `chown -R` follows it: every content, inode and time then equals that of a node
-that crashed when the copy was taken (`ShardDirectoryTest.rewriteInPlaceBeforeARecursiveChmodCountsAsAnImage`).
+that crashed when the copy was taken (`ShardDirectoryTest.rewriteInPlaceBeforeARecursiveChmodChangesTheIdentity`).
 The first half of `endMarkThatWasRewrittenInPlaceIsRecognizedButARecursiveChmodIsNot` builds that node, and needs the opposite answer from the same files, so no rule passes both.
 Distrusting every `chown -R` is the attempt above, which stops a site that has an intact majority.
 
