@@ -40,29 +40,52 @@ final class CopyErasureTest {
   void deleteInACopyDoesNotCompleteTheErasure() throws IOException {
     execute("table create scratch --history-days 30").assertSuccess();
     copyTable("cases", "scratch");
-    execute("delete scratch patient --overwrite").assertSuccess();
-
     execute("erase cases patient --yes").assertFailure(1, COPIED_ERROR);
 
-    eraseInCopies("scratch");
+    execute("delete scratch patient --overwrite").assertSuccess();
+
+    execute("erasure-status cases patient --wait 120").assertFailure(1, COPIED_ERROR);
+    execute("erase cases patient --yes --wait 120").assertSuccess();
+    assertThat(ClusterFiles.findText(cluster, MARKER)).isEmpty();
   }
 
   @Test
-  void droppedCopyAndItsCopyStayListedAfterItsNameIsReused() throws IOException {
+  void erasureReachesADroppedCopy() throws IOException {
+    execute("table create scratch --history-days 30").assertSuccess();
+    copyTable("cases", "scratch");
+    execute("table drop scratch --delete-all-records").assertSuccess();
+
+    execute("erase cases patient --yes --wait 120").assertSuccess();
+
+    assertThat(ClusterFiles.findText(cluster, MARKER)).isEmpty();
+  }
+
+  @Test
+  void copyOfACopyStaysListedAfterItsSourceIsReused() throws IOException {
     execute("table create visits").assertSuccess();
     execute("update visits visit --set status=planned").assertSuccess();
     copyTable("cases", "scratch");
     copyTable("scratch", "review");
     execute("table drop scratch --delete-all-records").assertSuccess();
-    CommandResult erasure = execute("erase cases patient --yes");
-    erasure.assertFailure(1, COPIED_ERROR);
-    assertThat(erasure.output()).contains("copy scratch: may hold former values");
-
     copyTable("visits", "scratch");
 
-    assertThat(execute("erasure-status cases patient").output())
-        .contains("copy scratch: may hold former values", "copy review: holds the record");
-    eraseInCopies("review", "scratch");
+    CommandResult erasure = execute("erase cases patient --yes");
+
+    erasure.assertFailure(1, COPIED_ERROR);
+    assertThat(erasure.output()).contains("copy review: holds the record");
+    execute("erase review patient --yes --wait 0").assertSuccess();
+    execute("erasure-status cases patient --wait 120").assertSuccess();
+    assertThat(ClusterFiles.findText(cluster, MARKER)).isEmpty();
+  }
+
+  @Test
+  void copyRefusesARecordThatArrivesAfterItsErasure() {
+    copyTable("cases", "scratch");
+    execute("update cases late --set name=late").assertSuccess();
+
+    execute("erase cases late --yes --wait 0").assertSuccess();
+
+    assertThat(execute("update scratch late --set name=late").errors()).contains("erased");
   }
 
   @Test
@@ -76,14 +99,6 @@ final class CopyErasureTest {
 
     execute("erasure-status cases other --wait 120").assertSuccess();
     execute("erasure-status cases patient --wait 120").assertSuccess();
-  }
-
-  private void eraseInCopies(String... copies) throws IOException {
-    for (String copy : copies) {
-      execute("erase " + copy + " patient --yes --allow-absent --wait 0").assertSuccess();
-    }
-    execute("erasure-status cases patient --wait 120").assertSuccess();
-    assertThat(ClusterFiles.findText(cluster, MARKER)).isEmpty();
   }
 
   private void copyTable(String source, String target) {
