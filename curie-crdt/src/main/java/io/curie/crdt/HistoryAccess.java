@@ -5,6 +5,7 @@ import io.curie.protocol.FieldChange;
 import io.curie.protocol.HistoryEntry;
 import io.curie.protocol.HistoryEntry.Operation;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -49,8 +50,7 @@ public final class HistoryAccess {
       if (isAllowed) {
         found =
             anchors == null
-                ? listAnchors(
-                    limit, record.openReader().list(EntryKey.encodePath(limit.field())), null)
+                ? listAnchors(limit, selectEntries(limit, record.openReader().listAll()), null)
                 : anchors.get(anchorsByLimit.size());
       }
       anchorsByLimit.add(new ArrayList<>(found));
@@ -97,11 +97,9 @@ public final class HistoryAccess {
     if (anchors.stream().noneMatch(anchor -> anchor.wasPresentFor(write))) {
       return false;
     }
-    byte[] path = EntryKey.encodePath(limit.field());
     for (Slot slot :
         Slot.groupEntries(
-            Entries.selectPrefix(effect.before(), path),
-            Entries.selectPrefix(effect.after(), path))) {
+            selectEntries(limit, effect.before()), selectEntries(limit, effect.after()))) {
       slot.listAdded()
           .forEach(entry -> anchors.removeIf(anchor -> anchor.dot.equals(entry.getDot())));
       anchors.addAll(listAnchors(limit, slot.listRemoved(), write.sequences()));
@@ -109,6 +107,18 @@ public final class HistoryAccess {
     return !write.isEffectOmitted()
         && (write.operation() == Operation.CREATE
             || anchors.stream().anyMatch(anchor -> anchor.wasPresentFor(write)));
+  }
+
+  /** An array is one register, so that of an ancestor can hold the limited field too. */
+  private static List<Entry> selectEntries(Restriction.Limit limit, List<Entry> entries) {
+    byte[] path = EntryKey.encodePath(limit.field());
+    return Entries.filter(
+        entries,
+        entry ->
+            entry.startsWith(path)
+                || (entry.getKind() == EntryKey.REGISTER
+                    && entry.pathLength() < path.length
+                    && entry.startsWith(Arrays.copyOf(path, entry.pathLength()))));
   }
 
   /** Returns the anchors of those {@code entries} that alone would meet {@code limit}. */

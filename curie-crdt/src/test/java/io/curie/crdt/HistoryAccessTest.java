@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.HistoryEntry;
+import io.curie.protocol.RecordBody;
 import io.curie.protocol.Value;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class HistoryAccessTest {
   @Test
@@ -40,5 +43,61 @@ final class HistoryAccessTest {
                 .map(HistoryEntry::job))
         .hasSize(10)
         .containsOnly("north", "create");
+  }
+
+  private static Restriction limitToNorth(String field) {
+    return new Restriction(
+        List.of(new Restriction.Limit(FieldPath.parse(field), List.of(Value.of("north")))),
+        List.of());
+  }
+
+  @Test
+  void limitContinuesIntoTheObjectsOfAnArray() {
+    var site = new HistoryReplica(0);
+    site.update("create", builder().set("address", List.of(Map.of("region", "south"))));
+    site.update("move", builder().set("address", List.of(Map.of("region", "north"))));
+    site.update("note", builder().set("note", 1));
+    site.update(
+        "street", builder().set("address", List.of(Map.of("region", "north", "street", "a"))));
+
+    assertThat(site.listEntries(limitToNorth("address.region")))
+        .map(HistoryEntry::job)
+        .containsExactly("street", "note");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a discarded value that returns counts as present all along",
+      withExceptions = AssertionError.class)
+  void hidesWritesThatFollowedADiscardOfTheRegion() {
+    var north = new HistoryReplica(0);
+    var south = new HistoryReplica(1);
+    north.update("create", builder().set("region", "north"));
+    south.update("create", builder().set("region", "south"));
+    north.converge(south);
+    discardRegion(north, "south");
+    discardRegion(south, "north");
+    south.update("secret", builder().set("note", "written in the south"));
+    north.converge(south);
+
+    assertThat(north.listEntries(limitToNorth("region")))
+        .map(HistoryEntry::job)
+        .doesNotContain("secret");
+  }
+
+  private static void discardRegion(HistoryReplica site, String region) {
+    var field = FieldPath.of("region");
+    List<String> ids =
+        RecordBody.fromBytes(site.replica.record.render(null, Replica.SITE_NAMES))
+            .conflicts()
+            .get(field)
+            .stream()
+            .filter(candidate -> candidate.value().equals(Value.of(region)))
+            .map(RecordBody.Candidate::id)
+            .toList();
+    site.write(
+        "discard",
+        Mutation.of(builder().discard(field, ids).context(new byte[0]).build()),
+        site.replica.getContext());
   }
 }

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Pages of a query whose keys have moved so often that their history is in several extents. */
 final class OldCursorTest {
@@ -61,6 +62,18 @@ final class OldCursorTest {
   void cursorExpiresAfterManyAdditionsToSets() {
     verifyExpiry(
         /* keyCount= */ 60_000,
+        /* maxHeldBytes= */ 1 << 20,
+        (number, element) -> replaceElements(number, element, /* addsFirst= */ true));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each addition to a set counts as a moved key",
+      withExceptions = CurieException.class)
+  void lastPageIsExactAfterManyAdditionsToSets() {
+    readLastPage(
+        /* keyCount= */ 60_000,
+        /* moveCount= */ 1,
         /* maxHeldBytes= */ 1 << 20,
         (number, element) -> replaceElements(number, element, /* addsFirst= */ true));
   }

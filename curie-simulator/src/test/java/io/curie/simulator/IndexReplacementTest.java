@@ -3,10 +3,12 @@ package io.curie.simulator;
 import static io.curie.simulator.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Order;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
+import io.curie.protocol.SnapshotRequest;
 import io.curie.protocol.Update;
 import io.curie.protocol.Where;
 import io.curie.runtime.Tuning;
@@ -17,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The index by_area sorts by age at first, and in the opposite order after its replacement. */
 final class IndexReplacementTest {
@@ -110,5 +113,38 @@ final class IndexReplacementTest {
 
     assertThat(((Response.QueryPage) queryPage(node, first.cursor())).keys()).containsExactly("k1");
     assertThat(((Response.QueryPage) queryPage(node, null)).keys()).containsExactly(FIRST_BY_ONSET);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cursorOfAFormerDefinitionExpires(boolean isDropped) {
+    SimulatedNode node = sites.cluster.getNodes(0).getFirst();
+    byte[] cursor = ((Response.QueryPage) queryPage(node, null)).cursor();
+    if (isDropped) {
+      sites.call(0, new Request.DropIndex(TABLE, "by_area"));
+    }
+    defineIndex("onset", "area");
+    sites.runSeconds(70);
+
+    assertThat(((Response.Failure) queryPage(node, cursor)).code())
+        .isEqualTo(ErrorCode.CURSOR_EXPIRED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a snapshot's reads use the current catalog",
+      withExceptions = AssertionError.class)
+  void snapshotOutlastsTheReplacementOfItsIndex() {
+    byte[] snapshot =
+        ((Response.SnapshotInfo) sites.call(0, new SnapshotRequest.Open(600))).snapshot();
+    defineIndex("area", "onset");
+    sites.runSeconds(70);
+
+    assertThat(
+            sites.call(
+                0,
+                new SnapshotRequest.Read(
+                    snapshot, new Request.Count(TABLE, "by_area", Where.ALL, null))))
+        .isInstanceOf(Response.Counts.class);
   }
 }

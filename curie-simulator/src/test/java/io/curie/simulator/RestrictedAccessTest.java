@@ -3,9 +3,11 @@ package io.curie.simulator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.control.api.AdminArguments;
 import io.curie.crdt.ContextAuthenticator;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.Restriction;
+import io.curie.crdt.VersionVector;
 import io.curie.partition.state.WriteId;
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.ByteWriter;
@@ -23,7 +25,9 @@ import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.protocol.Where;
 import io.curie.runtime.Tuning;
+import io.curie.shard.catalog.AccessRules;
 import io.curie.shard.catalog.Credential;
+import io.curie.shard.catalog.Role;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -372,12 +376,37 @@ final class RestrictedAccessTest {
     sites.heal();
     sites.runSeconds(8);
 
+    assertThat(listCredentialStates(0)).containsExactly("contradictory", "contradictory");
+  }
+
+  @Test
+  void newGroupDoesNotInheritTheSuspensionOfARevokedOne() {
+    Map<String, Object> members = Map.of("name", "nurses", "group", "nurses", "role", "read");
+    var rules = new AccessRules(Restriction.NONE, "nurses", Map.of());
+    String hash = Credential.forGroup("nurses", Role.READ, List.of(), List.of(), rules).tokenHash();
+    Map<String, Object> backup =
+        Map.of(
+            "vector",
+            AdminArguments.encode(VersionVector.EMPTY::encode),
+            "token_hashes",
+            List.of(hash));
+    assertThat(
+            sites.call(0, new Request.Admin(AdminOperation.CREDENTIAL_SUSPEND, Value.from(backup))))
+        .isInstanceOf(Response.Admin.class);
+
+    sites.call(0, new Request.Admin(AdminOperation.CREDENTIAL_CREATE, Value.from(members)));
+
+    assertThat(listCredentialStates(0)).containsExactly("valid");
+  }
+
+  private List<String> listCredentialStates(int site) {
     var list =
         (Response.Admin)
-            sites.call(0, new Request.Admin(AdminOperation.CREDENTIAL_LIST, Value.from(Map.of())));
-    assertThat(list.result().asMap().get("credentials").asList())
-        .extracting(item -> item.asMap().get("state").asString())
-        .containsExactly("contradictory", "contradictory");
+            sites.call(
+                site, new Request.Admin(AdminOperation.CREDENTIAL_LIST, Value.from(Map.of())));
+    return list.result().asMap().get("credentials").asList().stream()
+        .map(item -> item.asMap().get("state").asString())
+        .toList();
   }
 
   @Test

@@ -27,6 +27,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Snapshots under writes, erasures, catch-ups and failures. */
 final class SnapshotScenarioTest {
@@ -237,6 +238,27 @@ final class SnapshotScenarioTest {
     }
     assertThat(findError(snapshot, get("k1"))).isEqualTo(ErrorCode.SNAPSHOT_EXPIRED);
     assertThat(findError(snapshot, COUNT)).isEqualTo(ErrorCode.SNAPSHOT_EXPIRED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a refilled replica loses its snapshots",
+      withExceptions = AssertionError.class)
+  void outlastsRefillsOfSlowReplicas() {
+    byte[] snapshot = openSnapshot(3600);
+    for (SimulatedNode slow : sites.cluster.getNodes(0)) {
+      slow.handOffLeaderships();
+      slow.setLogDelayNanos(Duration.ofSeconds(20).toNanos());
+      SimulatedNode gateway = sites.cluster.getNodes(0).get((slow.getId() + 1) % 3);
+      Update update = Update.builder().set("text", "x".repeat(100_000)).build();
+      for (int count = 0; count < 200; count++) {
+        sites.call(gateway, new Request.UpdateRecord(TABLE, "k", update, null));
+      }
+      slow.setLogDelayNanos(0);
+      sites.runSeconds(40);
+    }
+
+    assertThat(findError(snapshot, get("k"))).isEqualTo(ErrorCode.NOT_FOUND);
   }
 
   @Test

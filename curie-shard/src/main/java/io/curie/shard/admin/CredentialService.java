@@ -256,8 +256,13 @@ public final class CredentialService {
         Credentials.toDefinition(
             credential, getExpiryMillis(arguments), lineages, List.of(), List.of());
     String key = Credentials.getCreationKey(credential.name());
-    var creation = new CatalogChange(key, definition, Requirement.ABSENT);
-    return addApprovals(new Plan(List.of(creation), describe(credential)), List.of(credential));
+    List<CatalogChange> changes = new ArrayList<>();
+    changes.add(new CatalogChange(key, definition, Requirement.ABSENT));
+    if (credential.rules().group() != null) {
+      // A group's hash repeats, and a restore may have suspended it after its revocation.
+      changes.addAll(listDeletions(List.of(credential), current::getSuspensionKeys));
+    }
+    return addApprovals(new Plan(changes, describe(credential)), List.of(credential));
   }
 
   /** The new token is written first, so a failure never leaves the name without a valid one. */

@@ -8,6 +8,7 @@ import io.curie.partition.Partition;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
@@ -82,6 +83,13 @@ public final class QueryService {
       Request.Query request,
       boolean allowsStaleness,
       Consumer<Response> callback) {
+    byte[] token = request.cursor();
+    if (token != null
+        && tokens.findPayload(getQueryScope(index, request), token) != null
+        && !hasCursorOf(index, request)) {
+      throw new CurieException(
+          ErrorCode.CURSOR_EXPIRED, "the index was replaced; start again without a cursor");
+    }
     request.where().resolve(index.fields());
     Bound bound = selectBound(allowsStaleness);
     if (request.cursor() == null
@@ -107,7 +115,33 @@ public final class QueryService {
   /** Returns whether the cursor of {@code request} came from a query of {@code index}. */
   boolean hasCursorOf(IndexDefinition index, Request.Query request) {
     var source = new PageSource.Matches(index, request.where(), getHitOrder(request));
-    return tokens.findPayload(getScope(source), Objects.requireNonNull(request.cursor())) != null;
+    return tokens.findPayload(
+            getScope(source), Objects.requireNonNull(unwrapCursor(index, request)))
+        != null;
+  }
+
+  /**
+   * A query's cursor wraps that of its definition, so it stays authentic after a replacement. The
+   * cursors of format version 4 have no wrapper.
+   */
+  private byte @Nullable [] unwrapCursor(IndexDefinition index, Request.Query request) {
+    byte[] token = request.cursor();
+    ByteReader payload =
+        token == null ? null : tokens.findPayload(getQueryScope(index, request), token);
+    return payload == null ? token : payload.readRaw(payload.remaining());
+  }
+
+  private byte @Nullable [] wrapCursor(
+      IndexDefinition index, Request.Query request, byte @Nullable [] cursor) {
+    return cursor == null
+        ? null
+        : tokens.sign(getQueryScope(index, request), new ByteWriter().writeRaw(cursor));
+  }
+
+  /** No definition is without fields, so this is the scope of no other token. */
+  private byte[] getQueryScope(IndexDefinition index, Request.Query request) {
+    var name = new IndexDefinition(index.table(), index.name(), List.of());
+    return getScope(new PageSource.Matches(name, request.where(), getHitOrder(request)));
   }
 
   private static HitOrder getHitOrder(Request.Query request) {
@@ -143,7 +177,7 @@ public final class QueryService {
             request.omitsContext(),
             bound.minEpoch(),
             fanOut),
-        request.cursor(),
+        unwrapCursor(index, request),
         partitions,
         callback,
         (page, cursor) -> {
@@ -164,7 +198,7 @@ public final class QueryService {
           return new Response.QueryPage(
               getKeys(page),
               includesRecords ? getRecords(page) : null,
-              cursor,
+              wrapCursor(index, request, cursor),
               /* indexing= */ false,
               nameSites(bound.asOfMillis()));
         });
