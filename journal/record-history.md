@@ -39,7 +39,7 @@ A second kind of catch-up was the alternative. It would hold a pin, and so block
   A site that had just restored those writes was at first exempt, so that a restored cluster needed no retirement. But a backup or salvage can have a gap itself. In seed 10002767 at 05326656, one site's salvage brought a second site's writes
   without seven entries, and the gap was given up. The second site's rejoin then added them only to itself. The exemption is gone; the runbook retires the former incarnations anyway. That alone left the other sites of a restored cluster without any history until then, so the sites now take the union twice: at once, and to end the gap after the retirement. A source answers the second only once it
   knows of the retirement, because it adds no restored row afterward.
-  **Still open:** a cut-off site that restores a backup after the retirement keeps entries that the others have given up (`HistoryScenarioTest.sitesAgreeAfterTheRestoreOfARetiredOrigin`). They would have to remember each given-up range, pass it to new sites, and pull it again from each new incarnation.
+  The ranges that were given up are remembered, reported and pulled from each new incarnation; see [that bug](bugs/lost-history-is-reported-as-complete.md).
 - A backup's row is always sent in full. An incremental backup normally names only the ids that its parent's sequences cover, but a parent with a gap lacks those rows, and the chain would fail its digest.
   So an incremental backup that must read a whole partition repeats that partition's history.
 

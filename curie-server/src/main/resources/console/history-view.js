@@ -61,7 +61,7 @@ export class HistoryView {
   #showFooter({ cursor, pending_sites: pendingSites }) {
     this.#footer.replaceChildren();
     if (pendingSites.length > 0) {
-      const text = `This site is still receiving the history of ${pendingSites.join(", ")}.`;
+      const text = `This site is still receiving, or has lost, the history of ${pendingSites.join(", ")}.`;
       this.#footer.append(createElement("p", { class: "warning" }, text));
     }
     if (cursor !== null) {

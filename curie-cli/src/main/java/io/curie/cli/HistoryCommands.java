@@ -46,7 +46,7 @@ final class HistoryCommands {
       } while (cursor != null && remainingCount > 0);
       if (!pendingSites.isEmpty()) {
         printRemark(
-            "The history may be incomplete: this site is still receiving that of "
+            "The history may be incomplete: this site is still receiving, or has lost, that of "
                 + String.join(", ", pendingSites)
                 + ".");
       }

@@ -115,9 +115,10 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
 
   BackupPage readSalvagePage(@Nullable RecordKey after) {
     return BackupPage.readVisible(
-        state.getRows().listKeys(after, BackupPage.MAX_ROW_COUNT),
-        state.getRows()::read,
-        getSequences());
+            state.getRows().listKeys(after, BackupPage.MAX_ROW_COUNT),
+            state.getRows()::read,
+            getSequences())
+        .withMissingHistory(state.getHistory().listMissingRanges());
   }
 
   ReplicaScrub getScrub() {

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A part of a record's history. Only a null {@code cursor} marks the last page.
  *
- * @param pendingSites the sites of which a catch-up has brought writes, but not yet their history
+ * @param pendingSites the sites of which a catch-up has brought writes, but not their history,
+ *     which is still fetched or is lost
  * @param asOfMillis for each other site, the time up to which its writes had arrived
  */
 @Encoded.Tag(120)

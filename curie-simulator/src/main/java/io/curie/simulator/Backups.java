@@ -10,6 +10,8 @@ import io.curie.partition.catchup.BackupPage;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.catchup.RestoreChunks;
 import io.curie.partition.catchup.Row;
+import io.curie.partition.history.HistoryCoverage;
+import io.curie.partition.history.HistoryGap;
 import io.curie.partition.state.PartitionMetadata;
 import io.curie.partition.state.RejoinPlan;
 import io.curie.partition.state.SalvageMerge;
@@ -58,13 +60,21 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
     List<RowChunk> toChunks(long restoreId, int partition) {
       PartitionImage image = partitions.get(partition);
       return createChunks(
-          new RestoreChunks(partition, restoreId, image.sequences(), true),
+          new RestoreChunks(
+              partition,
+              restoreId,
+              image.sequences(),
+              true,
+              new HistoryCoverage(image.sequences(), image.missingHistory())),
           image.records().keySet().stream()
               .map(key -> new Row(key, image.get(key).diff(VersionVector.EMPTY))));
     }
   }
 
-  record PartitionImage(VersionVector sequences, NavigableMap<RecordKey, CrdtRecord> records) {
+  record PartitionImage(
+      VersionVector sequences,
+      NavigableMap<RecordKey, CrdtRecord> records,
+      List<HistoryGap> missingHistory) {
 
     CrdtRecord get(RecordKey key) {
       return records.getOrDefault(key, CrdtRecord.EMPTY);
@@ -183,7 +193,13 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
           (restoreId, partition) -> {
             SalvageMerge merge = merges.get(partition);
             return createChunks(
-                new RestoreChunks(partition, restoreId, merge.getRowSequences(), false),
+                new RestoreChunks(
+                    partition,
+                    restoreId,
+                    merge.getRowSequences(),
+                    false,
+                    merge.getHistoryCoverage(
+                        salvage.image().partitions().get(partition).missingHistory())),
                 listRows(merge, pairRecords(salvage.image(), current, partition)).stream());
           });
     }
@@ -307,7 +323,7 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
       arguments.put("partition", partition);
       NavigableMap<RecordKey, CrdtRecord> records = new TreeMap<>();
       if (NO_SOURCE_NODE.equals(arguments.get("node"))) {
-        partitions.add(new PartitionImage(VersionVector.EMPTY, records));
+        partitions.add(new PartitionImage(VersionVector.EMPTY, records, List.of()));
       }
       while (partitions.size() == partition) {
         BackupPage page = admin.tryReadPage(site, operation, arguments);
@@ -320,7 +336,7 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
         }
         RecordKey lastKey = page.lastKey();
         if (lastKey == null) {
-          partitions.add(new PartitionImage(page.sequences(), records));
+          partitions.add(new PartitionImage(page.sequences(), records, page.missingHistory()));
         } else {
           arguments.put("after", AdminArguments.encode(lastKey::encode));
         }

@@ -84,7 +84,7 @@ final class RecordHistoryChecker {
                   pages.stream().flatMap(each -> each.entries().stream()).toList();
               checkEntries(read, request.key(), entries, restriction);
               if (restriction.isEmpty() && pages.stream().allMatch(HistoryPage::isComplete)) {
-                checkCompleteness(read, request.key(), entries);
+                checkCompleteness(read, request.key(), entries, Set.of());
               }
             }));
   }
@@ -95,12 +95,18 @@ final class RecordHistoryChecker {
       List<HistoryEntry> expected = null;
       for (int site = 0; site < cluster.getSiteCount(); site++) {
         History.Read read = history.startConvergedRead(site);
-        List<HistoryEntry> entries = readCompleteHistory(site, key);
-        if (entries == null) {
+        Set<String> pendingSites = new HashSet<>();
+        List<HistoryEntry> entries = readHistory(site, key, pendingSites);
+        // Only the loss of an incarnation can lose entries.
+        if (entries == null || !pendingSites.stream().allMatch(this::hasLostAnIncarnation)) {
           return "site=%d has no complete history of key=%s".formatted(site, key);
         }
         checkEntries(read, key, entries, Restriction.NONE);
-        checkCompleteness(read, key, entries);
+        for (Write write : checkCompleteness(read, key, entries, pendingSites)) {
+          if (write.wipeCount == cluster.getWipeCount(write.site)) {
+            return "site=%d still lacks the entry of %s".formatted(site, write);
+          }
+        }
         if (expected != null && !expected.equals(entries)) {
           return "the history of key=%s has users=%s in site=0 and users=%s in site=%d"
               .formatted(key, listUsers(expected), listUsers(entries), site);
@@ -112,15 +118,22 @@ final class RecordHistoryChecker {
     return null;
   }
 
-  /** Returns the entries of all pages, or null if a page fails or is incomplete. */
-  private @Nullable List<HistoryEntry> readCompleteHistory(int site, String key) {
+  private boolean hasLostAnIncarnation(String siteName) {
+    return cluster.getWipeCount(Integer.parseInt(siteName.substring("site".length()))) > 0;
+  }
+
+  /**
+   * Returns the entries of all pages, or null if one fails, and adds their {@code pendingSites}.
+   */
+  private @Nullable List<HistoryEntry> readHistory(int site, String key, Set<String> pendingSites) {
     List<HistoryEntry> entries = new ArrayList<>();
     byte[] cursor = null;
     do {
       Response response = cluster.call(site, new ReadHistory(Schema.TABLE, key, 10_000, cursor));
-      if (!(response instanceof HistoryPage page) || !page.isComplete()) {
+      if (!(response instanceof HistoryPage page)) {
         return null;
       }
+      pendingSites.addAll(page.pendingSites());
       entries.addAll(page.entries());
       cursor = page.cursor();
     } while (cursor != null);
@@ -180,18 +193,25 @@ final class RecordHistoryChecker {
     }
   }
 
-  /** A catch-up carries no history, so that of a write may be lost with its site. */
-  private void checkCompleteness(History.Read read, String key, List<HistoryEntry> entries) {
+  /** Returns the writes without an entry, and throws unless {@code pendingSites} names theirs. */
+  private List<Write> checkCompleteness(
+      History.Read read, String key, List<HistoryEntry> entries, Set<String> pendingSites) {
     Set<Write> listed = new HashSet<>(Lists.transform(entries, entry -> findWrite(key, entry)));
+    List<Write> missing = new ArrayList<>();
     for (Write write : history.mayBeErased(key) ? List.<Write>of() : history.listUpdates(key)) {
       if (read.visible().isDurable(write)
           && write.wipeCount == cluster.getWipeCount(write.site)
           && !listed.contains(write)) {
-        throw new Violation(
-            "history",
-            "%s is missing in site=%d key=%s writes=%s".formatted(write, read.site(), key, listed));
+        if (!pendingSites.contains("site" + write.site)) {
+          throw new Violation(
+              "history",
+              "%s is missing in site=%d key=%s writes=%s"
+                  .formatted(write, read.site(), key, listed));
+        }
+        missing.add(write);
       }
     }
+    return missing;
   }
 
   private void checkErasure(int site, History.Read read, String key) {

@@ -14,6 +14,7 @@ import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.catchup.RestoreChunks;
 import io.curie.partition.catchup.Row;
+import io.curie.partition.history.HistoryCoverage;
 import io.curie.protocol.Partitioner;
 import io.curie.protocol.Update;
 import io.curie.runtime.Tuning;
@@ -63,7 +64,8 @@ final class AbandonedRestoreTest {
   }
 
   private static List<RowChunk> createChunks(long restoreId) {
-    var chunks = new RestoreChunks(0, restoreId, VECTOR, /* isFullSync= */ true);
+    var chunks =
+        new RestoreChunks(0, restoreId, VECTOR, /* isFullSync= */ true, HistoryCoverage.NONE);
     Mutation mutation = Mutation.of(Update.builder().set("status", "open").build());
     RecordDiff diff =
         CrdtRecord.EMPTY

@@ -27,7 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class HistoryScenarioTest {
   private static final String MARKER = "q7Zr1xKw93Lm";
@@ -225,19 +224,64 @@ final class HistoryScenarioTest {
 
     SiteOperations.retireFormerIncarnations(sites.cluster, 0);
 
+    sites.runSeconds(20);
+
+    for (int site = 0; site < 3; site++) {
+      assertHistoryIsLost(site);
+    }
+    assertThat(revert(1, true)).isEmpty();
+  }
+
+  @Test
+  void lostHistoryIsKnownAfterARestoreOfAllSites() {
+    loseOriginAfterCatchUp(/* hasUnsentWrite= */ false);
+    SiteOperations.retireFormerIncarnations(sites.cluster, 0);
+
+    restoreAllSites(1);
+
+    for (int site = 0; site < 3; site++) {
+      assertHistoryIsLost(site);
+    }
+  }
+
+  @Test
+  void historyIsCompleteAfterARestoreOfAllSites() {
+    startSites(3);
+    write(0, "hot", JOB, Update.builder().increment("count", 1));
+    sites.awaitConvergence();
+
+    restoreAllSites(1);
+
     for (int site = 0; site < 3; site++) {
       assertThat(awaitHistory(site, "hot")).hasSize(1);
     }
   }
 
+  private void restoreAllSites(int sourceSite) {
+    var backups = new Backups(sites.cluster, new AdminCalls(sites.cluster));
+    Backups.Image backup = backups.createBackup(sourceSite);
+    IntStream.range(0, 3).forEach(sites.cluster::wipeSite);
+    IntStream.range(0, 3)
+        .forEach(site -> sites.cluster.getNodes(site).forEach(SimulatedNode::start));
+    backups.restore(0, backup);
+    sites.awaitConvergence();
+    IntStream.range(0, 3)
+        .forEach(site -> SiteOperations.retireFormerIncarnations(sites.cluster, site));
+    sites.runSeconds(20);
+  }
+
+  private void assertHistoryIsLost(int site) {
+    HistoryPage page = readHistory(site, "hot");
+    assertThat(page.entries()).hasSize(1);
+    assertThat(page.pendingSites()).containsExactly("site0");
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "sites that have given up a gap do not fetch it from a site that is restored later",
-      withExceptions = AssertionError.class)
   void sitesAgreeAfterTheRestoreOfARetiredOrigin() {
     Backups.Image backup = loseOriginAfterCatchUp(/* hasUnsentWrite= */ false);
     SiteOperations.retireFormerIncarnations(sites.cluster, 0);
-    awaitHistory(1, "hot");
+    sites.runSeconds(20);
+    assertHistoryIsLost(1);
     sites.isolate(0);
     sites.cluster.wipeSite(0);
     sites.cluster.getNodes(0).forEach(SimulatedNode::start);
@@ -246,7 +290,9 @@ final class HistoryScenarioTest {
     sites.heal();
     sites.awaitConvergence();
 
-    assertThat(awaitHistory(0, "hot")).hasSameSizeAs(awaitHistory(1, "hot"));
+    for (int site = 0; site < 3; site++) {
+      assertThat(awaitHistory(site, "hot")).hasSize(151);
+    }
   }
 
   /** Returns the last backup of site 0. */

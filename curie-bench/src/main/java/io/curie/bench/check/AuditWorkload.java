@@ -12,8 +12,8 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Edits and erases records of a table with history, and finally compares their histories. */
@@ -22,7 +22,7 @@ final class AuditWorkload {
   private static final Duration TRANSFER_TIMEOUT = Duration.ofMinutes(1);
 
   /** A write of the unique {@code value}, which is null for an erasure. */
-  record Write(int site, String key, @Nullable String value, Outcome outcome) {}
+  record Write(int site, String key, @Nullable String value, Outcome outcome, long startMicros) {}
 
   private final Queue<Write> writes = new ConcurrentLinkedQueue<>();
 
@@ -37,40 +37,50 @@ final class AuditWorkload {
   void runStep(CheckSession session) throws InterruptedException {
     String key = session.drawKey(4, 2);
     String value = session.draw(300) == 0 ? null : session.createUniqueValue();
+    long startMicros = session.getMicros();
     Reply reply =
         session.sendGated(
             value == null
                 ? Call.of(Call.Kind.ERASE, Table.AUDITS, key)
                 : Call.of(Call.Kind.UPDATE, Table.AUDITS, key).with("/set/edit", value));
-    writes.add(new Write(session.getSite(), key, value, reply.outcome()));
+    writes.add(new Write(session.getSite(), key, value, reply.outcome(), startMicros));
     Thread.sleep(STEP_DELAY);
   }
 
   /** Needs sites whose records have converged, with one of {@code sessions} in each. */
   void checkHistories(List<CheckSession> sessions, List<Fault> faults, Findings findings)
       throws IOException, InterruptedException {
-    Set<Integer> rebuiltSites = new HashSet<>();
-    for (Fault fault : faults) {
-      if (fault.effect() == Fault.Effect.REBUILT) {
-        rebuiltSites.addAll(fault.sites());
-      }
-    }
+    List<Fault> rebuilds =
+        faults.stream().filter(fault -> fault.effect() == Fault.Effect.REBUILT).toList();
+    Predicate<Write> mayBeLost =
+        write ->
+            rebuilds.stream()
+                .anyMatch(
+                    fault ->
+                        fault.sites().contains(write.site())
+                            && write.startMicros() <= fault.endMicros());
+    // Entries that were lost with a site leave the history incomplete for good.
+    boolean hasLostHistory = false;
     for (Collection<Write> keyWrites : Multimaps.index(writes, Write::key).asMap().values()) {
       Call read = Call.of(Call.Kind.HISTORY, Table.AUDITS, keyWrites.iterator().next().key());
       List<List<JsonNode>> histories = new ArrayList<>();
       for (CheckSession session : sessions) {
+        boolean isComplete =
+            hasLostHistory
+                || Polling.pollUntil(
+                    TRANSFER_TIMEOUT,
+                    () -> session.sendUnrecorded(read).body().path("complete").asBoolean());
+        hasLostHistory |= !isComplete && !rebuilds.isEmpty();
         findings.check(
             Guarantee.HISTORY,
-            Polling.pollUntil(
-                TRANSFER_TIMEOUT,
-                () -> session.sendUnrecorded(read).body().path("complete").asBoolean()),
+            isComplete || hasLostHistory,
             () -> "site=%d never completes key=%s".formatted(session.getSite(), read.target()));
         histories.add(
             session.fetchPages(List.of(read)).requireBody().findValues("entries").stream()
                 .flatMap(JsonNode::valueStream)
                 .toList());
       }
-      checkKey(keyWrites, histories, rebuiltSites, findings);
+      checkKey(keyWrites, histories, mayBeLost, findings);
     }
   }
 
@@ -78,7 +88,7 @@ final class AuditWorkload {
   static void checkKey(
       Collection<Write> keyWrites,
       List<List<JsonNode>> histories,
-      Set<Integer> rebuiltSites,
+      Predicate<Write> mayBeLost,
       Findings findings) {
     String key = keyWrites.iterator().next().key();
     findings.check(
@@ -93,8 +103,7 @@ final class AuditWorkload {
         keyWrites.stream()
             .anyMatch(each -> each.value() == null && each.outcome() != Outcome.REFUSED);
     for (Write write : keyWrites) {
-      boolean isRequired =
-          write.outcome() == Outcome.OK && !mayBeErased && !rebuiltSites.contains(write.site());
+      boolean isRequired = write.outcome() == Outcome.OK && !mayBeErased && !mayBeLost.test(write);
       int count = write.value() == null ? 0 : values.count(write.value());
       findings.check(
           Guarantee.HISTORY,

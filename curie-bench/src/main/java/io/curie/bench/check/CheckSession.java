@@ -163,6 +163,10 @@ final class CheckSession {
   }
 
   /** Records a call that has just ended, without the opaque tokens of its response. */
+  long getMicros() {
+    return recorder.getMicros();
+  }
+
   void record(int targetSite, Call call, long startMicros, Reply reply) {
     long endMicros = recorder.getMicros();
     JsonNode response = reply.body().deepCopy();

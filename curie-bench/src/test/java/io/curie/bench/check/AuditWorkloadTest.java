@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -30,12 +29,12 @@ final class AuditWorkloadTest {
     var findings = new Findings();
     AuditWorkload.checkKey(
         List.of(
-            new AuditWorkload.Write(0, "k", "a", Outcome.OK),
-            new AuditWorkload.Write(0, "k", "b", Outcome.UNKNOWN),
-            new AuditWorkload.Write(0, "k", "c", Outcome.REFUSED),
-            new AuditWorkload.Write(0, "k", null, erasure)),
+            new AuditWorkload.Write(0, "k", "a", Outcome.OK, 0),
+            new AuditWorkload.Write(0, "k", "b", Outcome.UNKNOWN, 0),
+            new AuditWorkload.Write(0, "k", "c", Outcome.REFUSED, 0),
+            new AuditWorkload.Write(0, "k", null, erasure, 0)),
         List.of(createEntries(first), createEntries(second)),
-        Set.of(),
+        _ -> false,
         findings);
 
     assertThat(findings.listVerdicts().stream().anyMatch(verdict -> verdict.violationCount() > 0))

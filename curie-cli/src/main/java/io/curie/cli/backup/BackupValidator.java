@@ -32,7 +32,8 @@ final class BackupValidator {
             reader.getPartition(),
             /* restoreId= */ 0,
             reader.getSequences(),
-            /* isFullSync= */ !manifest.holdsEstimates());
+            /* isFullSync= */ !manifest.holdsEstimates(),
+            reader.getHistoryCoverage());
     try {
       // The reader checks the digest at the end.
       for (KeyedRecord next = reader.readRecord(); next != null; next = reader.readRecord()) {

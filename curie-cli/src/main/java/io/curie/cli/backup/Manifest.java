@@ -4,6 +4,8 @@ import io.curie.control.api.AdminArguments;
 import io.curie.crdt.Actor;
 import io.curie.crdt.Version4HistoryDiff;
 import io.curie.crdt.VersionVector;
+import io.curie.partition.history.HistoryGap;
+import io.curie.partition.history.HistoryGapCodec;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +61,7 @@ public record Manifest(
    *     them
    * @param feedPosition of the partition's change feed; null in a salvage and before version 4
    * @param isSparse whether a key without a row keeps the parent's record; otherwise it is empty
+   * @param missingHistory the ranges whose history the site lacked; null before version 5
    */
   public record PartitionFile(
       int partition,
@@ -68,7 +71,14 @@ public record Manifest(
       long sizeBytes,
       String sha256,
       @Nullable String feedPosition,
-      boolean isSparse) {
+      boolean isSparse,
+      @Nullable String missingHistory) {
+    List<HistoryGap> decodeMissingHistory() {
+      return missingHistory == null
+          ? List.of()
+          : AdminArguments.openEncoded(missingHistory).readList(HistoryGapCodec::decode);
+    }
+
     VersionVector decodeSequences() {
       return VersionVector.decode(AdminArguments.openEncoded(sequences));
     }

@@ -9,6 +9,7 @@ import io.curie.crdt.Version4HistoryDiff;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.BackupPage;
 import io.curie.partition.catchup.Row;
+import io.curie.partition.history.HistoryCoverage;
 import io.curie.records.HistoryRows;
 import io.curie.records.KeyedRecord;
 import java.io.BufferedInputStream;
@@ -66,6 +67,10 @@ final class PartitionReader implements Closeable {
 
   VersionVector getSequences() {
     return sequences;
+  }
+
+  HistoryCoverage getHistoryCoverage() {
+    return new HistoryCoverage(sequences, file.decodeMissingHistory());
   }
 
   /** Returns the next record, or null once all are read and have the digest that the site gave. */

@@ -14,6 +14,8 @@ import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.BackupChanges;
 import io.curie.partition.catchup.BackupPage;
+import io.curie.partition.history.HistoryGap;
+import io.curie.partition.history.HistoryGapCodec;
 import io.curie.protocol.AdminOperation;
 import io.curie.storage.FileSync;
 import java.io.DataOutputStream;
@@ -127,6 +129,7 @@ record PartitionWriter(ApiClient site, IntFunction<Path> paths, LongConsumer row
       output.writeInt(0);
     }
     FileSync.syncPath(path);
+    List<HistoryGap> missingHistory = page.missingHistory();
     return new PartitionFile(
         partition,
         AdminArguments.encode(page.sequences()::encode),
@@ -135,7 +138,8 @@ record PartitionWriter(ApiClient site, IntFunction<Path> paths, LongConsumer row
         Files.size(path),
         file.hash().toString(),
         changes.feedPosition(),
-        changes.keys() != null);
+        changes.keys() != null,
+        AdminArguments.encode(writer -> writer.writeList(missingHistory, HistoryGapCodec::encode)));
   }
 
   /** A page of {@link BackupPage#MAX_ROW_COUNT} keys is never reported as the last one. */

@@ -11,6 +11,7 @@ import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.RestoreChunks;
+import io.curie.partition.history.HistoryCoverage;
 import io.curie.partition.state.PartitionMetadata;
 import io.curie.partition.state.RejoinPlan;
 import io.curie.partition.state.SalvageMerge;
@@ -311,6 +312,7 @@ public final class SiteRejoin {
                       partition ->
                           pushPartition(
                               restoreId,
+                              salvage,
                               partition,
                               merges.get(partition),
                               visitor -> forEachKey(salvage, current, partition, visitor))));
@@ -438,6 +440,7 @@ public final class SiteRejoin {
   /** {@code merge} is null if the salvage lacks {@code partition}. */
   private void pushPartition(
       long restoreId,
+      Manifest salvage,
       int partition,
       @Nullable SalvageMerge merge,
       SalvageMerge.RecordSource<IOException> records)
@@ -447,7 +450,10 @@ public final class SiteRejoin {
             partition,
             restoreId,
             merge == null ? VersionVector.EMPTY : merge.getRowSequences(),
-            /* isFullSync= */ false);
+            /* isFullSync= */ false,
+            merge == null
+                ? HistoryCoverage.NONE
+                : merge.getHistoryCoverage(salvage.getFile(partition).decodeMissingHistory()));
     if (merge != null) {
       incompleteKeys.addAll(
           merge.writeRows(

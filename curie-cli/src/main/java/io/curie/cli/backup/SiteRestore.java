@@ -206,7 +206,11 @@ public record SiteRestore(
     var sender = new SiteRestore(site.selectNode(reader.getPartition()), directory);
     var chunks =
         new RestoreChunks(
-            reader.getPartition(), restoreId, reader.getSequences(), /* isFullSync= */ true);
+            reader.getPartition(),
+            restoreId,
+            reader.getSequences(),
+            /* isFullSync= */ true,
+            reader.getHistoryCoverage());
     for (KeyedRecord next = reader.readRecord(); next != null; next = reader.readRecord()) {
       sender.sendChunk(chunks.add(new Row(next.key(), next.record().diff(VersionVector.EMPTY))));
       rowCounter.run();

@@ -5,6 +5,8 @@ import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.RecordedWrite;
 import io.curie.crdt.VersionVector;
+import io.curie.partition.history.HistoryGap;
+import io.curie.partition.history.HistoryView;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.Encoded;
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param rows the output of {@link Row#encodeAll}
  * @param digest the sum of {@link #computeDigest} over the rows' whole records
  * @param lastKey the key after which the next page starts, or null if this page is the last
+ * @param missingHistory the partition's {@link HistoryView#listMissingRanges}
  */
 @Encoded
 public record BackupPage(
@@ -35,7 +38,8 @@ public record BackupPage(
     int rowCount,
     byte[] rows,
     @Fixed long digest,
-    @Nullable RecordKey lastKey) {
+    @Nullable RecordKey lastKey,
+    List<HistoryGap> missingHistory) {
 
   public static final int MAX_ROW_COUNT = 1024;
 
@@ -50,6 +54,10 @@ public record BackupPage(
     var writer = new ByteWriter(rows.length + 256);
     BackupPageCodec.encode(this, writer);
     return writer.toByteArray();
+  }
+
+  public BackupPage withMissingHistory(List<HistoryGap> ranges) {
+    return new BackupPage(sequences, rowCount, rows, digest, lastKey, ranges);
   }
 
   public static long computeDigest(RecordKey key, CrdtRecord record) {
@@ -117,7 +125,7 @@ public record BackupPage(
         lastKey = next.key();
       }
     }
-    return new BackupPage(sequences, rows.size(), Row.encodeAll(rows), digest, lastKey);
+    return new BackupPage(sequences, rows.size(), Row.encodeAll(rows), digest, lastKey, List.of());
   }
 
   /** A restore adds its history rows before their writes are applied, and may then be aborted. */

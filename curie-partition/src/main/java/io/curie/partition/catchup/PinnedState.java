@@ -4,6 +4,8 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterators;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
+import io.curie.partition.history.HistoryGap;
+import io.curie.partition.history.HistoryView;
 import io.curie.partition.stream.DeltaLogView;
 import io.curie.records.KeyedRecord;
 import io.curie.records.RecordCursor;
@@ -41,13 +43,20 @@ public final class PinnedState {
   private final VersionVector sequences;
   private final List<KeyRun> runs;
   private final long feedPosition;
+  private final List<HistoryGap> missingHistory;
   private final StoreSnapshot snapshot;
 
   /** One until {@link #close}, and one for each running read. */
   private int referenceCount = 1;
 
   public PinnedState(
-      Store store, int partition, DeltaLogView deltas, ChangeIndex changes, long feedPosition) {
+      Store store,
+      int partition,
+      DeltaLogView deltas,
+      ChangeIndex changes,
+      long feedPosition,
+      HistoryView history) {
+    missingHistory = history.listMissingRanges();
     this.feedPosition = feedPosition;
     this.store = store;
     this.partition = partition;
@@ -124,6 +133,10 @@ public final class PinnedState {
 
   /** Thread-safe. */
   BackupPage readPage(BackupSelection selection) {
+    return readRows(selection).withMissingHistory(missingHistory);
+  }
+
+  private BackupPage readRows(BackupSelection selection) {
     VersionVector knownSequences = selection.knownSequences();
     if (selection.keys() != null) {
       Iterator<KeyedRecord> records =

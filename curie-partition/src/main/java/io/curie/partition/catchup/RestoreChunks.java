@@ -4,6 +4,10 @@ import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.RecordedWrite;
 import io.curie.crdt.VersionVector;
+import io.curie.partition.history.HistoryCoverage;
+import io.curie.partition.history.HistoryCoverageCodec;
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
 import io.curie.protocol.MalformedDataException;
 import io.curie.protocol.Partitioner;
 import io.curie.records.HistoryRows;
@@ -12,7 +16,10 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Packs the rows that a client restores into one partition. Their keys must ascend. */
+/**
+ * Packs the rows that a client restores into one partition. Their keys must ascend. Since format
+ * version 5, a {@link HistoryCoverage} follows the rows of the first chunk.
+ */
 public final class RestoreChunks {
   /** Leaves room for the envelope in a frame between nodes. */
   public static final int MAX_CHUNK_BYTES = 127 << 20;
@@ -25,12 +32,19 @@ public final class RestoreChunks {
   private final long restoreId;
   private final VersionVector sequences;
   private final boolean isFullSync;
+  private final HistoryCoverage coverage;
   private final List<Row> rows = new ArrayList<>();
   private CatchUpMessage.Position position = CatchUpMessage.Position.START;
   private long byteCount;
 
   /** {@code sequences} is the causal context of the rows. */
-  public RestoreChunks(int partition, long restoreId, VersionVector sequences, boolean isFullSync) {
+  public RestoreChunks(
+      int partition,
+      long restoreId,
+      VersionVector sequences,
+      boolean isFullSync,
+      HistoryCoverage coverage) {
+    this.coverage = coverage;
     this.partition = partition;
     this.restoreId = restoreId;
     this.sequences = sequences;
@@ -54,6 +68,7 @@ public final class RestoreChunks {
    * joined would stop every replica, so each one is joined here first.
    */
   public static void checkChunk(CatchUpMessage.RowChunk chunk, int partitionCount) {
+    var _ = readCoverage(chunk);
     RecordKey lastKey = chunk.afterKey();
     boolean isValid =
         chunk.rows().length < MAX_CHUNK_BYTES
@@ -79,6 +94,16 @@ public final class RestoreChunks {
     }
   }
 
+  /** Returns null unless {@code chunk} is the first one of a restore, and of version 5 or later. */
+  public static @Nullable HistoryCoverage readCoverage(CatchUpMessage.RowChunk chunk) {
+    if (chunk.afterKey() != null) {
+      return null;
+    }
+    var reader = new ByteReader(chunk.rows());
+    reader.readList(RecordKey::decode).forEach(_ -> reader.skip(reader.readVarInt()));
+    return reader.hasRemaining() ? HistoryCoverageCodec.decode(reader) : null;
+  }
+
   private CatchUpMessage.RowChunk createChunk(boolean isEnd) {
     RecordKey afterKey = position.lastKey();
     position =
@@ -88,6 +113,11 @@ public final class RestoreChunks {
             isFullSync,
             isEnd);
     byte[] encodedRows = Row.encodeAll(rows);
+    if (afterKey == null) {
+      var writer = new ByteWriter(encodedRows.length + 256).writeRaw(encodedRows);
+      HistoryCoverageCodec.encode(coverage, writer);
+      encodedRows = writer.toByteArray();
+    }
     rows.clear();
     byteCount = 0;
     return new CatchUpMessage.RowChunk(

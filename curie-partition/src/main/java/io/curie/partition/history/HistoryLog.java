@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * by expiry or erasure. Part of the replicated state.
  *
  * <p>A write and a stream add a row from its delta. A catch-up adds none, and leaves a {@link
- * HistoryGap} for the leader to fill.
+ * HistoryGap} for the leader to fill. What no site can fill stays in {@link MissingHistory}.
  */
 public final class HistoryLog implements HistoryView {
   /** Removing this many rows takes about one slice. */
@@ -34,7 +34,15 @@ public final class HistoryLog implements HistoryView {
 
   /** The stored fields. */
   @Encoded
-  public record Saved(int firstDay, List<HistoryGap> gaps) {}
+  public record Saved(
+      int firstDay,
+      List<HistoryGap> gaps,
+      List<MissingHistory.Entry> missing,
+      @Nullable StagedRestore restore) {}
+
+  /** The latest restore that has begun to stage its rows. It may have been aborted. */
+  @Encoded
+  record StagedRestore(long id, HistoryCoverage coverage) {}
 
   /** Receives the effects on the other parts of the partition. */
   public interface Listener {
@@ -52,6 +60,9 @@ public final class HistoryLog implements HistoryView {
   private final Listener listener;
   private final Map<Integer, HistoryGap> gapsByActor = new TreeMap<>();
 
+  private final MissingHistory missing;
+  private @Nullable StagedRestore restore;
+
   /** The day on which the first row expires. */
   private int firstDay = HistoryIndex.NO_DAY;
 
@@ -62,7 +73,9 @@ public final class HistoryLog implements HistoryView {
     this.listener = listener;
     store = records.getStore();
     index = new HistoryIndex(partition);
+    missing = new MissingHistory(saved == null ? List.of() : saved.missing());
     if (saved != null) {
+      restore = saved.restore();
       firstDay = saved.firstDay();
       saved.gaps().forEach(gap -> gapsByActor.put(gap.actor(), gap));
     }
@@ -74,12 +87,27 @@ public final class HistoryLog implements HistoryView {
   }
 
   public Saved save() {
-    return new Saved(firstDay, listGaps());
+    return new Saved(firstDay, listGaps(), missing.save(), restore);
   }
 
   @Override
   public List<HistoryGap> listGaps() {
     return gapsByActor.isEmpty() ? List.of() : List.copyOf(gapsByActor.values());
+  }
+
+  @Override
+  public List<HistoryGap> listMissingRanges() {
+    return missing.listRanges();
+  }
+
+  @Override
+  public @Nullable HistoryGap findMissingRange(int actor) {
+    return missing.findRange(actor);
+  }
+
+  @Override
+  public boolean isDrained(int actor, int sourceActor) {
+    return missing.isDrained(actor, sourceActor);
   }
 
   @Override
@@ -109,6 +137,27 @@ public final class HistoryLog implements HistoryView {
   public void addItems(List<Item> items, @Nullable HistoryGap filledGap) {
     items.forEach(item -> addUnlessErased(item.key(), Delta.fromBytes(item.delta())));
     if (filledGap != null) {
+      endPull(filledGap, /* remaining= */ null, /* isFinal= */ true, /* drainedActor= */ null);
+    }
+  }
+
+  /**
+   * Follows the last item of {@code filledGap} from one source.
+   *
+   * @param remaining what the source lacks too, or null
+   * @param isFinal whether the gap ends
+   * @param drainedActor the source, if it has no gap and so restores no further row; or null
+   */
+  public void endPull(
+      HistoryGap filledGap,
+      @Nullable HistoryGap remaining,
+      boolean isFinal,
+      @Nullable Integer drainedActor) {
+    missing.narrowRange(filledGap, remaining);
+    if (drainedActor != null) {
+      missing.markDrained(filledGap, drainedActor);
+    }
+    if (isFinal) {
       gapsByActor.computeIfPresent(
           filledGap.actor(),
           (actor, gap) ->
@@ -119,6 +168,11 @@ public final class HistoryLog implements HistoryView {
                       Math.max(gap.afterSequence(), filledGap.lastSequence()),
                       gap.lastSequence()));
     }
+  }
+
+  /** Notes what the restore {@code restoreId} has brought once it is admitted. */
+  public void stageCoverage(long restoreId, HistoryCoverage coverage) {
+    restore = new StagedRestore(restoreId, coverage);
   }
 
   /**
@@ -168,10 +222,21 @@ public final class HistoryLog implements HistoryView {
   }
 
   /** Follows the admission of a catch-up, which has moved the applied sequences. */
-  public void recordCatchUp(VersionVector before, VersionVector after) {
+  public void recordCatchUp(
+      long catchUpId, VersionVector before, VersionVector after, List<Integer> closedActors) {
+    HistoryCoverage coverage =
+        restore != null && restore.id() == catchUpId ? restore.coverage() : HistoryCoverage.NONE;
+    restore = null;
+    for (HistoryGap gap : gapsByActor.values()) {
+      if (!closedActors.contains(gap.actor())) {
+        missing.narrowRange(gap, coverage.findMissing(gap));
+      }
+    }
     for (int position = 0; position < after.size(); position++) {
       int actor = after.getActor(position);
       if (after.get(actor) > before.get(actor)) {
+        missing.addRange(
+            coverage.findMissing(new HistoryGap(actor, before.get(actor), after.get(actor))));
         HistoryGap gap = gapsByActor.get(actor);
         long afterSequence = gap == null ? before.get(actor) : gap.afterSequence();
         gapsByActor.put(actor, new HistoryGap(actor, afterSequence, after.get(actor)));

@@ -35,10 +35,15 @@ public sealed interface HistoryMessage extends PartitionMessage {
    * Answers {@code pull} for the incarnation {@code sourceActor}.
    *
    * @param next the position of the remaining items, or null if there are none
+   * @param missingRange the sender's for the actor of the gap, or null
    */
   @Tag(1)
   record Items(
-      Pull pull, @Fixed int sourceActor, List<Item> items, HistoryIndex.@Nullable Position next)
+      Pull pull,
+      @Fixed int sourceActor,
+      List<Item> items,
+      HistoryIndex.@Nullable Position next,
+      @Nullable HistoryGap missingRange)
       implements HistoryMessage {
     @Override
     public int partition() {

@@ -1,11 +1,23 @@
 package io.curie.partition.history;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Read access to the state of a {@link HistoryLog}. */
 public interface HistoryView {
-  /** Returns at most one gap per actor. Without any, each applied write has its history. */
+  /** Returns at most one gap per actor, for which more history may still arrive. */
   List<HistoryGap> listGaps();
+
+  /**
+   * Returns at most one range per actor whose history may be missing, also if its gap was given up.
+   * Without any, each applied write has its history.
+   */
+  List<HistoryGap> listMissingRanges();
+
+  @Nullable HistoryGap findMissingRange(int actor);
+
+  /** Returns whether {@code sourceActor} has no more of the missing history of {@code actor}. */
+  boolean isDrained(int actor, int sourceActor);
 
   boolean isEmpty();
 

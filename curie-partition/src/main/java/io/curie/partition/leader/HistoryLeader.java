@@ -7,6 +7,7 @@ import io.curie.partition.catchup.StagedRows;
 import io.curie.partition.history.HistoryGap;
 import io.curie.partition.history.HistoryIndex;
 import io.curie.partition.history.HistoryMessage;
+import io.curie.partition.history.HistoryView;
 import io.curie.partition.state.ApplyResult;
 import io.curie.partition.state.Command;
 import io.curie.partition.state.PartitionView;
@@ -64,7 +65,14 @@ final class HistoryLeader {
     // The records of a running catch-up come first.
     if (state.getRows().getPhase() != StagedRows.Phase.TRANSFERRING) {
       for (HistoryGap gap : state.getHistory().listGaps()) {
-        openPull(gap).poll(state.getClosedActors().contains(gap.actor()));
+        openPull(gap, /* isGivenUp= */ false).poll(state.getClosedActors().contains(gap.actor()));
+      }
+      HistoryView history = state.getHistory();
+      for (HistoryGap range : history.listMissingRanges()) {
+        if (history.listGaps().stream().noneMatch(gap -> gap.actor() == range.actor())) {
+          openPull(range, /* isGivenUp= */ true)
+              .pollNewSources(source -> history.isDrained(range.actor(), source));
+        }
       }
     }
     if (!isExpiring && !state.getHistory().isEmpty()) {
@@ -81,12 +89,17 @@ final class HistoryLeader {
     }
   }
 
-  private HistoryPull openPull(HistoryGap gap) {
+  private HistoryPull openPull(HistoryGap gap, boolean isGivenUp) {
     HistoryPull pull = pullsByActor.get(gap.actor());
-    if (pull == null || !pull.isFor(gap)) {
+    if (pull == null || !pull.isFor(gap, isGivenUp)) {
       pull =
           new HistoryPull(
-              services.environment(), group.getId(), gap, streams.getLinks(), this::propose);
+              services.environment(),
+              group.getId(),
+              gap,
+              isGivenUp,
+              streams.getLinks(),
+              this::propose);
       pullsByActor.put(gap.actor(), pull);
     }
     return pull;
@@ -140,10 +153,11 @@ final class HistoryLeader {
     if (pull.acceptsPartial() && pull.isFinal() && !state.getClosedActors().contains(gap.actor())) {
       return; // A restore or a rejoin may still add rows here, which the sender would then miss.
     }
+    HistoryGap missing = state.getHistory().findMissingRange(gap.actor());
     if (!pull.acceptsPartial() && state.getHistory().listGaps().stream().anyMatch(gap::overlaps)) {
       link.send(new HistoryMessage.Refusal(pull));
     } else if (state.getHistory().isEmpty()) {
-      link.send(new HistoryMessage.Items(pull, actor, List.of(), null));
+      link.send(new HistoryMessage.Items(pull, actor, List.of(), null, missing));
     } else if (runningReads.add(read)) {
       Store store = services.records().getStore();
       StoreSnapshot snapshot = store.openSnapshot();
@@ -156,7 +170,8 @@ final class HistoryLeader {
               batch -> {
                 snapshot.close();
                 runningReads.remove(read);
-                link.send(new HistoryMessage.Items(pull, actor, batch.items(), batch.next()));
+                link.send(
+                    new HistoryMessage.Items(pull, actor, batch.items(), batch.next(), missing));
               });
     }
   }

@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * send all of it. If there is none, as after the loss of its origin, it takes the union of what all
  * sites have. It repeats that, and ends the gap, once the origin is retired and so can be neither
  * restored nor salvaged. Nothing here is stored, so the next leader starts the gap again.
+ *
+ * <p>What is then still missing has been given up. But a site that does not know of the retirement
+ * can restore it, so it is pulled once from each incarnation, after that has ended its own gap.
  */
 final class HistoryPull {
   /** Proposes a command, and runs {@code onApplied} unless the leadership ends first. */
@@ -45,6 +49,7 @@ final class HistoryPull {
   private final Environment environment;
   private final int partition;
   private final HistoryGap gap;
+  private final boolean isGivenUp;
   private final List<PeerLink> links;
   private final Proposer proposer;
   private final Set<Integer> refusingSites = new HashSet<>();
@@ -58,6 +63,9 @@ final class HistoryPull {
   /** The incarnation that has sent the partial items before {@link #position}, or else null. */
   private @Nullable Integer partialActor;
 
+  /** What the sources of the items before {@link #position} lacked when they read them. */
+  private @Nullable HistoryGap remaining;
+
   private HistoryMessage.@Nullable Pull request;
   private int sourceSite;
   private long sendNanos;
@@ -69,11 +77,13 @@ final class HistoryPull {
       Environment environment,
       int partition,
       HistoryGap gap,
+      boolean isGivenUp,
       List<PeerLink> links,
       Proposer proposer) {
     this.environment = environment;
     this.partition = partition;
     this.gap = gap;
+    this.isGivenUp = isGivenUp;
     this.proposer = proposer;
     // The origin, which has no gap of its own, is asked first.
     this.links =
@@ -83,18 +93,46 @@ final class HistoryPull {
   }
 
   /** Returns whether the first part of {@code current} is still the gap of this pull. */
-  boolean isFor(HistoryGap current) {
-    return current.actor() == gap.actor() && current.afterSequence() == gap.afterSequence();
+  boolean isFor(HistoryGap current, boolean isCurrentGivenUp) {
+    return isGivenUp == isCurrentGivenUp
+        && (isGivenUp
+            ? current.equals(gap)
+            : current.actor() == gap.actor() && current.afterSequence() == gap.afterSequence());
   }
 
-  /** Sends the next request, or repeats the last one, if that is due. */
-  void poll(boolean isOriginRetired) {
+  /** Returns whether a request is due, and abandons one that has timed out. */
+  private boolean startPoll() {
     if (getNowNanos() < nextPollNanos) {
-      return;
+      return false;
     }
     if (request != null) {
       request = null;
       timeoutNanos = Math.min(2 * timeoutNanos, MAX_TIMEOUT_NANOS);
+    }
+    return true;
+  }
+
+  /** Like {@link #poll} for a range that is given up. {@code isDrained} tests an incarnation. */
+  void pollNewSources(IntPredicate isDrained) {
+    if (!startPoll()) {
+      return;
+    }
+    for (PeerLink link : links) {
+      if (!link.isRetired() && hasAppliedGap(link) && !refusingSites.contains(link.getSite())) {
+        int actor = Objects.requireNonNull(link.getStatus()).actor();
+        if (!isDrained.test(actor)) {
+          sendRequest(link, actor);
+          return;
+        }
+      }
+    }
+    forgetRefusals();
+  }
+
+  /** Sends the next request, or repeats the last one, if that is due. */
+  void poll(boolean isOriginRetired) {
+    if (!startPoll()) {
+      return;
     }
     List<PeerLink> peers = links.stream().filter(link -> !link.isRetired()).toList();
     List<PeerLink> sources = peers.stream().filter(this::hasAppliedGap).toList();
@@ -107,6 +145,10 @@ final class HistoryPull {
     if (sources.size() == peers.size() && pullUnion(sources, isOriginRetired)) {
       return;
     }
+    forgetRefusals();
+  }
+
+  private void forgetRefusals() {
     nextPollNanos = refusingSites.isEmpty() ? Long.MIN_VALUE : getNowNanos() + REFUSAL_NANOS;
     refusingSites.clear();
   }
@@ -127,7 +169,7 @@ final class HistoryPull {
     }
     if (isFinalUnion) {
       nextPollNanos = Long.MAX_VALUE;
-      proposer.propose(new Command.AddHistory(List.of(), gap), () -> {});
+      proposer.propose(new Command.EndHistoryPull(gap, gap, /* isFinal= */ true, null), () -> {});
     }
     return isFinalUnion;
   }
@@ -145,7 +187,11 @@ final class HistoryPull {
       position = Position.START;
     }
     partialActor = nextPartialActor;
-    request = new HistoryMessage.Pull(partition, gap, position, partialActor != null, isFinalUnion);
+    if (position.equals(Position.START)) {
+      remaining = null;
+    }
+    boolean acceptsPartial = partialActor != null && !isGivenUp;
+    request = new HistoryMessage.Pull(partition, gap, position, acceptsPartial, isFinalUnion);
     sourceSite = link.getSite();
     sendNanos = getNowNanos();
     nextPollNanos = sendNanos + timeoutNanos;
@@ -180,30 +226,30 @@ final class HistoryPull {
     } else if (partialActor != null) {
       drainedActors.add(partialActor);
     }
-    boolean isFilled = reply.next() == null && partialActor == null;
+    remaining = HistoryGap.span(remaining, reply.missingRange());
     Runnable resume =
         () -> {
           nextPollNanos = Long.MIN_VALUE;
           onDue.run();
         };
+    Runnable onApplied = () -> environment.scheduler().schedule(pause, resume);
+    var end =
+        new Command.EndHistoryPull(
+            gap, remaining, /* isFinal= */ partialActor == null, isGivenUp ? partialActor : null);
+    // The end would overtake the items, whose background commands wait for credit.
     proposeItems(
-        reply.items(),
-        isFilled ? gap : null,
-        () -> environment.scheduler().schedule(pause, resume));
+        reply.items(), reply.next() == null ? () -> proposer.propose(end, onApplied) : onApplied);
   }
 
-  private void proposeItems(
-      List<HistoryMessage.Item> items, @Nullable HistoryGap filledGap, Runnable onApplied) {
-    int start = 0;
-    for (; start + COMMAND_ITEM_COUNT < items.size(); start += COMMAND_ITEM_COUNT) {
-      List<HistoryMessage.Item> part = items.subList(start, start + COMMAND_ITEM_COUNT);
-      proposer.propose(new Command.AddHistory(part, null), () -> {});
-    }
-    if (items.isEmpty() && filledGap == null) {
+  private void proposeItems(List<HistoryMessage.Item> items, Runnable onApplied) {
+    if (items.isEmpty()) {
       onApplied.run();
-    } else {
+    }
+    for (int start = 0; start < items.size(); start += COMMAND_ITEM_COUNT) {
+      int end = Math.min(start + COMMAND_ITEM_COUNT, items.size());
       proposer.propose(
-          new Command.AddHistory(items.subList(start, items.size()), filledGap), onApplied);
+          new Command.AddHistory(items.subList(start, end), null),
+          end == items.size() ? onApplied : () -> {});
     }
   }
 

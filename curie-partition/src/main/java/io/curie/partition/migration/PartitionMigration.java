@@ -2,13 +2,16 @@ package io.curie.partition.migration;
 
 import io.curie.control.api.EpochCodec;
 import io.curie.control.migration.Version3Epoch;
+import io.curie.partition.history.HistoryGap;
+import io.curie.partition.history.HistoryGapCodec;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.storage.Store;
 import io.curie.storage.StoreTable;
+import java.util.List;
 import java.util.Map;
 
-/** Converts a partition of format version 1, 2 or 3 when it is first opened. */
+/** Converts a partition of an earlier format version when it is first opened. */
 public final class PartitionMigration {
   private PartitionMigration() {}
 
@@ -42,6 +45,18 @@ public final class PartitionMigration {
         .writeVarInt(0)
         .writeVarInt(0)
         .writeBoolean(false);
+  }
+
+  /** Converts the part {@code history}. Each gap is a missing range, and no restore is staged. */
+  public static void convertHistory(ByteReader source, ByteWriter target) {
+    target.writeVarInt(source.readVarInt());
+    List<HistoryGap> gaps = source.readList(HistoryGapCodec::decode);
+    target.writeList(gaps, HistoryGapCodec::encode).writeVarInt(gaps.size());
+    for (HistoryGap gap : gaps) {
+      HistoryGapCodec.encode(gap, target);
+      target.writeVarInt(0);
+    }
+    target.writeBoolean(false);
   }
 
   /** Converts the part {@code changes}, which gains an empty list of runs. */

@@ -11,6 +11,7 @@ import io.curie.partition.catchup.ChangeIndex;
 import io.curie.partition.catchup.PlannedChunk;
 import io.curie.partition.catchup.StagedRows;
 import io.curie.partition.history.HistoryGap;
+import io.curie.partition.history.HistoryLog;
 import io.curie.partition.history.HistoryMessage;
 import io.curie.partition.stream.BranchTip;
 import io.curie.partition.stream.DeltaRun;
@@ -188,12 +189,25 @@ public sealed interface Command {
   @Tag(50)
   record Batch(BatchCommand command) implements Command {}
 
-  /** Runs {@link HistoryLog#addItems}. */
+  /** Runs {@link HistoryLog#addItems}. Only format version 4 has a {@code filledGap}. */
   @Tag(120)
   record AddHistory(List<HistoryMessage.Item> items, @Nullable HistoryGap filledGap)
       implements Command {
     List<RecordKey> listKeys() {
       return items.stream().map(HistoryMessage.Item::key).distinct().toList();
+    }
+  }
+
+  /** Runs {@link HistoryLog#endPull}. */
+  @Tag(122)
+  record EndHistoryPull(
+      HistoryGap gap,
+      @Nullable HistoryGap remaining,
+      boolean isFinal,
+      @Nullable Integer drainedActor)
+      implements Command {
+    void applyTo(HistoryLog history) {
+      history.endPull(gap, remaining, isFinal, drainedActor);
     }
   }
 

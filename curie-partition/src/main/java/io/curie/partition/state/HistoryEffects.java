@@ -4,11 +4,14 @@ import io.curie.control.api.CatchUp;
 import io.curie.control.api.Epoch;
 import io.curie.crdt.RecordDiff;
 import io.curie.crdt.RecordKey;
-import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
+import io.curie.partition.catchup.RestoreChunks;
 import io.curie.partition.catchup.Row;
+import io.curie.partition.history.HistoryCoverage;
 import io.curie.partition.history.HistoryLog;
+import io.curie.partition.stream.DeltaLogView;
 import io.curie.records.HistoryRows;
+import io.curie.records.RecordStore;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -16,18 +19,32 @@ import org.jspecify.annotations.Nullable;
 /** Passes the changes of a history to the replica, and to the feed for incremental backups. */
 record HistoryEffects(ChangeFeed feed, ReplicaListener listener) implements HistoryLog.Listener {
 
+  static HistoryLog openLog(
+      RecordStore records,
+      int partition,
+      ChangeFeed feed,
+      ReplicaListener listener,
+      SavedParts parts) {
+    return new HistoryLog(
+        records, partition, new HistoryEffects(feed, listener), parts.find(SavedParts.HISTORY));
+  }
+
   /** Adds the history rows of {@code chunk}, if that is of a restore. */
   static void addRestoredRows(
-      HistoryLog history, @Nullable Epoch epoch, RowChunk chunk, VersionVector appliedSequences) {
+      HistoryLog history, @Nullable Epoch epoch, RowChunk chunk, DeltaLogView deltas) {
     CatchUp listed = epoch == null ? null : epoch.catchUp();
     if (listed != null && listed.isRestore() && listed.id() == chunk.catchUpId()) {
       List<Integer> closedActors = Objects.requireNonNull(epoch).closedActors();
+      HistoryCoverage coverage = RestoreChunks.readCoverage(chunk);
+      if (coverage != null) {
+        history.stageCoverage(listed.id(), coverage);
+      }
       Row.forEachEncoded(
           chunk.rows(),
           (key, diff) -> {
             if (HistoryRows.isRowKey(key)) {
               history.addRestoredRow(
-                  key, RecordDiff.fromBytes(diff), appliedSequences, closedActors);
+                  key, RecordDiff.fromBytes(diff), deltas.getAppliedSequences(), closedActors);
             }
           });
     }

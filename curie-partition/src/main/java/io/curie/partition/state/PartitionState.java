@@ -102,8 +102,7 @@ public final class PartitionState implements PartitionView {
     changes = new ChangeIndex(store, partition, tuning, deltas, parts.find(SavedParts.CHANGES));
     var feedMarks = new FeedMarks(store, partition, parts.find(SavedParts.FEED_MARKS));
     feed = new ChangeFeed(store, partition, tuning, feedMarks, parts.find(SavedParts.FEED));
-    var historyEffects = new HistoryEffects(feed, listener);
-    history = new HistoryLog(records, partition, historyEffects, parts.find(SavedParts.HISTORY));
+    history = HistoryEffects.openLog(records, partition, feed, listener, parts);
     admittedDeltas =
         new AdmittedDeltas(
             deltas, history, maxAdmittedBytes, partitionCount, new AdmissionEffects());
@@ -507,11 +506,11 @@ public final class PartitionState implements PartitionView {
         purges.discardDeltasOutside(run, receivedSequence, deltas.getReceivedSequence(run.actor()));
       }
       case Command.StageRows(PlannedChunk planned) -> {
-        HistoryEffects.addRestoredRows(
-            history, epoch, planned.chunk(), deltas.getAppliedSequences());
+        HistoryEffects.addRestoredRows(history, epoch, planned.chunk(), deltas);
         rows.stage(planned);
       }
       case Command.AddHistory add -> history.addItems(add.items(), add.filledGap());
+      case Command.EndHistoryPull end -> end.applyTo(history);
       case Command.ExpireHistory(int day) -> history.removeExpired(day);
       case Command.StageVersion1Rows stage -> rows.stageVersion1(stage.chunk());
       case Command.ApplyRows step -> rows.runStep(step.keyCount());
@@ -573,9 +572,9 @@ public final class PartitionState implements PartitionView {
 
   private void admitCatchUp(CatchUp admitted) {
     listener.onCatchUpAdmitting();
-    VersionVector sequences = deltas.getAppliedSequences();
+    VersionVector before = deltas.getAppliedSequences();
     rows.admit(admitted.id());
-    history.recordCatchUp(sequences, deltas.getAppliedSequences());
+    history.recordCatchUp(admitted.id(), before, deltas.getAppliedSequences(), getClosedActors());
     // A pin has every delta of its epochs, so any others are of a rolled-back site's other branch.
     dropUnapplied(deltas.listActorsStagedWithin(admitted.vectorAfter()));
     feed.publish();
@@ -610,7 +609,8 @@ public final class PartitionState implements PartitionView {
       listener.onSnapshotReached(pin);
     } else {
       listener.onPinReached(
-          pin.catchUpId(), new PinnedState(store, partition, deltas, changes, feed.getPosition()));
+          pin.catchUpId(),
+          new PinnedState(store, partition, deltas, changes, feed.getPosition(), history));
     }
   }
 

@@ -14,6 +14,8 @@ import io.curie.crdt.RecordKey;
 import io.curie.crdt.ReplacedSuffix;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.Row;
+import io.curie.partition.history.HistoryCoverage;
+import io.curie.partition.history.HistoryGap;
 import io.curie.protocol.CurieException;
 import io.curie.records.HistoryRows;
 import java.util.ArrayDeque;
@@ -106,6 +108,22 @@ public record SalvageMerge(
     return isRepeatedInCluster == null || !hasChanges()
         ? salvagedSequences
         : salvagedSequences.max(current.getSequences());
+  }
+
+  /**
+   * Returns the history that the rows bring, if the salvage lacks that of {@code missingRanges}.
+   */
+  public HistoryCoverage getHistoryCoverage(List<HistoryGap> missingRanges) {
+    List<HistoryGap> ranges = new ArrayList<>(missingRanges);
+    for (Fork fork : forks) {
+      for (HistoryGap range : List.copyOf(ranges)) {
+        long afterSequence = Math.max(range.afterSequence(), fork.lastCommonSequence());
+        if (range.actor() == fork.actor() && afterSequence < range.lastSequence()) {
+          ranges.add(new HistoryGap(fork.newActor(), afterSequence, range.lastSequence()));
+        }
+      }
+    }
+    return hasChanges() ? new HistoryCoverage(salvagedSequences, ranges) : HistoryCoverage.NONE;
   }
 
   /** Returns the keys whose result depends on where in {@link #forkRanges} the copies fork. */

@@ -66,7 +66,12 @@ record SavedParts(Map<String, byte[]> partsByName) {
       new StoredFormat<>("batches", 4, BatchTableSavedCodec::encode, BatchTableSavedCodec::decode);
 
   static final StoredFormat<HistoryLog.Saved> HISTORY =
-      new StoredFormat<>("history", 4, HistoryLogSavedCodec::encode, HistoryLogSavedCodec::decode);
+      new StoredFormat<>(
+          "history",
+          5,
+          HistoryLogSavedCodec::encode,
+          HistoryLogSavedCodec::decode,
+          Map.of(4, PartitionMigration::convertHistory));
 
   SavedParts() {
     this(new LinkedHashMap<>());

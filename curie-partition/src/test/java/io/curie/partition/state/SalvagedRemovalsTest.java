@@ -17,6 +17,7 @@ import io.curie.partition.catchup.PinnedState;
 import io.curie.partition.catchup.PlannedChunk;
 import io.curie.partition.catchup.RestoreChunks;
 import io.curie.partition.catchup.Row;
+import io.curie.partition.history.HistoryCoverage;
 import io.curie.partition.stream.DeltaRun;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.Update;
@@ -84,7 +85,8 @@ final class SalvagedRemovalsTest implements ReplicaListener {
     VersionVector source = VersionVector.EMPTY.with(ACTOR, 1).with(REMOTE_ACTOR, 1);
     var catchUp = new CatchUp(7, 1, 0, VersionVector.EMPTY, source);
     Epoch transferring = advanceTo(VersionVector.EMPTY.with(ACTOR, 2), catchUp);
-    var chunks = new RestoreChunks(0, catchUp.id(), source, /* isFullSync= */ false);
+    var chunks =
+        new RestoreChunks(0, catchUp.id(), source, /* isFullSync= */ false, HistoryCoverage.NONE);
     chunks.add(new Row(KEY, remote.diff(VersionVector.EMPTY)));
     RowChunk chunk = chunks.finish();
     var stage =

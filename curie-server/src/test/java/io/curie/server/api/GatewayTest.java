@@ -282,7 +282,8 @@ final class GatewayTest implements Backend {
   @Test
   void auditsAdministrativeAndRefusedRequests() throws IOException {
     var row = new Row(RecordKey.of("cases", "case-17"), CrdtRecord.EMPTY.diff(VersionVector.EMPTY));
-    var page = new BackupPage(VersionVector.EMPTY, 1, Row.encodeAll(List.of(row)), 0, null);
+    var page =
+        new BackupPage(VersionVector.EMPTY, 1, Row.encodeAll(List.of(row)), 0, null, List.of());
     readBackupPage(page);
     runAdmin("erasure.status", Map.of("table", "cases", "key", "case-18"), Map.of());
     runAdmin("table.drop", Map.of("table", "contacts"), Map.of());
@@ -405,7 +406,9 @@ final class GatewayTest implements Backend {
                 key ->
                     new Row(RecordKey.of("cases", key), CrdtRecord.EMPTY.diff(VersionVector.EMPTY)))
             .toList();
-    var page = new BackupPage(VersionVector.EMPTY, 3, Row.encodeAll(rows), 0, rows.getLast().key());
+    var page =
+        new BackupPage(
+            VersionVector.EMPTY, 3, Row.encodeAll(rows), 0, rows.getLast().key(), List.of());
     readBackupPage(page);
     return readAuditLog();
   }

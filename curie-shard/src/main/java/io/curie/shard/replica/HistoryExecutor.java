@@ -11,7 +11,9 @@ import io.curie.crdt.RevertPlanner.StoredWrite;
 import io.curie.crdt.RevertPlannerResultCodec;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.Partition;
+import io.curie.partition.history.HistoryGap;
 import io.curie.partition.history.HistoryIndex;
+import io.curie.partition.history.HistoryView;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.HistoryEntry;
@@ -29,6 +31,7 @@ import io.curie.storage.StoreSnapshot;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Reads the histories in this shard's replicas, and plans reverts from them. */
 public record HistoryExecutor(
@@ -122,7 +125,7 @@ public record HistoryExecutor(
         }
       }
       return new Rows(
-          record, replica.getSequences(), listPendingSites(replica), values, sizeBytes, hasMore);
+          record, replica.getSequences(), listIncompleteSites(replica), values, sizeBytes, hasMore);
     }
 
     private ReplicaReply renderRows(Rows rows, long nowMillis) {
@@ -156,11 +159,19 @@ public record HistoryExecutor(
     return RecordedWrite.getDot(row).isCoveredBy(sequences);
   }
 
+  /** Returns the sites whose history may still arrive, or is lost. */
+  private List<String> listIncompleteSites(Partition replica) {
+    HistoryView history = replica.getHistory();
+    return listSites(
+        Stream.concat(history.listGaps().stream(), history.listMissingRanges().stream()));
+  }
+
   private List<String> listPendingSites(Partition replica) {
-    return replica.getHistory().listGaps().stream()
-        .map(gap -> Actor.getSiteName(siteNames, gap.actor()))
-        .distinct()
-        .toList();
+    return listSites(replica.getHistory().listGaps().stream());
+  }
+
+  private List<String> listSites(Stream<HistoryGap> gaps) {
+    return gaps.map(gap -> Actor.getSiteName(siteNames, gap.actor())).distinct().toList();
   }
 
   public void planReverts(ReplicaRequest.PlanReverts request, ReplicaCall call) {
