@@ -66,7 +66,7 @@ The simulator's random workload sends batches and races multi-gets against them.
 - **Large records.** Parts are evaluated on the shard's thread, and a delete of a record of 3.5 MB takes 50 to 80 ms. One partition's records are limited to 4 MiB together.
 - **`require: absent` created its record**, as an empty update does. In a batch it now only checks.
 - **A rollback committed twice.** See [below](#rollbacks).
-- A batch's version has the branch of its home only. If the home's operation changes nothing, a rollback to an image from the same epoch does not refuse that version.
+- A batch's version has the branch of its home only, so the home [always writes a delta](bugs/lost-batch-version-is-accepted.md).
 
 ## Rollbacks
 
@@ -159,5 +159,4 @@ Three later seeds still fail the check of availability: 10005271 and 10005682 at
 In each, the median single write takes 60 to 420 ms, and the site gets about 10 to 20 batches a second. The median batch's latency rises steadily for about 10 s, to between 2.5 and 5.5 s. So more batches arrive than can commit one at a time,
 and the first and third seed end with `overloaded`. We have no evidence that the queue has made such seeds rarer: 3 of 2,400 failed before it.
 
-In 10005682 a multi-get got no answer in time. That delay is a regression of the queue. With 60 ms syncs and 20 batches a second, `BatchContentionBenchmark` gave a longest multi-get of 0.7 s before it and 3.0 to 4.8 s after it, while the failed batches fell only from 91 to 71 of 200. `AtomicBatchTest.backlogOfBatchesDelaysNoMultiGet` is expected to fail. We suspect that its hold in one partition expires after 400 ms,
-while it waits in another for up to four preparing batches. The next steps would be to let a waiting multi-get cancel the younger prepares that are not in the log yet, or to let it pass the batches that only have claims.
+In 10005682 a multi-get got no answer in time. That delay is a regression of the queue. With 60 ms syncs and 20 batches a second, `BatchContentionBenchmark` gave a longest multi-get of 0.7 s before it and 3.0 to 4.8 s after it, while the failed batches fell only from 91 to 71 of 200. A waiting multi-get now [passes the batches](bugs/batch-queue-delays-multi-gets.md) that only have claims.

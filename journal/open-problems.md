@@ -30,7 +30,6 @@ None of these has been reproduced with a control, and none has a test.
 - A disk on which 480df3e4 overwrote a staged row of format version 1 cannot be repaired locally.
 - A request for a key with a large pending merge merges it on the shard's thread, and a queued large get can finish an admission's listing in one step.
 - A cut-off restored site rejects the marked rows of `import --replace`, which sends `keep`.
-- If a key is recreated while only some sites have pruned its tombstone, its ETag may differ between sites, so `If-Match` in another site gets a needless 412.
 - `backup.check` is [not atomic](unchecked-restores.md#limits) with the restore, so a simultaneous retirement in a cut-off site shows only at the heal.
 - A removed node that reaches the replicas, but never learns the layout that lacks it, [could accept](bugs/new-node-misses-revocation.md) a revoked token for 2 s.
 - A start replaces up to 8 unreadable blocks of one log file by zeros after 10 s, without asking its peers. That was not tried with blocks of segments on two nodes at once.

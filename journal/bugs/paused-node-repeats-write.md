@@ -14,7 +14,7 @@
 
 - **Rejected:** halting after a stall, which leaves the node down without a supervisor. Stamping writes with the gateway's epoch, which
   misses socket buffers, because a resumed node may learn the current epoch before it reads them.
-- **Limit:** a server cannot see time that a request spent before it arrived, such as in a client's proxy, or while its own monotonic clock stood still.
+- **Limit:** a server cannot see time that a request spent before it arrived, such as in a client's proxy. A [suspension](suspended-machine-repeats-write.md) counts.
 - **Cost:** after a stall of over 60 s, a node closes its clients' connections at their next request. A forwarded write waits one more round trip
   once in 20 s per pair of shards, and a call grows by up to 4 bytes. The time was not measured.
 - **Tests:** `HttpConnectionTest.dropsRequestsThatWaitedThroughLongPause`; `WriteTest.writeThatWaitedThroughLongPauseIsNeverProposed`;

@@ -7,6 +7,7 @@ import io.curie.crdt.ReadCache;
 import io.curie.multiraft.RoundListener;
 import io.curie.partition.Maintenance;
 import io.curie.partition.Partitions;
+import io.curie.partition.leader.BatchPriorities;
 import io.curie.partition.snapshot.ShardSnapshots;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
@@ -143,7 +144,8 @@ public final class RequestRouter {
     replicaServer =
         new ReplicaServer(
             recordExecutor,
-            new BatchCoordinator(siteClient, partitions, recordExecutor),
+            new BatchCoordinator(
+                siteClient, partitions, recordExecutor, new BatchPriorities(environment, epochs)),
             queries,
             queries.createSnapshotExecutor(snapshots, scheduler, recordExecutor),
             new SiteCounter(siteClient, epochs),

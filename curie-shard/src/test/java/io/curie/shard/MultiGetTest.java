@@ -60,7 +60,7 @@ final class MultiGetTest {
     var single = new FakeSite(3, 1, 1, 1);
     Partition replica = single.groups.getFirst().new Replica(0);
     var key = RecordKey.of(TABLE, "a");
-    RecordStamp stamp = RecordStamp.of(replica, replica.getRecord(key));
+    RecordStamp stamp = RecordStamp.of(replica, key, replica.getRecord(key));
 
     single.update("other", Update.builder().set("step", 1));
     assertThat(stamp.isCurrent(replica, key)).isTrue();

@@ -141,7 +141,7 @@ final class SurvivingLogs implements SimulatedNetwork.Observer {
       for (BatchIntent.Part part : intent.parts()) {
         loggedWrites.add(new LoggedWrite(position, part.write(), intent.attempt()));
       }
-    } else if (command instanceof Command.Batch(BatchCommand.Commit(WriteId attempt, _))) {
+    } else if (command instanceof Command.Batch(BatchCommand.Commit(WriteId attempt, _, _))) {
       loggedCommits.add(new LoggedCommit(position, attempt));
     }
   }

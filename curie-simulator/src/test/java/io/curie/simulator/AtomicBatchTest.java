@@ -26,7 +26,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The results of atomic bulks, without faults in a site. */
 final class AtomicBatchTest {
@@ -187,9 +186,16 @@ final class AtomicBatchTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "multi-gets wait behind batches that arrive faster than their keys can commit them",
-      withExceptions = AssertionError.class)
+  void fastClockDelaysNoBatchOrMultiGet() {
+    var run =
+        new BatchContentionBenchmark(
+            /* syncMillis= */ 13, /* batchesPerSecond= */ 45, Duration.ofSeconds(10));
+
+    assertThat(List.of(run.batches, run.reads))
+        .allSatisfy(outcomes -> assertThat(outcomes.maxNanos).isLessThan(2_000_000_000));
+  }
+
+  @Test
   void backlogOfBatchesDelaysNoMultiGet() {
     var run = new BatchContentionBenchmark(/* syncMillis= */ 60, /* batchesPerSecond= */ 20);
 

@@ -38,6 +38,12 @@ final class BatchContentionBenchmark {
 
   /** Each batch of three keys comes with three multi-gets of them, and with a single write. */
   BatchContentionBenchmark(int syncMillis, int batchesPerSecond) {
+    this(syncMillis, batchesPerSecond, Duration.ZERO);
+  }
+
+  /** The wall clock of one node is ahead by {@code clockOffset}. */
+  BatchContentionBenchmark(int syncMillis, int batchesPerSecond, Duration clockOffset) {
+    sites.cluster.getNodes(0).getLast().setClockOffset(clockOffset);
     sites.cluster.getNodes(0).forEach(node -> node.setSyncNanos(syncMillis * 1_000_000L));
     for (int index = 0; index < batchesPerSecond * WINDOW_SECONDS; index++) {
       List<String> keys =

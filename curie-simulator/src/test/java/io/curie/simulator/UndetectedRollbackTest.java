@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
+import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
@@ -12,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -118,6 +120,33 @@ final class UndetectedRollbackTest {
         .isInstanceOf(Response.Found.class);
     assertThat(sites.call(0, new Request.After(List.of(later, written), get)))
         .isInstanceOf(Response.Failure.class);
+  }
+
+  @ParameterizedTest(name = "isRetried={0}")
+  @ValueSource(booleans = {false, true})
+  void lostBatchThatOnlyChecksItsHomeIsRefused(boolean isRetried) {
+    var script = new BatchScript(sites, 2);
+    script.keys.forEach(each -> setStatus(each, "old"));
+    Function<String, Request> createBatch =
+        id ->
+            BatchScript.createBatch(
+                id,
+                List.of(
+                    BatchScript.createUpdate(
+                        script.keys.getFirst(), Update.builder().require(Requirement.EXISTS)),
+                    BatchScript.createUpdate(
+                        script.keys.getLast(), Update.builder().set("status", id))));
+    sites.call(0, createBatch.apply("kept"));
+    var image = cluster.copySite(0);
+    Response response = sites.call(0, createBatch.apply("lost"));
+    if (isRetried) {
+      response = sites.call(0, createBatch.apply("lost"));
+    }
+    var written = (Response.Written) ((Response.BulkResults) response).results().getLast();
+
+    cluster.restoreSite(0, image);
+
+    verifyRestartedSiteRefuses(written.version());
   }
 
   @Test

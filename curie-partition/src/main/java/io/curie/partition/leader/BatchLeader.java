@@ -92,7 +92,7 @@ public final class BatchLeader {
       write.complete(ApplyResult.reject(PartitionLeader.DISK_FULL));
     } else if (command instanceof BatchCommand.Prepare(BatchIntent intent)) {
       prepareIntent(intent, write);
-    } else if (command instanceof BatchCommand.Commit(WriteId attempt, _)
+    } else if (command instanceof BatchCommand.Commit(WriteId attempt, _, _)
         && table.hasIntent(attempt)) {
       // The home keeps the intent's epoch open, so this leader needs no grant.
       proposals.addCheckedWrite(write);

@@ -16,7 +16,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,13 +33,14 @@ public final class BatchQueue {
 
   private static final Duration CLAIM_WAIT = Duration.ofMillis(250);
 
-  /** The longest wait of a multi-get or a prepare. */
+  /** After this wait, a multi-get asks again with a priority before that of all batches. */
+  private static final Duration READ_WAIT = Duration.ofMillis(300);
+
+  /** The longest wait of a prepare, or of a multi-get with that priority. */
   private static final Duration MAX_WAIT = Duration.ofSeconds(1);
 
   /** Ends the claim of a failed home. A waiting one repeats its claim after {@link #CLAIM_WAIT}. */
   private static final Duration CLAIM_TIMEOUT = Duration.ofMillis(800);
-
-  private static final int PRIORITY_RANDOM_BITS = 20;
 
   private enum Kind {
     CLAIM,
@@ -95,11 +95,6 @@ public final class BatchQueue {
     holds.setReleaseListener(this::scheduleUpdate);
   }
 
-  /** Returns the priority of a request that starts now. A lower one is older. */
-  public static long createPriority(long wallMillis, RandomGenerator random) {
-    return (wallMillis << PRIORITY_RANDOM_BITS) + random.nextInt(1 << PRIORITY_RANDOM_BITS);
-  }
-
   /**
    * Keeps younger requests from {@code keys}, and ends their holds. The result is true once the
    * batch may prepare, or false if it must claim them again. A claim of no key ends the earlier
@@ -119,14 +114,15 @@ public final class BatchQueue {
     scheduler.schedule(CLAIM_TIMEOUT, () -> removeEntry(priority, claim::equals));
   }
 
-  /** Calls back with true once a multi-get may hold {@code keys}, or with false after a second. */
+  /** Calls back with true once a multi-get may hold {@code keys}, or with false after a timeout. */
   public void awaitReadTurn(long priority, List<RecordKey> keys, Consumer<Boolean> callback) {
     if (mayRead(priority, keys)) {
       callback.accept(true);
     } else {
       var read = new Entry(Kind.READ, keys, null, callback);
       addEntry(priority, read);
-      scheduler.schedule(MAX_WAIT, () -> removeEntry(priority, read::equals));
+      scheduler.schedule(
+          priority < 0 ? MAX_WAIT : READ_WAIT, () -> removeEntry(priority, read::equals));
     }
   }
 

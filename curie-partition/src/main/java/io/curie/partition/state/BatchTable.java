@@ -1,15 +1,18 @@
 package io.curie.partition.state;
 
 import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.Dot;
 import io.curie.crdt.Mutation;
 import io.curie.crdt.RecordAccess;
 import io.curie.crdt.RecordKey;
+import io.curie.crdt.RepeatedEntries;
 import io.curie.partition.state.OutcomeGroup.Outcome;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.Encoded;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Limits;
 import io.curie.protocol.Response.Failure;
+import io.curie.protocol.Update;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -21,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -225,8 +229,7 @@ public final class BatchTable {
   ApplyResult apply(BatchCommand command, BiConsumer<RecordKey, Runnable> writeRunner) {
     return switch (command) {
       case BatchCommand.Prepare(BatchIntent intent) -> prepareIntent(intent, writeRunner);
-      case BatchCommand.Commit(WriteId attempt, boolean isDecided) ->
-          commitIntent(attempt, isDecided, writeRunner);
+      case BatchCommand.Commit commit -> commitIntent(commit, writeRunner);
       case BatchCommand.Abort(WriteId attempt) -> abortAttempt(attempt);
       case BatchCommand.Probe(WriteId attempt) ->
           switch (getStatus(attempt)) {
@@ -255,7 +258,7 @@ public final class BatchTable {
       return result;
     }
     if (intent.isWholeBatch()) {
-      return applyParts(intent, writeRunner);
+      return applyParts(intent, writeRunner, /* needsDelta= */ false);
     }
     addIntent(intent);
     BatchManifest manifest = intent.manifest();
@@ -341,7 +344,9 @@ public final class BatchTable {
   }
 
   private ApplyResult commitIntent(
-      WriteId attempt, boolean isDecided, BiConsumer<RecordKey, Runnable> writeRunner) {
+      BatchCommand.Commit command, BiConsumer<RecordKey, Runnable> writeRunner) {
+    WriteId attempt = command.attempt();
+    boolean isDecided = command.isDecided();
     Restart restart = restarts.get(attempt);
     if (restart != null && !isDecided) {
       return ApplyResult.reject(RESTARTED);
@@ -357,20 +362,41 @@ public final class BatchTable {
     getEpochCommits().add(attempt);
     commitEpoch = state.getEpochNumber();
     long firstSequence = state.getLocalSequence() + 1;
-    ApplyResult result = applyParts(intent, writeRunner);
+    ApplyResult result = applyParts(intent, writeRunner, /* needsDelta= */ !command.isVersion4());
     if (restart != null && state.getLocalSequence() >= firstSequence) {
       restartedSequence = state.getLocalSequence();
       int actor = state.getLocalActor();
       var commit =
           new RestartedCommit(attempt, actor, restart.sequence(), firstSequence, restartedSequence);
-      Mutation mutation = RestartedCommit.RECORDS.createMutation(List.of(commit));
+      Update.Builder update = RestartedCommit.RECORDS.setList(Update.builder(), List.of(commit));
+      if (!command.isVersion4()) {
+        RestartedCommit.FINGERPRINTS.setList(update, listFingerprints(intent, firstSequence));
+      }
+      Mutation mutation = Mutation.of(update.build());
       writes.applyChecked(new WriteCommand(restart.commitKey(), mutation, null, attempt), 0);
     }
     return result;
   }
 
-  /** Only the home's result has a version. */
-  private ApplyResult applyParts(BatchIntent intent, BiConsumer<RecordKey, Runnable> writeRunner) {
+  private List<Long> listFingerprints(BatchIntent intent, long firstSequence) {
+    Predicate<Dot> isWritten =
+        dot -> dot.actor() == state.getLocalActor() && dot.sequence() >= firstSequence;
+    List<Long> fingerprints = new ArrayList<>();
+    for (RecordKey key : intent.listKeys()) {
+      fingerprints.addAll(RepeatedEntries.listFingerprints(key, state.getRecord(key), isWritten));
+    }
+    return fingerprints;
+  }
+
+  /**
+   * Only the home's result has a version. That names the home's last delta, so it shows a rollback
+   * of the other partitions' writes only if the home has written too.
+   *
+   * @param needsDelta whether a home whose parts change nothing writes an internal record
+   */
+  private ApplyResult applyParts(
+      BatchIntent intent, BiConsumer<RecordKey, Runnable> writeRunner, boolean needsDelta) {
+    long previousSequence = state.getLocalSequence();
     List<Integer> failedIndexes = new ArrayList<>(0);
     for (BatchIntent.Part part : intent.parts()) {
       writeRunner.accept(
@@ -393,6 +419,12 @@ public final class BatchTable {
     }
     if (manifest == null) {
       return DONE;
+    }
+    if (needsDelta && state.getLocalSequence() == previousSequence) {
+      RecordKey key =
+          state.findInternalKey(RestartedCommit.RECORDS, "home-" + state.getLocalActor());
+      Mutation mutation = RestartedCommit.RECORDS.createMutation(List.of());
+      writes.applyChecked(new WriteCommand(key, mutation, null, intent.attempt()), 0);
     }
     WriteId batchId = manifest.batchId();
     addOutcome(batchId, new Outcome(batchId.bodyDigest(), null));

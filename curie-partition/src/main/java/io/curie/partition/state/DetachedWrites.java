@@ -55,7 +55,7 @@ public final class DetachedWrites {
           addParts(state, Objects.requireNonNull(intent.manifest()).batchId(), intent);
       case Command.Batch(BatchCommand.Prepare(BatchIntent intent)) ->
           intents.put(intent.attempt(), intent);
-      case Command.Batch(BatchCommand.Commit(WriteId attempt, _)) -> {
+      case Command.Batch(BatchCommand.Commit(WriteId attempt, _, _)) -> {
         BatchIntent intent = intents.remove(attempt);
         if (intent != null) {
           addParts(state, attempt, intent);

@@ -1,5 +1,7 @@
 package io.curie.partition.state;
 
+import io.curie.crdt.RepeatedEntries;
+import io.curie.protocol.ByteReader;
 import io.curie.protocol.Encoded;
 import io.curie.protocol.FieldPath;
 
@@ -24,6 +26,14 @@ record RestartedCommit(
           FieldPath.parse("commits"),
           RestartedCommitCodec::encode,
           RestartedCommitCodec::decode);
+
+  /** A second field of the same records; see {@link RepeatedEntries#listFingerprints}. */
+  static final InternalRecords<Long> FINGERPRINTS =
+      new InternalRecords<>(
+          RECORDS.table(),
+          FieldPath.parse("fingerprints"),
+          (fingerprint, writer) -> writer.writeLong(fingerprint),
+          ByteReader::readLong);
 
   /** Returns the sequence of the delta that stores this object, directly after the batch's. */
   long getRecordSequence() {

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * this thread unless they state otherwise.
  */
 public final class ShardLoop extends SingleThreadIoEventLoop implements Clock {
-  private static final long START_NANOS = System.nanoTime();
+  private static final long START_NANOS = BootClock.readNanos();
   private static final Executor WORKER_THREADS =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("curie-worker").daemon().factory());
 
@@ -76,7 +76,7 @@ public final class ShardLoop extends SingleThreadIoEventLoop implements Clock {
 
   @Override
   public long getMonotonicNanos() {
-    return System.nanoTime() - START_NANOS;
+    return BootClock.readNanos() - START_NANOS;
   }
 
   @Override

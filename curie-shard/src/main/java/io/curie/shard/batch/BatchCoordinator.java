@@ -3,6 +3,7 @@ package io.curie.shard.batch;
 import io.curie.partition.Partition;
 import io.curie.partition.Partitions;
 import io.curie.partition.leader.BatchLeader;
+import io.curie.partition.leader.BatchPriorities;
 import io.curie.partition.state.ApplyResult;
 import io.curie.partition.state.BatchCommand;
 import io.curie.partition.state.BatchIntent;
@@ -43,6 +44,7 @@ public final class BatchCoordinator {
   private final SiteClient siteClient;
   private final Partitions partitions;
   private final RecordExecutor records;
+  private final BatchPriorities priorities;
 
   /** The attempts whose votes, abort or first commits are in flight. */
   private final Map<WriteId, BatchAttempt> runningAttempts = new HashMap<>();
@@ -51,7 +53,12 @@ public final class BatchCoordinator {
   private WriteId.@Nullable Group attemptSource;
   private long attemptCount;
 
-  public BatchCoordinator(SiteClient siteClient, Partitions partitions, RecordExecutor records) {
+  public BatchCoordinator(
+      SiteClient siteClient,
+      Partitions partitions,
+      RecordExecutor records,
+      BatchPriorities priorities) {
+    this.priorities = priorities;
     this.siteClient = siteClient;
     this.partitions = partitions;
     this.records = records;
@@ -105,6 +112,10 @@ public final class BatchCoordinator {
                     ? new ReplicaReply.Written(new byte[0])
                     : new ReplicaReply.Failed(BatchTable.CONFLICT));
     leader.getQueue().claimKeys(request.priority(), request.keys(), onResult);
+  }
+
+  long createPriority() {
+    return priorities.createPriority();
   }
 
   WriteId createAttemptId() {

@@ -4,7 +4,6 @@ import io.curie.control.api.Epoch;
 import io.curie.crdt.RecordKey;
 import io.curie.partition.Partition;
 import io.curie.partition.leader.BatchLeader;
-import io.curie.partition.leader.BatchQueue;
 import io.curie.partition.state.ApplyResult;
 import io.curie.partition.state.BatchCommand;
 import io.curie.partition.state.BatchIntent;
@@ -69,7 +68,7 @@ final class BatchRun {
     this.records = records;
     this.callback = callback;
     deadlineNanos = siteClient.getDeadlineNanos(Duration.ofNanos(request.maxQueueNanos()));
-    priority = BatchQueue.createPriority(getWallMillis(), siteClient.environment().random());
+    priority = coordinator.createPriority();
     for (int index = 0; index < request.writes().size(); index++) {
       WriteCommand write = request.writes().get(index);
       partsByPartition

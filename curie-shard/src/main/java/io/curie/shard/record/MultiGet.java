@@ -4,13 +4,12 @@ import com.google.common.collect.ImmutableSet;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.EpochService;
 import io.curie.crdt.VersionVector;
-import io.curie.partition.leader.BatchQueue;
+import io.curie.partition.leader.BatchPriorities;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Response.Failure;
-import io.curie.runtime.Environment;
 import io.curie.shard.replica.RecordExecutor;
 import io.curie.shard.rpc.RecordStamp;
 import io.curie.shard.rpc.ReplicaReply;
@@ -117,7 +116,9 @@ public final class MultiGet {
 
   private void onRead(List<Part<ReplicaReply.Records>> parts) {
     parts.forEach(part -> addResults(selectKeys(part.partitions()), part.reply()));
-    if (partitions.cardinality() == 1 || siteClient.snapshot() != null) {
+    // A batch can lock a key after that key's barrier, while the read waits for another key.
+    boolean hasLock = results.values().stream().anyMatch(each -> each.stamp().wasLocked());
+    if ((partitions.cardinality() == 1 && !hasLock) || siteClient.snapshot() != null) {
       respond(); // One partition is read in one step, and a snapshot does not change.
       return;
     }
@@ -149,11 +150,11 @@ public final class MultiGet {
     if (epoch != null) {
       knownVersion = knownVersion.max(epoch.vector());
     }
-    if (priority == 0) {
-      Environment environment = siteClient.environment();
-      priority =
-          BatchQueue.createPriority(environment.clock().getWallMillis(), environment.random());
-    }
+    // Waiting for its turn again would take as long as the whole backlog of batches.
+    priority =
+        priority == 0
+            ? BatchPriorities.createReadPriority(epoch, siteClient.environment().random())
+            : BatchPriorities.promotePriority(priority);
     long holdId = siteClient.environment().random().nextLong() | 1;
     List<ReplicaRequest.ReadRecords> reads =
         distinctKeys.stream()

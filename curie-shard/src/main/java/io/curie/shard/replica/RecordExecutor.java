@@ -301,7 +301,7 @@ public final class RecordExecutor {
       }
       RecordData data =
           renderer.render(replica, key.key(), record, projection, request.omitsContext());
-      records.add(new StampedRecord(data, RecordStamp.of(replica, record)));
+      records.add(new StampedRecord(data, RecordStamp.of(replica, key.key(), record)));
       version = version.max(replica.getVersion());
       sizeBytes += ReplicaReply.estimateRowBytes(data);
       if (sizeBytes > limits.maxResponseBytes()) {

@@ -328,7 +328,8 @@ final class SnapshotRead {
                 record,
                 request.fields(),
                 request.omitsContext());
-        results.add(new ReplicaReply.StampedRecord(data, new RecordStamp(0, 0)));
+        results.add(
+            new ReplicaReply.StampedRecord(data, new RecordStamp(0, 0, /* wasLocked= */ false)));
         remainingStoredBytes -= record.getSizeBytes();
         remainingBytes -= ReplicaReply.estimateRowBytes(data);
       }

@@ -13,21 +13,23 @@ import java.util.List;
  * @param digest a hash of a present record's entry ids, or 0
  * @param position for a present record, the sum of its frontier, which rises with each change. An
  *     absent one has no frontier, so this is the partition's change position instead.
+ * @param wasLocked whether a batch had locked the key, and so may have been visible elsewhere
  */
 @Encoded
-public record RecordStamp(@Fixed long digest, long position) {
+public record RecordStamp(@Fixed long digest, long position, boolean wasLocked) {
   private static final int MAX_CHECKED_CHANGE_COUNT = 256;
 
-  public static RecordStamp of(Partition partition, CrdtRecord record) {
+  public static RecordStamp of(Partition partition, RecordKey key, CrdtRecord record) {
+    boolean isLocked = partition.findLockWaiters(key) != null;
     return record.isPresent()
-        ? new RecordStamp(record.getIdDigest() | 1, record.getFrontier().getSum())
-        : new RecordStamp(0, partition.getChangePosition());
+        ? new RecordStamp(record.getIdDigest() | 1, record.getFrontier().getSum(), isLocked)
+        : new RecordStamp(0, partition.getChangePosition(), isLocked);
   }
 
   /** Returns true only if {@code key} has not changed since it had this stamp. */
   public boolean isCurrent(Partition partition, RecordKey key) {
-    RecordStamp current = of(partition, partition.borrowRecord(key));
-    if (equals(current)) {
+    RecordStamp current = of(partition, key, partition.borrowRecord(key));
+    if (digest == current.digest && position == current.position) {
       return true;
     }
     if (digest != 0 || current.digest != 0) {
