@@ -24,6 +24,7 @@ import io.curie.partition.scrub.ReplicaScrub;
 import io.curie.partition.state.ApplyResult;
 import io.curie.partition.state.BatchCommand;
 import io.curie.partition.state.Command;
+import io.curie.partition.state.EmptyRanges;
 import io.curie.partition.state.EncodedWrite;
 import io.curie.partition.state.FeedEpochs;
 import io.curie.partition.state.PartitionSnapshot;
@@ -546,6 +547,11 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
   @Override
   public FeedEpochs getFeedEpochs() {
     return state.getFeed().getMarks();
+  }
+
+  @Override
+  public EmptyRanges getEmptyRanges() {
+    return state.getFeed().getEmptyRanges();
   }
 
   BackupChanges listBackupChanges(BackupChanges.Position start, long endPosition) {

@@ -10,6 +10,7 @@ import io.curie.protocol.Hello;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
+import io.curie.protocol.RevertJob;
 import io.curie.protocol.Update;
 import java.io.DataInputStream;
 import java.io.EOFException;
@@ -247,6 +248,24 @@ final class BinaryProtocolTest {
       foundCount += readReply().response() instanceof Response.Found ? 1 : 0;
     }
     assertThat(foundCount).isBetween(8, 10);
+  }
+
+  /** The response stands for a large page; only the request may decide. */
+  @Test
+  void keepsTheResponsesOfAppliedRevertsForAClientThatDoesNotRead() throws Exception {
+    authenticate();
+    var page = new Response.Found(new RecordData("k", new byte[4 << 20], new byte[1], new byte[1]));
+    node.script = request -> page;
+    int requestCount = 12;
+    for (long requestId = 1; requestId <= requestCount; requestId++) {
+      var revert = new RevertJob("cases", "job", /* isDryRun= */ false, null, 10, null);
+      Frames.writeRequest(requestId, revert, output);
+    }
+    flush();
+
+    for (int index = 0; index < requestCount; index++) {
+      assertThat(readReply().response()).isNotInstanceOf(Response.Failure.class);
+    }
   }
 
   @Test

@@ -76,6 +76,7 @@ record ReplicaServer(
       case ReplicaRequest.CheckTip check -> records.checkTip(check, call);
       case ReplicaRequest.ReadPage read -> queries.readPage(read, call);
       case ReplicaRequest.CountMatches count -> queries.countMatches(count, call);
+      case ReplicaRequest.FindRecord find -> queries.findRecord(find, call);
       case ReplicaRequest.CountSite count -> counter.countSite(count, call::isCancelled, call);
       case ReplicaRequest.FindRoute find -> termDirectory.findRoute(find, call);
       case ReplicaRequest.ReadTerms read -> terms.readTerms(read, call);

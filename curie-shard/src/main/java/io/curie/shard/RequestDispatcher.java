@@ -95,7 +95,7 @@ final class RequestDispatcher {
     catalogService = new CatalogService(publisher, gets, new CatalogWriter(writes));
     indexSwitches = new IndexSwitchService(catalogService, directory, epochs);
     catalogs.getReplacedIndexes().setSwitchWriter(indexSwitches::switchToSuccessor);
-    drops = new TableDropService(siteClient, catalogService, queries, barrier);
+    drops = new TableDropService(siteClient, catalogService, barrier);
     credentials =
         new CredentialService(catalogService, directory, siteClient.environment().clock());
     maintenance = new MaintenanceService(siteClient, directory, catalogs);

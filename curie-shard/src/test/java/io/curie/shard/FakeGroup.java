@@ -10,6 +10,7 @@ import io.curie.partition.history.HistoryView;
 import io.curie.partition.leader.WriteHolds;
 import io.curie.partition.state.ApplyResult;
 import io.curie.partition.state.Command;
+import io.curie.partition.state.EmptyRanges;
 import io.curie.partition.state.EncodedWrite;
 import io.curie.partition.state.FeedEpochs;
 import io.curie.partition.state.WriteCommand;
@@ -89,6 +90,8 @@ final class FakeGroup {
   /** The view of the group from {@code node}. */
   final class Replica implements Partition {
     private final int node;
+    private final EmptyRanges emptyRanges = new EmptyRanges();
+    private int checkedChangeCount;
 
     Replica(int node) {
       this.node = node;
@@ -201,7 +204,7 @@ final class FakeGroup {
 
     @Override
     public RecordBatch scanRecords(StoreReader reader, String table, RecordKey after, int limit) {
-      return scanRecords(table, after, limit);
+      return RecordStore.scan(reader, id, table, after, limit);
     }
 
     @Override
@@ -252,6 +255,13 @@ final class FakeGroup {
           return false;
         }
       };
+    }
+
+    @Override
+    public EmptyRanges getEmptyRanges() {
+      changes.subList(checkedChangeCount, changes.size()).forEach(emptyRanges::recordChange);
+      checkedChangeCount = changes.size();
+      return emptyRanges;
     }
 
     @Override

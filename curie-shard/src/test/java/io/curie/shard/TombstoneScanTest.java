@@ -8,13 +8,15 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
+import io.curie.shard.rpc.CallClient;
+import io.curie.shard.rpc.ClientCallback;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reads of a table whose deleted records are not yet pruned, as during a split. */
 final class TombstoneScanTest {
@@ -60,9 +62,6 @@ final class TombstoneScanTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only a scan shows that a dropped table is still empty",
-      withExceptions = AssertionError.class)
   void listOfTablesReadsNoTombstones() {
     site.execute(DROP, Response.Admin.class);
     int startCount = site.callCount;
@@ -70,6 +69,46 @@ final class TombstoneScanTest {
     site.execute(new Request.ListTables(), Response.Tables.class);
 
     assertThat(site.callCount - startCount).isLessThan(2 * PARTITION_COUNT);
+  }
+
+  @Test
+  void requestsForADroppedTableShareOneScanOfEachReplica() {
+    site.execute(DROP, Response.Admin.class);
+    var get = new Request.Get(TABLE, "key", null);
+    site.storeTaskCount = 0;
+
+    for (int number = 0; number < 100; number++) {
+      assertThat(site.executeFailing(get)).isEqualTo(ErrorCode.UNKNOWN_TABLE);
+    }
+    assertThat(site.storeTaskCount).isLessThan(TOMBSTONE_COUNT / 100);
+    site.storeTaskCount = 0;
+    site.execute(new Request.ListTables(), Response.Tables.class);
+
+    assertThat(site.storeTaskCount).isZero();
+  }
+
+  @Test
+  void writeAmongTheCheckedTombstonesIsFound() {
+    String lastKey = createLastRecord();
+    assertThat(site.executeFailing(DROP)).isEqualTo(ErrorCode.PRECONDITION_FAILED);
+    site.execute(new Request.DeleteRecord(TABLE, lastKey, null, null), Response.Written.class);
+    site.update("deleted-1", Update.builder());
+
+    assertThat(site.executeFailing(DROP)).isEqualTo(ErrorCode.PRECONDITION_FAILED);
+  }
+
+  @Test
+  void checkEndsOnceItsClientHasLeft() {
+    site.storeTaskDuration = Duration.ofSeconds(1);
+    List<Response> responses = new ArrayList<>();
+
+    site.getRouter(0).submit(DROP, new ClientCallback(responses::add, () -> true));
+    site.runFor(Duration.ofSeconds(5));
+    int taskCount = site.storeTaskCount;
+    site.runFor(Duration.ofSeconds(10));
+
+    assertThat(responses).containsExactly(CallClient.CANCELLED);
+    assertThat(site.storeTaskCount).isEqualTo(taskCount);
   }
 
   /** Returns the key of a new record that a scan reaches after all tombstones. */

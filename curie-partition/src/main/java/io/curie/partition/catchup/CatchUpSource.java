@@ -22,8 +22,8 @@ public final class CatchUpSource {
   /** The time to encode a backup page and to send it. */
   private static final long GATEWAY_NANOS_PER_PAGE_BYTE = 2;
 
-  /** The heap's whole share for write buffers. */
-  private static final int MAX_RETAINED_BUFFER_COUNT = 3;
+  /** The heap's share is three write buffers, and the store goes on writing to one of them. */
+  private static final int MAX_RETAINED_BUFFER_COUNT = 2;
 
   private final Environment environment;
   private final WorkScheduler work;

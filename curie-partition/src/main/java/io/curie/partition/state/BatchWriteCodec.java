@@ -4,17 +4,21 @@ import io.curie.crdt.Mutation;
 import io.curie.crdt.Restriction;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
-import io.curie.protocol.MalformedDataException;
+import io.curie.protocol.FieldPath;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
 /**
  * Encodes the writes of a batch, which all have their token's restriction. Since format version 5,
- * an empty restriction stands for the last one that is not empty. Earlier versions have no empty
- * one.
+ * {@link #REPEATED} stands for the restriction of an earlier write.
  */
 public final class BatchWriteCodec {
-  private Restriction lastRestriction = Restriction.NONE;
+  /** It permits no record. If a token has this very restriction, it stands for itself. */
+  private static final Restriction REPEATED =
+      new Restriction(
+          List.of(new Restriction.Limit(FieldPath.of("repeated"), List.of())), List.of());
+
+  private Restriction lastRestriction = REPEATED;
 
   private BatchWriteCodec() {}
 
@@ -52,19 +56,14 @@ public final class BatchWriteCodec {
   }
 
   private Restriction omitRepetition(Restriction restriction) {
-    if (restriction.isEmpty()) {
-      throw new IllegalArgumentException("a restricted write has an empty restriction");
-    }
     boolean isRepeated = restriction.equals(lastRestriction);
     lastRestriction = restriction;
-    return isRepeated ? Restriction.NONE : restriction;
+    return isRepeated ? REPEATED : restriction;
   }
 
   private Restriction restoreRepetition(Restriction restriction) {
-    if (!restriction.isEmpty()) {
+    if (!restriction.equals(REPEATED)) {
       lastRestriction = restriction;
-    } else if (lastRestriction.isEmpty()) {
-      throw new MalformedDataException("the first restriction of a batch is empty");
     }
     return lastRestriction;
   }

@@ -40,6 +40,7 @@ public final class ChangeFeed {
   private final SequenceLog catchUpKeys;
   private final FeedMarks marks;
   private final FeedLineage lineage;
+  private final EmptyRanges emptyRanges = new EmptyRanges();
   private final long retainedBytes;
   private final long retentionMillis;
   private @Nullable Mark lastMark;
@@ -104,7 +105,13 @@ public final class ChangeFeed {
     return log.getLastSequence();
   }
 
+  /** Each change of a record passes this feed, which therefore keeps the ranges current. */
+  public EmptyRanges getEmptyRanges() {
+    return emptyRanges;
+  }
+
   void append(RecordKey key) {
+    emptyRanges.recordChange(key);
     log.append(getPosition() + 1, key.toBytes());
   }
 
@@ -124,6 +131,7 @@ public final class ChangeFeed {
   }
 
   void publish() {
+    emptyRanges.clear();
     long keyCount = getPreparedCount();
     if (keyCount > 0) {
       publishedSequence += keyCount;

@@ -54,6 +54,7 @@ final class PinMemoryTest implements ReplicaListener {
   void followersKeepOnlyThePinsThatFitTheWriteBuffers() {
     verifyPinsOfLargeBacklogs();
 
+    assertThat(store.getRetainedBytes()).isLessThan(2 * TUNING.getMemory().getWriteBufferBytes());
     assertThat(sources.getFirst().findFeedPosition(1)).isNotNegative();
     assertThat(sources.getLast().findFeedPosition(1)).isNegative();
   }

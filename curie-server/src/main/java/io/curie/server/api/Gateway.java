@@ -4,10 +4,12 @@ import io.curie.crdt.Author;
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Limits;
+import io.curie.protocol.ReadHistory;
 import io.curie.protocol.ReadOnlyOperations;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Response.Failure;
+import io.curie.protocol.RevertJob;
 import io.curie.protocol.Value;
 import io.curie.server.audit.AuditBuffer;
 import io.curie.server.audit.AuditEvent;
@@ -247,14 +249,18 @@ public final class Gateway {
   }
 
   /**
-   * Returns whether {@link #OVERLOADED} may replace {@code response}: its request had no effect.
+   * Returns whether {@link #OVERLOADED} may replace the response to {@code request}, because that
+   * has no effect. A kind that is not listed keeps its response.
    */
-  public static boolean isDiscardable(Response response) {
-    return !(response instanceof Response.WriteResult
-        || response instanceof Response.BulkResults
-        || response instanceof Response.Done
-        || response instanceof Response.SnapshotInfo
-        || response instanceof Response.Admin);
+  public static boolean isDiscardable(Request request) {
+    return switch (request.unwrap()) {
+      case Request.Get _, Request.MultiGet _, Request.Scan _, Request.ListConflicts _ -> true;
+      case Request.Query _, Request.Count _, Request.ReadChanges _, ReadHistory _ -> true;
+      case Request.GetTable _, Request.ListTables _, Request.GetTopology _ -> true;
+      case Request.GetIndex _, Request.ListIndexes _, Request.PreviewImports _ -> true;
+      case RevertJob revert -> revert.isDryRun();
+      default -> false;
+    };
   }
 
   /** Counts the errors in a response that is being sent, including those of the protocol layer. */

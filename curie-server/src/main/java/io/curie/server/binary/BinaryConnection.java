@@ -193,13 +193,14 @@ final class BinaryConnection extends ChannelInboundHandlerAdapter {
         pendingRequestCount--;
       }
     }
+    boolean isDiscardable = Gateway.isDiscardable(request);
     gateway.serve(
         session,
         request,
         response -> {
           requestMemory.release(reservedBytes);
           pendingRequestCount--;
-          respond(requestId, response);
+          respond(requestId, response, isDiscardable && !(response instanceof Response.Failure));
         });
   }
 
@@ -210,10 +211,14 @@ final class BinaryConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private void respond(long requestId, Response response) {
+  private void respond(long requestId, Response refusal) {
+    respond(requestId, refusal, /* isDiscardable= */ false);
+  }
+
+  private void respond(long requestId, Response response, boolean isDiscardable) {
     int frameOffset = responses.size();
     Frames.writeResponse(requestId, response, responses);
-    if (!output.hasCapacity(responses.size() - frameOffset) && Gateway.isDiscardable(response)) {
+    if (isDiscardable && !output.hasCapacity(responses.size() - frameOffset)) {
       responses.truncate(frameOffset);
       respond(requestId, Gateway.OVERLOADED);
       return;

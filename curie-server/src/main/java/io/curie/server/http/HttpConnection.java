@@ -257,6 +257,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     private final RequestBody body;
     private final @Nullable Session caller;
     private @Nullable List<FieldPath> selectedFields;
+    private boolean isDiscardable;
 
     Exchange(HttpRequest head, long arrivalNanos) {
       this.head = head;
@@ -384,6 +385,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
         Arguments arguments = parsed.arguments();
         selectedFields = arguments.findFields();
+        isDiscardable = Gateway.isDiscardable(parsed.request());
         gateway.serve(
             authenticatedCaller,
             parsed.request(),
@@ -399,7 +401,9 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
       try {
         FullHttpResponse reply = createReply(response, selectedFields);
         boolean isShed =
-            !output.hasCapacity(reply.content().readableBytes()) && Gateway.isDiscardable(response);
+            isDiscardable
+                && !(response instanceof Failure)
+                && !output.hasCapacity(reply.content().readableBytes());
         send(isShed ? createReply(Gateway.OVERLOADED) : reply);
       } catch (RuntimeException | OutOfMemoryError e) {
         body.release();

@@ -6,7 +6,7 @@ import io.curie.protocol.Response;
 import io.curie.protocol.Response.Failure;
 import io.curie.protocol.Value;
 import io.curie.shard.catalog.Catalog;
-import io.curie.shard.query.QueryService;
+import io.curie.shard.rpc.ClientCallback;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest;
 import io.curie.shard.rpc.Scatter;
@@ -25,10 +25,7 @@ import java.util.function.Predicate;
  * write that the drop did not see, in any site, brings the table back with its indexes.
  */
 public record TableDropService(
-    SiteClient siteClient,
-    CatalogService catalogService,
-    QueryService queries,
-    SiteBarrier barrier) {
+    SiteClient siteClient, CatalogService catalogService, SiteBarrier barrier) {
   private static final int CONCURRENT_SCAN_COUNT = 64;
 
   /** Drops a table through {@code requestService}, which has the request's idempotency key. */
@@ -107,19 +104,21 @@ public record TableDropService(
     List<String> batch = tables.subList(0, Math.min(tables.size(), CONCURRENT_SCAN_COUNT));
     List<Response> results = new ArrayList<>();
     Consumer<Response> onResult =
-        result -> {
-          results.add(result);
-          if (results.size() < batch.size()) {
-            return;
-          }
-          results.removeIf(Response.Done.class::isInstance);
-          if (!results.isEmpty()) {
-            onFailure.accept(results.getFirst());
+        ClientCallback.wrap(
+            onFailure,
+            result -> {
+              results.add(result);
+              if (results.size() < batch.size()) {
+                return;
+              }
+              results.removeIf(Response.Done.class::isInstance);
+              if (!results.isEmpty()) {
+                onFailure.accept(results.getFirst());
 
-          } else {
-            resolveDrops(tables.subList(batch.size(), tables.size()), onFailure, onSuccess);
-          }
-        };
+              } else {
+                resolveDrops(tables.subList(batch.size(), tables.size()), onFailure, onSuccess);
+              }
+            });
     batch.forEach(
         table -> resolveDrop(table, onResult, () -> onResult.accept(new Response.Done())));
   }
@@ -146,7 +145,6 @@ public record TableDropService(
   }
 
   private void checkEmpty(String table, Consumer<Response> onFailure, Consumer<Boolean> onSuccess) {
-    int partitionCount = siteClient.environment().cluster().partitionCount();
-    new EmptinessCheck(queries, table, partitionCount, onFailure, onSuccess).startScan();
+    new EmptinessCheck(siteClient.forClient(onFailure), table, onFailure, onSuccess).startScan();
   }
 }

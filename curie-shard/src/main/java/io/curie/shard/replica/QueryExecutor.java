@@ -24,6 +24,7 @@ import io.curie.shard.rpc.CountQuery;
 import io.curie.shard.rpc.PageSource;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaReply.Row;
+import io.curie.shard.rpc.ReplicaRequest;
 import io.curie.shard.rpc.ReplicaRequest.CountMatches;
 import io.curie.shard.rpc.ReplicaRequest.PartitionKey;
 import io.curie.shard.rpc.ReplicaRequest.ReadPage;
@@ -121,6 +122,16 @@ public final class QueryExecutor {
                     result.task().getTotal(),
                     result.task().getNumbers(),
                     result.task().getGroupCounts())));
+  }
+
+  public void findRecord(ReplicaRequest.FindRecord request, ReplicaCall call) {
+    readBatcher.await(
+        request.partitions(),
+        Partition.CURRENT_RECORDS,
+        call,
+        replicas ->
+            call.awaitMemory(
+                new EmptinessSlice(request, replicas, records.getStore(), call)::readStep));
   }
 
   private void readAllRecords(ReadPage request, String table, Replicas replicas, ReplicaCall call) {

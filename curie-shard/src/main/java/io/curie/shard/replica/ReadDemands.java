@@ -30,6 +30,7 @@ public record ReadDemands(ReplyLimits limits) {
           read.options() == null
               ? Demand.NONE
               : estimateSliceDemand(read.getClass(), read.partitions());
+      case ReplicaRequest.FindRecord find -> new Demand(find.getClass(), RECORD_BYTES);
       case ReplicaRequest.ReadHistoryRows read -> new Demand(read.getClass(), HISTORY_BYTES);
       case ReplicaRequest.PlanReverts plan ->
           new Demand(plan.getClass(), limits.memory().getRevertPlanBytes());

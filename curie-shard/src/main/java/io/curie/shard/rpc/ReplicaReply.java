@@ -108,6 +108,12 @@ public interface ReplicaReply {
   @Tag(70)
   record Tables(List<String> names) implements ReplicaReply {}
 
+  /** Without a record so far, the search continues in {@code remainingPartitions}, if any. */
+  @Tag(71)
+  record RecordSearch(
+      boolean hasRecord, BitSet remainingPartitions, ReplicaRequest.@Nullable PartitionKey after)
+      implements ReplicaReply {}
+
   /** A present record. */
   @Tag(7)
   record Found(RecordData record) implements ReplicaReply {

@@ -40,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 public sealed interface ReplicaRequest {
 
   /** A record's key and its partition. */
+  @Encoded
   record PartitionKey(int partition, RecordKey key) {}
 
   /**
@@ -301,6 +302,15 @@ public sealed interface ReplicaRequest {
   /** Lists the tables that may have records in {@code partitions}; {@link ReplicaReply.Tables}. */
   @Tag(70)
   record ListStoredTables(BitSet partitions) implements ReplicaRequest {}
+
+  /**
+   * Looks for a present record of {@code table}; {@link ReplicaReply.RecordSearch}.
+   *
+   * @param after counts only if its partition is the first of {@code partitions}
+   */
+  @Tag(71)
+  record FindRecord(BitSet partitions, String table, @Nullable PartitionKey after)
+      implements ReplicaRequest {}
 
   /** Gives the leader a part of an encoded {@link RowChunk}; {@link ReplicaReply.PartReceived}. */
   @Tag(27)
