@@ -22,7 +22,10 @@ final class CanonicalNumbers {
   /** The end of the input that {@link #output} covers. */
   private int copiedOffset;
 
-  private CanonicalNumbers(ByteReader reader, int keyOffset) {
+  private final boolean replacesEmptyStrings;
+
+  private CanonicalNumbers(ByteReader reader, int keyOffset, boolean replacesEmptyStrings) {
+    this.replacesEmptyStrings = replacesEmptyStrings;
     this.reader = reader;
     copiedOffset = keyOffset;
   }
@@ -30,9 +33,11 @@ final class CanonicalNumbers {
   /**
    * Returns the key and value of the register in {@code bytes} with canonical numbers, or null if
    * that changes nothing.
+   *
+   * @param replacesEmptyStrings whether each "" inside an array becomes null as well
    */
   static byte @Nullable [] rewriteRegister(
-      byte[] bytes, int keyOffset, int valueOffset, int endOffset) {
+      byte[] bytes, int keyOffset, int valueOffset, int endOffset, boolean replacesEmptyStrings) {
     if (valueOffset == endOffset) {
       throw new MalformedDataException("register has no value");
     }
@@ -42,7 +47,9 @@ final class CanonicalNumbers {
     }
     var numbers =
         new CanonicalNumbers(
-            new ByteReader(bytes, valueOffset + 1, endOffset - valueOffset - 1), keyOffset);
+            new ByteReader(bytes, valueOffset + 1, endOffset - valueOffset - 1),
+            keyOffset,
+            replacesEmptyStrings);
     numbers.rewriteValue(tag);
     if (numbers.copiedOffset == keyOffset) {
       return null;
@@ -54,7 +61,7 @@ final class CanonicalNumbers {
   private void rewriteValue(int tag) {
     switch (tag) {
       case ValueCodec.NUMBER -> rewriteNumber();
-      case ValueCodec.STRING -> reader.skip(reader.readVarInt());
+      case ValueCodec.STRING -> rewriteString();
       case ValueCodec.ARRAY -> {
         for (int next = reader.readByte(); next != ValueCodec.END; next = reader.readByte()) {
           rewriteValue(next);
@@ -67,6 +74,17 @@ final class CanonicalNumbers {
         }
       }
       default -> {}
+    }
+  }
+
+  private void rewriteString() {
+    int tagOffset = reader.position() - 1;
+    int length = reader.readVarInt();
+    reader.skip(length);
+    if (length == 0 && replacesEmptyStrings) {
+      copyUntil(tagOffset);
+      output.writeByte(ValueCodec.NULL);
+      copiedOffset = reader.position();
     }
   }
 

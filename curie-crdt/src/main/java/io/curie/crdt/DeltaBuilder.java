@@ -262,6 +262,18 @@ final class DeltaBuilder {
     }
   }
 
+  /** Like {@link #advanceTimestamp}, and also before the values of other types. */
+  void advancePastOtherTypes() {
+    advanceTimestamp();
+    stamp = new Stamp(stamp.dot(), stamp.timestampMillis() | Stamp.ORDERS_TYPES_BIT);
+  }
+
+  /** Adds a copy of {@code entry} with this write's stamp, and removes the original. */
+  void rewrite(Entry entry) {
+    clearNamed(entry.copyPrefix(entry.keyLength()), entry::hasSameId);
+    add(entry.withStamp(stamp).withOrdinal(0));
+  }
+
   /** Like {@link #clear(byte[])}, for values that the request does not name. */
   void replace(byte[] prefix) {
     if (!mayReplace) {
@@ -440,19 +452,64 @@ final class DeltaBuilder {
   void incrementCounter(byte[] path, BigInteger amount) {
     List<Entry> entries = reader.list(EntryKey.appendKind(path, EntryKey.COUNTER));
     checkCounterRange(Counters.getValue(entries), amount);
+    Entry total = findContinuedTotal(entries);
+    if (total == null) {
+      startRun(path, amount);
+    } else {
+      removedSize += total.getDataSize();
+      add(total.copyPrefix(total.keyLength()), Counters.getAmount(total).add(amount).toByteArray());
+    }
+  }
+
+  /** Adds an increment that replaces no total. */
+  void startRun(byte[] path, BigInteger amount) {
+    add(Counters.createTotalKey(path, stamp.dot()), amount.toByteArray());
+  }
+
+  /**
+   * An increment replaces the stamp of the total that it continues. So it leaves this actor's total
+   * with the latest event time to later events, and an actor needs at most two runs.
+   */
+  private @Nullable Entry findContinuedTotal(List<Entry> entries) {
+    Entry continued = null;
+    Entry latest = null;
     for (Entry entry : entries) {
       if (entry.isTotal()
           && entry.getDot().actor() == stamp.dot().actor()
           && entry.getDot().sequence() > restartSequence
           && Counters.isContinuable(entry)) {
-        removedSize += entry.getDataSize();
-        add(
-            entry.copyPrefix(entry.keyLength()),
-            Counters.getAmount(entry).add(amount).toByteArray());
-        return;
+        if (!hasLaterEvent(entry)) {
+          return entry;
+        }
+        if (latest == null || entry.stamp().compareTo(latest.stamp()) > 0) {
+          continued = latest;
+          latest = entry;
+        } else {
+          continued = entry;
+        }
       }
     }
-    add(Counters.createTotalKey(path, stamp.dot()), amount.toByteArray());
+    return continued;
+  }
+
+  /** Returns the entry of an element that an add must keep, to preserve its event time. */
+  @Nullable Entry findLatestEvent(byte[] elementKey) {
+    Entry latest = null;
+    for (Entry entry : reader.list(elementKey)) {
+      if (hasLaterEvent(entry) && (latest == null || entry.stamp().compareTo(latest.stamp()) > 0)) {
+        latest = entry;
+      }
+    }
+    return latest;
+  }
+
+  private boolean hasLaterEvent(Entry entry) {
+    return !rules.isBeforeVersion5() && entry.stamp().hasLaterEventThan(stamp);
+  }
+
+  /** Returns whether this write has an event time, and format version 5 or later logged it. */
+  boolean isTimed() {
+    return stamp.hasEventTime() && !rules.isBeforeVersion5();
   }
 
   /** Like {@link #incrementCounter}, but concurrent increments with one {@code id} count once. */

@@ -20,8 +20,8 @@ import java.util.List;
  * </pre>
  *
  * A field and its descendants are exactly the keys that start with its path, and the kinds sort in
- * display order: map, set, counter, register. The marker of the empty path is the existence entry.
- * No key is a prefix of another.
+ * their default display order: map, set, counter, register. The marker of the empty path is the
+ * existence entry. No key is a prefix of another.
  */
 final class EntryKey {
   static final int MARKER = 0;

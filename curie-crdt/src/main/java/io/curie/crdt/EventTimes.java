@@ -3,6 +3,7 @@ package io.curie.crdt;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldEdit;
+import io.curie.protocol.Value;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,7 +22,7 @@ final class EventTimes {
    * Returns {@code wallStamp} with the event time of {@code mutation}.
    *
    * @throws CurieException if that time is in the future, or if a write without a context would
-   *     replace a later event's value
+   *     replace or change a later event's value
    */
   static Stamp createStamp(
       CrdtRecord record, Mutation.Timed mutation, boolean followsRead, Stamp wallStamp) {
@@ -31,32 +32,80 @@ final class EventTimes {
           "event_time is more than %d minutes in the future; check its time zone"
               .formatted(MAX_LEAD.toMinutes()));
     }
-    for (FieldEdit edit : mutation.edit().edits()) {
-      if (!followsRead
-          && (Mutation.isAssignment(edit) || edit instanceof FieldEdit.Unset)
-          && hasLaterEvent(record.openReader(), EntryKey.encodePath(edit.path()), timeMillis)) {
-        throw new CurieException(
-            ErrorCode.PRECONDITION_FAILED,
-            "a field of the update has a value with a later event_time");
+    boolean isVersion4 = mutation.edit().rules().isBeforeVersion5();
+    long flags = Stamp.EVENT_TIME_BIT | (isVersion4 ? 0 : Stamp.ORDERS_TYPES_BIT);
+    var stamp = new Stamp(wallStamp.dot(), timeMillis | flags);
+    if (!followsRead) {
+      EntryReader reader = record.openReader();
+      for (FieldEdit edit : mutation.edit().edits()) {
+        List<Entry> entries =
+            isVersion4 ? listVersion4Entries(reader, edit) : listAffectedEntries(reader, edit);
+        if (entries.stream()
+            .anyMatch(entry -> !entry.isFloor() && entry.stamp().hasLaterEventThan(stamp))) {
+          throw new CurieException(
+              ErrorCode.PRECONDITION_FAILED,
+              "a field of the update has a value with a later event_time");
+        }
       }
     }
-    return new Stamp(wallStamp.dot(), timeMillis | Stamp.EVENT_TIME_BIT);
+    return stamp;
   }
 
-  /** A later object also supersedes the members that it lacks. */
-  private static boolean hasLaterEvent(EntryReader reader, byte[] path, long timeMillis) {
+  /**
+   * Returns the entries that {@code edit} would remove, or whose writes would have removed its
+   * effect if they had followed it. So a later object also supersedes the members that it lacks.
+   */
+  private static List<Entry> listAffectedEntries(EntryReader reader, FieldEdit edit) {
+    byte[] path = EntryKey.encodePath(edit.path());
+    List<Entry> entries = new ArrayList<>();
+    for (byte[] ancestor : listAncestors(path)) {
+      addOtherKinds(reader, ancestor, EntryKey.CHILD, entries);
+    }
+    switch (edit) {
+      case FieldEdit.EditElements elements -> {
+        addOtherKinds(reader, path, EntryKey.ELEMENT, entries);
+        byte[] prefix = EntryKey.appendKind(path, EntryKey.ELEMENT);
+        for (Value element : elements.removed()) {
+          entries.addAll(reader.list(EntryKey.concatenate(prefix, TermCodec.encode(element))));
+        }
+      }
+      case FieldEdit.Increment _, FieldEdit.IdempotentIncrement _ -> {
+        addOtherKinds(reader, path, EntryKey.COUNTER, entries);
+        entries.addAll(reader.list(Counters.createAssignmentPrefix(path)));
+      }
+      default -> entries.addAll(reader.list(path));
+    }
+    return entries;
+  }
+
+  private static void addOtherKinds(
+      EntryReader reader, byte[] path, int excludedKind, List<Entry> entries) {
+    for (int kind = EntryKey.MARKER; kind <= EntryKey.REGISTER; kind++) {
+      if (kind != excludedKind) {
+        entries.addAll(reader.list(EntryKey.appendKind(path, kind)));
+      }
+    }
+  }
+
+  private static List<Entry> listVersion4Entries(EntryReader reader, FieldEdit edit) {
+    if (!Mutation.isAssignment(edit) && !(edit instanceof FieldEdit.Unset)) {
+      return List.of();
+    }
+    byte[] path = EntryKey.encodePath(edit.path());
     List<Entry> entries = new ArrayList<>(reader.list(path));
+    for (byte[] ancestor : listAncestors(path)) {
+      entries.addAll(reader.list(EntryKey.appendKind(ancestor, EntryKey.MARKER)));
+    }
+    return entries;
+  }
+
+  private static List<byte[]> listAncestors(byte[] path) {
+    List<byte[]> ancestors = new ArrayList<>();
     for (int length = EntryKey.skipName(path, 0);
         length < path.length;
         length = EntryKey.skipName(path, length)) {
-      entries.addAll(
-          reader.list(EntryKey.appendKind(Arrays.copyOf(path, length), EntryKey.MARKER)));
+      ancestors.add(Arrays.copyOf(path, length));
     }
-    return entries.stream()
-        .anyMatch(
-            entry ->
-                !entry.isFloor()
-                    && entry.stamp().hasEventTime()
-                    && entry.stamp().getTimeMillis() > timeMillis);
+    return ancestors;
   }
 }

@@ -1,5 +1,6 @@
 package io.curie.crdt;
 
+import com.google.common.collect.Comparators;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.MalformedDataException;
 import java.nio.ByteBuffer;
@@ -25,7 +26,7 @@ record Field(List<Entry> entries, int pathLength) {
   private static final Comparator<Entry> BY_STAMP =
       (left, right) -> left.stamp().compareTo(right.stamp());
 
-  /** Returns the displayed kind; a map without a marker has the kind CHILD. */
+  /** Returns the kind of the first entry; a map without a marker has the kind CHILD. */
   int getKind() {
     int kind = entries.getFirst().getKindAt(pathLength);
     if (kind == EntryKey.RESOLUTION) {
@@ -59,12 +60,45 @@ record Field(List<Entry> entries, int pathLength) {
     if (isSingleValued()) {
       return this;
     }
-    return switch (getKind()) {
-      case EntryKey.REGISTER -> new Field(List.of(Collections.max(entries, BY_STAMP)), pathLength);
-      case EntryKey.ELEMENT -> new Field(selectKind(getKind()), pathLength);
-      case EntryKey.COUNTER -> Counters.groupValues(selectKind(getKind())).getFirst().getFirst();
+    int kind = getDisplayedKind();
+    return switch (kind) {
+      case EntryKey.REGISTER ->
+          new Field(List.of(Collections.max(selectKind(kind), BY_STAMP)), pathLength);
+      case EntryKey.ELEMENT -> new Field(selectKind(kind), pathLength);
+      case EntryKey.COUNTER -> Counters.groupValues(selectKind(kind)).getFirst().getFirst();
       default -> ConcurrentObjects.of(this).getDisplayedValue();
     };
+  }
+
+  /** Returns the first of {@link #listKinds}. */
+  int getDisplayedKind() {
+    int firstKind = Math.max(getKind(), EntryKey.CHILD);
+    return firstKind == getValueKind(entries.getLast()) ? firstKind : listKinds().getFirst();
+  }
+
+  /**
+   * Returns the kinds of the field's values in display order, with CHILD for a map. That order is
+   * map, set, counter, register. But if an entry {@linkplain Stamp#ordersTypes orders types}, the
+   * kind with the latest entry is first.
+   */
+  private List<Integer> listKinds() {
+    Map<Integer, Stamp> latestByKind = new LinkedHashMap<>();
+    boolean ordersTypes = false;
+    for (Entry entry : entries) {
+      if (!entry.isFloor()) {
+        latestByKind.merge(getValueKind(entry), entry.stamp(), Comparators::max);
+        ordersTypes |= entry.stamp().ordersTypes();
+      }
+    }
+    List<Integer> kinds = new ArrayList<>(latestByKind.keySet());
+    if (ordersTypes) {
+      kinds.sort(Comparator.comparing(latestByKind::get, Comparator.reverseOrder()));
+    }
+    return kinds;
+  }
+
+  private int getValueKind(Entry entry) {
+    return Math.max(entry.getKindAt(pathLength), EntryKey.CHILD);
   }
 
   /** Returns whether a displayed descendant of this single-valued map has several values. */
@@ -115,8 +149,8 @@ record Field(List<Entry> entries, int pathLength) {
 
   /**
    * Returns one single-valued field per concurrent value, in groups of equal values and in display
-   * order: maps, the set, the counter, then registers, and within a type the highest stamp first. A
-   * whole-object write has only its own entries here; see {@link ConcurrentObjects}.
+   * order: by {@link #listKinds}, and within a type the highest stamp first. A whole-object write
+   * has only its own entries here; see {@link ConcurrentObjects}.
    */
   List<List<Field>> groupValues() {
     return groupValues(Mutation.Rules.CURRENT);
@@ -146,7 +180,14 @@ record Field(List<Entry> entries, int pathLength) {
           ByteBuffer.wrap(register.bytes(), valueOffset, register.valueLength()),
           List.of(register));
     }
-    return List.copyOf(groups.values());
+    List<List<Field>> ordered = new ArrayList<>(groups.values());
+    if (getValueKind(entries.getFirst()) != getValueKind(entries.getLast())) {
+      List<Integer> kinds = listKinds();
+      ordered.sort(
+          Comparator.comparingInt(
+              group -> kinds.indexOf(getValueKind(group.getFirst().entries.getFirst()))));
+    }
+    return ordered;
   }
 
   /** Returns the name of a single value among those of its field, which all sites agree on. */

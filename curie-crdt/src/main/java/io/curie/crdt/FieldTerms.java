@@ -148,15 +148,16 @@ final class FieldTerms {
     Set<Dot> hiddenDots = hiddenObjects.findDots(path);
     Entry first =
         reader.scan(path, entry -> entry.startsWith(path) && Field.isHidden(entry, hiddenDots));
-    if (first == null || !first.startsWith(path)) {
+    if (first == null || !first.startsWith(path) || hiddenObjects.isInHiddenMap(path)) {
       return collectTerms(
           listDisplayedAncestorRegisters(reader, path, hiddenObjects), path, range, limit);
     }
-    if (first.getKindAt(path.length) <= EntryKey.CHILD) {
+    int kind = hiddenObjects.findLaterKind(path).orElse(first.getKindAt(path.length));
+    if (kind <= EntryKey.CHILD) {
       return terms;
     }
-    byte[] prefix = first.copyPrefix(path.length + 1);
-    if (first.getKind() == EntryKey.ELEMENT) {
+    byte[] prefix = EntryKey.appendKind(path, kind);
+    if (kind == EntryKey.ELEMENT) {
       // Elements are sorted by term, so only those in range are read.
       byte[] endKey = EntryKey.concatenate(prefix, range.toExclusive());
       reader.scan(
@@ -195,7 +196,7 @@ final class FieldTerms {
     return registers;
   }
 
-  /** Returns at most one, since a field with descendants displays its map. */
+  /** Returns at most one, since a field that displays a register has no visible descendant. */
   private static List<Field> listDisplayedAncestorRegisters(
       EntryReader reader, byte[] path, HiddenObjects hiddenObjects) {
     int length = 0;
@@ -203,8 +204,9 @@ final class FieldTerms {
       if (register.pathLength() > length) {
         length = register.pathLength();
         List<Entry> entries = hiddenObjects.listVisibleEntries(Arrays.copyOf(path, length));
-        if (!entries.isEmpty() && entries.getFirst().getKindAt(length) == EntryKey.REGISTER) {
-          return List.of(new Field(entries, length).getDisplayedValue());
+        var field = new Field(entries, length);
+        if (!entries.isEmpty() && field.getDisplayedKind() == EntryKey.REGISTER) {
+          return List.of(field.getDisplayedValue());
         }
       }
     }

@@ -349,7 +349,7 @@ final class Fragment extends AbstractList<Entry> implements RandomAccess {
   }
 
   private long getTimeMillis(int index) {
-    return getTimestamp(getStampIndex(index)) & ~Stamp.EVENT_TIME_BIT;
+    return getTimestamp(getStampIndex(index)) & Stamp.TIME_MASK;
   }
 
   /** Returns the entry in [start, end) that has the highest stamp. */

@@ -9,16 +9,18 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 
 /**
- * Finds the whole-object writes of one record that are not displayed. It reads the markers of each
- * ancestor once, however many paths are looked up. Not thread-safe.
+ * Finds the maps and whole-object writes of one record that are not displayed. It reads the markers
+ * of each ancestor once, however many paths are looked up. Not thread-safe.
  */
 final class HiddenObjects {
   private final EntryReader reader;
   private final Map<ByteBuffer, Set<Dot>> dotsByMarkerKey = new HashMap<>();
   private final Map<ByteBuffer, List<Dot>> unlistedDotsByPath = new HashMap<>();
+  private final Map<ByteBuffer, OptionalInt> laterKindsByPath = new HashMap<>();
 
   HiddenObjects(EntryReader reader) {
     this.reader = reader;
@@ -26,7 +28,44 @@ final class HiddenObjects {
 
   /** Returns the entries of the field at {@code path}, without those of hidden ancestors. */
   List<Entry> listVisibleEntries(byte[] path) {
-    return Field.removeHidden(reader.list(path), findDots(path));
+    return isInHiddenMap(path) ? List.of() : Field.removeHidden(reader.list(path), findDots(path));
+  }
+
+  /** Returns whether an ancestor of {@code path} displays a later value instead of its map. */
+  boolean isInHiddenMap(byte[] path) {
+    for (int length = EntryKey.skipName(path, 0);
+        length < path.length;
+        length = EntryKey.skipName(path, length)) {
+      if (findLaterKind(Arrays.copyOf(path, length)).isPresent()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the kind that the field displays, if that is not the kind of its first entry. */
+  OptionalInt findLaterKind(byte[] path) {
+    return laterKindsByPath.computeIfAbsent(ByteBuffer.wrap(path), _ -> computeLaterKind(path));
+  }
+
+  private OptionalInt computeLaterKind(byte[] path) {
+    Entry first = reader.findFirst(path);
+    if (first == null || first.getKindAt(path.length) >= EntryKey.REGISTER) {
+      return OptionalInt.empty();
+    }
+    int nextKind = Math.max(first.getKindAt(path.length), EntryKey.CHILD) + 1;
+    Entry other = reader.scan(EntryKey.appendKind(path, nextKind), _ -> false);
+    if (other == null || !other.startsWith(path)) {
+      return OptionalInt.empty();
+    }
+    var field = new Field(Field.removeHidden(reader.list(path), findDots(path)), path.length);
+    if (field.entries().isEmpty()) {
+      return OptionalInt.empty();
+    }
+    int kind = field.getDisplayedKind();
+    return kind > Math.max(field.getKind(), EntryKey.CHILD)
+        ? OptionalInt.of(kind)
+        : OptionalInt.empty();
   }
 
   /** Returns the writes to ancestors of {@code path} that are not displayed. */

@@ -15,7 +15,10 @@ import io.curie.protocol.RecordImport;
 import io.curie.protocol.RecordImport.Mode;
 import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
+import io.curie.protocol.TypedValue;
 import io.curie.protocol.Update;
+import io.curie.protocol.Value;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -104,6 +107,7 @@ public final class ImportEvaluator {
     if (!record.isPresent()) {
       if (!row.content().fields().isEmpty() || !row.content().deletedConcurrently()) {
         row.content().toEditSteps().forEach(edits -> applyEdits(edits, null));
+        displayFirstValues();
       }
       if (!record.isPresent()) {
         markRecord();
@@ -118,6 +122,7 @@ public final class ImportEvaluator {
     List<List<FieldEdit>> steps = plan.listSteps();
     if (!steps.getFirst().isEmpty()) {
       applySteps(steps, record.getContext(sequences, null));
+      displayFirstValues();
     }
     if (row.mode() == Mode.REPLACE) {
       replaceMark();
@@ -175,6 +180,54 @@ public final class ImportEvaluator {
       // A record that survived a delete has ended with its last field.
       markRecord();
     }
+  }
+
+  /**
+   * A row has no event times, but they may have made its source display a later value before one of
+   * another type, such as null before an object. That value is written again, to precede them here.
+   */
+  private void displayFirstValues() {
+    if (mutation.rules().isBeforeVersion5() || !record.hasConflicts()) {
+      return;
+    }
+    var hiddenObjects = new HiddenObjects(record.openReader());
+    List<Field> values = new ArrayList<>();
+    row.content()
+        .fields()
+        .forEach(
+            (path, rowValues) -> {
+              byte[] key = EntryKey.encodePath(path);
+              int kind = getKind(rowValues.getFirst());
+              if (rowValues.stream().anyMatch(value -> getKind(value) < kind)) {
+                var field = new Field(hiddenObjects.listVisibleEntries(key), key.length);
+                List<Entry> entries = field.selectKind(kind);
+                if (!entries.isEmpty() && field.getDisplayedKind() != kind) {
+                  values.add(new Field(entries, key.length).getDisplayedValue());
+                }
+              }
+            });
+    if (values.isEmpty()) {
+      return;
+    }
+    DeltaBuilder delta = startDelta();
+    delta.advancePastOtherTypes();
+    for (Field value : values) {
+      Entry first = value.entries().getFirst();
+      if (value.getKind() == EntryKey.COUNTER) {
+        delta.startRun(first.copyPrefix(first.pathLength()), BigInteger.ZERO);
+      } else {
+        delta.rewrite(first);
+      }
+    }
+    applyDelta(delta.build());
+  }
+
+  private static int getKind(TypedValue typed) {
+    return switch (typed.type()) {
+      case SET -> EntryKey.ELEMENT;
+      case COUNTER -> EntryKey.COUNTER;
+      case PLAIN -> typed.value() instanceof Value.ObjectValue ? EntryKey.CHILD : EntryKey.REGISTER;
+    };
   }
 
   private void replaceMark() {

@@ -42,9 +42,12 @@ public sealed interface Mutation {
 
     /** As before it, a {@code set} writes only what differs from its context's read. */
     VERSION_3,
-    VERSION_4;
 
-    static final Rules CURRENT = VERSION_4;
+    /** As before it, event times order and protect only values of one type. */
+    VERSION_4,
+    VERSION_5;
+
+    static final Rules CURRENT = VERSION_5;
 
     boolean isLegacy() {
       return this == VERSION_2;
@@ -52,6 +55,10 @@ public sealed interface Mutation {
 
     boolean isBeforeVersion4() {
       return compareTo(VERSION_4) < 0;
+    }
+
+    boolean isBeforeVersion5() {
+      return compareTo(VERSION_5) < 0;
     }
   }
 

@@ -7,7 +7,11 @@ import io.curie.protocol.FieldEdit;
 import io.curie.protocol.Limits;
 import io.curie.protocol.Requirement;
 import io.curie.protocol.TypedValue;
+import io.curie.protocol.ValueCodec;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +33,10 @@ final class MutationEvaluator {
   private final DeltaBuilder delta;
   private final Baseline baseline;
   private final boolean isLegacy;
+  private final HiddenObjects hiddenObjects;
+
+  /** The fields that displayed null, and that this mutation has removed to edit them. */
+  private final Set<ByteBuffer> replacedNullPaths = new HashSet<>();
 
   /** A delete passes a {@code mutation} without edits. */
   private MutationEvaluator(
@@ -42,6 +50,7 @@ final class MutationEvaluator {
     this.record = record;
     protection = mutation.protection();
     reader = record.openReader();
+    hiddenObjects = new HiddenObjects(reader);
     if (mutation.require() == Requirement.UNCHANGED && context != null && context.isEntityTag()) {
       // An entity tag names no dots, but proves that its read found the present record.
       this.context = isLegacy ? null : context.expandEntityTag(record);
@@ -148,11 +157,13 @@ final class MutationEvaluator {
     }
 
     var assigner = new ValueAssigner(baseline, reader, delta, followsRead);
-    var hiddenObjects = new HiddenObjects(reader);
     UnreadRevert revert = UnreadRevert.find(record, context);
     for (FieldEdit edit : mutation.edits()) {
       if (revert != null) {
         revert.checkEdit(edit, assigner, delta);
+      }
+      if (delta.isTimed() && tryReplaceNull(assigner, edit)) {
+        continue;
       }
       switch (edit) {
         case FieldEdit.Unset _ -> {
@@ -165,6 +176,11 @@ final class MutationEvaluator {
         case FieldEdit.SetValue set -> setValue(assigner, set);
         case FieldEdit.Put put when !put.isConcurrent() -> putValue(assigner, edit, put.value());
         case FieldEdit.Put put -> delta.addTypedValue(EntryKey.encodePath(put.path()), put.value());
+        case FieldEdit.FormInput input when delta.isTimed() && !followsRead -> {
+          // A message confirms each of its inputs, so an equal one gets the event time too.
+          declareSets(assigner, input);
+          assigner.replaceField(resolvePath(input), input.value());
+        }
         case FieldEdit.FormInput input -> saveInput(assigner, input);
         case FieldEdit.Discard discard ->
             ConflictResolver.discardValues(discard, baseline, hiddenObjects, delta);
@@ -196,6 +212,75 @@ final class MutationEvaluator {
     return isLegacy
         ? mutation.edits().isEmpty() && protection != Protection.NONE && !record.isPresent()
         : baseline.mayBeDeleted();
+  }
+
+  /**
+   * Evaluates a timed {@code edit} that needs a map, set or counter where a field displays null, as
+   * if that field were absent. A source can thus go on after a retraction.
+   *
+   * @return false if {@code edit} is of another kind, and remains to be evaluated
+   */
+  private boolean tryReplaceNull(ValueAssigner assigner, FieldEdit edit) {
+    byte[] path = EntryKey.encodePath(edit.path());
+    switch (edit) {
+      case FieldEdit.SetValue set when tryRemoveNull(path, /* includesField= */ false) ->
+          delta.addTypedValue(path, TypedValue.plain(set.value()));
+      case FieldEdit.FormInput input
+          when !followsRead && tryRemoveNull(path, /* includesField= */ false) -> {
+        declareSets(assigner, input);
+        assigner.addField(path, input.value());
+      }
+      case FieldEdit.EditElements elements when elements.added().isEmpty() -> {
+        return findNullPath(path, /* includesField= */ true) != null;
+      }
+      case FieldEdit.EditElements elements when tryRemoveNull(path, /* includesField= */ true) -> {
+        checkElements(path, elements);
+        delta.createElements(path, elements.added()).forEach(delta::add);
+      }
+      case FieldEdit.Increment increment when tryRemoveNull(path, /* includesField= */ true) ->
+          delta.startRun(path, BigInteger.valueOf(increment.amount()));
+      default -> {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Removes the field of {@link #findNullPath} with the older values that its null hides. */
+  private boolean tryRemoveNull(byte[] path, boolean includesField) {
+    byte[] nullPath = findNullPath(path, includesField);
+    if (nullPath != null && replacedNullPaths.add(ByteBuffer.wrap(nullPath))) {
+      baseline.checkIsFullyRead(nullPath);
+      delta.clearResolutions(nullPath);
+      delta.replace(nullPath);
+    }
+    return nullPath != null;
+  }
+
+  /** Returns the ancestor of {@code path}, or optionally that field itself, that displays null. */
+  private byte @Nullable [] findNullPath(byte[] path, boolean includesField) {
+    for (int length = 0; length < path.length; ) {
+      length = EntryKey.skipName(path, length);
+      byte[] prefix = Arrays.copyOf(path, length);
+      if ((includesField || length < path.length)
+          && reader.findFirst(EntryKey.appendKind(prefix, EntryKey.REGISTER)) != null) {
+        List<Entry> entries = hiddenObjects.listVisibleEntries(prefix);
+        Field value = entries.isEmpty() ? null : new Field(entries, length).getDisplayedValue();
+        if (value != null
+            && value.getKind() == EntryKey.REGISTER
+            && value.entries().getFirst().readValue().readByte() == ValueCodec.NULL) {
+          return prefix;
+        }
+      }
+    }
+    return null;
+  }
+
+  private void declareSets(ValueAssigner assigner, FieldEdit.FormInput input) {
+    input.setPaths().forEach(path -> assigner.declareSet(EntryKey.encodePath(path)));
+    if (input.value().type() == TypedValue.Type.SET) {
+      checkSetDepth(input);
+    }
   }
 
   /** An input that writes nothing is valid under an ancestor of any type. */
@@ -310,15 +395,19 @@ final class MutationEvaluator {
     byte[] path = EntryKey.ROOT_PATH;
     for (String name : edit.path().segments()) {
       Entry first = path.length == 0 ? null : reader.findFirst(path);
-      if (first != null && first.getKindAt(path.length) > EntryKey.CHILD) {
-        throw createTypeError("a dotted name", EntryKey.MARKER, first.getKindAt(path.length));
+      int kind =
+          first == null
+              ? EntryKey.CHILD
+              : hiddenObjects.findLaterKind(path).orElse(first.getKindAt(path.length));
+      if (kind > EntryKey.CHILD) {
+        throw createTypeError("a dotted name", EntryKey.MARKER, kind);
       }
       path = EntryKey.appendName(path, name);
     }
     return path;
   }
 
-  private void editElements(byte[] path, FieldEdit.EditElements edit) {
+  private void checkElements(byte[] path, FieldEdit.EditElements edit) {
     if ((long) path.length * (edit.added().size() + edit.removed().size())
         > MAX_EXPANDED_PATH_BYTES) {
       throw CurieException.tooLarge("field name of add or remove is too long for its elements");
@@ -326,12 +415,18 @@ final class MutationEvaluator {
     if (!edit.added().isEmpty()) {
       checkSetDepth(edit);
     }
+  }
+
+  private void editElements(byte[] path, FieldEdit.EditElements edit) {
+    checkElements(path, edit);
     resolveKind(path, EntryKey.ELEMENT, "add or remove");
     for (Entry element : delta.createElements(path, edit.removed())) {
       delta.clearNamed(element.copyPrefix(element.keyLength()), _ -> true);
     }
     for (Entry element : delta.createElements(path, edit.added())) {
-      delta.clearNamed(element.copyPrefix(element.keyLength()), _ -> true);
+      byte[] key = element.copyPrefix(element.keyLength());
+      Entry latest = delta.findLatestEvent(key);
+      delta.clearNamed(key, entry -> latest == null || !entry.hasSameId(latest));
       delta.add(element);
     }
   }
@@ -344,6 +439,11 @@ final class MutationEvaluator {
     Entry first = reader.findFirst(path);
     if (first == null) {
       return;
+    }
+    int laterKind = hiddenObjects.findLaterKind(path).orElse(kind);
+    if (laterKind != kind) {
+      // The edit would make an older value the displayed one again.
+      throw createTypeError(operation, kind, laterKind);
     }
     if (first.getKindAt(path.length) != kind) {
       if (reader.findFirst(EntryKey.appendKind(path, kind)) == null) {

@@ -4,6 +4,7 @@ import static io.curie.crdt.ContentDigest.hashBytes;
 
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import io.curie.protocol.ValueCodec;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,9 +16,10 @@ import org.jspecify.annotations.Nullable;
  * tell a stale input of a form from one that the user changed. Not thread-safe.
  *
  * <p>There is one fingerprint for each register with its value, another if it has a number that is
- * not {@linkplain CanonicalNumbers canonical}, and one for each set element, the type of each
- * field, the content summary of each map and set, and each field in conflict. Before format version
- * 3, only resolved registers had a fingerprint of their type.
+ * not {@linkplain CanonicalNumbers canonical}, another if it is an array with an empty string, and
+ * one for each set element, the type of each field, the content summary of each map and set, and
+ * each field in conflict. Before format version 3, only resolved registers had a fingerprint of
+ * their type.
  *
  * <pre>
  * observed values = boolean(has all elements) bytes(long*)
@@ -32,6 +34,9 @@ final class ObservedValues {
 
   /** Marks each displayed register, whereas REGISTER marks only a resolved one. */
   private static final int REGISTER_PATH = EntryKey.RESOLUTION + 1;
+
+  /** Marks an array whose empty strings were replaced by null. */
+  private static final int BLANKS = REGISTER_PATH + 1;
 
   private final boolean hasAllElements;
 
@@ -99,11 +104,25 @@ final class ObservedValues {
     return contains(hash) || contains(Summary.mixBits(hash));
   }
 
+  /** Like {@link #containsEquivalentRegister}, but "" also equals null inside the array. */
+  boolean containsArrayIgnoringBlanks(Entry register) {
+    long hash = hashCanonicalRegister(register, /* replacesEmptyStrings= */ true);
+    return contains(hash) || contains(Summary.mixBits(hash)) || contains(hashContent(hash, BLANKS));
+  }
+
   private static long hashCanonicalRegister(Entry register) {
+    return hashCanonicalRegister(register, /* replacesEmptyStrings= */ false);
+  }
+
+  private static long hashCanonicalRegister(Entry register, boolean replacesEmptyStrings) {
     int offset = register.offset();
     byte[] canonical =
         CanonicalNumbers.rewriteRegister(
-            register.bytes(), offset, offset + register.keyLength(), offset + register.getLength());
+            register.bytes(),
+            offset,
+            offset + register.keyLength(),
+            offset + register.getLength(),
+            replacesEmptyStrings);
     return canonical == null ? hashRegister(register) : hashBytes(canonical, 0, canonical.length);
   }
 
@@ -381,9 +400,18 @@ final class ObservedValues {
       }
       output.writeLong(hashContent(hashBytes(bytes, offset, keyLength - 1), REGISTER_PATH));
       byte[] canonical =
-          CanonicalNumbers.rewriteRegister(bytes, offset, offset + keyLength, endOffset);
+          CanonicalNumbers.rewriteRegister(
+              bytes, offset, offset + keyLength, endOffset, /* replacesEmptyStrings= */ false);
       if (canonical != null) {
         output.writeLong(Summary.mixBits(hashBytes(canonical, 0, canonical.length)));
+      }
+      if (bytes[offset + keyLength] == ValueCodec.ARRAY) {
+        byte[] withNulls =
+            CanonicalNumbers.rewriteRegister(
+                bytes, offset, offset + keyLength, endOffset, /* replacesEmptyStrings= */ true);
+        if (withNulls != null && !Arrays.equals(withNulls, canonical)) {
+          output.writeLong(hashContent(hashBytes(withNulls, 0, withNulls.length), BLANKS));
+        }
       }
     }
 

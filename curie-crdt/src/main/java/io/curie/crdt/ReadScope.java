@@ -55,9 +55,9 @@ record ReadScope(
     Set<Long> fingerprints = new LinkedHashSet<>();
     for (byte[] path : fields.listPresentPaths(reader)) {
       addPath(path, fingerprints);
-      Set<Dot> hiddenDots = hiddenObjects.findDots(path);
-      if (!hiddenDots.isEmpty()) {
-        addHiddenObjects(path, reader.list(path), hiddenDots, fingerprints);
+      if (!hiddenObjects.findDots(path).isEmpty() || hiddenObjects.isInHiddenMap(path)) {
+        addHiddenObjects(
+            path, reader.list(path), hiddenObjects.listVisibleEntries(path), fingerprints);
       }
     }
     for (Entry entry : record.getSuppressedEntries().entries()) {
@@ -167,8 +167,8 @@ record ReadScope(
 
   /** A hidden object whose {@code entries} all equal returned ones counts as returned. */
   private static void addHiddenObjects(
-      byte[] path, List<Entry> entries, Set<Dot> hiddenDots, Set<Long> fingerprints) {
-    Predicate<Entry> isReturned = Entries.matchContent(Field.removeHidden(entries, hiddenDots));
+      byte[] path, List<Entry> entries, List<Entry> returned, Set<Long> fingerprints) {
+    Predicate<Entry> isReturned = Entries.matchContent(returned);
     for (Entry entry : Entries.filter(entries, isReturned.negate())) {
       fingerprints.add(hashHiddenObject(entry, path.length));
     }

@@ -1,5 +1,6 @@
 package io.curie.crdt;
 
+import com.google.common.collect.Iterables;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.FieldPath;
@@ -190,14 +191,16 @@ final class Renderer extends FieldVisitor {
             + (conflict.isNested ? Fragments.getLength(displayed.entries()) : 0);
 
     List<Field> candidates = new ArrayList<>(conflict.values);
-    candidates.set(0, displayed);
+    int start = Iterables.indexOf(candidates, Field::isMap);
+    List<Field> objects = candidates.subList(start, start + (int) objectCount);
+    objects.set(0, displayed);
     if (repeatedBytes <= repeatableBytes) {
       repeatableBytes -= repeatedBytes;
-      candidates.subList(1, (int) objectCount).replaceAll(maps::getListedValue);
+      objects.subList(1, objects.size()).replaceAll(maps::getListedValue);
       return candidates;
     }
-    if (conflict.isNested) {
-      candidates.set(0, new Field(displayed.entries().subList(0, 1), displayed.pathLength()));
+    if (conflict.isNested && start == 0) {
+      objects.set(0, new Field(displayed.entries().subList(0, 1), displayed.pathLength()));
     }
     if (abbreviatedPath == null || !displayed.getPath().startsWith(abbreviatedPath)) {
       abbreviatedPath = displayed.getPath();

@@ -24,6 +24,9 @@ final class ValueAssigner {
   /** The 17 significant digits of a double, with a sign and a point. */
   private static final int MAX_DOUBLE_LENGTH = 19;
 
+  private static final List<Value> BLANK_REGISTERS =
+      List.of(Value.NULL, Value.of(""), new Value.ArrayValue(List.of()));
+
   /** Which of the values that the read displayed a whole value writes again. */
   private enum Rewrite {
     /** The registers that no write has replaced or removed since. */
@@ -61,6 +64,26 @@ final class ValueAssigner {
   void putValue(byte[] path, TypedValue value) {
     if (!followsRead || !isUnchanged(path, value.value())) {
       assignValue(path, value, /* writesAll= */ false);
+    }
+  }
+
+  /** Like {@link #setValue} for a write without a context, with the sets of {@link #declareSet}. */
+  void replaceField(byte[] path, TypedValue value) {
+    replaceValue(path, value, Rewrite.ALL);
+  }
+
+  /** Like {@link #replaceField}, for a field whose ancestor this write has removed. */
+  void addField(byte[] path, TypedValue typed) {
+    Value value = typed.value();
+    if (value instanceof Value.ObjectValue object) {
+      delta.add(EntryKey.appendKind(path, EntryKey.MARKER), DeltaBuilder.NO_VALUE);
+      object
+          .members()
+          .forEach((name, member) -> addField(appendName(path, name), TypedValue.plain(member)));
+    } else if (setPaths.contains(path) && canHold(EntryKey.ELEMENT, value)) {
+      createAssignedElements(path, value).forEach(delta::add);
+    } else {
+      delta.addTypedValue(path, typed);
     }
   }
 
@@ -138,7 +161,14 @@ final class ValueAssigner {
       }
       return;
     } else if (value instanceof Value.NullValue && kinds.getFirst() != EntryKey.REGISTER) {
-      removeDisplayed(path);
+      if (delta.isTimed() && baseline.isFullyRead(path)) {
+        replaceValue(path, input, Rewrite.ALL);
+      } else {
+        removeDisplayed(path);
+      }
+      return;
+    } else if (!delta.getRules().isBeforeVersion5() && fillsHidingNull(path, value, kinds)) {
+      replaceValue(path, input, Rewrite.ALL);
       return;
     }
     switch (chooseKind(path, input, kinds)) {
@@ -159,6 +189,14 @@ final class ValueAssigner {
         saveMembers(path, value);
       }
     }
+  }
+
+  /** The members of a map that a later null hides must not reappear beside those of a form. */
+  private boolean fillsHidingNull(byte[] path, Value input, List<Integer> kinds) {
+    return input instanceof Value.ObjectValue
+        && kinds.getFirst() == EntryKey.REGISTER
+        && isUnchangedRegister(path, Value.NULL)
+        && baseline.listKinds(path).contains(EntryKey.MARKER);
   }
 
   /** The writer has not seen the field's values, so it removes only those that were suppressed. */
@@ -410,11 +448,26 @@ final class ValueAssigner {
     if (!baseline.hasAllTypes()) {
       return isUnchangedRegister(path, value) || isShortenedNumber(path, value);
     }
+    if (!delta.getRules().isBeforeVersion5() && differsOnlyInBlanks(path, value)) {
+      return true;
+    }
     if (value instanceof Value.ObjectValue) {
       // A form shows a null object as blank members.
       return hasOnlyBlanks(value) && isUnchangedRegister(path, Value.NULL);
     }
     return baseline.getValues().containsEquivalentRegister(delta.createRegister(path, value));
+  }
+
+  /**
+   * A form shows all blank values alike, and a field's type turns its empty input into null. So an
+   * untouched input can be another blank than the one that was read, also inside an array.
+   */
+  private boolean differsOnlyInBlanks(byte[] path, Value input) {
+    if (isBlank(input)) {
+      return BLANK_REGISTERS.stream().anyMatch(blank -> isUnchangedRegister(path, blank));
+    }
+    return input instanceof Value.ArrayValue
+        && baseline.getValues().containsArrayIgnoringBlanks(delta.createRegister(path, input));
   }
 
   /** Finds a read of 38.50 for the input 38.5, in a context without {@link CanonicalNumbers}. */
@@ -435,6 +488,10 @@ final class ValueAssigner {
    */
   private int chooseKind(byte[] path, TypedValue typed, List<Integer> kinds) {
     Value value = typed.value();
+    if (value instanceof Value.NullValue && delta.isTimed()) {
+      // A retraction must leave its event time, whatever the type of the field.
+      return EntryKey.REGISTER;
+    }
     for (int kind : kinds) {
       if (canHold(kind, value)) {
         return kind;

@@ -200,7 +200,7 @@ final class KeepTest {
           Replica.converge(sites[0], sites[1], sites[2], deleter);
 
           assertThat(deleter.read().deletedConcurrently())
-              .isEqualTo(rules == Mutation.Rules.VERSION_4 ? !isRecreated : unsetNames.size() < 3);
+              .isEqualTo(!rules.isBeforeVersion4() ? !isRecreated : unsetNames.size() < 3);
         });
   }
 

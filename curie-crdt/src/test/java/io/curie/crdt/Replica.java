@@ -65,6 +65,9 @@ final class Replica {
           new Mutation.Edit(edit.edits(), edit.keep(), edit.require(), edit.protection(), newRules);
       case Mutation.Delete delete ->
           new Mutation.Delete(delete.require(), delete.protection(), newRules);
+      case Mutation.Timed timed ->
+          new Mutation.Timed(
+              timed.eventTimeMillis(), (Mutation.Edit) replaceRules(timed.edit(), newRules));
       default -> mutation;
     };
   }

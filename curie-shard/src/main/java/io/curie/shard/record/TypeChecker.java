@@ -71,13 +71,15 @@ final class TypeChecker {
   private void checkValue(FieldPath path, Value value) {
     Map.Entry<FieldPath, FieldType> declared = types.floorEntry(path);
     if (value instanceof Value.ArrayValue array && containsTypedField(path)) {
-      array.elements().forEach(element -> checkValue(path, element));
+      for (Value element : array.elements()) {
+        if (element instanceof Value.ArrayValue && types.containsKey(path)) {
+          throw createTypeError(path, types.get(path));
+        }
+        checkValue(path, element);
+      }
     } else if (declared != null && path.startsWith(declared.getKey())) {
       if (!path.equals(declared.getKey()) || !declared.getValue().acceptsValue(value)) {
-        throw new CurieException(
-            ErrorCode.TYPE_MISMATCH,
-            "field %s must have the table's type %s"
-                .formatted(declared.getKey(), describeType(declared.getValue())));
+        throw createTypeError(declared.getKey(), declared.getValue());
       }
     } else if (value instanceof Value.ObjectValue object && containsTypedField(path)) {
       object.members().forEach((name, member) -> checkValue(getChild(path, name), member));
@@ -89,6 +91,13 @@ final class TypeChecker {
       Map<String, Value> members = new HashMap<>(object.members());
       members.replaceAll((name, member) -> replaceEmptyInputs(getChild(path, name), member));
       return new Value.ObjectValue(members);
+    }
+    if (value instanceof Value.ArrayValue array && containsTypedField(path)) {
+      // An element of a set cannot be null, so only the inputs of a repeating group are replaced.
+      return new Value.ArrayValue(
+          array.elements().stream()
+              .map(element -> element.isScalar() ? element : replaceEmptyInputs(path, element))
+              .toList());
     }
     return value.equals(Value.of(""))
             && !types.getOrDefault(path, FieldType.STRING).acceptsValue(value)
@@ -104,6 +113,12 @@ final class TypeChecker {
 
   private static FieldPath getChild(FieldPath path, String name) {
     return new FieldPath(Stream.concat(path.segments().stream(), Stream.of(name)).toList());
+  }
+
+  private static CurieException createTypeError(FieldPath path, FieldType type) {
+    return new CurieException(
+        ErrorCode.TYPE_MISMATCH,
+        "field %s must have the table's type %s".formatted(path, describeType(type)));
   }
 
   private static String describeType(FieldType type) {

@@ -1,0 +1,305 @@
+package io.curie.crdt;
+
+import static io.curie.protocol.Update.builder;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.curie.crdt.Mutation.Protection;
+import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.RecordContent;
+import io.curie.protocol.RecordImport;
+import io.curie.protocol.Update;
+import io.curie.protocol.Value;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** No message displaces or removes the value of one with a later event time. */
+final class EventTimeTest {
+  private static final FieldPath LAB = FieldPath.of("lab");
+  private static final FieldPath RESULT = FieldPath.parse("lab.result");
+  private static final Map<String, String> REPORT = Map.of("result", "positive", "code", "pcr");
+  private static final int MESSAGE_COUNT = 5;
+
+  /** The types of the values that a source writes to one field. */
+  enum Source {
+    PLAIN,
+    OBJECT,
+    SET,
+    COUNTER,
+    MIXED
+  }
+
+  /**
+   * @param check asserts that a displayed value has the message's effect; null for a removal
+   */
+  private record Message(
+      int day, Supplier<Update.Builder> update, @Nullable Consumer<@Nullable Value> check) {}
+
+  private final Replica siteA = new Replica(0);
+  private final Replica siteB = new Replica(1);
+
+  @ParameterizedTest
+  @EnumSource
+  void newestMessageIsDisplayedForAnyOrderRepetitionAndSite(Source source) {
+    Seeds.runEach(1500, seed -> deliverMessages(source, new Random(seed)));
+  }
+
+  private static void deliverMessages(Source source, Random random) {
+    FieldPath path = FieldPath.parse(random.nextBoolean() ? "lab" : "visit.lab");
+    Protection protection = random.nextInt(4) == 0 ? Protection.NONE : Protection.TYPES;
+    List<Message> deliveries = new ArrayList<>();
+    for (int day = 1; day <= MESSAGE_COUNT; day++) {
+      Message message = createMessage(source, path.toString(), day, random);
+      deliveries.addAll(Collections.nCopies(1 + random.nextInt(3), message));
+    }
+    Collections.shuffle(deliveries, random);
+
+    var sites = new Replica[] {new Replica(0), new Replica(1), new Replica(2)};
+    Message newest = null;
+    for (Message message : deliveries) {
+      Replica site = sites[random.nextInt(sites.length)];
+      if (random.nextInt(3) == 0) {
+        site.join(sites[random.nextInt(sites.length)]);
+      }
+      ErrorCode error = send(site, message.day, message.update.get(), protection);
+      if (error == null) {
+        newest = newest == null || message.day > newest.day ? message : newest;
+      } else if (source != Source.MIXED || error != ErrorCode.TYPE_MISMATCH) {
+        assertThat(error).isEqualTo(ErrorCode.PRECONDITION_FAILED);
+        assertThat(newest).isNotNull().matches(accepted -> accepted.day > message.day);
+      }
+      assertReadsAgree(site, path);
+    }
+
+    Replica.converge(sites);
+    for (Replica site : sites) {
+      assertThat(site.read()).isEqualTo(sites[0].read());
+      assertReadsAgree(site, path);
+      if (newest != null && newest.check != null) {
+        newest.check.accept(site.read().fields().get(path));
+      }
+    }
+    assertThat(copyByImport(sites[0]).readFields()).isEqualTo(sites[0].readFields());
+  }
+
+  private static Message createMessage(Source source, String path, int day, Random random) {
+    int choice = random.nextInt(8);
+    if (choice <= 1) {
+      return createAssignment(path, day, null, random);
+    }
+    if (choice == 2 && day < MESSAGE_COUNT) {
+      return new Message(day, () -> builder().unset(path), null);
+    }
+    String text = "v" + random.nextInt(2);
+    return switch (source) {
+      case MIXED -> createMessage(Source.values()[random.nextInt(4)], path, day, random);
+      case PLAIN -> createAssignment(path, day, text, random);
+      case OBJECT ->
+          choice == 3
+              ? new Message(
+                  day,
+                  () -> builder().set(path + ".result", text),
+                  value -> assertThat(value.asMap()).containsEntry("result", Value.of(text)))
+              : createAssignment(path, day, Map.of("result", text, "day", day), random);
+      case SET ->
+          choice == 3 && day < MESSAGE_COUNT
+              ? new Message(day, () -> builder().remove(path, text), null)
+              : new Message(
+                  day,
+                  () -> builder().add(path, text),
+                  value -> assertThat(value.asList()).contains(Value.of(text)));
+      case COUNTER -> {
+        // All repetitions of the older messages add up to less than this amount.
+        long amount = 1L << (4 * day);
+        yield new Message(
+            day,
+            () -> builder().increment(path, amount),
+            value -> assertThat(value.asLong()).isGreaterThanOrEqualTo(amount));
+      }
+    };
+  }
+
+  private static Message createAssignment(
+      String path, int day, @Nullable Object value, Random random) {
+    boolean isForm = random.nextInt(3) == 0;
+    return new Message(
+        day,
+        () ->
+            isForm
+                ? builder().form(Collections.singletonMap(path, value))
+                : builder().set(path, value),
+        displayed -> assertThat(displayed).isEqualTo(Value.from(value)));
+  }
+
+  /** Checks the index terms and the projection of the field and of its member against a read. */
+  private static void assertReadsAgree(Replica site, FieldPath field) {
+    if (!site.record.isPresent()) {
+      return;
+    }
+    for (FieldPath path : List.of(field, FieldPath.parse(field + ".result"))) {
+      Value value = site.read().fields().get(path);
+      assertThat(site.readProjection(List.of(path)).fields().get(path)).isEqualTo(value);
+      List<Value> expected =
+          switch (value) {
+            case null -> List.of();
+            case Value.ObjectValue _ -> List.of();
+            case Value.ArrayValue array -> array.elements();
+            default -> List.of(value);
+          };
+      assertThat(new IndexTerms(List.of(path)).listValues(site.record, 0, false, 10))
+          .containsExactlyElementsOf(expected.stream().map(TermCodec::encode).toList());
+    }
+  }
+
+  @Test
+  void retractionIsListedFirstAndCanBeKept() {
+    createRetractedConflict();
+    var values = siteA.read().conflicts().get(LAB);
+    assertThat(values)
+        .extracting(value -> value.value())
+        .containsExactly(Value.NULL, Value.from(REPORT));
+
+    siteA.save(builder().discard(LAB, List.of(values.get(1).id())), siteA.getContext());
+    siteB.save(builder().discard(LAB, List.of(values.get(0).id())), siteB.getContext());
+
+    assertThat(siteA.read().fields().get(LAB)).isEqualTo(Value.NULL);
+    assertThat(siteB.read().fields().get(LAB)).isEqualTo(Value.from(REPORT));
+  }
+
+  @Test
+  void editsAfterARetractionDoNotDisplayTheRetractedReport() {
+    createRetractedConflict();
+    Value expected = Value.from(Map.of("code", "culture"));
+
+    assertThatThrownBy(() -> siteA.save(builder().set("lab.code", "culture"), siteA.getContext()))
+        .isInstanceOfSatisfying(
+            CurieException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.TYPE_MISMATCH));
+    siteA.save(builder().form(Map.of("lab", Map.of("code", "culture"))), siteA.getContext());
+    assertThat(send(siteB, 9, builder().set("lab.code", "culture"))).isNull();
+
+    for (Replica site : List.of(siteA, siteB)) {
+      assertThat(site.read().fields().get(LAB)).isEqualTo(expected);
+      assertThat(site.read().conflicts()).isEmpty();
+    }
+  }
+
+  @Test
+  void retractionByAFormWithAContextLeavesItsTime() {
+    send(siteA, 3, builder().set("lab", REPORT));
+    siteA.save(
+        builder().form(Collections.singletonMap("lab", null)).eventTime(getTime(7)),
+        siteA.getContext());
+
+    assertThat(send(siteA, 5, builder().set("lab", REPORT)))
+        .isEqualTo(ErrorCode.PRECONDITION_FAILED);
+  }
+
+  @Test
+  void timedFormCreatesItsDeclaredSets() {
+    Map<String, ?> inputs = Map.of("lab.result", Map.of("codes", Set.of("pcr")));
+    send(siteB, 1, builder().set("lab", null));
+    for (Replica site : List.of(siteA, siteB)) {
+      assertThat(send(site, 2, builder().form(inputs))).isNull();
+      assertThat(send(site, 3, builder().add("lab.result.codes", "culture"))).isNull();
+    }
+  }
+
+  @Test
+  void untimedAddAndIncrementKeepTheEventTime() {
+    send(siteA, 7, builder().add("alerts", "isolation").increment("contacts", 2));
+    siteA.save(builder().add("alerts", "isolation").increment("contacts", 1), null);
+
+    for (String name : List.of("alerts", "contacts")) {
+      assertThat(send(siteA, 3, builder().unset(name))).isEqualTo(ErrorCode.PRECONDITION_FAILED);
+    }
+  }
+
+  @Test
+  void lateIncrementDoesNotChangeALaterAssignment() {
+    send(siteA, 1, builder().increment("contacts", 2));
+    send(siteA, 7, builder().set("contacts", 10));
+
+    assertThat(send(siteA, 3, builder().increment("contacts", 2)))
+        .isEqualTo(ErrorCode.PRECONDITION_FAILED);
+  }
+
+  @Test
+  void lateMessagesDoNotAccumulateEntries() {
+    IntStream.rangeClosed(1, 100)
+        .forEach(count -> send(siteA, 101 - count, builder().increment("n", 1).add("s", "x")));
+
+    assertThat(siteA.read().fields().get(FieldPath.of("n"))).isEqualTo(Value.of(100));
+    // The existence entry, and two each for the counter and the element.
+    assertThat(siteA.record.listStoredEntries()).hasSize(5);
+  }
+
+  @Test
+  void loggedWritesOfVersion4KeepTheirMeaning() {
+    siteA.rules = Mutation.Rules.VERSION_4;
+    siteB.rules = Mutation.Rules.VERSION_4;
+    send(siteA, 3, builder().set("lab", REPORT));
+    assertThat(send(siteA, 7, builder().set("lab", null))).isEqualTo(ErrorCode.TYPE_MISMATCH);
+    send(siteA, 7, builder().add("alerts", "isolation"));
+    assertThat(send(siteA, 3, builder().remove("alerts", "isolation"))).isNull();
+    send(siteB, 7, builder().set("lab", null));
+    Replica.converge(siteA, siteB);
+    assertThat(siteA.read().fields().get(RESULT)).isEqualTo(Value.of("positive"));
+    assertReadsAgree(siteA, LAB);
+
+    siteA.rules = null;
+    assertThat(send(siteA, 7, builder().set("lab", null))).isNull();
+    assertThat(siteA.read().fields().get(LAB)).isEqualTo(Value.NULL);
+  }
+
+  private void createRetractedConflict() {
+    send(siteA, 3, builder().set("lab", REPORT));
+    send(siteB, 7, builder().set("lab", null));
+    Replica.converge(siteA, siteB);
+  }
+
+  private static Replica copyByImport(Replica source) {
+    var copy = new Replica(3);
+    var row =
+        new RecordImport(
+            RecordImport.Mode.CREATE,
+            RecordContent.fromBody(source.record.render(null, List.of())));
+    var mutation = new Mutation.Import(row, Protection.TYPES, null);
+    copy.record
+        .evaluateAll(mutation, null, new Dot(copy.actor, 1), 10, 0, copy.sequences)
+        .forEach(copy::receive);
+    return copy;
+  }
+
+  private static @Nullable ErrorCode send(Replica site, int day, Update.Builder update) {
+    return send(site, day, update, Protection.TYPES);
+  }
+
+  /** Returns null if the site accepts the message. */
+  private static @Nullable ErrorCode send(
+      Replica site, int day, Update.Builder update, Protection protection) {
+    try {
+      site.write(Mutation.of(update.eventTime(getTime(day)).build(), protection), null);
+      return null;
+    } catch (CurieException e) {
+      return e.getCode();
+    }
+  }
+
+  private static Instant getTime(int day) {
+    return Instant.parse("2026-01-01T00:00:00Z").plusSeconds(day * 86_400L);
+  }
+}
