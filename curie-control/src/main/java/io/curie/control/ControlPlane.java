@@ -295,6 +295,9 @@ public final class ControlPlane implements EpochService {
       directory.setHints(announcement.leaderHints(), announcement.downMillisByNode());
       healthMonitor.recordAnnouncement(epoch.number(), announcement.health());
       applyWeights(announcement.reducedWeights());
+      if (announcement.siteMillis() != null) {
+        environment.siteClock().synchronize(announcement.siteMillis());
+      }
     }
     announcementDeadlineNanos =
         environment.clock().getMonotonicNanos() + ANNOUNCEMENT_TIMEOUT_NANOS;

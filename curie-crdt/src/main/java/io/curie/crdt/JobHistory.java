@@ -94,6 +94,7 @@ final class JobHistory {
   /** What all of the job's writes have observed. */
   private final VersionVector commonSequences;
 
+  private final boolean isDeletedWithoutEntry;
   private int remainingEntryCount;
 
   /**
@@ -121,6 +122,8 @@ final class JobHistory {
     for (Role role : Role.values()) {
       listSteps(role).forEach(this::addStep);
     }
+    isDeletedWithoutEntry =
+        !record.isPresent() && steps.stream().noneMatch(JobHistory::mayRemoveRecord);
     addRecreations();
     addUnexplainedEntries();
     findLostEntries();
@@ -172,9 +175,7 @@ final class JobHistory {
     Step step = change.step;
     return laterEdits.affectsSlot(change.slot, step.write)
         || precedesLoss(step, change.slot)
-        || (step.existence == null
-            ? !record.isPresent() && steps.stream().noneMatch(JobHistory::mayRemoveRecord)
-            : precedesLoss(step, step.existence));
+        || (step.existence == null ? isDeletedWithoutEntry : precedesLoss(step, step.existence));
   }
 
   private static boolean mayRemoveRecord(Step step) {

@@ -277,9 +277,18 @@ final class RevertPropertyTest {
       convergeAll();
       runSteps(/* hasForeignResets= */ true);
       if (isRejoined) {
-        converge(0, 1);
-        for (int count = random.nextInt(6); count > 0; count--) {
-          write(random.nextInt(SITE_COUNT), random.nextBoolean(), /* mayReset= */ true);
+        boolean hasEarlyReverts = random.nextBoolean();
+        if (hasEarlyReverts) {
+          convergeAll();
+        }
+        for (int count = random.nextInt(8); count > 0; count--) {
+          int site = random.nextInt(SITE_COUNT);
+          boolean isJob = random.nextBoolean();
+          if (hasEarlyReverts && random.nextInt(3) == 0) {
+            cluster.advanceRevert(site);
+          } else {
+            write(site, isJob, isJob || !hasEarlyReverts);
+          }
         }
         rejoinLastSite();
       } else {

@@ -4,6 +4,7 @@ import static io.curie.protocol.Update.builder;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.hash.Hashing;
 import io.curie.crdt.Mutation.Protection;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reverts that meet old contexts, conflicts, marks, imports, expiry and limits. */
 final class RevertScenarioTest {
@@ -274,6 +276,59 @@ final class RevertScenarioTest {
     assertThat(east.read().deletedConcurrently()).isFalse();
     assertThat(east.planRevert(JOB).mutation()).isNull();
     assertThat(west.getFields()).isNull();
+  }
+
+  @Test
+  void repetitionReplacesTheSubtractionsOfFormatVersion4() {
+    east.isVersion4 = true;
+    save(east, null, builder().increment("count", 5), null);
+    save(east, JOB, builder().increment("count", 10), null);
+    String writeId = east.listWrites().getFirst().getId();
+    var subtraction =
+        new RevertPlan.CounterEdit(
+            EntryKey.encodePath(FieldPath.of("count")),
+            new byte[] {-10},
+            Hashing.sha256().hashUnencodedChars(writeId).asLong() >>> 1);
+    save(east, JOB, builder().increment("count", 100), null);
+    long guard = RevertPlan.computeGuard(east.replica.record, List.of());
+    var plan =
+        new RevertPlan(List.of(), guard, false, false, List.of(), List.of(), List.of(subtraction));
+    east.write(JOB, new Mutation.Revert(plan.toBytes(), 1, null));
+    assertFields(east, Map.of("count", 105));
+    east.isVersion4 = false;
+
+    east.revert(JOB);
+
+    assertFields(east, Map.of("count", 5));
+    assertThat(east.replica.record.openReader().listCounterEntries()).hasSize(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "one part of a subtraction covers increments on both sides of the assignment's floor",
+      withExceptions = AssertionError.class)
+  void doesNotLowerAConcurrentAssignmentAmidManyIncrements() {
+    assignAmidManyIncrements();
+    assertFields(west, Map.of("count", 7));
+  }
+
+  @Test
+  void repetitionCorrectsAConcurrentAssignmentAmidManyIncrements() {
+    assignAmidManyIncrements();
+    west.revert(JOB);
+    assertFields(west, Map.of("count", 7));
+  }
+
+  private void assignAmidManyIncrements() {
+    save(east, null, builder().increment("count", 100), null);
+    save(east, JOB, builder().increment("count", 1), null);
+    east.converge(west);
+    save(west, null, builder().set("count", 7), west.replica.getContext());
+    for (int count = 0; count < 16; count++) {
+      save(east, JOB, builder().increment("count", 1), null);
+    }
+    east.revert(JOB);
+    east.converge(west);
   }
 
   private static void save(

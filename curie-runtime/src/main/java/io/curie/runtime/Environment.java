@@ -11,7 +11,20 @@ public record Environment(
     Scheduler scheduler,
     RandomGenerator random,
     Network network,
-    Worker worker) {
+    Worker worker,
+    SiteClock siteClock) {
+  public Environment(
+      Address address,
+      ClusterConfig cluster,
+      Tuning tuning,
+      Clock clock,
+      Scheduler scheduler,
+      RandomGenerator random,
+      Network network,
+      Worker worker) {
+    this(address, cluster, tuning, clock, scheduler, random, network, worker, new SiteClock(clock));
+  }
+
   /** Creates the environment of a host without a second thread. */
   public Environment(
       Address address,
@@ -33,6 +46,7 @@ public record Environment(
   }
 
   public Environment withNetwork(Network newNetwork) {
-    return new Environment(address, cluster, tuning, clock, scheduler, random, newNetwork, worker);
+    return new Environment(
+        address, cluster, tuning, clock, scheduler, random, newNetwork, worker, siteClock);
   }
 }

@@ -57,6 +57,7 @@ public final class Coordinator {
   private final NodeTracker nodes;
   private final WeightController weights;
   private final OutageDetector outages;
+  private final ClockSamples clocks;
   private final ReturnTracker returnTracker;
   private final HistoryExchange exchange;
   private final CatchUpPlanner catchUpPlanner;
@@ -101,6 +102,7 @@ public final class Coordinator {
     stalls = new StallDetector(environment.clock(), progress, links, inSyncSites);
     nodes = new NodeTracker(environment, services.directory());
     outages = new OutageDetector(environment, nodes, progress);
+    clocks = new ClockSamples(environment.clock());
     returnTracker = new ReturnTracker(environment, links);
     weights =
         new WeightController(
@@ -420,7 +422,8 @@ public final class Coordinator {
             weights.listReducedWeights(),
             listSites(this::mayStartStreams),
             listSites(SiteLink::hasDiverged),
-            catchUpPlanner.selectRelaySites());
+            catchUpPlanner.selectRelaySites(),
+            clocks.findSiteMillis(layout.nodes().size()));
     nodes.listShards(layout).forEach(shard -> environment.network().send(shard, announcement));
   }
 
@@ -442,6 +445,7 @@ public final class Coordinator {
       environment.network().send(source, new LayoutReply(0, layout));
     }
     isAnnouncementDue |= nodes.recordReport(source, report);
+    clocks.recordSample(source.node(), report.wallMillis());
     if (outages.recordReport(source, report)
         && !isEpochInFlight
         && !health.unavailablePartitions().isEmpty()) {

@@ -200,7 +200,8 @@ public final class CoordinatorClient {
               indexedEpoch,
               delayMicros,
               scrub,
-              host));
+              host,
+              Math.max(0, environment.clock().getWallMillis())));
       unsentProgress.clear();
     }
   }

@@ -33,6 +33,7 @@ public sealed interface CoordinatorMessage extends ControlMessage {
    * @param connectedSites the sites with which this one can merge, in both directions
    * @param divergedSites the sites that hold another branch of some rolled-back site
    * @param relaySites by site, the third site that relays its messages during a catch-up
+   * @param siteMillis the wall time on which most nodes agree, or null
    */
   @Tag(7)
   record Announcement(
@@ -47,7 +48,8 @@ public sealed interface CoordinatorMessage extends ControlMessage {
       List<ShardWeight> reducedWeights,
       List<@Signed Integer> connectedSites,
       List<@Signed Integer> divergedSites,
-      Map<Integer, Integer> relaySites)
+      Map<Integer, Integer> relaySites,
+      @Nullable Long siteMillis)
       implements CoordinatorMessage {}
 
   /**
@@ -80,7 +82,8 @@ public sealed interface CoordinatorMessage extends ControlMessage {
       long indexedEpoch,
       long delayMicros,
       ScrubStatus scrub,
-      HostStatus host)
+      HostStatus host,
+      long wallMillis)
       implements CoordinatorMessage {}
 
   /**

@@ -19,7 +19,9 @@ import io.curie.storage.StoreReader;
 import io.curie.storage.StoreTable;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -32,14 +34,25 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * partition 'h' 'd' int(day of expiry) int(actor) long(sequence) -> row key, job or null
  * partition 'h' 'j' string(job) row key                          -> nothing
+ * partition 'h' 'e' string(job) string(table)                    -> int(last day of expiry)
+ * partition 'h' 'f' int(that day) string(job) string(table)      -> nothing
  * </pre>
  */
 public record HistoryIndex(int partition) {
   /** Is later than the expiry of any row. */
   static final int NO_DAY = Integer.MAX_VALUE;
 
+  /** For how long after its expiry a write keeps the reverts of its job from reporting success. */
+  private static final int EXPIRED_JOB_DAYS = 366;
+
   private static final int MAX_READ_ITEM_COUNT = 1024;
   private static final int MAX_READ_BYTES = 256 << 10;
+
+  private record ExpiredJob(String job, String historyTable) {
+    byte[] encode(ByteWriter key) {
+      return key.writeString(job).writeString(historyTable).toByteArray();
+    }
+  }
 
   /** A position in the rows of one actor, which is the same in all sites. */
   @Encoded
@@ -77,6 +90,7 @@ public record HistoryIndex(int partition) {
   int removeExpired(Store store, int day, int limit, Consumer<RecordKey> onRemoved) {
     byte[] prefix = startKey('d').toByteArray();
     byte[] removedEnd = prefix;
+    Map<ExpiredJob, Integer> expiredJobs = new LinkedHashMap<>();
     int firstDay = NO_DAY;
     try (StoreCursor cursor = store.openPrefixCursor(StoreTable.STREAMS, prefix)) {
       for (int count = 0; firstDay == NO_DAY && cursor.next(); count++) {
@@ -87,7 +101,9 @@ public record HistoryIndex(int partition) {
           var value = new ByteReader(cursor.getValue());
           RecordKey rowKey = RecordKey.decode(value);
           if (value.readBoolean()) {
-            store.delete(StoreTable.STREAMS, encodeJobKey(value.readString(), rowKey));
+            String job = value.readString();
+            store.delete(StoreTable.STREAMS, encodeJobKey(job, rowKey));
+            expiredJobs.put(new ExpiredJob(job, rowKey.getTable()), rowDay);
           }
           onRemoved.accept(rowKey);
           removedEnd = StoreKeys.getSuccessor(cursor.getKey());
@@ -96,7 +112,38 @@ public record HistoryIndex(int partition) {
     }
     store.deleteRange(StoreTable.STREAMS, prefix, removedEnd);
     store.readAhead(StoreTable.STREAMS, removedEnd);
+    expiredJobs.forEach((job, lastDay) -> addExpiredJob(store, job, lastDay));
+    removeExpiredJobs(store, day - EXPIRED_JOB_DAYS, limit);
     return firstDay;
+  }
+
+  private void addExpiredJob(Store store, ExpiredJob job, int day) {
+    byte[] value = new ByteWriter().writeInt(day).toByteArray();
+    store.put(StoreTable.STREAMS, job.encode(startKey('e')), value);
+    store.put(StoreTable.STREAMS, job.encode(startKey('f').writeInt(day)), new byte[0]);
+  }
+
+  private void removeExpiredJobs(Store store, int beforeDay, int limit) {
+    byte[] from = startKey('f').toByteArray();
+    byte[] end = startKey('f').writeInt(Math.max(0, beforeDay)).toByteArray();
+    try (StoreCursor cursor = store.openCursor(StoreTable.STREAMS, from, end, false)) {
+      for (int count = 0; count < limit && cursor.next(); count++) {
+        ByteReader key = readDotKey(cursor);
+        int day = key.readInt();
+        byte[] jobKey = new ExpiredJob(key.readString(), key.readString()).encode(startKey('e'));
+        byte[] lastDay = store.get(StoreTable.STREAMS, jobKey);
+        if (lastDay != null && new ByteReader(lastDay).readInt() <= day) {
+          store.delete(StoreTable.STREAMS, jobKey);
+        }
+        store.delete(StoreTable.STREAMS, cursor.getKey());
+      }
+    }
+  }
+
+  /** Returns whether the row of a write of {@code job} to {@code table} has lately expired. */
+  public boolean hasExpiredWrite(StoreReader reader, String table, String job) {
+    byte[] key = new ExpiredJob(job, HistoryRows.getTable(table)).encode(startKey('e'));
+    return reader.get(StoreTable.STREAMS, key) != null;
   }
 
   /** Reads the next items of {@code gap}, with one seek for each day on which rows expire. */

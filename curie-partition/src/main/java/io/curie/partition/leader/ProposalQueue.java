@@ -42,7 +42,7 @@ final class ProposalQueue {
       EpochGrant grant,
       RestartDetector restartDetector,
       Runnable advanceProposer) {
-    clock = services.environment().clock();
+    clock = services.environment().siteClock();
     epochs = services.epochs();
     this.group = group;
     this.grant = grant;

@@ -80,7 +80,7 @@ public final class SiteVerification {
     tables.forEach(table -> Limits.checkName("element of tables", table));
     int firstHistoryDay =
         HistoryIndex.getDay(
-            siteClient.environment().clock().getWallMillis() + EXPIRY_MARGIN.toMillis());
+            siteClient.environment().siteClock().getWallMillis() + EXPIRY_MARGIN.toMillis());
     siteClient.broadcast(
         shard ->
             new ReplicaRequest.VerifyShard(

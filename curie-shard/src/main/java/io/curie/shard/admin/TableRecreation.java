@@ -11,9 +11,9 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * Creates a dropped table again. Its old indexes and options are deleted, unless a site that is cut
- * off may still be using them. Those deletions have the contexts of reads from while the table was
- * dropped, so they cannot undo what followed another client's recreation.
+ * Creates a dropped table again. Its old indexes and options are deleted, and its history hidden,
+ * unless a site that is cut off may still be using them. Those deletions have the contexts of reads
+ * from while the table was dropped, so they cannot undo what followed another client's recreation.
  *
  * @param isDefault whether {@code table} must not replace a concurrent request's setting
  */
@@ -59,6 +59,11 @@ record TableRecreation(
                 ? CatalogChange.delete(key).withContext(contexts.get(key))
                 : CatalogChange.putFallback(key, Catalog.toDefinition(index.fields())));
       }
+    }
+    // It precedes the removal of the history's option, so that a repeated request still sees that.
+    if (isUnused && contexts.containsKey(Catalog.getHistoryKey(table.name()))) {
+      String key = Catalog.getGenerationKey(table.name(), catalog.getGeneration(table.name()) + 1);
+      changes.add(CatalogChange.put(key, Value.from(List.of())));
     }
     for (String key : catalog.listOptionKeys(table.name())) {
       if (isUnused && contexts.containsKey(key)) {

@@ -32,6 +32,7 @@ import org.slf4j.LoggerFactory;
  * table/NAME        [requiresContext]
  * types/TABLE       [[field, ...], [type, ...]]
  * history/TABLE     [days]
+ * generation/TABLE/N []
  * copy/TABLE/SOURCE []
  * drop/TABLE        [], or {@link #RECREATED}
  * index/TABLE/NAME  [field, ...]
@@ -40,11 +41,19 @@ import org.slf4j.LoggerFactory;
  * <p>{@link ServingIndexes} and {@link Credentials} describe the other records.
  */
 public final class Catalog {
-  /** A table's definition. */
+  /**
+   * A table's definition.
+   *
+   * @param generation counts the dropped tables of this name, whose history it does not inherit
+   */
   public record Table(
-      String name, boolean requiresContext, Map<FieldPath, FieldType> fieldTypes, int historyDays) {
+      String name,
+      boolean requiresContext,
+      Map<FieldPath, FieldType> fieldTypes,
+      int historyDays,
+      int generation) {
     public Table(String name, boolean requiresContext) {
-      this(name, requiresContext, Map.of(), 0);
+      this(name, requiresContext, Map.of(), 0, 0);
     }
 
     public CurieException createHistoryError() {
@@ -74,6 +83,7 @@ public final class Catalog {
   private final Map<String, Map<String, IndexDefinition>> indexesByTable = new HashMap<>();
   private final List<IndexDefinition> indexes = new ArrayList<>();
   private final Map<String, Integer> historyDaysByTable = new HashMap<>();
+  private final Map<String, Integer> generationsByTable = new HashMap<>();
   private final SetMultimap<String, String> sourcesByCopy = TreeMultimap.create();
   private final List<String> droppedTables = new ArrayList<>();
   private final ServingIndexes servingIndexes = new ServingIndexes();
@@ -116,7 +126,8 @@ public final class Catalog {
   private void addDefinition(String recordKey, List<Value> items) {
     String[] key = recordKey.split("/", -1);
     switch (key[0]) {
-      // In key order, a table follows its history and precedes its types.
+      // In key order, a table follows its generation and history, and precedes its types.
+      case "generation" -> generationsByTable.merge(key[1], Integer.valueOf(key[2]), Math::max);
       case "history" -> historyDaysByTable.put(key[1], Math.toIntExact(items.getFirst().asLong()));
       case "table" ->
           tables.put(
@@ -125,12 +136,18 @@ public final class Catalog {
                   key[1],
                   items.getFirst().asBoolean(),
                   Map.of(),
-                  historyDaysByTable.getOrDefault(key[1], 0)));
+                  historyDaysByTable.getOrDefault(key[1], 0),
+                  getGeneration(key[1])));
       case "types" ->
           tables.computeIfPresent(
               key[1],
               (name, table) ->
-                  new Table(name, table.requiresContext(), parseTypes(items), table.historyDays()));
+                  new Table(
+                      name,
+                      table.requiresContext(),
+                      parseTypes(items),
+                      table.historyDays(),
+                      table.generation()));
       case "drop" -> {
         if (items.isEmpty()) {
           droppedTables.add(key[1]);
@@ -176,6 +193,11 @@ public final class Catalog {
       throw new CurieException(ErrorCode.UNKNOWN_TABLE, "table " + name + " is not declared");
     }
     return table;
+  }
+
+  /** Returns {@link Table#generation}, also of a dropped table. */
+  public int getGeneration(String table) {
+    return generationsByTable.getOrDefault(table, 0);
   }
 
   /** Returns the tables that are hidden while they are empty. Their indexes stay defined. */
@@ -257,6 +279,10 @@ public final class Catalog {
 
   public static String getHistoryKey(String table) {
     return "history/" + table;
+  }
+
+  public static String getGenerationKey(String table, int generation) {
+    return "generation/" + table + "/" + generation;
   }
 
   public static String getCopyKey(String table, String source) {

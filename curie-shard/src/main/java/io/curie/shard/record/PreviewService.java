@@ -41,7 +41,7 @@ record PreviewService(SiteClient siteClient, WriteCommandFactory commandFactory)
             .mapToObj(index -> createRow(table, request.imports().get(index), sizes.get(index)))
             .toList();
     int actor = commandFactory.directory().getLayout().actor();
-    long timestampMillis = siteClient.environment().clock().getWallMillis();
+    long timestampMillis = siteClient.environment().siteClock().getWallMillis();
     Reservation reservation = siteClient.replies().createBoundedReservation();
     Consumer<Response> onResponse = reservation.releaseBefore(callback);
     Scatter.start(
