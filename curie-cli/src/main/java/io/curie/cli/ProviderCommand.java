@@ -2,12 +2,11 @@ package io.curie.cli;
 
 import io.curie.cli.api.ClusterFile;
 import io.curie.client.TrustedCertificates;
+import io.curie.server.ClusterInitializer;
 import io.curie.server.NodeConfig;
-import io.curie.server.PrivateFiles;
 import io.curie.server.oidc.ProviderSettings;
 import java.io.IOException;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -76,14 +75,11 @@ final class ProviderCommand extends DirectoryCommand {
     }
   }
 
-  /** Keeps the directory of {@code configFile} self-contained. */
   private @Nullable Path copyAuthority(Path configFile) throws IOException {
     if (caFile == null) {
       return null;
     }
     var _ = TrustedCertificates.read(caFile);
-    Path copy = configFile.resolveSibling("provider-ca.pem");
-    PrivateFiles.write(copy, Files.readString(caFile));
-    return copy;
+    return ClusterInitializer.copyProviderCertificate(caFile, configFile);
   }
 }

@@ -2,6 +2,7 @@ package io.curie.server;
 
 import io.curie.runtime.ClusterConfig;
 import io.curie.server.net.Endpoint;
+import io.curie.server.oidc.ProviderSettings;
 import io.curie.shard.catalog.Credential;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
@@ -208,9 +209,24 @@ public final class ClusterInitializer {
     if (authority != null) {
       config = config.withTls(issueCertificate(authority, config, file, List.of()));
     }
+    ProviderSettings provider = template.oidc();
+    if (provider != null && provider.caCertificate() != null) {
+      config =
+          config.withOidc(
+              provider.withCertificate(copyProviderCertificate(provider.caCertificate(), file)));
+    }
     config.write(file);
     // Reading the file back validates the caller's names, endpoints and counts.
     return new NodeFile(file, NodeConfig.read(file));
+  }
+
+  /** Keeps the directory of {@code configFile} self-contained, and returns the copy. */
+  public static Path copyProviderCertificate(Path certificate, Path configFile) throws IOException {
+    Path copy =
+        PrivateFiles.createDirectories(PrivateFiles.getDirectory(configFile))
+            .resolve("provider-ca.pem");
+    PrivateFiles.write(copy, Files.readString(certificate));
+    return copy;
   }
 
   private static NodeConfig.Tls issueCertificate(

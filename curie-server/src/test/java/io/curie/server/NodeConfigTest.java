@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.curie.runtime.ClusterConfig;
+import io.curie.server.oidc.ProviderSettings;
 import io.curie.shard.catalog.Credential;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -159,6 +161,31 @@ final class NodeConfigTest {
     assertThat(added.tls().caCertificate()).hasSameTextualContentAs(result.caCertificate());
     assertThatThrownBy(() -> ClusterInitializer.initialize(directory, sites, 4, 1, true))
         .isInstanceOf(FileAlreadyExistsException.class);
+  }
+
+  @Test
+  void addedNodeHasItsOwnCopyOfTheProvidersCertificate() throws IOException {
+    ClusterInitializer.Result result =
+        ClusterInitializer.initialize(directory, TestSupport.createSites(1, 1), 4, 1, true);
+    var provider =
+        new ProviderSettings(
+            URI.create("https://provider.invalid"),
+            "curie",
+            "sub",
+            "groups",
+            result.caCertificate());
+    NodeConfig template = result.nodes().getFirst().config().withOidc(provider);
+
+    ClusterInitializer.NodeFile added =
+        ClusterInitializer.addNode(
+            directory,
+            template,
+            0,
+            new ClusterConfig.Node(1, "zone1", "127.0.0.1:5", "127.0.0.1:6"));
+
+    assertThat(added.file().resolveSibling("provider-ca.pem"))
+        .hasSameTextualContentAs(result.caCertificate());
+    assertThat(added.file()).content().doesNotContain(directory.toString());
   }
 
   @Test

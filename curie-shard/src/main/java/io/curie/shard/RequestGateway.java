@@ -87,7 +87,8 @@ final class RequestGateway {
                 operation, restriction, siteClient.environment().cluster().partitionCount()),
             clock.getMonotonicNanos(),
             callback,
-            admittedResponder);
+            admittedResponder,
+            /* refusal= */ null);
     Failure refusal = AccessPolicy.findRefusal(restriction, operation);
     if (refusal != null) {
       callback.accept(refusal);
@@ -208,7 +209,7 @@ final class RequestGateway {
     try {
       required = versions.stream().map(tokens::verifyVersion).toList();
     } catch (CurieException e) {
-      origin.accept(Failure.of(e));
+      refuseUnlessRepeated(operation, origin, e);
       return;
     }
     versionWaiter.awaitVersions(
@@ -220,6 +221,27 @@ final class RequestGateway {
               origin.withResponder((_, response) -> origin.accept(raiser.raiseVersions(response))));
         },
         origin);
+  }
+
+  /** An earlier attempt may have been applied before a rotation made its versions invalid. */
+  private void refuseUnlessRepeated(
+      Request operation, ClientRequest origin, CurieException refusal) {
+    Failure failure = Failure.of(refusal);
+    if (!(operation.unwrap() instanceof Request.Write write) || write.idempotencyKey() == null) {
+      origin.accept(failure);
+      return;
+    }
+    startOperation(
+        operation,
+        origin
+            .withRefusal(refusal)
+            .withResponder(
+                (_, response) ->
+                    origin.accept(
+                        response instanceof Response.BulkResults bulk
+                                && bulk.results().stream().allMatch(failure::equals)
+                            ? failure
+                            : response)));
   }
 
   /** Starts a request whose waits have ended. Any of them may have brought a revocation. */

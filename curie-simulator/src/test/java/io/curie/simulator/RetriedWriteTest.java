@@ -65,6 +65,27 @@ final class RetriedWriteTest {
   }
 
   @Test
+  void retryWhoseVersionIsNoLongerAcceptedGetsTheFirstResult() {
+    List<byte[]> invalid = List.of(new byte[40]);
+    Request single = createIncrement("a", IdempotencyKey.of("single"));
+    for (Request write : List.of(single, createBulk("bc"))) {
+      script.call(0, write);
+
+      Response retry = script.call(0, new Request.After(invalid, write));
+
+      assertThat(retry instanceof Response.BulkResults bulk ? bulk.results() : List.of(retry))
+          .allMatch(Response.Written.class::isInstance);
+    }
+    Request firstAttempt =
+        new Request.Bulk(TABLE, List.of(createIncrement("d", null)), IdempotencyKey.of("new"));
+    assertThat(script.call(0, new Request.After(invalid, firstAttempt)))
+        .isInstanceOfSatisfying(
+            Response.Failure.class,
+            failure -> assertThat(failure.code()).isEqualTo(ErrorCode.INVALID_REQUEST));
+    assertThat(script.awaitTotalCount()).isEqualTo(3);
+  }
+
+  @Test
   void leaderDropsForwardedWritesThatArriveLate() {
     List<Request> writes = createIncrements(100);
     SimulatedNode gateway = script.cluster.getNodes(0).get(2);

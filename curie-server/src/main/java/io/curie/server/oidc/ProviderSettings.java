@@ -24,6 +24,10 @@ public record ProviderSettings(
   public static final String DEFAULT_USER_CLAIM = "sub";
   public static final String DEFAULT_GROUPS_CLAIM = "groups";
 
+  public ProviderSettings withCertificate(Path newCertificate) {
+    return new ProviderSettings(issuer, audience, userClaim, groupsClaim, newCertificate);
+  }
+
   /**
    * Parses a URL of the provider.
    *

@@ -14,6 +14,7 @@ import io.curie.protocol.Response.Failure;
 import io.curie.shard.catalog.Catalog;
 import io.curie.shard.catalog.cache.CatalogCache;
 import io.curie.shard.rpc.ClientCallback;
+import io.curie.shard.rpc.ClientRequest;
 import io.curie.shard.rpc.Scatter;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -47,6 +48,9 @@ final class WriteGuard {
 
   /** Returns {@code mutation} with its token's restriction and its table's history, if any. */
   Mutation restrictMutation(Mutation mutation) {
+    if (callback instanceof ClientRequest origin && origin.refusal() != null) {
+      return new Mutation.Refuse(origin.refusal());
+    }
     if (mutation instanceof Mutation.Refuse) {
       return mutation;
     }

@@ -1,11 +1,13 @@
 package io.curie.shard.rpc;
 
+import io.curie.protocol.CurieException;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.SnapshotRequest;
 import io.curie.shard.overload.RequestSize;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A client's request at its gateway, from its arrival to its response. It is also the request's
@@ -13,13 +15,15 @@ import java.util.function.Consumer;
  *
  * @param size that of the {@linkplain Request#unwrap unwrapped} request
  * @param responder frees what the request holds, and passes the response to {@code callback}
+ * @param refusal if not null, the result of each write that no earlier attempt has applied
  */
 public record ClientRequest(
     Request request,
     RequestSize size,
     long startNanos,
     Consumer<Response> callback,
-    BiConsumer<ClientRequest, Response> responder)
+    BiConsumer<ClientRequest, Response> responder,
+    @Nullable CurieException refusal)
     implements Consumer<Response> {
   /** Returns the time after which the request must not start. */
   public long getDeadlineNanos() {
@@ -32,7 +36,11 @@ public record ClientRequest(
   }
 
   public ClientRequest withResponder(BiConsumer<ClientRequest, Response> newResponder) {
-    return new ClientRequest(request, size, startNanos, callback, newResponder);
+    return new ClientRequest(request, size, startNanos, callback, newResponder, refusal);
+  }
+
+  public ClientRequest withRefusal(CurieException newRefusal) {
+    return new ClientRequest(request, size, startNanos, callback, responder, newRefusal);
   }
 
   @Override
