@@ -17,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -396,6 +397,12 @@ public final class CrdtRecord {
    *     all that the actor wrote before it applied the floor
    */
   public CrdtRecord pruneFloors(BiPredicate<Integer, Dot> isSeenByOwner) {
+    return pruneFloors(isSeenByOwner, _ -> true);
+  }
+
+  /** As above, but keeps the floors of the runs whose first dot fails {@code isRunPrunable}. */
+  public CrdtRecord pruneFloors(
+      BiPredicate<Integer, Dot> isSeenByOwner, Predicate<Dot> isRunPrunable) {
     if (!hasOrphanFloors()) {
       return this;
     }
@@ -408,6 +415,7 @@ public final class CrdtRecord {
                 floor.isTombstone()
                     ? !needsTombstones && isSeenByOwner.test(ALL_OWNERS, floor.getDot())
                     : !ConditionalFloors.isEffective(floor, before)
+                        && isRunPrunable.test(Counters.getRun(floor))
                         && isSeenByOwner.test(Counters.getRunOwner(floor), floor.getDot()));
     return isUnchanged(before, after) ? this : create(getFrontier(), after, 0);
   }

@@ -2,13 +2,16 @@ package io.curie.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.protocol.RecordBody;
 import io.curie.protocol.Response;
+import io.curie.protocol.Update;
 import io.curie.shard.rpc.RequestMessage;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Both histories of site 2 commit a batch that ran in its image. A rejoin must keep one commit. */
 final class RolledBackBatchTest extends RejoinTestBase {
@@ -59,6 +62,74 @@ final class RolledBackBatchTest extends RejoinTestBase {
 
     sites.awaitConvergence();
     assertThat(script.readCounts(0)).containsOnly(4L);
+  }
+
+  /** Each key has a register, a set and a counter of the batch. */
+  @ParameterizedTest
+  @EnumSource
+  void removalsAfterTheRepetitionApplyToTheOriginal(Sources sources) {
+    runBatch(2);
+    sites.awaitQuiescence();
+    sites.isolate(0);
+    Update.Builder update =
+        Update.builder().set("status", "batch").add("tags", "batch").increment("count", 1);
+    SimulatedNode home = script.getLeader(2, script.keys.getFirst());
+    home.submit(
+        BatchScript.createBatch(
+            null, script.keys.stream().map(key -> BatchScript.createUpdate(key, update)).toList()),
+        _ -> {});
+    script.runUntilPartlyCommitted(2, home.getId());
+    var image = cluster.copySite(2);
+    sites.runSeconds(5);
+    cluster.restoreSite(2, image);
+    sites.heal();
+    sites.isolate(1);
+    if (sources != Sources.REPETITION_IN_CLUSTER) {
+      sites.isolate(0);
+    }
+    assertThat(cluster.startNodes()).isTrue();
+    sites.runSeconds(3);
+    sites.delete(2, script.keys.get(0));
+    sites.delete(2, script.keys.get(1));
+    sites.update(2, script.keys.get(2), Update.builder().set("status", "later").unset("count"));
+    sites.update(2, script.keys.get(3), Update.builder().remove("tags", "batch"));
+    sites.runSeconds(5);
+    Map<String, RecordBody> expected = sites.scan(2);
+    Map<Integer, Backups.Salvage> salvages =
+        Map.of(1, backups.createSalvage(1), 2, backups.createSalvage(2));
+    rebuildSites(1, 2);
+
+    for (int site :
+        sources == Sources.BOTH_SALVAGED_ORIGINAL_FIRST ? List.of(1, 2, 1) : List.of(2, 1, 2)) {
+      backups.rejoin(site, salvages.get(site));
+    }
+
+    assertThat(expected).hasSize(2);
+    assertThat(sites.awaitConvergence()).isEqualTo(expected);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the original's total includes the batch's increment, and cannot be divided",
+      withExceptions = AssertionError.class)
+  void removedCounterWithLaterIncrementsLosesTheBatch() {
+    SimulatedNode home = script.getLeader(2, script.keys.getFirst());
+    home.submit(script.createIncrements(null), _ -> {});
+    script.runUntilPartlyCommitted(2, home.getId());
+    var image = cluster.copySite(2);
+    sites.runSeconds(5);
+    script.keys.forEach(key -> increment(2, key, 10));
+    sites.runSeconds(5);
+    cluster.restoreSite(2, image);
+    sites.isolate(2);
+    assertThat(cluster.startNodes()).isTrue();
+    sites.runSeconds(3);
+    script.keys.forEach(key -> sites.update(2, key, Update.builder().unset("count")));
+
+    salvageAndRejoin(2);
+
+    sites.awaitConvergence();
+    assertThat(script.readCounts(0)).containsOnly(10L);
   }
 
   /** The restored site must not commit what the original history has aborted and reported so. */

@@ -2,18 +2,25 @@ package io.curie.partition.leader;
 
 import io.curie.crdt.Actor;
 import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.Dot;
 import io.curie.crdt.PrunedFloor;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.multiraft.Group;
 import io.curie.multiraft.ProposalListener;
 import io.curie.partition.state.ApplyResult;
+import io.curie.partition.state.BatchCommand;
+import io.curie.partition.state.BatchIntent;
 import io.curie.partition.state.Command;
 import io.curie.partition.state.FloorArchive;
 import io.curie.partition.state.PartitionView;
+import io.curie.partition.state.WriteCommand;
+import io.curie.partition.stream.DeltaRun;
 import io.curie.partition.stream.PeerLink;
+import io.curie.partition.stream.StreamEntry;
 import io.curie.partition.stream.StreamExchange;
 import io.curie.partition.stream.StreamMessage.Status;
+import io.curie.protocol.ByteReader;
 import io.curie.records.RecordStore;
 import io.curie.runtime.work.WorkClass;
 import io.curie.runtime.work.WorkScheduler;
@@ -21,11 +28,14 @@ import io.curie.storage.NonBlockingReader;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +47,8 @@ import org.jspecify.annotations.Nullable;
  * applied here, no such increment is left for the floors that the report covers. A closed owner has
  * increments left only in a salvage, for which the {@link FloorArchive} keeps the amounts. The
  * tombstone of a delete is a floor that waits for all sites in the same way. The other floors of a
- * deleted record wait with it, so that one write removes the whole row.
+ * deleted record wait with it, so that one write removes the whole row. That applies to one write's
+ * floors only, because a key that is created and deleted repeatedly would otherwise grow.
  */
 final class FloorPruner implements ProposalListener<Optional<ApplyResult>> {
   /** Examining or pruning this many records takes about one slice. */
@@ -49,6 +60,18 @@ final class FloorPruner implements ProposalListener<Optional<ApplyResult>> {
    */
   private static final int POLLS_PER_PASS = 5;
 
+  /** During a long pass, one in this many writes has its key examined out of turn. */
+  private static final int WRITES_PER_SAMPLE = 64;
+
+  /** What an owner has applied, and its {@link StreamExchange#getMinPrunableRun}. */
+  private record Report(VersionVector sequences, long minRunSequence) {
+    static final Report NONE = new Report(VersionVector.EMPTY, 0);
+
+    VersionVector getSequencesForAllRuns() {
+      return minRunSequence == 0 ? sequences : VersionVector.EMPTY;
+    }
+  }
+
   private final WorkScheduler work;
   private final RecordStore records;
   private final NonBlockingReader reader;
@@ -58,9 +81,12 @@ final class FloorPruner implements ProposalListener<Optional<ApplyResult>> {
   private final FloorArchive archive;
 
   /** Per owner, the oldest report whose own deltas are not all applied yet. */
-  private final Map<Integer, VersionVector> pendingReports = new TreeMap<>();
+  private final Map<Integer, Report> pendingReports = new TreeMap<>();
 
-  private final Map<Integer, VersionVector> usableReports = new TreeMap<>();
+  private final Map<Integer, Report> usableReports = new TreeMap<>();
+  private final Set<RecordKey> sampledKeys = new LinkedHashSet<>();
+  private final SplittableRandom sampler;
+  private VersionVector passStartSequences = VersionVector.EMPTY;
   private @Nullable RecordKey lastKey;
   private int remainingPollCount;
 
@@ -77,6 +103,7 @@ final class FloorPruner implements ProposalListener<Optional<ApplyResult>> {
     reader = new NonBlockingReader(records.getStore());
     this.group = group;
     partition = group.getId();
+    sampler = new SplittableRandom(partition);
     this.state = state;
     this.archive = archive;
   }
@@ -88,6 +115,28 @@ final class FloorPruner implements ProposalListener<Optional<ApplyResult>> {
     remainingPollCount = Math.max(0, remainingPollCount - 1);
     if (lastKey != null || remainingPollCount == 0) {
       startStep();
+    }
+  }
+
+  /** A pass over many tombstones reaches a key too rarely if its writes keep adding floors. */
+  void sampleKeys(Command command) {
+    if (lastKey == null) {
+      return;
+    }
+    switch (command) {
+      case Command.Write(WriteCommand write, _) -> sampleKey(write::key);
+      case Command.Batch(BatchCommand.Prepare(BatchIntent intent)) ->
+          intent.listKeys().forEach(key -> sampleKey(() -> key));
+      case Command.StageDeltas(DeltaRun run, _) ->
+          run.entries()
+              .forEach(entry -> sampleKey(() -> StreamEntry.readKey(new ByteReader(entry))));
+      default -> {}
+    }
+  }
+
+  private void sampleKey(Supplier<RecordKey> key) {
+    if (sampledKeys.size() < STEP_KEY_COUNT && sampler.nextInt(WRITES_PER_SAMPLE) == 0) {
+      sampledKeys.add(key.get());
     }
   }
 
@@ -106,14 +155,22 @@ final class FloorPruner implements ProposalListener<Optional<ApplyResult>> {
     if (keys == null) {
       return;
     }
+    if (lastKey == null) {
+      passStartSequences = state.getDeltas().getAppliedSequences();
+    }
     lastKey = keys.size() < STEP_KEY_COUNT ? null : keys.getLast();
     if (keys.isEmpty()) {
 
       pendingCount--;
     } else {
       remainingPollCount = POLLS_PER_PASS;
+      sampledKeys.addAll(keys);
+      List<RecordKey> examinedKeys = List.copyOf(sampledKeys);
+      sampledKeys.clear();
       records.prefetch(
-          partition, keys, () -> work.submit(WorkClass.CLEANUP, () -> proposePruning(keys)));
+          partition,
+          examinedKeys,
+          () -> work.submit(WorkClass.CLEANUP, () -> proposePruning(examinedKeys)));
     }
   }
 
@@ -142,14 +199,22 @@ final class FloorPruner implements ProposalListener<Optional<ApplyResult>> {
     }
     List<Command.PruneFloors> commands = new ArrayList<>();
     Map<Integer, List<RecordKey>> keysByOwner = new TreeMap<>();
+    int newRecordCount = 0;
     for (RecordKey key : keys) {
-      for (int owner : listPrunableOwners(records.get(partition, key))) {
+      CrdtRecord record = records.get(partition, key);
+      newRecordCount += passStartSequences.covers(record.getFrontier()) ? 0 : 1;
+      for (int owner : listPrunableOwners(record)) {
         keysByOwner.computeIfAbsent(owner, _ -> new ArrayList<>()).add(key);
       }
     }
     keysByOwner.forEach(
         (owner, prunable) ->
-            commands.add(new Command.PruneFloors(owner, getReport(owner), prunable)));
+            commands.add(
+                new Command.PruneFloors(
+                    owner,
+                    getReport(owner).sequences(),
+                    getReport(owner).minRunSequence(),
+                    prunable)));
 
     for (Command.PruneFloors command : commands) {
       if (state.getClosedActors().contains(command.owner())) {
@@ -157,6 +222,10 @@ final class FloorPruner implements ProposalListener<Optional<ApplyResult>> {
       } else {
         propose(command);
       }
+    }
+    // Deletes in key order could otherwise extend the list faster than the polls pass it.
+    if (commands.isEmpty() && lastKey != null && 2 * newRecordCount >= keys.size()) {
+      startStep();
     }
   }
 
@@ -170,16 +239,19 @@ final class FloorPruner implements ProposalListener<Optional<ApplyResult>> {
 
   private Set<Integer> listPrunableOwners(CrdtRecord record) {
     Set<Integer> owners = new HashSet<>();
+    Set<Dot> dots = new HashSet<>();
     CrdtRecord pruned =
         record.pruneFloors(
             (owner, floor) -> {
-              boolean isSeen = floor.isCoveredBy(getReport(owner));
+              boolean isSeen = floor.isCoveredBy(getReport(owner).sequences());
               if (isSeen) {
                 owners.add(owner);
+                dots.add(floor);
               }
               return isSeen;
-            });
-    if (!pruned.isPresent() && pruned.hasTombstone()) {
+            },
+            run -> run.sequence() >= getReport(run.actor()).minRunSequence());
+    if (!pruned.isPresent() && pruned.hasTombstone() && dots.size() <= 1) {
       owners.retainAll(state.getClosedActors());
     } else if (pruned.isEmpty()
         && owners.contains(CrdtRecord.ALL_OWNERS)
@@ -189,38 +261,34 @@ final class FloorPruner implements ProposalListener<Optional<ApplyResult>> {
     return owners;
   }
 
-  private VersionVector getReport(int owner) {
+  private Report getReport(int owner) {
     return usableReports.getOrDefault(
-        owner == Command.PruneFloors.ANY_OWNER ? CrdtRecord.ALL_OWNERS : owner,
-        VersionVector.EMPTY);
+        owner == Command.PruneFloors.ANY_OWNER ? CrdtRecord.ALL_OWNERS : owner, Report.NONE);
   }
 
   private void updateReports(int localActor, StreamExchange streams) {
     VersionVector applied = state.getDeltas().getAppliedSequences();
-    if (streams.isRestartAcknowledged()) {
-      usableReports.put(localActor, applied);
-    }
-    state.getClosedActors().forEach(owner -> usableReports.put(owner, applied));
+    usableReports.put(localActor, new Report(applied, streams.getMinPrunableRun()));
+    state.getClosedActors().forEach(owner -> usableReports.put(owner, new Report(applied, 0)));
     for (PeerLink link : streams.getLinks()) {
       Status status = link.getStatus();
-      if (status != null
-          && status.isRestartAcknowledged()
-          && !state.getClosedActors().contains(status.actor())) {
+      if (status != null && !state.getClosedActors().contains(status.actor())) {
         int owner = status.actor();
-        VersionVector report =
-            pendingReports.computeIfAbsent(owner, _ -> status.appliedSequences());
-        if (applied.get(owner) >= report.get(owner)) {
+        Report report =
+            pendingReports.computeIfAbsent(
+                owner, _ -> new Report(status.appliedSequences(), status.minPrunableRun()));
+        if (applied.get(owner) >= report.sequences().get(owner)) {
           usableReports.put(owner, report);
           pendingReports.remove(owner);
         }
       }
     }
-    usableReports.put(CrdtRecord.ALL_OWNERS, intersectReports(localActor, streams));
+    usableReports.put(CrdtRecord.ALL_OWNERS, new Report(intersectReports(localActor, streams), 0));
   }
 
   /** Returns the sequences to which no site can still have a concurrent delta. */
   private VersionVector intersectReports(int localActor, StreamExchange streams) {
-    VersionVector common = getReport(localActor);
+    VersionVector common = getReport(localActor).getSequencesForAllRuns();
     Set<Integer> coveredActors = new HashSet<>(state.getClosedActors());
     coveredActors.add(localActor);
     for (PeerLink link : streams.getLinks()) {
@@ -230,7 +298,7 @@ final class FloorPruner implements ProposalListener<Optional<ApplyResult>> {
           return VersionVector.EMPTY;
         }
         coveredActors.add(status.actor());
-        common = common.min(getReport(status.actor()));
+        common = common.min(getReport(status.actor()).getSequencesForAllRuns());
       }
     }
     // A former incarnation's deltas may still arrive from its salvage or backup.

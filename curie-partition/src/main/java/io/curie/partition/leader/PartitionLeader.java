@@ -263,6 +263,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
   /** Called after each command is applied. */
   public void recordApplied(Command command) {
     proposals.releaseWrites();
+    floorPruner.sampleKeys(command);
     boolean isReportDue = isReleased() && (reportedProgress == null || !reportedProgress.hasWork());
     boolean isWrite = command instanceof Command.Write || command instanceof Command.Batch;
     if (!isWrite || isReleaseWithheld || isReportDue || sealer.isWaitingForLog()) {

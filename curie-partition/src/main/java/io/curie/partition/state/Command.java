@@ -128,17 +128,44 @@ public sealed interface Command {
 
   /**
    * Prunes, in {@code keys}, the floors of {@code owner}'s runs that {@code seenByOwner} covers.
+   *
+   * @param minRunSequence the floors of runs that began before this sequence stay
    */
-  @Tag(6)
-  record PruneFloors(@Fixed int owner, VersionVector seenByOwner, List<RecordKey> keys)
+  @Tag({PruneFloors.RECENT_RUNS_TAG, PruneFloors.ALL_RUNS_TAG})
+  record PruneFloors(
+      int owner, VersionVector seenByOwner, long minRunSequence, List<RecordKey> keys)
       implements Command {
     /** As the {@code owner}, it selects all floors and tombstones. No actor has it. */
     public static final int ANY_OWNER = -2;
 
-    public static CrdtRecord prune(CrdtRecord record, int owner, VersionVector seenByOwner) {
+    private static final int ALL_RUNS_TAG = 6;
+    private static final int RECENT_RUNS_TAG = 60;
+
+    CrdtRecord prune(CrdtRecord record) {
       return record.pruneFloors(
           (runOwner, floor) ->
-              (owner == ANY_OWNER || runOwner == owner) && floor.isCoveredBy(seenByOwner));
+              (owner == ANY_OWNER || runOwner == owner) && floor.isCoveredBy(seenByOwner),
+          run -> run.sequence() >= minRunSequence);
+    }
+
+    int getTag() {
+      return minRunSequence == 0 ? ALL_RUNS_TAG : RECENT_RUNS_TAG;
+    }
+
+    void encodeFields(ByteWriter writer) {
+      seenByOwner.encode(writer.writeInt(owner));
+      if (minRunSequence != 0) {
+        writer.writeVarLong(minRunSequence);
+      }
+      writer.writeList(keys, RecordKey::encode);
+    }
+
+    static PruneFloors decodeFields(ByteReader reader, int tag) {
+      return new PruneFloors(
+          reader.readInt(),
+          VersionVector.decode(reader),
+          tag == ALL_RUNS_TAG ? 0 : reader.readVarLong(),
+          reader.readList(RecordKey::decode));
     }
   }
 
@@ -236,7 +263,8 @@ public sealed interface Command {
           ApplyRows.URGENT_TAG ->
           WorkClass.CATCH_UP_RECEIVE;
       case CommandCodec.APPLY_ROWS_TAG, CommandCodec.ADD_HISTORY_TAG -> WorkClass.WRITE_BACK;
-      case CommandCodec.PRUNE_FLOORS_TAG, CommandCodec.EXPIRE_HISTORY_TAG -> WorkClass.CLEANUP;
+      case PruneFloors.ALL_RUNS_TAG, PruneFloors.RECENT_RUNS_TAG, CommandCodec.EXPIRE_HISTORY_TAG ->
+          WorkClass.CLEANUP;
       case CommandCodec.SCRUB_TAG -> WorkClass.SCRUB;
       default -> WorkClass.LOG_APPLY;
     };

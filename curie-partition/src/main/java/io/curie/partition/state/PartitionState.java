@@ -646,10 +646,7 @@ public final class PartitionState implements PartitionView {
   private void pruneFloors(Command.PruneFloors prune) {
     for (RecordKey key : Iterables.filter(prune.keys(), each -> batches.findLock(each) == null)) {
       rows.readForUpdate(key);
-      records.transform(
-          partition,
-          key,
-          record -> Command.PruneFloors.prune(record, prune.owner(), prune.seenByOwner()));
+      records.transform(partition, key, prune::prune);
     }
   }
 

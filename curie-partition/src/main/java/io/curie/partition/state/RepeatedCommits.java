@@ -4,12 +4,14 @@ import io.curie.crdt.Actor;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Dot;
 import io.curie.crdt.RecordKey;
+import io.curie.crdt.RepeatedEntries;
 import io.curie.crdt.VersionVector;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiPredicate;
-import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,11 +21,22 @@ import org.jspecify.annotations.Nullable;
  */
 final class RepeatedCommits {
   /** The commit's dots have {@code dotActor} in this copy. */
-  private record Stored(RestartedCommit commit, int dotActor) {
+  private record Stored(RestartedCommit commit, int dotActor, List<Long> fingerprints) {
     boolean containsDot(Dot dot) {
       return dot.actor() == dotActor
           && dot.sequence() >= commit.firstSequence()
           && dot.sequence() <= commit.getRecordSequence();
+    }
+
+    RepeatedEntries createEntries() {
+      Set<Integer> actors =
+          IntStream.concat(IntStream.of(commit.actor()), Actor.streamSalvageActors(commit.actor()))
+              .boxed()
+              .collect(Collectors.toSet());
+      return new RepeatedEntries(
+          Set.copyOf(fingerprints),
+          this::containsDot,
+          dot -> actors.contains(dot.actor()) && dot.sequence() > commit.commonSequence());
     }
   }
 
@@ -39,14 +52,17 @@ final class RepeatedCommits {
     for (RestartedCommit commit : RestartedCommit.RECORDS.readList(record)) {
       for (int index = 0; index < frontier.size(); index++) {
         if (frontier.getCounter(index) == commit.getRecordSequence()) {
-          commitsByKey.put(key, new Stored(commit, frontier.getActor(index)));
+          commitsByKey.put(
+              key,
+              new Stored(
+                  commit, frontier.getActor(index), RestartedCommit.FINGERPRINTS.readList(record)));
         }
       }
     }
   }
 
   /** Selects the dots that this salvage loses, or returns null. Of two repetitions it loses one. */
-  @Nullable Predicate<Dot> selectSalvagedDots(RepeatedCommits cluster) {
+  @Nullable DroppedCommits selectSalvagedDots(RepeatedCommits cluster) {
     return selectDots(
         (key, stored) ->
             cluster.hasAttempt(stored)
@@ -59,14 +75,14 @@ final class RepeatedCommits {
    *
    * @param mergedSequences the deltas of {@code salvage} without a replaced suffix
    */
-  @Nullable Predicate<Dot> selectExistingDots(
+  @Nullable DroppedCommits selectExistingDots(
       RepeatedCommits salvage, VersionVector mergedSequences) {
     return selectDots(
         (_, stored) ->
             !salvage.hasAttempt(stored) && hasOriginal(salvage.copy, mergedSequences, stored));
   }
 
-  private @Nullable Predicate<Dot> selectDots(BiPredicate<RecordKey, Stored> isRepeated) {
+  private @Nullable DroppedCommits selectDots(BiPredicate<RecordKey, Stored> isRepeated) {
     List<Stored> repeated =
         commitsByKey.entrySet().stream()
             .filter(entry -> isRepeated.test(entry.getKey(), entry.getValue()))
@@ -74,7 +90,7 @@ final class RepeatedCommits {
             .toList();
     return repeated.isEmpty()
         ? null
-        : dot -> repeated.stream().anyMatch(stored -> stored.containsDot(dot));
+        : new DroppedCommits(repeated.stream().map(Stored::createEntries).toList());
   }
 
   private boolean hasAttempt(Stored stored) {

@@ -25,7 +25,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,9 +41,9 @@ import org.jspecify.annotations.Nullable;
  * @param salvagedEpochs the epochs that the salvaged site had admitted
  * @param salvagedClosedActors the actors that the salvaged site had retired
  * @param replacedSuffix the salvaged replica's writes that a later leader replaced, if any
- * @param isRepeatedInSalvage selects the salvage's dots that are dropped, if there are any; see
- *     {@link RepeatedCommits}
- * @param isRepeatedInCluster the same for the cluster's dots
+ * @param droppedFromSalvage the salvage's commits that are dropped, if there are any; see {@link
+ *     RepeatedCommits}
+ * @param droppedFromCluster the same for the cluster's commits
  */
 public record SalvageMerge(
     List<Fork> forks,
@@ -55,8 +54,8 @@ public record SalvageMerge(
     VersionVector salvagedEpochs,
     List<Integer> salvagedClosedActors,
     @Nullable ReplacedSuffix replacedSuffix,
-    @Nullable Predicate<Dot> isRepeatedInSalvage,
-    @Nullable Predicate<Dot> isRepeatedInCluster,
+    @Nullable DroppedCommits droppedFromSalvage,
+    @Nullable DroppedCommits droppedFromCluster,
     PartitionMetadata current) {
   /** The deltas of {@code actor} after {@code committedSequence} may have been replaced. */
   public record SalvageActor(int actor, long committedSequence) {}
@@ -105,9 +104,13 @@ public record SalvageMerge(
 
   /** Returns the causal context of the rows. Only one that covers an entry can remove it. */
   public VersionVector getRowSequences() {
-    return isRepeatedInCluster == null || !hasChanges()
+    return !mayRemoveExistingEntries() || !hasChanges()
         ? salvagedSequences
         : salvagedSequences.max(current.getSequences());
+  }
+
+  private boolean mayRemoveExistingEntries() {
+    return droppedFromSalvage != null || droppedFromCluster != null;
   }
 
   /**
@@ -164,7 +167,8 @@ public record SalvageMerge(
           }
           if (Fork.dropsIncrements(
                   forks, salvaged, existing, current.getSequences(), current.getPrunedFloors())
-              || dependsOnUnknownFork(key, salvaged, existing)) {
+              || dependsOnUnknownFork(key, salvaged, existing)
+              || mayKeepRemovedValue(key, salvaged, existing)) {
             inexactKeys.add(key);
           }
           Row row = createRow(key, salvaged, existing);
@@ -209,8 +213,13 @@ public record SalvageMerge(
     if (SalvagedRemovals.RECORDS.contains(key) || isObsolete(salvaged)) {
       return null;
     }
-    CrdtRecord kept =
-        isRepeatedInSalvage == null ? salvaged : Fork.removeEntries(salvaged, isRepeatedInSalvage);
+    CrdtRecord kept = salvaged;
+    if (droppedFromSalvage != null) {
+      kept = Fork.removeEntries(kept, droppedFromSalvage::containsDot);
+    }
+    if (droppedFromCluster != null) {
+      kept = droppedFromCluster.removeReplacedEntries(key, kept, kept, existing);
+    }
     RecordDiff diff = Fork.rename(forks, kept, existing, current.getPrunedFloors());
     if (HistoryRows.isRowKey(key)) {
       // Such a row never changes, and a salvage that lacks it has not removed it.
@@ -231,11 +240,24 @@ public record SalvageMerge(
       diff = replacedSuffix.revert(diff, existing);
     }
     CrdtRecord joined = existing.join(current.getSequences(), diff, salvagedSequences);
-    if (isRepeatedInCluster != null) {
-      joined = Fork.removeEntries(joined, isRepeatedInCluster);
+    if (droppedFromCluster != null) {
+      joined = Fork.removeEntries(joined, droppedFromCluster::containsDot);
+    }
+    // A write of a replaced suffix may have removed the repetition's entries.
+    if (droppedFromSalvage != null && replacedSuffix == null) {
+      joined = droppedFromSalvage.removeReplacedEntries(key, joined, existing, salvaged);
+    }
+    if (mayRemoveExistingEntries()) {
       diff = joined.diff(current.getSequences());
     }
     return joined.equals(existing) ? null : new Row(key, diff);
+  }
+
+  private boolean mayKeepRemovedValue(RecordKey key, CrdtRecord salvaged, CrdtRecord existing) {
+    return (droppedFromSalvage != null
+            && droppedFromSalvage.mayKeepRemovedValue(key, existing, salvaged))
+        || (droppedFromCluster != null
+            && droppedFromCluster.mayKeepRemovedValue(key, salvaged, existing));
   }
 
   /** Stores the salvaged history beside the one of the dots that its actor keeps. */

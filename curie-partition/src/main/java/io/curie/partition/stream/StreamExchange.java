@@ -267,11 +267,13 @@ public final class StreamExchange {
   }
 
   /**
-   * Returns whether every site has the branch that followed the last restart. Until then a rollback
-   * may have lost another branch, which continued counter runs that have ended here.
+   * Returns 0 if every site has the branch that followed the last restart, and otherwise the first
+   * sequence of that branch. Until then a rollback may have lost another branch, which continued
+   * the earlier counter runs that have ended here.
    */
-  public boolean isRestartAcknowledged() {
-    return getAcknowledgedSequences().get(localActor) >= restartSequence.getAsLong();
+  public long getMinPrunableRun() {
+    long sequence = restartSequence.getAsLong();
+    return getAcknowledgedSequences().get(localActor) >= sequence ? 0 : sequence;
   }
 
   private void acceptStatus(Status status) {
@@ -349,7 +351,7 @@ public final class StreamExchange {
             TimeUnit.NANOSECONDS.toMillis(environment.clock().getMonotonicNanos()),
             localActor,
             link.isInboundLinkUp(),
-            isRestartAcknowledged(),
+            getMinPrunableRun(),
             deltas.getAppliedSequences(),
             receivedSequences,
             hasAllSeals,

@@ -23,7 +23,7 @@ public sealed interface StreamMessage extends Message {
    *
    * @param sendMillis the sender's monotonic time
    * @param isInboundLinkUp whether the sender has recently heard from the destination's site
-   * @param isRestartAcknowledged see {@link StreamExchange#isRestartAcknowledged}
+   * @param minPrunableRun see {@link StreamExchange#getMinPrunableRun}
    * @param hasAllSeals whether the sender's site can admit no epoch on an earlier leader's seals
    * @param sealedEpochs per actor, the last epoch whose deltas the sender holds completely
    * @param subscriptions for each actor whose deltas the destination shall send, a subscription id.
@@ -39,7 +39,7 @@ public sealed interface StreamMessage extends Message {
       long sendMillis,
       @Fixed int actor,
       boolean isInboundLinkUp,
-      boolean isRestartAcknowledged,
+      long minPrunableRun,
       VersionVector appliedSequences,
       VersionVector receivedSequences,
       boolean hasAllSeals,
@@ -66,7 +66,7 @@ public sealed interface StreamMessage extends Message {
           sendMillis,
           actor,
           isInboundLinkUp,
-          isRestartAcknowledged,
+          minPrunableRun,
           appliedSequences,
           receivedSequences,
           hasAllSeals,
