@@ -33,7 +33,7 @@ The id has the original actor and some bits of the time, so it survives the rena
 A second kind of catch-up was the alternative. It would hold a pin, and so block purges and the next catch-up of records, for as long as the history takes.
 
 - The pull reads an index by `(day of expiry, actor, sequence)`. The same index expires rows by prefix. Ordered by dot alone, one row from a wrong clock or a longer retention would block all later ones.
-- It pauses for eight times the queueing delay of the last reply, so that streams keep the link. This was not measured on a saturated link.
+- A shard's requests to one site [share a window](bugs/history-fetch-stalls-stream.md) that follows the queueing delay, so that streams keep the link.
 - If no site is complete, as after the loss of the origin or a restore of all sites, each takes the union of all others. The entries that nobody has are then lost. Keeping the gap open for good would make `complete` useless.
   We first did that at once. In 1 of 150 seeds, a salvage then brought three of the lost entries to one site, after the others had closed their gaps. The union now waits for the origin's retirement.
   A site that had just restored those writes was at first exempt, so that a restored cluster needed no retirement. But a backup or salvage can have a gap itself. In seed 10002767 at 05326656, one site's salvage brought a second site's writes

@@ -42,6 +42,7 @@ public record ShardServices(
         statusPacer,
         outbox,
         admissionBudget,
+        rowWindows.getHistoryWindows(),
         purges);
   }
 }

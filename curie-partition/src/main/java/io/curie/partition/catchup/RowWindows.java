@@ -13,10 +13,16 @@ public final class RowWindows {
   private final Environment environment;
   private final Map<Integer, RowWindow> windowsBySite = new HashMap<>();
   private final LargeMessageLimit largeMessages;
+  private final HistoryWindows historyWindows;
 
   public RowWindows(Environment environment) {
     this.environment = environment;
     largeMessages = new LargeMessageLimit(environment.clock());
+    historyWindows = new HistoryWindows(environment);
+  }
+
+  public HistoryWindows getHistoryWindows() {
+    return historyWindows;
   }
 
   LargeMessageLimit getLargeMessageLimit() {

@@ -46,7 +46,6 @@ public record HistoryIndex(int partition) {
   private static final int EXPIRED_JOB_DAYS = 366;
 
   private static final int MAX_READ_ITEM_COUNT = 1024;
-  private static final int MAX_READ_BYTES = 256 << 10;
 
   private record ExpiredJob(String job, String historyTable) {
     byte[] encode(ByteWriter key) {
@@ -147,7 +146,7 @@ public record HistoryIndex(int partition) {
   }
 
   /** Reads the next items of {@code gap}, with one seek for each day on which rows expire. */
-  public Batch readGap(StoreReader reader, HistoryGap gap, Position start) {
+  public Batch readGap(StoreReader reader, HistoryGap gap, Position start, int maxBytes) {
     List<Item> items = new ArrayList<>();
     long sizeBytes = 0;
     int rowCount = 0;
@@ -163,7 +162,7 @@ public record HistoryIndex(int partition) {
           var dot = new Dot(key.readInt(), key.readLong());
           if (day != position.day() || !gap.contains(dot)) {
             nextDay = Math.max(day, position.day() + 1);
-          } else if (rowCount++ == MAX_READ_ITEM_COUNT || sizeBytes >= MAX_READ_BYTES) {
+          } else if (rowCount++ == MAX_READ_ITEM_COUNT || sizeBytes >= maxBytes) {
             return new Batch(items, new Position(day, dot.sequence()));
           } else {
             RecordKey rowKey = RecordKey.decode(new ByteReader(cursor.getValue()));

@@ -20,6 +20,7 @@ public sealed interface HistoryMessage extends PartitionMessage {
    *
    * @param acceptsPartial whether a site with an overlapping gap must send what it has
    * @param isFinal whether such an answer must wait until the site can get no further item
+   * @param maxBytes the size at which the answer ends
    */
   @Encoded
   @Tag(0)
@@ -28,7 +29,8 @@ public sealed interface HistoryMessage extends PartitionMessage {
       HistoryGap gap,
       HistoryIndex.Position position,
       boolean acceptsPartial,
-      boolean isFinal)
+      boolean isFinal,
+      int maxBytes)
       implements HistoryMessage {}
 
   /**
@@ -36,6 +38,7 @@ public sealed interface HistoryMessage extends PartitionMessage {
    *
    * @param next the position of the remaining items, or null if there are none
    * @param missingRange the sender's for the actor of the gap, or null
+   * @param readMicros the time from the request's arrival to this answer
    */
   @Tag(1)
   record Items(
@@ -43,7 +46,8 @@ public sealed interface HistoryMessage extends PartitionMessage {
       @Fixed int sourceActor,
       List<Item> items,
       HistoryIndex.@Nullable Position next,
-      @Nullable HistoryGap missingRange)
+      @Nullable HistoryGap missingRange,
+      long readMicros)
       implements HistoryMessage {
     @Override
     public int partition() {

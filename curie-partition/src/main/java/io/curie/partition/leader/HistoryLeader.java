@@ -14,6 +14,7 @@ import io.curie.partition.state.PartitionView;
 import io.curie.partition.stream.PeerLink;
 import io.curie.partition.stream.StreamExchange;
 import io.curie.runtime.Address;
+import io.curie.runtime.Clock;
 import io.curie.runtime.work.WorkClass;
 import io.curie.storage.Store;
 import io.curie.storage.StoreSnapshot;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** A leader's work on its partition's history: it fills the gaps, serves others', and expires. */
@@ -34,8 +36,8 @@ final class HistoryLeader {
   private final Supplier<Epoch> latestEpoch;
   private final Map<Integer, HistoryPull> pullsByActor = new TreeMap<>();
 
-  /** The requests that are being read, by site. Their repetitions are ignored. */
-  private final Set<Map.Entry<Integer, HistoryMessage.Pull>> runningReads = new HashSet<>();
+  /** The gaps that are being read, by site. Repeated requests are ignored. */
+  private final Set<Map.Entry<Integer, HistoryGap>> runningReads = new HashSet<>();
 
   private boolean isExpiring;
   private boolean isClosed;
@@ -99,7 +101,9 @@ final class HistoryLeader {
               gap,
               isGivenUp,
               streams.getLinks(),
-              this::propose);
+              this::propose,
+              services.historyWindows(),
+              this::poll);
       pullsByActor.put(gap.actor(), pull);
     }
     return pull;
@@ -137,7 +141,7 @@ final class HistoryLeader {
       case HistoryMessage.Items items -> {
         HistoryPull pull = pullsByActor.get(items.pull().gap().actor());
         if (pull != null && group.hasDiskSpace()) {
-          pull.receiveItems(sender.site(), items, this::poll);
+          pull.receiveItems(sender.site(), items);
         }
       }
     }
@@ -146,7 +150,7 @@ final class HistoryLeader {
   private void servePull(PeerLink link, HistoryMessage.Pull pull) {
     HistoryGap gap = pull.gap();
     int actor = latestEpoch.get().actor();
-    var read = Map.entry(link.getSite(), pull);
+    var read = Map.entry(link.getSite(), gap);
     if (state.getDeltas().getAppliedSequences().get(gap.actor()) < gap.lastSequence()) {
       return; // This leader has not applied all that its predecessor has reported.
     }
@@ -157,8 +161,11 @@ final class HistoryLeader {
     if (!pull.acceptsPartial() && state.getHistory().listGaps().stream().anyMatch(gap::overlaps)) {
       link.send(new HistoryMessage.Refusal(pull));
     } else if (state.getHistory().isEmpty()) {
-      link.send(new HistoryMessage.Items(pull, actor, List.of(), null, missing));
+      link.send(
+          new HistoryMessage.Items(pull, actor, List.of(), null, missing, /* readMicros= */ 0));
     } else if (runningReads.add(read)) {
+      Clock clock = services.environment().clock();
+      long startNanos = clock.getMonotonicNanos();
       Store store = services.records().getStore();
       StoreSnapshot snapshot = store.openSnapshot();
       services
@@ -166,12 +173,17 @@ final class HistoryLeader {
           .<HistoryIndex.Batch>submitOffThread(
               WorkClass.CATCH_UP_SEND,
               store::readInBackground,
-              () -> new HistoryIndex(pull.partition()).readGap(snapshot, gap, pull.position()),
+              () ->
+                  new HistoryIndex(pull.partition())
+                      .readGap(snapshot, gap, pull.position(), pull.maxBytes()),
               batch -> {
                 snapshot.close();
                 runningReads.remove(read);
+                long readMicros =
+                    TimeUnit.NANOSECONDS.toMicros(clock.getMonotonicNanos() - startNanos);
                 link.send(
-                    new HistoryMessage.Items(pull, actor, batch.items(), batch.next(), missing));
+                    new HistoryMessage.Items(
+                        pull, actor, batch.items(), batch.next(), missing, readMicros));
               });
     }
   }

@@ -1,6 +1,7 @@
 package io.curie.partition.leader;
 
 import io.curie.crdt.Actor;
+import io.curie.partition.catchup.HistoryWindows;
 import io.curie.partition.history.HistoryGap;
 import io.curie.partition.history.HistoryIndex.Position;
 import io.curie.partition.history.HistoryMessage;
@@ -10,10 +11,13 @@ import io.curie.partition.stream.StreamMessage;
 import io.curie.runtime.Environment;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -38,11 +42,6 @@ final class HistoryPull {
   /** The interval at which sites that have refused are asked again, while another is cut off. */
   private static final long REFUSAL_NANOS = Duration.ofSeconds(2).toNanos();
 
-  /** The pause after a reply, as a multiple of its queueing delay. Streams so keep the link. */
-  private static final int PAUSE_FACTOR = 8;
-
-  private static final long MAX_PAUSE_NANOS = Duration.ofSeconds(2).toNanos();
-
   /** Adding this many rows takes about one slice. */
   private static final int COMMAND_ITEM_COUNT = 64;
 
@@ -52,6 +51,8 @@ final class HistoryPull {
   private final boolean isGivenUp;
   private final List<PeerLink> links;
   private final Proposer proposer;
+  private final HistoryWindows windows;
+  private final Runnable onDue;
   private final Set<Integer> refusingSites = new HashSet<>();
 
   /** The incarnations that have sent all of their partial items. */
@@ -67,19 +68,35 @@ final class HistoryPull {
   private @Nullable HistoryGap remaining;
 
   private HistoryMessage.@Nullable Pull request;
+
+  /** Whether {@link #request} is overdue. Its reply counts until another request replaces it. */
+  private boolean isTimedOut;
+
   private int sourceSite;
-  private long sendNanos;
   private long nextPollNanos = Long.MIN_VALUE;
   private long timeoutNanos = FIRST_TIMEOUT_NANOS;
-  private long minRoundTripNanos = Long.MAX_VALUE;
 
+  /** The size of the last reply's largest item. */
+  private int itemBytes = HistoryWindows.MAX_REQUEST_BYTES;
+
+  /** The sites for which a permit is requested, and the permit that is being granted. */
+  private final Set<Integer> awaitedSites = new HashSet<>();
+
+  private final Map<Integer, HistoryWindows.Permit> grantedPermits = new HashMap<>();
+  private HistoryWindows.@Nullable Permit requestPermit;
+
+  /** {@code onDue} runs when a {@link #poll} can send the next request. */
   HistoryPull(
       Environment environment,
       int partition,
       HistoryGap gap,
       boolean isGivenUp,
       List<PeerLink> links,
-      Proposer proposer) {
+      Proposer proposer,
+      HistoryWindows windows,
+      Runnable onDue) {
+    this.windows = windows;
+    this.onDue = onDue;
     this.environment = environment;
     this.partition = partition;
     this.gap = gap;
@@ -100,13 +117,13 @@ final class HistoryPull {
             : current.actor() == gap.actor() && current.afterSequence() == gap.afterSequence());
   }
 
-  /** Returns whether a request is due, and abandons one that has timed out. */
+  /** Returns whether a request is due, and doubles the timeout of an unanswered one. */
   private boolean startPoll() {
     if (getNowNanos() < nextPollNanos) {
       return false;
     }
-    if (request != null) {
-      request = null;
+    if (request != null && !isTimedOut) {
+      isTimedOut = true;
       timeoutNanos = Math.min(2 * timeoutNanos, MAX_TIMEOUT_NANOS);
     }
     return true;
@@ -157,6 +174,7 @@ final class HistoryPull {
   private boolean pullUnion(List<PeerLink> sources, boolean isOriginRetired) {
     if (isOriginRetired && !isFinalUnion) {
       isFinalUnion = true;
+      request = null;
       drainedActors.clear();
       position = Position.START;
     }
@@ -183,6 +201,16 @@ final class HistoryPull {
 
   /** Only the complete sources can continue from each other's positions. */
   private void sendRequest(PeerLink link, @Nullable Integer nextPartialActor) {
+    HistoryWindows.Permit permit = grantedPermits.remove(link.getSite());
+    if (permit == null) {
+      awaitPermit(link.getSite());
+      return;
+    }
+    requestPermit = permit;
+    isTimedOut = false;
+    int grantedBytes = permit.start(itemBytes, Duration.ofNanos(timeoutNanos));
+    // A repetition must equal its original, whose reply may still arrive.
+    int maxBytes = request == null ? grantedBytes : request.maxBytes();
     if (partialActor != null && !partialActor.equals(nextPartialActor)) {
       position = Position.START;
     }
@@ -191,23 +219,37 @@ final class HistoryPull {
       remaining = null;
     }
     boolean acceptsPartial = partialActor != null && !isGivenUp;
-    request = new HistoryMessage.Pull(partition, gap, position, acceptsPartial, isFinalUnion);
+    request =
+        new HistoryMessage.Pull(partition, gap, position, acceptsPartial, isFinalUnion, maxBytes);
     sourceSite = link.getSite();
-    sendNanos = getNowNanos();
-    nextPollNanos = sendNanos + timeoutNanos;
+    nextPollNanos = getNowNanos() + timeoutNanos;
     link.send(request);
+  }
+
+  private void awaitPermit(int site) {
+    if (awaitedSites.add(site)) {
+      windows.requestPermit(
+          site,
+          permit -> {
+            awaitedSites.remove(site);
+            grantedPermits.put(site, permit);
+            onDue.run();
+            grantedPermits.remove(site);
+          });
+    }
   }
 
   void receiveRefusal(int site, HistoryMessage.Refusal refusal) {
     if (site == sourceSite && refusal.pull().equals(request)) {
       request = null;
+      Objects.requireNonNull(requestPermit).close();
       refusingSites.add(site);
       nextPollNanos = Long.MIN_VALUE;
     }
   }
 
-  /** Proposes the items of {@code reply}, and runs {@code onDue} when the next poll is due. */
-  void receiveItems(int site, HistoryMessage.Items reply, Runnable onDue) {
+  /** Proposes the items of {@code reply}, and runs {@link #onDue} once they are applied. */
+  void receiveItems(int site, HistoryMessage.Items reply) {
     if (site != sourceSite
         || !reply.pull().equals(request)
         || (partialActor != null && partialActor != reply.sourceActor())) {
@@ -216,23 +258,20 @@ final class HistoryPull {
     request = null;
     timeoutNanos = FIRST_TIMEOUT_NANOS;
     nextPollNanos = Long.MAX_VALUE;
-    long roundTripNanos = getNowNanos() - sendNanos;
-    minRoundTripNanos = Math.min(minRoundTripNanos, roundTripNanos);
-    var pause =
-        Duration.ofNanos(
-            Math.min(PAUSE_FACTOR * (roundTripNanos - minRoundTripNanos), MAX_PAUSE_NANOS));
+    Objects.requireNonNull(requestPermit)
+        .complete(TimeUnit.MICROSECONDS.toNanos(reply.readMicros()));
+    itemBytes = reply.items().stream().mapToInt(item -> item.delta().length).max().orElse(0);
     if (reply.next() != null) {
       position = reply.next();
     } else if (partialActor != null) {
       drainedActors.add(partialActor);
     }
     remaining = HistoryGap.span(remaining, reply.missingRange());
-    Runnable resume =
+    Runnable onApplied =
         () -> {
           nextPollNanos = Long.MIN_VALUE;
           onDue.run();
         };
-    Runnable onApplied = () -> environment.scheduler().schedule(pause, resume);
     var end =
         new Command.EndHistoryPull(
             gap, remaining, /* isFinal= */ partialActor == null, isGivenUp ? partialActor : null);

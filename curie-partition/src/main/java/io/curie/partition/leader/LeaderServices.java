@@ -2,6 +2,7 @@ package io.curie.partition.leader;
 
 import io.curie.control.api.EpochService;
 import io.curie.control.api.SiteDirectory;
+import io.curie.partition.catchup.HistoryWindows;
 import io.curie.partition.purge.PurgeQueue;
 import io.curie.partition.stream.AdmissionBudget;
 import io.curie.partition.stream.LargeMessageLimit;
@@ -22,4 +23,5 @@ public record LeaderServices(
     StatusPacer statusPacer,
     StreamOutbox outbox,
     AdmissionBudget admissionBudget,
+    HistoryWindows historyWindows,
     PurgeQueue purges) {}
