@@ -88,7 +88,7 @@ public final class BatchLeader {
             _ -> new Command.Batch(command).toBytes(), deadlineNanos, catalogEpoch, callback);
     if (isClosed) {
       write.complete(new ApplyResult.NotLeader());
-    } else if (!group.hasDiskSpace() || group.isBlockedByFullDisk()) {
+    } else if (group.isBlockedByFullDisk() || !(group.hasDiskSpace() || mayUseReserve(command))) {
       write.complete(ApplyResult.reject(PartitionLeader.DISK_FULL));
     } else if (command instanceof BatchCommand.Prepare(BatchIntent intent)) {
       prepareIntent(intent, write);
@@ -104,6 +104,11 @@ public final class BatchLeader {
               ? write.withCallback(result -> write.complete(checkHolds(attempt, result)))
               : write);
     }
+  }
+
+  /** The steps that end an attempt are small, and release its keys and its epoch. */
+  private static boolean mayUseReserve(BatchCommand command) {
+    return !(command instanceof BatchCommand.Prepare || command instanceof BatchCommand.Refuse);
   }
 
   /** Keeps an aborted attempt that waits for a lock from taking it. */
