@@ -231,17 +231,20 @@ final class RequestGateway {
       origin.accept(failure);
       return;
     }
+    // The partition does not record this code, so a client can retry without the versions.
+    var unrecorded = new CurieException(ErrorCode.SITE_BEHIND, refusal.getMessage());
     startOperation(
         operation,
         origin
-            .withRefusal(refusal)
+            .withRefusal(unrecorded)
             .withResponder(
-                (_, response) ->
-                    origin.accept(
-                        response instanceof Response.BulkResults bulk
-                                && bulk.results().stream().allMatch(failure::equals)
-                            ? failure
-                            : response)));
+                (_, response) -> origin.accept(isWhollyBehind(response) ? failure : response)));
+  }
+
+  private static boolean isWhollyBehind(Response response) {
+    return response instanceof Response.BulkResults bulk
+        ? bulk.results().stream().allMatch(RequestGateway::isWhollyBehind)
+        : response instanceof Failure failure && failure.code() == ErrorCode.SITE_BEHIND;
   }
 
   /** Starts a request whose waits have ended. Any of them may have brought a revocation. */

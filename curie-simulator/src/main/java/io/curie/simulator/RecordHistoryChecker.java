@@ -199,9 +199,7 @@ final class RecordHistoryChecker {
     Set<Write> listed = new HashSet<>(Lists.transform(entries, entry -> findWrite(key, entry)));
     List<Write> missing = new ArrayList<>();
     for (Write write : history.mayBeErased(key) ? List.<Write>of() : history.listUpdates(key)) {
-      if (read.visible().isDurable(write)
-          && write.wipeCount == cluster.getWipeCount(write.site)
-          && !listed.contains(write)) {
+      if (read.visible().isDurable(write) && !listed.contains(write)) {
         if (!pendingSites.contains("site" + write.site)) {
           throw new Violation(
               "history",

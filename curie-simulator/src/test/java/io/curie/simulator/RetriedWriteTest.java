@@ -67,22 +67,29 @@ final class RetriedWriteTest {
   @Test
   void retryWhoseVersionIsNoLongerAcceptedGetsTheFirstResult() {
     List<byte[]> invalid = List.of(new byte[40]);
-    Request single = createIncrement("a", IdempotencyKey.of("single"));
-    for (Request write : List.of(single, createBulk("bc"))) {
-      script.call(0, write);
+    List<Request.RecordWrite> operations =
+        List.of(createIncrement(script.findKey(0), null), createIncrement(script.findKey(1), null));
+    for (Request write :
+        List.of(
+            createIncrement("a", IdempotencyKey.of("single")),
+            createBulk("bc"),
+            new Request.Bulk(
+                TABLE, operations, IdempotencyKey.of("atomic"), /* isAtomic= */ true))) {
+      Request outdated = new Request.After(invalid, write);
+      assertThat(script.call(0, outdated))
+          .isInstanceOfSatisfying(
+              Response.Failure.class,
+              failure -> assertThat(failure.code()).isEqualTo(ErrorCode.INVALID_REQUEST));
 
-      Response retry = script.call(0, new Request.After(invalid, write));
-
-      assertThat(retry instanceof Response.BulkResults bulk ? bulk.results() : List.of(retry))
-          .allMatch(Response.Written.class::isInstance);
+      // The clients repeat a refused write without its versions, under the same key.
+      for (Request attempt : List.of(write, outdated)) {
+        Response response = script.call(0, attempt);
+        assertThat(
+                response instanceof Response.BulkResults bulk ? bulk.results() : List.of(response))
+            .allMatch(Response.Written.class::isInstance);
+      }
     }
-    Request firstAttempt =
-        new Request.Bulk(TABLE, List.of(createIncrement("d", null)), IdempotencyKey.of("new"));
-    assertThat(script.call(0, new Request.After(invalid, firstAttempt)))
-        .isInstanceOfSatisfying(
-            Response.Failure.class,
-            failure -> assertThat(failure.code()).isEqualTo(ErrorCode.INVALID_REQUEST));
-    assertThat(script.awaitTotalCount()).isEqualTo(3);
+    assertThat(script.awaitTotalCount()).isEqualTo(5);
   }
 
   @Test

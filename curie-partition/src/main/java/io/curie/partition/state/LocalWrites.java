@@ -220,6 +220,10 @@ final class LocalWrites {
   }
 
   private @Nullable CurieException findContextRefusal(WriteCommand write, CrdtRecord before) {
+    if (write.mutation() instanceof Mutation.Refuse(CurieException error)
+        && error.getCode() == ErrorCode.SITE_BEHIND) {
+      return error;
+    }
     ReadContext context = write.context();
     if (context != null && before.isBehind(context, deltas.getAppliedSequences())) {
       return new CurieException(
