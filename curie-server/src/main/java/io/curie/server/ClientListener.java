@@ -10,6 +10,7 @@ import io.curie.server.binary.HelloReader;
 import io.curie.server.http.HttpConnection;
 import io.curie.server.http.InputQuota;
 import io.curie.server.http.PublicPages;
+import io.curie.server.http.SiteHeader;
 import io.curie.server.net.ConnectionQuota;
 import io.curie.server.net.StallDetector;
 import io.curie.server.net.TlsContexts;
@@ -43,6 +44,7 @@ final class ClientListener {
 
   private final List<Gateway> gateways;
   private final PublicPages pages;
+  private final SiteHeader siteHeader;
   private final @Nullable TlsContexts tls;
   private final ConnectionQuota quota;
   private final StallDetector stalls;
@@ -51,6 +53,7 @@ final class ClientListener {
   ClientListener(
       List<Gateway> gateways,
       PublicPages pages,
+      String siteName,
       @Nullable TlsContexts tls,
       PrometheusRegistry registry,
       MemoryBudget memory,
@@ -60,6 +63,7 @@ final class ClientListener {
             gateways.stream().map(Gateway::getLoop).toList(), CallServer.MAX_WRITE_AGE, nanoClock);
     this.gateways = gateways;
     this.pages = pages;
+    siteHeader = new SiteHeader(siteName);
     this.tls = tls;
     quota =
         new ConnectionQuota(
@@ -114,6 +118,7 @@ final class ClientListener {
             context.channel(),
             gateways.get(shardIndex),
             pages,
+            siteHeader,
             inputQuotas.get(shardIndex),
             activity::onAuthenticated);
       }

@@ -205,6 +205,7 @@ public final class Server implements AutoCloseable {
         new ClientListener(
                 gateways,
                 pages,
+                config.cluster().sites().get(config.site()).name(),
                 tls,
                 registry,
                 MemoryBudget.forShard(loops.size()),

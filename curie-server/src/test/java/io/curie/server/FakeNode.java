@@ -83,6 +83,7 @@ final class FakeNode implements AutoCloseable {
         new ClientListener(
             gateways,
             new PublicPages(() -> isReady, () -> SiteAvailability.READY, scraper::scrape),
+            "east coast",
             null,
             registry,
             new MemoryBudget(64 << 20),

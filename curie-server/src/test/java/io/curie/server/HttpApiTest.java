@@ -22,6 +22,7 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,6 +60,27 @@ final class HttpApiTest {
       socket.getOutputStream().write(text.getBytes(ISO_8859_1));
       return new String(socket.getInputStream().readAllBytes(), ISO_8859_1);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"east%20coast, 200, 1", "west, 421, 0", "%zz, 421, 0"})
+  void runsOnlyARequestThatNamesItsSite(String site, int expectedStatus, int expectedCallCount)
+      throws Exception {
+    var callCount = new AtomicInteger();
+    node.script =
+        _ -> {
+          callCount.incrementAndGet();
+          return new Response.Written(new byte[] {1});
+        };
+
+    HttpResponse<String> response =
+        send("PATCH", "T/records/k", "{\"increment\": {\"n\": 1}}", "Curie-Site", site);
+
+    assertThat(response.statusCode()).isEqualTo(expectedStatus);
+    assertThat(response.headers().allValues("Curie-Site")).containsExactly("east%20coast");
+    assertThat(callCount).hasValue(expectedCallCount);
+    assertThat(send("GET", "/readyz", null, "Curie-Site", site).statusCode())
+        .isEqualTo(expectedStatus);
   }
 
   @Test

@@ -169,9 +169,26 @@ final class FeedScenarioTest {
   }
 
   @Test
-  void waitingConsumersShareOnePoll() {
+  void currentPositionIsReturnedWithoutWaiting() {
     var request =
         new Request.ReadChanges(TABLE, 10, Request.ReadChanges.getCurrentPositionCursor(), 60_000);
+    List<Response> responses = new ArrayList<>();
+    sites.cluster.getNodes(0).getFirst().submit(request, responses::add);
+    sites.runSeconds(1);
+    assertThat(responses).hasSize(1);
+
+    writeRecords(0, "case", 1);
+    byte[] cursor = ((Response.ChangePage) responses.getFirst()).cursor();
+    assertThat(((Response.ChangePage) sites.call(0, request.withCursor(cursor))).changes())
+        .map(Response.Change::key)
+        .containsExactly("case0");
+  }
+
+  @Test
+  void waitingConsumersShareOnePoll() {
+    var consumer = new Consumer(FeedOptions.DEFAULT);
+    consumer.readAllPages(0);
+    var request = new Request.ReadChanges(TABLE, 10, consumer.cursor, 60_000);
     SimulatedNode node = sites.cluster.getNodes(0).getFirst();
     List<Response> responses = new ArrayList<>();
     node.submit(request, responses::add);

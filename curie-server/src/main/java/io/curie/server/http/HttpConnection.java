@@ -70,6 +70,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final Channel channel;
   private final Gateway gateway;
   private final PublicPages pages;
+  private final SiteHeader siteHeader;
   private final ConnectionLimits.Deadline deadline;
   private final ConnectionLimits.Output output;
   private final ArrivalTracker arrivals;
@@ -96,11 +97,13 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
       Channel channel,
       Gateway gateway,
       PublicPages pages,
+      SiteHeader siteHeader,
       InputQuota inputQuota,
       Runnable onAuthenticated) {
     this.channel = channel;
     this.gateway = gateway;
     this.pages = pages;
+    this.siteHeader = siteHeader;
     this.inputQuota = inputQuota;
     this.onAuthenticated = onAuthenticated;
     output = gateway.getLimits().createOutput(channel);
@@ -115,9 +118,11 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
       Channel channel,
       Gateway gateway,
       PublicPages pages,
+      SiteHeader siteHeader,
       InputQuota inputQuota,
       Runnable onAuthenticated) {
-    var connection = new HttpConnection(channel, gateway, pages, inputQuota, onAuthenticated);
+    var connection =
+        new HttpConnection(channel, gateway, pages, siteHeader, inputQuota, onAuthenticated);
     channel.pipeline().addLast(connection.decoder, new HttpResponseEncoder(), connection);
   }
 
@@ -212,6 +217,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private ChannelFuture writeReply(FullHttpResponse reply) {
+    siteHeader.addTo(reply);
     return output.write(reply, reply.content().readableBytes());
   }
 
@@ -322,7 +328,9 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
       isBlocked = true;
       deadline.clear();
       Failure refusal = body.getRefusal();
-      if (PublicPages.isPublic(target.path())) {
+      if (siteHeader.namesOtherSite(head)) {
+        send(siteHeader.createRefusal());
+      } else if (PublicPages.isPublic(target.path())) {
         pages
             .serve(head.method(), target.path())
             .whenCompleteAsync(this::sendPage, channel.eventLoop());

@@ -86,7 +86,9 @@ public final class ChangeFeedRead {
     this.request = request;
     reservation = siteClient.replies().createReservation();
     this.callback = reservation.releaseBefore(callback);
-    long deadlineNanos = siteClient.getDeadlineNanos(Duration.ofMillis(request.waitMillis()));
+    // A retry resolves the current position again, and would skip the changes of the wait.
+    long waitMillis = request.isFromCurrentPosition() ? 0 : request.waitMillis();
+    long deadlineNanos = siteClient.getDeadlineNanos(Duration.ofMillis(waitMillis));
     isWaitOver =
         () -> siteClient.hasPassed(deadlineNanos) || ClientCallback.hasClientClosed(callback);
     byte[] token = request.cursor();
