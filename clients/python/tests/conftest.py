@@ -1,3 +1,4 @@
+import contextlib
 import http.server
 import json
 import os
@@ -69,32 +70,47 @@ def cases(cluster):
 
 @pytest.fixture
 def start_mock_site():
-    """Its `respond` returns a body, an error code, or None to drop the connection."""
+    """Its `respond` returns a body, an error code, or None to drop the connection.
+
+    `respond_to_probe` does the same for the paths outside of `/v1/tables`.
+    """
     servers = []
 
-    def start(respond):
-        site = types.SimpleNamespace(requests=[])
+    def start(respond, name=None, respond_to_probe=lambda request: {}):
+        site = types.SimpleNamespace(requests=[], name=name or f"site{len(servers)}")
 
         class Handler(http.server.BaseHTTPRequestHandler):
             def do_GET(self):
                 content = self.rfile.read(int(self.headers.get("Content-Length", 0)))
                 self.body = json.loads(content or "null")
-                response = {}
-                if self.path.startswith("/v1/tables"):
+                self.site_name = site.name
+                if self.headers.get("Curie-Site", self.site_name) != self.site_name:
+                    self.send_body(421, "invalid_request")
+                elif self.path.startswith("/v1/tables"):
                     site.requests.append(self)
-                    response = respond(self)
-                if response is not None:
-                    is_error = isinstance(response, str)
-                    self.send_response(503 if is_error else 200)
+                    self.send_body(503, respond(self))
+                else:
+                    self.send_body(503, respond_to_probe(self))
+
+            def send_body(self, error_status, response):
+                if response is None:
+                    return
+                is_error = isinstance(response, str)
+                body = (
+                    {"error": {"code": response, "message": ""}}
+                    if is_error
+                    else response
+                )
+                with contextlib.suppress(ConnectionError):
+                    self.send_response(error_status if is_error else 200)
+                    self.send_header("Curie-Site", self.site_name)
                     self.end_headers()
-                    body = (
-                        {"error": {"code": response, "message": ""}}
-                        if is_error
-                        else response
-                    )
                     self.wfile.write(json.dumps(body).encode())
 
-            do_PATCH = do_POST = do_GET
+            def log_message(self, *arguments):
+                pass
+
+            do_PATCH = do_POST = do_PUT = do_GET
 
         servers.append(http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler))
         threading.Thread(target=servers[-1].serve_forever, args=(0.01,)).start()

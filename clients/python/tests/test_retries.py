@@ -1,5 +1,7 @@
 """Sequences of responses that a real cluster does not produce on demand."""
 
+import time
+
 import pytest
 
 from curie import Client, CurieError, Update
@@ -107,6 +109,96 @@ def test_query_starts_over_and_skips_yielded_keys(start_mock_site):
     )
     assert list(connect(site).get_index("index").query_keys({})) == ["a", "b"]
     assert [request.body["cursor"] for request in site.requests] == [None, "C", None]
+
+
+def test_retry_is_not_applied_in_another_site_behind_a_load_balancer(start_mock_site):
+    def switch_site(request):
+        load_balancer.name = "west"
+        return None if request.site_name == "east" else WRITTEN
+
+    load_balancer = start_mock_site(switch_site, "east")
+    cases = connect(load_balancer)
+    for _ in range(2):
+        with pytest.raises(CurieError, match="leads to site west"):
+            cases.update("k", INCREMENT, idempotency_key="message-1")
+    assert cases.update("k", INCREMENT) == "BBBB"
+    assert [each.site_name for each in load_balancer.requests] == ["east", "west"]
+
+
+def test_write_is_of_unknown_outcome_after_a_load_balancer_switch(start_mock_site):
+    def switch_site(request):
+        load_balancer.name = "west"
+        return None if request.site_name == "east" else WRITTEN
+
+    load_balancer = start_mock_site(switch_site, "east")
+    with pytest.raises(CurieError, match="^outcome_unknown"):
+        connect(load_balancer).update("k", INCREMENT)
+    assert len(load_balancer.requests) == 1
+
+
+def test_url_of_another_site_gets_no_request(start_mock_site):
+    first = start_mock_site(respond_in_order(None, WRITTEN))
+    second = start_mock_site(respond_in_order(WRITTEN))
+    cases = Client([first.url, second.url], token="token").get_table("cases")
+    for _ in range(20):
+        cases.update("k", INCREMENT)
+    assert (len(first.requests), second.requests) == (21, [])
+
+
+@pytest.mark.parametrize("clock_name", ["monotonic", "time"])
+def test_write_is_not_resent_after_a_pause(start_mock_site, monkeypatch, clock_name):
+    """Only the wall clock advances while a machine is suspended."""
+    site = start_mock_site(respond_in_order(None, WRITTEN))
+    read_clock = getattr(time, clock_name)
+
+    def pause_process(seconds):
+        monkeypatch.setattr(time, clock_name, lambda: read_clock() + 700)
+
+    monkeypatch.setattr(time, "sleep", pause_process)
+    with pytest.raises(CurieError, match="^outcome_unknown"):
+        connect(site).update("k", INCREMENT)
+    assert len(site.requests) == 1
+
+
+def connect_with_failing_token(site):
+    def get_token():
+        if site.requests:
+            raise ConnectionError
+        return "token"
+
+    return Client(site.url, token=get_token).get_table("cases")
+
+
+def test_exception_of_token_function_hides_no_applied_write(start_mock_site):
+    cases = connect_with_failing_token(start_mock_site(respond_in_order(None)))
+    with pytest.raises(CurieError, match="^outcome_unknown") as raised:
+        cases.update("k", INCREMENT)
+    assert isinstance(raised.value.__cause__, ConnectionError)
+    with pytest.raises(ConnectionError):
+        cases.update("k", INCREMENT)
+
+
+def test_exception_of_token_function_hides_no_result_of_a_bulk(start_mock_site):
+    partial = {"results": [WRITTEN, create_error("no_quorum")]}
+    cases = connect_with_failing_token(start_mock_site(respond_in_order(partial)))
+    results = cases.write_bulk([("a", INCREMENT), ("b", INCREMENT)])
+    assert [result.version for result in results] == ["BBBB", None]
+
+
+@pytest.mark.parametrize(
+    "responses",
+    [
+        [None, "no_quorum"],
+        [{"results": [], "cursor": "C"}, "no_quorum"],
+        [{"results": [], "cursor": "C"}, "precondition_failed"],
+    ],
+)
+def test_revert_that_may_have_applied_stays_in_its_site(start_mock_site, responses):
+    first = start_mock_site(respond_in_order(*responses))
+    second = start_mock_site(respond_in_order({"results": [], "cursor": None}))
+    with pytest.raises(CurieError, match="^outcome_unknown"):
+        connect(first, second).revert_job("job")
+    assert second.requests == []
 
 
 def test_invalid_token_is_not_shown(start_mock_site):

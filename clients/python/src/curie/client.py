@@ -1,12 +1,12 @@
 """The entry point of the package."""
 
 import os
-import ssl
 from collections.abc import Callable, Sequence
 from typing import Any
 
+from .certificates import TrustedCertificates
 from .dispatcher import Call, Dispatcher
-from .encoding import Json
+from .encoding import Json, parse_fraction
 from .failover import FailoverEvent, SiteSelector
 from .site import ConnectionSettings, Site
 from .snapshot import Snapshot
@@ -42,8 +42,8 @@ class Client:
             )
         settings = ConnectionSettings(
             token if callable(token) else lambda: str(token),
-            ssl.create_default_context(cafile=ca_file),
-            parse_float,
+            TrustedCertificates(ca_file),
+            parse_fraction if parse_float is float else parse_float,
         )
         sites = [Site(each, settings) for each in (urls, *failover_sites)]
         self._selector = SiteSelector(

@@ -7,7 +7,7 @@ import numbers
 import re
 import secrets
 import urllib.parse
-from collections.abc import Mapping, Sequence, Set
+from collections.abc import Iterator, Mapping, Sequence, Set
 from typing import Any
 
 Json = dict[str, Any]
@@ -17,30 +17,80 @@ _NUMBER_MARK = secrets.token_hex(16)
 _MARKED_NUMBER = re.compile(f'"{_NUMBER_MARK}([^"]*)"')
 
 
-def _convert_value(value: object) -> object:
+class ExactFloat(float):
+    """The nearest float to a stored number. It is written back as `text`."""
+
+    text: str
+
+
+def parse_fraction(text: str) -> float:
+    """Returns an `ExactFloat` if writing a plain float would change the number."""
+    number = float(text)
+    if repr(number) == text or decimal.Decimal(repr(number)) == decimal.Decimal(text):
+        return number
+    exact = ExactFloat(number)
+    exact.text = text
+    return exact
+
+
+def _convert_value(value: Any) -> object:
+    """The `default` hook of the json module is not called for a subclass of float."""
+    if isinstance(value, ExactFloat):
+        return _NUMBER_MARK + value.text
+    if value is None or isinstance(value, (str, int, float)):
+        return value
+    if isinstance(value, (dict, Mapping)):
+        return {name: _convert_value(member) for name, member in value.items()}
+    if isinstance(value, (list, tuple)):
+        return [_convert_value(element) for element in value]
+    if isinstance(value, Set):
+        # A retry must have the same body, but each process iterates in its own order.
+        return sorted(map(_convert_value, value), key=_format_json)
     if isinstance(value, decimal.Decimal) and value.is_finite():
         return f"{_NUMBER_MARK}{value}"
     # The missing time of pandas is a date that differs from itself.
-    if isinstance(value, datetime.date) and value == value:
+    if isinstance(value, (datetime.date, datetime.time)) and value == value:
         return value.isoformat()
-    if isinstance(value, numbers.Integral):
+    if type(value).__module__ == "numpy":
+        # A timedelta64 counts as Integral, but its integer lacks the unit.
+        kind = value.dtype.kind if getattr(value, "shape", None) == () else None
+        if kind in ("b", "i", "u"):
+            return value.item()
+        if kind == "f":
+            # Widening a float32 would append digits to its shortest text.
+            return float(str(value))
+        if kind == "M" and value == value:
+            return str(value)
+    elif isinstance(value, numbers.Integral):
         return int(value)
-    if isinstance(value, Mapping):
-        return dict(value)
-    if isinstance(value, Set):
-        return list(value)
     raise TypeError(f"a value of type {type(value).__name__} has no JSON form")
 
 
 def encode_json(body: Json) -> bytes:
+    return _format_json(_convert_value(body)).encode()
+
+
+def _format_json(converted_value: object) -> str:
     text = json.dumps(
-        body,
-        default=_convert_value,
+        converted_value,
         allow_nan=False,
         ensure_ascii=False,
         separators=(",", ":"),
     )
-    return _MARKED_NUMBER.sub(r"\1", text).encode()
+    return _MARKED_NUMBER.sub(r"\1", text)
+
+
+def escape_name(name: str) -> str:
+    return name.replace("\\", "\\\\").replace(".", "\\.")
+
+
+def flatten_value(path: str, value: Any) -> Iterator[tuple[str, Any]]:
+    """Yields the dotted name and the value of each leaf."""
+    if isinstance(value, Mapping) and value:
+        for name, member in value.items():
+            yield from flatten_value(f"{path}.{escape_name(str(name))}", member)
+    else:
+        yield path, value
 
 
 def escape_segment(text: str) -> str:

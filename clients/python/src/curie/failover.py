@@ -1,12 +1,13 @@
 """Chooses the site that serves a client."""
 
 import logging
-import threading
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Literal
 
+from .errors import CurieError
+from .locks import ProcessLock
 from .site import PROBE_PERIOD_SECONDS, Site
 from .tasks import PeriodicTask
 from .versions import VersionHistory, format_after_header
@@ -38,21 +39,45 @@ class SiteSelector:
         self.current_index = 0
         self._failback_seconds = failback_seconds
         self._listener = listener
-        self._lock = threading.Lock()
+        self._lock = ProcessLock()
         self._unready_time: float | None = None
         self._first_site_ready_time: float | None = None
+        self._refusal_time: float | None = None
         self._probe = PeriodicTask(PROBE_PERIOD_SECONDS, self._probe_sites)
+        self._version_probe = PeriodicTask(PROBE_PERIOD_SECONDS, self._probe_versions)
 
     def select_site(self) -> int:
         if len(self.sites) > 1:
             self._probe.start_if_due()
+        if self.versions.missing_versions_by_site:
+            self._version_probe.start_if_due()
         return self.current_index
 
     def leave_site(self, site_index: int) -> None:
-        """Moves from `site_index` to the first other site that is ready, if any."""
-        for index, site in enumerate(self.sites):
-            if self.current_index == site_index != index and site.is_ready():
+        """Moves from `site_index` to the next site that is ready, if any."""
+        for offset in range(1, len(self.sites)):
+            index = (site_index + offset) % len(self.sites)
+            if self.current_index == site_index and self.sites[index].is_ready():
                 self._move_client(site_index, index)
+
+    def record_result(self, site_index: int, error_code: str | None) -> None:
+        """Leaves a failover site that lacks a token, table or index of a split."""
+        if site_index == 0 or site_index != self.current_index:
+            return
+        if error_code in (None, "not_found"):
+            self._refusal_time = None
+        elif error_code == "unauthenticated":
+            self.leave_site(site_index)
+        elif error_code in ("unknown_table", "unknown_index"):
+            self._refusal_time = refusal_time = self._refusal_time or time.monotonic()
+            if time.monotonic() - refusal_time >= self.failover_seconds:
+                self.leave_site(site_index)
+
+    def report_missing_versions(self, site_index: int, versions: list[str]) -> None:
+        """No request waits for versions in that site until a probe finds them there."""
+        self.versions.settle_versions(site_index, versions)
+        self.versions.missing_versions_by_site[site_index] = versions
+        self.report_event(FailoverEvent("changes_missing", site_index))
 
     def report_event(self, event: FailoverEvent) -> None:
         _LOGGER.warning("%s: site_index=%d", event.type, event.site_index)
@@ -69,6 +94,7 @@ class SiteSelector:
                 return
             self.current_index = target_index
             self._unready_time = self._first_site_ready_time = None
+            self._refusal_time = None
         self.report_event(FailoverEvent("site_changed", target_index))
 
     def _probe_sites(self) -> None:
@@ -80,7 +106,7 @@ class SiteSelector:
             self._unready_time = unready_time = self._unready_time or start_time
             if time.monotonic() - unready_time >= self.failover_seconds:
                 self.leave_site(index)
-        if index != 0 and self._is_first_site_current():
+        if index != 0 and self._is_first_site_current(index):
             self._first_site_ready_time = ready_time = (
                 self._first_site_ready_time or time.monotonic()
             )
@@ -89,8 +115,29 @@ class SiteSelector:
         else:
             self._first_site_ready_time = None
 
-    def _is_first_site_current(self) -> bool:
-        headers = format_after_header(self.versions.list_awaited_versions(0))
-        return (
-            self.sites[0].is_ready() and self.sites[0].fetch_status(headers) is not None
+    def _is_first_site_current(self, current_index: int) -> bool:
+        versions = self.versions.list_own_versions(current_index).union(
+            self.versions.list_awaited_versions(0)
         )
+        return self.sites[0].is_ready() and self._has_versions(0, sorted(versions))
+
+    def _probe_versions(self) -> None:
+        missing_versions_by_site = self.versions.missing_versions_by_site
+        for index, versions in missing_versions_by_site.copy().items():
+            if self._has_versions(index, versions):
+                missing_versions_by_site.pop(index, None)
+
+    def _has_versions(self, site_index: int, versions: list[str]) -> bool:
+        """Drops the versions that a rotation of the cluster's secret made invalid."""
+        try:
+            self.sites[site_index].fetch_status(format_after_header(versions))
+            return True
+        except CurieError as error:
+            if error.code != "invalid_request" or not versions:
+                return False
+        if len(versions) > 1:
+            return all(self._has_versions(site_index, [each]) for each in versions)
+        if versions[0] in self.versions.list_awaited_versions(site_index):
+            self.report_event(FailoverEvent("changes_missing", site_index))
+        self.versions.forget_version(versions[0])
+        return True

@@ -1,10 +1,10 @@
 """Loads results into pandas, which is imported on first use."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import TYPE_CHECKING, Any
 
-from .encoding import Json
-from .record import Record, escape_name, flatten_value
+from .encoding import ExactFloat, Json, escape_name, flatten_value
+from .record import Record
 
 if TYPE_CHECKING:
     import pandas
@@ -26,12 +26,18 @@ def to_data_frame(records: Iterable[Record]) -> "pandas.DataFrame":
         row[CONFLICT_COLUMN] = bool(record.conflicts) or record.deleted_concurrently
         keys.append(record.key)
         rows.append(row)
-    return create_frame(rows).set_axis(keys).rename_axis("key")
+    frame = create_frame(rows, {CONFLICT_COLUMN: "boolean"})
+    return frame.set_axis(keys).rename_axis("key")
 
 
-def create_frame(rows: Sequence[Json]) -> "pandas.DataFrame":
+def create_frame(
+    rows: Sequence[Json], fixed_types: Mapping[str, str]
+) -> "pandas.DataFrame":
+    """Without rows, the frame has the columns of `fixed_types`."""
     import pandas
 
+    if not rows:
+        return pandas.DataFrame(columns=list(fixed_types)).astype(fixed_types)
     columns = {}
     for name in dict.fromkeys(name for row in rows for name in row):
         values = [row.get(name) for row in rows]
@@ -41,7 +47,11 @@ def create_frame(rows: Sequence[Json]) -> "pandas.DataFrame":
 
 def _choose_type(values: list[Any]) -> str:
     """By itself, pandas would round the integers of a column that has gaps."""
-    types = {type(value) for value in values} - {type(None)}
+    types = {
+        float if type(value) is ExactFloat else type(value)
+        for value in values
+        if value is not None
+    }
     bit_count = max(
         (value.bit_length() for value in values if type(value) is int), default=0
     )

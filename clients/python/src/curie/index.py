@@ -43,6 +43,7 @@ class Counts:
     groups: list[Group]
     as_of: dict[str, str]
     suppressed: bool  # Whether small groups were omitted for a count token.
+    grouping_count: int = 1
 
     def to_data_frame(self) -> "pandas.DataFrame":
         """Returns a row for each group."""
@@ -58,7 +59,11 @@ class Counts:
             for name, value in (group.aggregate or {}).items():
                 row[f"aggregate_{name}"] = value
             rows.append(row)
-        return create_frame(rows)
+        value_names = ["value_0", "value_1"] if self.grouping_count > 1 else ["value"]
+        fixed_types = dict.fromkeys(value_names, "object") | {"count": "Int64"}
+        for name in self.aggregate or ():
+            fixed_types[f"aggregate_{name}"] = "Float64"
+        return create_frame(rows, fixed_types)
 
 
 class Index:
@@ -142,6 +147,7 @@ class Index:
             groups,
             result["as_of"],
             result.get("suppressed", False),
+            len(group_by) if isinstance(group_by, (list, tuple)) else 1,
         )
 
     def _read_hits(self, query: Json) -> Iterator[tuple[str, Any]]:

@@ -4,11 +4,14 @@ import collections
 import http.client
 import os
 import selectors
-import ssl
 import time
 import urllib.parse
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
+from typing import NamedTuple
 
+from .certificates import TrustedCertificates
+
+SITE_HEADER = "Curie-Site"
 CONNECT_TIMEOUT_SECONDS = 1.0
 MAX_IDLE_CONNECTION_COUNT = 16
 
@@ -24,10 +27,17 @@ class NoResponseError(Exception):
     """The node may have received the request."""
 
 
+class Reply(NamedTuple):
+    status: int
+    content: bytes
+    # Percent-encoded. It is empty in a proxy's own response, and before release 0.3.1.
+    site_name: str
+
+
 class Node:
     """A pool of persistent connections. Thread-safe, and usable after a fork."""
 
-    def __init__(self, url: str, ssl_context: ssl.SSLContext | None) -> None:
+    def __init__(self, url: str, certificates: TrustedCertificates) -> None:
         parts = urllib.parse.urlsplit(url)
         if (
             parts.scheme not in ("http", "https")
@@ -39,7 +49,9 @@ class Node:
         self.endpoint = parts.netloc
         # The time of the last failure, or None if the node has answered since.
         self.failure_time: float | None = None
-        self._ssl_context = ssl_context
+        # The site that the last response named.
+        self.site_name = ""
+        self._certificates = certificates
         self._idle_connections: collections.deque[
             tuple[http.client.HTTPConnection, int, float]
         ] = collections.deque()
@@ -51,11 +63,15 @@ class Node:
         body: bytes | None,
         headers: Mapping[str, str],
         timeout_seconds: float,
-    ) -> tuple[int, bytes]:
-        """Returns the status and the body of the response."""
+        is_expired: Callable[[], bool] = lambda: False,
+    ) -> Reply:
+        """Calls `is_expired` after connecting, during which the process may pause."""
         connection = self._take_idle_connection() or self._open_connection(
             timeout_seconds
         )
+        if is_expired():
+            connection.close()
+            raise NotSentError("the request's timeout has expired")
         try:
             connection.sock.settimeout(timeout_seconds)
             connection.request(method, target, body, headers)
@@ -75,7 +91,7 @@ class Node:
             connection.close()
         else:
             self._idle_connections.append((connection, os.getpid(), time.monotonic()))
-        return response.status, content
+        return Reply(response.status, content, response.getheader(SITE_HEADER, ""))
 
     def close(self) -> None:
         while connection := self._take_idle_connection():
@@ -102,7 +118,9 @@ class Node:
         timeout = min(timeout_seconds, CONNECT_TIMEOUT_SECONDS)
         connection = (
             http.client.HTTPSConnection(
-                self.endpoint, timeout=timeout, context=self._ssl_context
+                self.endpoint,
+                timeout=timeout,
+                context=self._certificates.load_context(),
             )
             if self.scheme == "https"
             else http.client.HTTPConnection(self.endpoint, timeout=timeout)

@@ -5,7 +5,7 @@ from collections.abc import Iterator, Mapping, Set
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Any
 
-from .encoding import Json
+from .encoding import ExactFloat, Json, escape_name
 from .writes import Update
 
 if TYPE_CHECKING:
@@ -55,15 +55,13 @@ class Record:
         self, inputs: Mapping[str, Any], *, idempotency_key: str | None = None
     ) -> str:
         """Writes only what differs from the read. A Python set creates a set."""
-        types = {
-            path: "set"
-            for name, value in inputs.items()
-            for path, leaf in flatten_value(name, value)
-            if isinstance(leaf, Set)
-        }
-        return self.update(
-            Update(form=inputs, types=types), idempotency_key=idempotency_key
-        )
+        read_values = dict(_list_members("", self.fields))
+        form = {}
+        for name, value in inputs.items():
+            # A name from `fields` is not escaped, and can have a literal dot.
+            path = escape_name(name) if name in self.fields else name
+            form[path] = _restore_numbers(value, read_values.get(path))
+        return self.update(Update(form=form), idempotency_key=idempotency_key)
 
     def resolve_conflict(self, name: str, kept: Candidate) -> str:
         """Discards the other values in `conflicts[name]`."""
@@ -76,14 +74,40 @@ class Record:
         return self._table.delete(self.key, context=self.context)
 
 
-def escape_name(name: str) -> str:
-    return name.replace("\\", "\\\\").replace(".", "\\.")
-
-
-def flatten_value(path: str, value: Any) -> Iterator[tuple[str, Any]]:
-    """Yields the dotted name and the value of each leaf."""
-    if isinstance(value, Mapping) and value:
-        for name, member in value.items():
-            yield from flatten_value(f"{path}.{escape_name(name)}", member)
-    else:
+def _list_members(prefix: str, members: Json) -> Iterator[tuple[str, Any]]:
+    """Yields the dotted name and the value of each member, at any depth."""
+    for name, value in members.items():
+        path = prefix + escape_name(name)
         yield path, value
+        if isinstance(value, dict):
+            yield from _list_members(path + ".", value)
+
+
+def _restore_numbers(value: Any, read_value: Any) -> Any:
+    """Replaces each plain float that equals the `ExactFloat` of the read by that."""
+    if isinstance(value, Mapping) and isinstance(read_value, dict):
+        return {
+            name: _restore_numbers(member, read_value.get(name))
+            for name, member in value.items()
+        }
+    if isinstance(value, (list, tuple, Set)) and isinstance(read_value, list):
+        exact: dict[float, float] = {
+            each: each for each in read_value if isinstance(each, ExactFloat)
+        }
+        if isinstance(value, Set):
+            if not exact:
+                return value
+            # Two stored numbers can have the same float, which a set has only once.
+            kept = [e for e in read_value if isinstance(e, float) and e in value]
+            return [*kept, *sorted(value - frozenset(kept), key=repr)]
+        if len(value) == len(read_value) and list(value) == read_value:
+            return [_restore_numbers(*pair) for pair in zip(value, read_value)]
+        return [
+            exact.get(each, each) if _is_plain_float(each) else each for each in value
+        ]
+    is_rounded = _is_plain_float(value) and isinstance(read_value, ExactFloat)
+    return read_value if is_rounded and value == read_value else value
+
+
+def _is_plain_float(value: Any) -> bool:
+    return isinstance(value, float) and not isinstance(value, ExactFloat)

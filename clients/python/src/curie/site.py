@@ -1,16 +1,19 @@
 """The nodes of one site."""
 
 import json
+import logging
 import random
-import ssl
 import time
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
+from http import HTTPStatus
 from typing import Any
 
+from .certificates import TrustedCertificates
 from .encoding import Json, check_header_value
 from .errors import CurieError
-from .node import Node, NoResponseError, NotSentError
+from .idempotency import KeySites
+from .node import SITE_HEADER, Node, NoResponseError, NotSentError, Reply
 from .tasks import PeriodicTask
 
 DISCOVERY_PERIOD_SECONDS = 30
@@ -20,28 +23,54 @@ STATUS_TIMEOUT_SECONDS = 5.0
 MAX_PROBED_NODE_COUNT = 8
 SITE_PROBE_NODE_COUNT = 3
 
+_LOGGER = logging.getLogger("curie")
+
 
 @dataclass(frozen=True)
 class ConnectionSettings:
     get_token: Callable[[], str]
-    ssl_context: ssl.SSLContext | None
+    certificates: TrustedCertificates
     parse_float: Callable[[str], Any]
 
 
 class Site:
-    """Discovers a site's nodes, and sends each attempt to one that answers."""
+    """Discovers a site's nodes, and sends each attempt to one that answers.
+
+    Each request names the site, so that a node of another site refuses it. A load
+    balancer or a wrong URL can lead to such a node.
+    """
 
     def __init__(self, urls: str | Sequence[str], settings: ConnectionSettings) -> None:
         if not urls:
             raise ValueError("a site needs the URL of at least one node")
         self._settings = settings
         self._seeds = [
-            Node(url, settings.ssl_context)
+            Node(url, settings.certificates)
             for url in ([urls] if isinstance(urls, str) else urls)
         ]
         self._nodes = self._seeds
+        self.key_sites = KeySites()
+        self._name: str | None = None
         self._next_discovery_time = 0.0
         self._maintenance = PeriodicTask(PROBE_PERIOD_SECONDS, self._maintain_nodes)
+
+    def fetch_name(self) -> str:
+        """Returns the site's name, which the first URL that answers has given."""
+        if self._name is None:
+            node = min(self._seeds, key=lambda seed: seed.failure_time or 0)
+            try:
+                reply = node.send_request(
+                    "GET", "/healthz", None, {}, PROBE_TIMEOUT_SECONDS
+                )
+            except (NotSentError, NoResponseError) as error:
+                raise CurieError("no_quorum", str(error)) from None
+            if reply.status >= HTTPStatus.INTERNAL_SERVER_ERROR:
+                node.failure_time = time.monotonic()
+                raise CurieError(
+                    "no_quorum", f"{node.endpoint} answered with status {reply.status}"
+                )
+            self._record_name(node, reply)
+        return self._name or ""
 
     def send_attempt(
         self,
@@ -50,23 +79,37 @@ class Site:
         body: bytes | None,
         headers: Mapping[str, str],
         timeout_seconds: float,
+        site_name: str,
+        is_expired: Callable[[], bool] = lambda: False,
     ) -> Json:
         """Fails with `outcome_unknown` if a node may have received the request."""
         token = check_header_value("token", self._settings.get_token().strip())
         self._maintenance.start_if_due()
         node = self._rank_nodes()[0]
         try:
-            status, content = node.send_request(
+            reply = node.send_request(
                 method,
                 target,
                 body,
-                {"Authorization": f"Bearer {token}", **headers},
+                {
+                    "Authorization": f"Bearer {token}",
+                    **_format_site_header(site_name),
+                    **headers,
+                },
                 timeout_seconds,
+                is_expired,
             )
         except NotSentError as error:
             raise CurieError("no_quorum", str(error)) from None
         except NoResponseError as error:
             raise CurieError("outcome_unknown", str(error)) from None
+        self._record_name(node, reply)
+        status, content, _ = reply
+        if status == HTTPStatus.MISDIRECTED_REQUEST:
+            raise CurieError(
+                "no_quorum",
+                f"{node.endpoint} leads to site {reply.site_name}, not to {site_name}",
+            )
         try:
             response: Json = json.loads(content, parse_float=self._settings.parse_float)
             if status < 300:
@@ -83,25 +126,53 @@ class Site:
             node.failure_time = time.monotonic()
         raise failure
 
-    def fetch_status(self, headers: Mapping[str, str]) -> Json | None:
-        """Returns None after any failure."""
-        try:
-            return self.send_attempt(
-                "GET", "/v1/status", None, headers, STATUS_TIMEOUT_SECONDS
-            )
-        except CurieError:
-            return None
+    def fetch_status(self, headers: Mapping[str, str]) -> Json:
+        return self.send_attempt(
+            "GET",
+            "/v1/status",
+            None,
+            headers,
+            STATUS_TIMEOUT_SECONDS,
+            self.fetch_name(),
+        )
 
     def is_ready(self) -> bool:
         """Asks the site whether clients should use it."""
         return any(
-            _probe_node(node, "/sitez")
+            self._probe_node(node, "/sitez")
             for node in self._rank_nodes()[:SITE_PROBE_NODE_COUNT]
         )
 
     def close(self) -> None:
         for node in self._nodes:
             node.close()
+
+    def _record_name(self, node: Node, reply: Reply) -> None:
+        """Follows a URL that has left this site, and avoids any other foreign one."""
+        name = reply.site_name
+        if not self._name:
+            self._name = name
+        elif name and name != self._name:
+            if name != node.site_name:
+                _LOGGER.warning(
+                    "%s leads to site %s, not to %s", node.endpoint, name, self._name
+                )
+            if node in self._seeds and node.site_name == self._name:
+                self._name, self._nodes = name, self._seeds
+                self._next_discovery_time = 0.0
+            else:
+                node.failure_time = time.monotonic()
+        node.site_name = name or node.site_name
+
+    def _probe_node(self, node: Node, path: str) -> bool:
+        try:
+            headers = _format_site_header(self._name)
+            reply = node.send_request("GET", path, None, headers, PROBE_TIMEOUT_SECONDS)
+        except (NotSentError, NoResponseError):
+            return False
+        if self._name is not None:
+            self._record_name(node, reply)
+        return reply.status == HTTPStatus.OK
 
     def _rank_nodes(self) -> list[Node]:
         return sorted(
@@ -116,12 +187,15 @@ class Site:
         ]
         for node in suspects[:MAX_PROBED_NODE_COUNT]:
             node.failure_time = (
-                None if _probe_node(node, "/readyz") else time.monotonic()
+                None if self._probe_node(node, "/readyz") else time.monotonic()
             )
 
     def _discover_nodes(self) -> None:
-        status = self.fetch_status({})
-        if status is None or not status.get("nodes"):
+        try:
+            status = self.fetch_status({})
+        except CurieError:
+            return
+        if not status.get("nodes"):
             return
         self._next_discovery_time = time.monotonic() + DISCOVERY_PERIOD_SECONDS
         endpoints = {node["endpoint"] for node in status["nodes"]} | {
@@ -131,7 +205,7 @@ class Site:
         for endpoint in endpoints - {node.endpoint for node in nodes}:
             nodes.append(
                 Node(
-                    f"{self._seeds[0].scheme}://{endpoint}", self._settings.ssl_context
+                    f"{self._seeds[0].scheme}://{endpoint}", self._settings.certificates
                 )
             )
             # Behind a load balancer, the node may be unreachable.
@@ -139,8 +213,5 @@ class Site:
         self._nodes = nodes
 
 
-def _probe_node(node: Node, path: str) -> bool:
-    try:
-        return node.send_request("GET", path, None, {}, PROBE_TIMEOUT_SECONDS)[0] == 200
-    except (NotSentError, NoResponseError):
-        return False
+def _format_site_header(site_name: str | None) -> dict[str, str]:
+    return {SITE_HEADER: site_name} if site_name else {}

@@ -258,9 +258,23 @@ class Table:
         headers.pop("Curie-Job", None)
         results: list[RevertResult] = []
         cursor = None
+        site_index, site_name = None, ""
         while True:
             body = {"dry_run": dry_run, "limit": HISTORY_PAGE_SIZE, "cursor": cursor}
-            page = self._dispatcher.execute(Call("POST", target, body, headers=headers))
+            call = Call("POST", target, body, is_write=not dry_run, headers=headers)
+            if cursor is not None and not dry_run:
+                # The earlier pages have applied, and another site may lack them.
+                call.site_index, call.site_name = site_index, site_name
+                call.may_have_applied = True
+            try:
+                page = self._dispatcher.execute(call)
+            except CurieError as error:
+                if cursor is None or dry_run or error.may_have_applied:
+                    raise
+                raise CurieError(
+                    "outcome_unknown", f"a part of the job is reverted; {error}"
+                ) from None
+            site_index, site_name = call.site_index, call.site_name
             results.extend(decode_revert_result(each) for each in page["results"])
             if (cursor := page["cursor"]) is None:
                 return results

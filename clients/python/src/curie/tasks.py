@@ -1,8 +1,13 @@
 """Background work that needs no permanent thread, which a fork would lose."""
 
+import logging
 import threading
 import time
 from collections.abc import Callable
+
+from .locks import ProcessLock
+
+_LOGGER = logging.getLogger("curie")
 
 
 class PeriodicTask:
@@ -13,7 +18,7 @@ class PeriodicTask:
         self._action = action
         self._next_time = 0.0
         self._thread: threading.Thread | None = None
-        self._lock = threading.Lock()
+        self._lock = ProcessLock()
 
     def start_if_due(self) -> None:
         if time.monotonic() < self._next_time:
@@ -22,6 +27,12 @@ class PeriodicTask:
             if self._thread is None or not self._thread.is_alive():
                 self._next_time = time.monotonic() + self._period_seconds
                 self._thread = threading.Thread(
-                    target=self._action, name="curie-probe", daemon=True
+                    target=self._run_action, name="curie-probe", daemon=True
                 )
                 self._thread.start()
+
+    def _run_action(self) -> None:
+        try:
+            self._action()
+        except Exception:
+            _LOGGER.exception("a background request raised an exception")

@@ -1,18 +1,26 @@
 """The versions that another site must have before it answers this client."""
 
 import base64
-import threading
+import time
 from collections.abc import Iterable
+
+from .locks import ProcessLock
+
+# A node waits this long for a version before it answers `site_behind`.
+NODE_WAIT_SECONDS = 3
 
 
 class VersionHistory:
     """Each site's last write and newest version. Thread-safe."""
 
     def __init__(self, site_count: int) -> None:
-        self._lock = threading.Lock()
+        self._lock = ProcessLock()
         self._newest_versions = [""] * site_count
         self._written_versions = [""] * site_count
         self._settled_versions: list[set[str]] = [set() for _ in range(site_count)]
+        self._wait_start_times: dict[int, float] = {}
+        # While a site lacks versions, only a probe waits for newer ones.
+        self.missing_versions_by_site: dict[int, list[str]] = {}
 
     def record_versions(
         self, site_index: int, versions: list[str], is_write: bool
@@ -31,9 +39,24 @@ class VersionHistory:
             self._get_foreign_versions(site_index) - self._settled_versions[site_index]
         )
 
+    def list_own_versions(self, site_index: int) -> set[str]:
+        versions = self._newest_versions[site_index], self._written_versions[site_index]
+        return set(versions) - {""}
+
+    def forget_version(self, version: str) -> None:
+        with self._lock:
+            for versions in (self._newest_versions, self._written_versions):
+                versions[:] = ["" if each == version else each for each in versions]
+
+    def record_timeout(self, site_index: int, start_time: float) -> bool:
+        """Returns whether attempts have timed out for as long as a node would wait."""
+        first_time = self._wait_start_times.setdefault(site_index, start_time)
+        return time.monotonic() - first_time >= NODE_WAIT_SECONDS
+
     def settle_versions(self, site_index: int, versions: Iterable[str]) -> None:
         """Records that the site has `versions`, or that waiting for them has failed."""
         with self._lock:
+            self._wait_start_times.pop(site_index, None)
             settled = self._settled_versions[site_index].union(versions)
             self._settled_versions[site_index] = settled & self._get_foreign_versions(
                 site_index

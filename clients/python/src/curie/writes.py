@@ -1,12 +1,12 @@
 """Writes, and the call that sends several as one bulk."""
 
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence, Set
 from dataclasses import dataclass
 from datetime import datetime
 from typing import Any, Literal
 
 from .dispatcher import Call
-from .encoding import Json
+from .encoding import Json, flatten_value
 from .errors import TRANSIENT_CODES, CurieError, combine_with_unknown_attempt
 
 Requirement = Literal["exists", "absent", "unchanged"]
@@ -50,7 +50,17 @@ class WriteResult:
 
 def encode_write(write: Update | Delete) -> Json:
     members = {name: value for name, value in vars(write).items() if value is not None}
-    return {"delete": True, **members} if isinstance(write, Delete) else members
+    if isinstance(write, Delete):
+        return {"delete": True, **members}
+    set_types = {
+        path: "set"
+        for name, value in (write.form or {}).items()
+        for path, leaf in flatten_value(name, value)
+        if isinstance(leaf, Set)
+    }
+    if set_types:
+        members["types"] = {**set_types, **(write.types or {})}
+    return members
 
 
 class BulkCall(Call):
@@ -73,6 +83,9 @@ class BulkCall(Call):
 
     def has_results(self) -> bool:
         return bool(self._results)
+
+    def may_have_effect(self) -> bool:
+        return self.may_have_applied or self.has_results()
 
     def record_unknown_attempt(self) -> None:
         super().record_unknown_attempt()

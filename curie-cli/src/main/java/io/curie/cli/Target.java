@@ -145,7 +145,7 @@ final class Target {
 
   /**
    * Refuses URLs of two sites, since an earlier command may have used another URL than this one
-   * will. The site of an unreachable URL is unknown only if the URLs are aliases of the endpoints.
+   * will. The site of an unreachable URL is unknown, unless another node lists it as an endpoint.
    */
   void checkUrlsHaveOneSite() throws IOException {
     if (getUrls().size() < 2) {
@@ -165,13 +165,12 @@ final class Target {
         // The write reports the failure if it needs this URL.
       }
     }
-    List<String> unlistedUrls = new ArrayList<>(getUrls());
-    if (unlistedUrls.removeIf(url -> nodeEndpoints.contains(getEndpoint(url)))) {
-      unlistedUrls.forEach(url -> sitesByUrl.putIfAbsent(url, "unknown"));
-    }
+    getUrls().stream()
+        .filter(url -> !nodeEndpoints.contains(getEndpoint(url)))
+        .forEach(url -> sitesByUrl.putIfAbsent(url, "unknown"));
     if (Set.copyOf(sitesByUrl.values()).size() > 1) {
       throw new IllegalArgumentException(
-          "--idempotency-key holds in one site, but the sites of the URLs are %s; give only the URLs of the first attempt's site"
+          "--idempotency-key holds in one site, but the sites of the URLs are %s; give only reachable URLs of the first attempt's site"
               .formatted(sitesByUrl));
     }
   }
@@ -183,7 +182,7 @@ final class Target {
   ApiClient connectToSite(@Nullable String site) throws IOException {
     ClusterFile cluster = describeCluster();
     ApiClient client = cluster.connect(listSiteUrls(cluster, site), getTimeout());
-    if (getUrls().size() > 1) {
+    if (!getUrls().isEmpty()) {
       client.enableSiteCheck();
     }
     return client;

@@ -81,7 +81,7 @@ final class OfflineCommandsTest {
           # the URL that is down | endpoints in the status of the other | exit code
           is of another site     | [{"endpoint": "UP"}]                 | 2
           is of this site        | [{"endpoint": "UP"}, {"endpoint": "DOWN"}] | 0
-          may be an alias        | [{"endpoint": "e1:7100"}]            | 0
+          may be an alias        | [{"endpoint": "e1:7100"}]            | 2
           """)
   void writeWithOwnKeyStaysInOneSite(String name, String nodes, int expectedExitCode)
       throws IOException {

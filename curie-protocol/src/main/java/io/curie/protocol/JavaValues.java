@@ -3,13 +3,21 @@ package io.curie.protocol;
 import java.lang.reflect.ParameterizedType;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.Spliterator;
 import org.jspecify.annotations.Nullable;
 
 /** Converts plain Java objects to {@link Value}s. */
 final class JavaValues {
+  private static final Comparator<Value> ELEMENT_ORDER =
+      Comparator.comparing(
+              (Value value) -> value.isScalar() ? value : Value.NULL, Value::compareScalars)
+          .thenComparing(Value::toString);
+
   private JavaValues() {}
 
   static Value toValue(@Nullable Object object, int depth) {
@@ -28,6 +36,11 @@ final class JavaValues {
         && (items instanceof Collection<?> || !isTreeNode(items))) {
       List<Value> elements = new ArrayList<>();
       items.forEach(item -> elements.add(toValue(item, depth + 1)));
+      if (items instanceof Set<?> set
+          && !set.spliterator().hasCharacteristics(Spliterator.ORDERED)) {
+        // A retry must have the same bytes, but each process iterates in its own order.
+        elements.sort(ELEMENT_ORDER);
+      }
       return new Value.ArrayValue(elements);
     } else if (object instanceof Map<?, ?> map) {
       Map<String, Value> members = new HashMap<>();

@@ -87,8 +87,9 @@ public final class ApiClient {
   }
 
   /**
-   * Makes each node name its site before it gets a change. Another site does not know this one's
-   * idempotency keys, and would apply a retried write again. Call it before the first request.
+   * Makes each URL name its site before it gets a change, and each change name that site. Another
+   * site does not know this one's idempotency keys, and would apply a retried write again. Call it
+   * before the first request.
    */
   public void enableSiteCheck() {
     checksSite = true;
@@ -134,11 +135,12 @@ public final class ApiClient {
         resendDeadline = clock.instant().plus(MAX_RESEND_AGE);
       }
       try {
-        if (checksSite && request.hasSideEffects()) {
-          checkSite(url, attemptTimeout);
-        }
+        boolean namesSite =
+            checksSite && (urls.size() > 1 ? request.hasSideEffects() : request.isRecordWrite());
+        ApiRequest sentRequest =
+            namesSite ? request.withSite(fetchSite(url, attemptTimeout)) : request;
         isSent = true;
-        return attempt.send(url, request, attemptTimeout.plus(request.serverWait()));
+        return attempt.send(url, sentRequest, attemptTimeout.plus(request.serverWait()));
       } catch (ApiException e) {
         // A proxy answers 502 if the node's connection ends.
         mayHaveApplied |= isSent && List.of(500, 502, 504).contains(e.getStatus());
@@ -255,7 +257,8 @@ public final class ApiClient {
     return isSuccessful("/healthz");
   }
 
-  private void checkSite(String url, Duration attemptTimeout) throws IOException {
+  /** Returns the site of all URLs that have answered. */
+  private String fetchSite(String url, Duration attemptTimeout) throws IOException {
     if (!sitesByUrl.containsKey(url)) {
       sitesByUrl.put(
           url, sendOnce(url, ApiRequest.getStatus(), attemptTimeout).path("site").asText());
@@ -266,6 +269,7 @@ public final class ApiClient {
           "invalid_request",
           "the URLs must be of one site, but their sites are " + sitesByUrl);
     }
+    return sitesByUrl.get(url);
   }
 
   private boolean tryBulk(ApiRequest request) throws IOException {

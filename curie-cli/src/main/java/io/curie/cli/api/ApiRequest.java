@@ -174,6 +174,11 @@ public record ApiRequest(
         .withHeader("Curie-Job", attribution.job());
   }
 
+  /** Makes the nodes of any other site than {@code site} refuse this request. */
+  ApiRequest withSite(String site) {
+    return withHeader("Curie-Site", encode(site));
+  }
+
   /** Replaces the random idempotency key of a write, unless {@code key} is null. */
   public ApiRequest withIdempotencyKey(@Nullable String key) {
     return withHeader(IDEMPOTENCY_KEY, key);

@@ -119,6 +119,32 @@ final class ApiClientTest {
   }
 
   @Test
+  void writeIsNotRepeatedInAnotherSiteBehindALoadBalancer() throws IOException {
+    var writeCount = new AtomicInteger();
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            String site = writeCount.get() == 0 ? "east" : "west";
+            String expectedSite = exchange.getRequestHeaders().getFirst("Curie-Site");
+            int status = expectedSite == null || expectedSite.equals(site) ? 200 : 421;
+            if (status == 200 && !exchange.getRequestMethod().equals("GET")) {
+              status = writeCount.incrementAndGet() == 1 ? 504 : 200;
+            }
+            exchange.sendResponseHeaders(status, 0);
+            exchange.getResponseBody().write("{\"site\": \"%s\"}".formatted(site).getBytes(UTF_8));
+          }
+        });
+    var client = new ApiClient(List.of(url), "token", null, ApiClient.DEFAULT_TIMEOUT);
+    client.enableSiteCheck();
+
+    assertThatExceptionOfType(ApiException.class)
+        .isThrownBy(() -> client.send(ApiRequest.writeBulk("cases", List.of())))
+        .withMessageStartingWith("outcome_unknown");
+    assertThat(writeCount).hasValue(1);
+  }
+
+  @Test
   void writeIsNotResentAfterItsKeyMayHaveExpired() throws IOException {
     var attemptCount = new AtomicInteger();
     server.createContext(
