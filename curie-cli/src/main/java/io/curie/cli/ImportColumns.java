@@ -62,6 +62,12 @@ final class ImportColumns {
   private @Nullable Integer firstYear;
 
   @Option(
+      names = "--separator",
+      paramLabel = "CHARACTER",
+      description = "The separator of CSV cells: ',', ';', '|' or tab (default: detect it).")
+  private @Nullable String cellSeparator;
+
+  @Option(
       names = "--header-row",
       paramLabel = "LINE",
       description =
@@ -89,7 +95,11 @@ final class ImportColumns {
         skippedNames,
         splitMissingMarkers(),
         firstYear,
-        new RowOptions(headerLineNumber, footerRowCount, hasSingleHeader));
+        new RowOptions(
+            headerLineNumber,
+            footerRowCount,
+            hasSingleHeader,
+            "tab".equals(cellSeparator) ? "\t" : cellSeparator));
   }
 
   private List<String> splitMissingMarkers() {

@@ -14,16 +14,20 @@ import io.curie.protocol.TypedValue;
 import io.curie.protocol.TypedValueCodec;
 import io.curie.protocol.Value;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * 48-bit digests of what a context does not record about an exported row: the hidden values of its
- * conflicts and, in CSV, the cells and their traits for {@link SpreadsheetConversions}. They are
- * keyed by the cluster and the record's key, so they can be tested in any table of the cluster, and
- * a file does not disclose the values of a column that was removed from it. Immutable.
+ * conflicts, the fields that were hidden from its token and, in CSV, the cells and their traits for
+ * {@link SpreadsheetConversions}. Those of values are keyed by the cluster and the record's key, so
+ * they can be tested in any table of the cluster, and a file does not disclose the values of a
+ * column that was removed from it. Immutable.
  */
 final class CellDigests {
   static final CellDigests NONE = new CellDigests(new long[0]);
@@ -31,22 +35,42 @@ final class CellDigests {
   private static final int DIGEST_BITS = 48;
   private static final HashFunction UNKEYED_HASH = Hashing.sipHash24();
   private static final String CONFLICT_TRAIT = "conflict";
+  private static final String EXTRA_TRAIT = "extra";
+  private static final String HIDDEN_TRAIT = "hidden";
 
   /** Tests what the row had when it was exported. */
   final class Matcher {
     private final HashFunction hash;
 
-    private Matcher(HashFunction hash) {
+    private final Map<FieldPath, FieldPath> exportedPaths;
+
+    private Matcher(HashFunction hash, Map<FieldPath, FieldPath> exportedPaths) {
       this.hash = hash;
+      this.exportedPaths = exportedPaths;
+    }
+
+    /** Returns a matcher that tests each key of {@code paths} under the path that is its value. */
+    Matcher withExportedPaths(Map<FieldPath, FieldPath> paths) {
+      return new Matcher(hash, paths);
+    }
+
+    /** Returns whether {@code path} is what a legacy encoding leaves of an exported one. */
+    boolean isDamagedPath(FieldPath path) {
+      return contains(digestPathTrait(hash, getPathTrait(exportedPaths.getOrDefault(path, path))));
+    }
+
+    /** Returns whether the field had no column, so that only {@code _extra} held it. */
+    boolean wasExtraField(FieldPath path) {
+      return hasTrait(path, EXTRA_TRAIT);
     }
 
     /** Is always false in JSON Lines. */
     boolean hasValues(FieldPath path, List<TypedValue> values) {
-      return contains(digestValues(hash, path, values));
+      return contains(digestValues(hash, exportedPaths.getOrDefault(path, path), values));
     }
 
     boolean hasTrait(FieldPath path, String trait) {
-      return contains(digestTrait(hash, path, trait));
+      return contains(digestTrait(hash, exportedPaths.getOrDefault(path, path), trait));
     }
 
     boolean hasConflict(FieldPath path) {
@@ -65,12 +89,29 @@ final class CellDigests {
     this.sortedDigests = sortedDigests;
   }
 
-  static CellDigests create(Origin origin, String key, RecordContent content, Format format) {
+  /**
+   * Digests an exported row.
+   *
+   * @param layout null for JSON Lines
+   * @param hiddenFields the top-level fields that the exporting token cannot read
+   */
+  static CellDigests create(
+      Origin origin,
+      String key,
+      RecordContent content,
+      @Nullable CsvLayout layout,
+      List<FieldPath> hiddenFields) {
     HashFunction hash = createHash(origin, key);
     LongStream.Builder digests = LongStream.builder().add(computeDigest(hash, new ByteWriter(0)));
-    if (format == Format.CSV) {
+    if (!hiddenFields.isEmpty()) {
+      digests.add(digestKeyTrait(HIDDEN_TRAIT));
+      hiddenFields.forEach(field -> digests.add(digestHiddenField(field)));
+    }
+    if (layout != null) {
       SpreadsheetConversions.listKeyTraits(key)
           .forEach(trait -> digests.add(digestKeyTrait(trait)));
+      listDamagedPathTraits(content.fields().keySet())
+          .forEach(trait -> digests.add(digestPathTrait(hash, trait)));
     }
     content
         .fields()
@@ -80,13 +121,29 @@ final class CellDigests {
                 digests.add(digestTrait(hash, path, CONFLICT_TRAIT));
                 digests.add(digestConflict(hash, FieldPaths.getSubtree(content.fields(), path)));
               }
-              if (format == Format.CSV) {
+              if (layout != null) {
+                if (!layout.hasColumn(path)) {
+                  digests.add(digestTrait(hash, path, EXTRA_TRAIT));
+                }
                 digests.add(digestValues(hash, path, values));
                 SpreadsheetConversions.listTraits(EditedCells.formatText(values.getFirst()))
                     .forEach(trait -> digests.add(digestTrait(hash, path, trait)));
               }
             });
     return new CellDigests(digests.build().sorted().toArray());
+  }
+
+  private static Set<String> listDamagedPathTraits(Set<FieldPath> paths) {
+    Set<String> traits = new HashSet<>();
+    paths.forEach(path -> traits.addAll(EncodingLosses.listRemainderTraits(path.toString())));
+    if (!traits.isEmpty()) {
+      paths.forEach(path -> traits.remove(getPathTrait(path)));
+    }
+    return traits;
+  }
+
+  private static String getPathTrait(FieldPath path) {
+    return EncodingLosses.getRemainderTrait(path.toString());
   }
 
   void encode(ByteWriter writer) {
@@ -115,11 +172,20 @@ final class CellDigests {
    */
   @Nullable Matcher findMatcher(Origin origin, String key) {
     HashFunction hash = createHash(origin, key);
-    return contains(computeDigest(hash, new ByteWriter(0))) ? new Matcher(hash) : null;
+    return contains(computeDigest(hash, new ByteWriter(0))) ? new Matcher(hash, Map.of()) : null;
   }
 
   boolean hasKeyTrait(String trait) {
     return contains(digestKeyTrait(trait));
+  }
+
+  boolean hasHiddenFields() {
+    return hasKeyTrait(HIDDEN_TRAIT);
+  }
+
+  /** Returns whether {@code path} is in a field that was hidden from the exporting token. */
+  boolean wasHidden(FieldPath path) {
+    return contains(digestHiddenField(path));
   }
 
   private boolean contains(long digest) {
@@ -133,6 +199,14 @@ final class CellDigests {
 
   private static long digestKeyTrait(String trait) {
     return computeDigest(UNKEYED_HASH, new ByteWriter().writeString(trait));
+  }
+
+  private static long digestHiddenField(FieldPath path) {
+    return digestKeyTrait(HIDDEN_TRAIT + " " + path.segments().getFirst());
+  }
+
+  private static long digestPathTrait(HashFunction hash, String trait) {
+    return computeDigest(hash, new ByteWriter().writeByte(3).writeString(trait));
   }
 
   private static long digestValues(HashFunction hash, FieldPath path, List<TypedValue> values) {

@@ -31,6 +31,7 @@ final class CsvHeader {
   private final Map<String, Integer> reservedIndexes = new HashMap<>();
   private final Map<String, Column> columnsByName = new HashMap<>();
   private final Map<FieldPath, Column> columnsByPath = new HashMap<>();
+  private final Map<FieldPath, FieldPath> originalPaths = new HashMap<>();
   private final List<Column> unconvertedColumns = new ArrayList<>();
   private final Set<FieldPath> skippedPaths = new HashSet<>();
   private final List<ColumnRules.NameMatch> nameMatches = new ArrayList<>();
@@ -121,6 +122,11 @@ final class CsvHeader {
   /** Returns the exported columns that an option converts, as they would be without it. */
   List<Column> getUnconvertedColumns() {
     return unconvertedColumns;
+  }
+
+  /** Returns the exported path of each renamed column, by its new path. */
+  Map<FieldPath, FieldPath> getOriginalPaths() {
+    return originalPaths;
   }
 
   /** Returns a view of the row {@code cells} by field. */
@@ -215,6 +221,9 @@ final class CsvHeader {
       }
       if (rule.renamedPath() != null) {
         matchKeys.add(getMatchKey(path.toString()));
+        if (isExport() && titleType != null) {
+          originalPaths.put(path, FieldPath.parse(name));
+        }
       }
       if (keyNames.size() > 1
           && keyNames.stream().anyMatch(keyName -> ColumnNames.isSameName(keyName, name))) {

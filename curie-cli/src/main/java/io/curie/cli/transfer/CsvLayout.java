@@ -53,6 +53,10 @@ final class CsvLayout {
     typesByName.forEach((name, type) -> types.put(FieldPath.parse(name), type));
   }
 
+  boolean hasColumn(FieldPath path) {
+    return types.containsKey(path);
+  }
+
   /** Starts with a byte order mark, without which Excel assumes a legacy encoding. */
   String formatHeader() {
     List<String> titles = new ArrayList<>(List.of(RecordJson.KEY));

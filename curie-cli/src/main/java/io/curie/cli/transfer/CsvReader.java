@@ -123,13 +123,14 @@ final class CsvReader implements RowReader {
         String rawText = hasQuotedHeader && header.isExport() ? row.rawText() : "";
         SummaryRows.Kind kind = row.summaryKind();
         boolean mayBeTruncated = row.mayBeTruncated();
+        boolean isUnicode = input.hasShownUnicode();
         return new Row.Unparsed(
             row.lineNumber(),
             cells,
             generatedKey,
             () ->
                 rowParser.parseRecord(
-                    cells, rowNumber, generatedKey, rawText, mayBeTruncated, kind));
+                    cells, rowNumber, generatedKey, rawText, mayBeTruncated, isUnicode, kind));
       }
     }
   }

@@ -8,6 +8,7 @@ import io.curie.protocol.RecordContent;
 import io.curie.protocol.TypedValue;
 import io.curie.protocol.Value;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -55,6 +56,7 @@ final class CsvRowParser {
    * @param generatedKey from {@link #getGeneratedKey}; null if the key has columns
    * @param rawText starts with the row as the file has it; empty if a program has saved the file
    * @param mayBeTruncated whether a pipe ended before the row's line end
+   * @param isUnicode from {@link TextInput#hasShownUnicode}
    * @param summaryKind null unless the row is no record
    */
   KeyedContent parseRecord(
@@ -63,6 +65,7 @@ final class CsvRowParser {
       @Nullable String generatedKey,
       String rawText,
       boolean mayBeTruncated,
+      boolean isUnicode,
       SummaryRows.@Nullable Kind summaryKind) {
     if (mayBeTruncated || getReservedCell(RowReader.ERROR_NAME, cells).contains(TRUNCATION_ERROR)) {
       String advice =
@@ -104,10 +107,11 @@ final class CsvRowParser {
     fields.values().removeIf(ColumnType::isEmptySet);
     String extraCell = getReservedCell(CsvHeader.EXTRA_NAME, cells);
     Map<FieldPath, List<TypedValue>> unconvertedFields = parseUnconvertedFields(cells);
+    Map<FieldPath, FieldPath> originalPaths = new HashMap<>(header.getOriginalPaths());
     RecordContent extra =
         extraCell.isEmpty()
             ? new RecordContent(new TreeMap<>(), false)
-            : parseExtra(extraCell, fields, unconvertedFields);
+            : parseExtra(extraCell, fields, unconvertedFields, originalPaths);
     extra.fields().forEach((path, values) -> addExtraField(path, values, fields));
     FieldPaths.checkNesting(fields);
     ExportBase base = parseBase(cells);
@@ -124,6 +128,10 @@ final class CsvRowParser {
         base,
         header.mapCells(cells),
         base != null && isResaved(cells, rawText, base),
+        // A file of rejected rows is always UTF-8, whatever its rows have lost.
+        isUnicode
+            && !getReservedCell(RowReader.ERROR_NAME, cells).contains(EditedCells.CONVERSION_ERROR),
+        originalPaths,
         unconvertedFields,
         header::explainAbsence);
   }
@@ -251,13 +259,18 @@ final class CsvRowParser {
     }
   }
 
-  /** Adds to {@code unconvertedFields} each value that no cell in {@code columnFields} replaces. */
+  /**
+   * Adds to {@code unconvertedFields} each value that no cell in {@code columnFields} replaces, and
+   * to {@code originalPaths} each renamed field.
+   */
   private RecordContent parseExtra(
       String cell,
       SortedMap<FieldPath, List<TypedValue>> columnFields,
-      Map<FieldPath, List<TypedValue>> unconvertedFields) {
+      Map<FieldPath, List<TypedValue>> unconvertedFields,
+      Map<FieldPath, FieldPath> originalPaths) {
     try {
       RecordContent original = RecordJson.parse(RecordJson.parseValue(cell));
+      originalPaths.putAll(extraMapper.mapOriginalPaths(original));
       original
           .fields()
           .forEach(

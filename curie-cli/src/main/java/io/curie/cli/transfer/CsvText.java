@@ -53,7 +53,7 @@ final class CsvText {
     return cell.startsWith("'") && FORMULA.matcher(cell).lookingAt() ? cell.substring(1) : cell;
   }
 
-  private static String escape(String cell) {
+  static String escape(String cell) {
     return FORMULA.matcher(cell).lookingAt() && !NEGATIVE_NUMBER.matcher(cell).matches()
         ? "'" + cell
         : cell;

@@ -1,5 +1,7 @@
 package io.curie.cli.transfer;
 
+import static java.util.Objects.requireNonNull;
+
 import io.curie.protocol.CurieException;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordContent;
@@ -14,15 +16,23 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells a user's edit of an exported cell from what a spreadsheet does to it when it saves. */
 final class EditedCells {
+  static final String CONVERSION_ERROR = "a spreadsheet may have converted ";
+
   private static final int MAX_DROPPED_ZERO_COUNT = 15;
 
   private EditedCells() {}
 
   /** Returns whether {@link #interpretRow} depends on the stored record. */
-  static boolean hasEditedCell(KeyedContent row, CellDigests.Matcher export) {
-    return row.cells() != null
-        && !row.content().fields().entrySet().stream()
-            .allMatch(field -> export.hasValues(field.getKey(), field.getValue()));
+  static boolean hasEditedCell(KeyedContent row, CellDigests.Matcher matcher) {
+    Map<FieldPath, String> cells = row.cells();
+    CellDigests.Matcher export = matcher.withExportedPaths(row.originalPaths());
+    Map<FieldPath, List<TypedValue>> fields = row.content().fields();
+    return cells != null
+        && (fields.entrySet().stream()
+                .anyMatch(field -> !export.hasValues(field.getKey(), field.getValue()))
+            || cells.keySet().stream()
+                .anyMatch(
+                    path -> !fields.containsKey(path) && isLostCell(row, path, List.of(), export)));
   }
 
   /**
@@ -31,33 +41,37 @@ final class EditedCells {
    * @throws CurieException if a cell may have been converted instead of edited
    */
   static KeyedContent interpretRow(
-      KeyedContent row, CellDigests.Matcher export, RecordContent stored) {
+      KeyedContent row, CellDigests.Matcher matcher, RecordContent stored) {
+    CellDigests.Matcher export = matcher.withExportedPaths(row.originalPaths());
     Map<FieldPath, String> cells = row.cells();
     if (cells == null) {
       return row;
     }
     Map<FieldPath, List<TypedValue>> storedFields = stored.fields();
     SortedMap<FieldPath, List<TypedValue>> fields = new TreeMap<>(row.content().fields());
-    cells.forEach(
-        (path, cell) -> {
-          List<TypedValue> storedValues = storedFields.getOrDefault(path, List.of());
-          if (cell.isEmpty()
-              && !fields.containsKey(path)
-              && mayBeConverted(path, cell, storedValues, export)) {
-            throw createConversionError(path);
-          }
-        });
+    for (FieldPath path : cells.keySet()) {
+      if (!fields.containsKey(path)
+          && isLostCell(row, path, storedFields.getOrDefault(path, List.of()), export)) {
+        throw createConversionError(row, path);
+      }
+    }
     row.content()
         .fields()
         .forEach(
             (path, values) -> {
               List<TypedValue> storedValues = storedFields.getOrDefault(path, List.of());
+              if (!storedFields.containsKey(path) && export.isDamagedPath(path)) {
+                throw CurieException.invalidRequest(
+                    CONVERSION_ERROR
+                        + "the name %s, which has lost non-ASCII characters; save the export as UTF-8"
+                            .formatted(path));
+              }
               // A user resolves a conflict, and has no reason to edit its values.
               if (values.size() > 1
                   && !values.equals(storedValues)
                   && export.hasConflict(path)
                   && !export.hasValues(path, values)) {
-                throw createConversionError(path);
+                throw createConversionError(row, path);
               }
               // If the cell has the exported text, only a declared type has changed its value.
               if (values.size() == 1
@@ -65,7 +79,8 @@ final class EditedCells {
                   && !export.hasValues(path, values)
                   && !export.hasValues(path, toValues(Value.of(cells.getOrDefault(path, ""))))) {
                 fields.compute(
-                    path, (_, _) -> interpretCell(path, values.getFirst(), storedValues, export));
+                    path,
+                    (_, _) -> interpretCell(row, path, values.getFirst(), storedValues, export));
               }
             });
     return row.withContent(row.content().withFields(fields));
@@ -82,8 +97,8 @@ final class EditedCells {
     if (base != null && row.isResaved()) {
       throw CurieException.invalidRequest(
           "a spreadsheet may have converted this row, and its cells can be checked only in the exporting cluster and under the exported key; import the file as it was exported, or use JSON Lines"
-              // Without its base, --replace would remove the fields outside the selection.
-              + (!base.selection().isEmpty()
+              // Without its base, --replace would remove the fields that the export lacks.
+              + (base.isPartial()
                   ? ""
                   : ". If the cells are right, empty the row's " + ExportBase.NAME));
     }
@@ -91,7 +106,11 @@ final class EditedCells {
 
   /** Returns null for no value. */
   private static @Nullable List<TypedValue> interpretCell(
-      FieldPath path, TypedValue cell, List<TypedValue> stored, CellDigests.Matcher export) {
+      KeyedContent row,
+      FieldPath path,
+      TypedValue cell,
+      List<TypedValue> stored,
+      CellDigests.Matcher export) {
     String text = CsvText.stripPadding(formatText(cell));
     List<TypedValue> values =
         cell.value() instanceof Value.StringValue ? toValues(Value.of(text)) : List.of(cell);
@@ -106,22 +125,42 @@ final class EditedCells {
         }
       }
     }
-    if (mayBeConverted(path, text, stored, export)) {
-      throw createConversionError(path);
+    if (mayBeConverted(row, path, text, stored, export)) {
+      throw createConversionError(row, path);
     }
     return text.isEmpty() ? null : values;
   }
 
+  /** Tests the cell of {@code path}, which is empty or has a marker of {@code --missing}. */
+  private static boolean isLostCell(
+      KeyedContent row, FieldPath path, List<TypedValue> stored, CellDigests.Matcher export) {
+    String cell = requireNonNull(requireNonNull(row.cells()).get(path));
+    return cell.isEmpty()
+        ? mayBeConverted(row, path, cell, stored, export)
+        : !row.isUnicode()
+            && !export.hasValues(path, toValues(Value.of(cell)))
+            && EncodingLosses.mayBeDamaged(cell, trait -> export.hasTrait(path, trait), null);
+  }
+
+  /** The {@code text} is that of the parsed value, without padding. */
   private static boolean mayBeConverted(
-      FieldPath path, String text, List<TypedValue> stored, CellDigests.Matcher export) {
+      KeyedContent row,
+      FieldPath path,
+      String text,
+      List<TypedValue> stored,
+      CellDigests.Matcher export) {
     String exported =
         !stored.isEmpty() && export.hasValues(path, stored) ? formatText(stored.getFirst()) : null;
     Predicate<String> hasTrait =
         exported == null
             ? trait -> export.hasTrait(path, trait)
             : SpreadsheetConversions.listTraits(exported)::contains;
+    // Parsing sorts a set and strips padding, which an encoding does not.
+    String cell = requireNonNull(row.cells()).getOrDefault(path, text);
+    boolean isCleared = text.isEmpty() && row.isUnicode();
     return !text.equals(exported)
-        && SpreadsheetConversions.mayBeConverted(text, hasTrait, exported);
+        && (SpreadsheetConversions.mayBeConverted(text, hasTrait, exported)
+            || (!isCleared && EncodingLosses.mayBeDamaged(cell, hasTrait, exported)));
   }
 
   /** Returns the text of {@code value} in a column of its own type. */
@@ -133,10 +172,11 @@ final class EditedCells {
     return List.of(TypedValue.plain(value));
   }
 
-  private static CurieException createConversionError(FieldPath path) {
+  private static CurieException createConversionError(KeyedContent row, FieldPath path) {
     return CurieException.invalidRequest(
-        ("a spreadsheet may have converted %s; load that column as text, or set --skip %1$s. If it"
+        (CONVERSION_ERROR
+                + "%s; load that column as text and save it as UTF-8, or set --skip %1$s. If it"
                 + " is an edit, make it in a JSON Lines export or with `curie update`")
-            .formatted(path));
+            .formatted(row.originalPaths().getOrDefault(path, path)));
   }
 }

@@ -95,8 +95,14 @@ record ExportBase(
 
   /** Returns whether the export would have included a value at {@code path}. */
   boolean isSelected(FieldPath path) {
-    return selection.isEmpty()
-        || hashSelection(FieldPaths.listPrefixes(path)).stream().anyMatch(selection::contains);
+    return !digests.wasHidden(path)
+        && (selection.isEmpty()
+            || hashSelection(FieldPaths.listPrefixes(path)).stream().anyMatch(selection::contains));
+  }
+
+  /** Returns whether the export had {@code --fields}, or a token with hidden fields. */
+  boolean isPartial() {
+    return !selection.isEmpty() || digests.hasHiddenFields();
   }
 
   private static int computeChecksum(byte[] bytes, int length) {

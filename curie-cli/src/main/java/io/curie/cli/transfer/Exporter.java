@@ -241,6 +241,7 @@ public final class Exporter {
     var layout = new CsvLayout(columnTypes);
     long exportId = new SecureRandom().nextLong();
     List<Long> selection = fields == null ? List.of() : ExportBase.hashSelection(fields);
+    List<FieldPath> hiddenFields = Responses.fetchHiddenFields(client, table);
     scanPages(
         positions,
         records -> {
@@ -253,7 +254,12 @@ public final class Exporter {
                     exportId,
                     data.context(),
                     selection,
-                    CellDigests.create(origin, data.key(), content, format));
+                    CellDigests.create(
+                        origin,
+                        data.key(),
+                        content,
+                        format == Format.CSV ? layout : null,
+                        hiddenFields));
             text.add(
                 switch (format) {
                   case CSV -> layout.formatRecord(data.key(), content, base);

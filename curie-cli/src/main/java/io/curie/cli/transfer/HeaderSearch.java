@@ -1,5 +1,7 @@
 package io.curie.cli.transfer;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.collect.Iterables;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.StringReader;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -20,13 +23,12 @@ import org.apache.commons.csv.CSVParser;
 
 /** Finds the header of a CSV file below any title rows, and with it the separator. */
 final class HeaderSearch {
-  private static final List<String> SEPARATORS = List.of(",", ";", "\t", "|");
   private static final int MAX_HEADER_LINE_NUMBER = 20;
   private static final int MAX_SAMPLE_LINE_COUNT = 500;
   private static final int MAX_HEADER_CHAR_COUNT = 1 << 20;
 
   private static final Pattern REJECTS_HEADER =
-      Pattern.compile("\"?" + RowReader.ERROR_NAME + "\"?[,;\t|]");
+      Pattern.compile("\"?" + RowReader.ERROR_NAME + "\"?([,;\t|])");
 
   /** The row that starts in a line, as it splits in {@code format}. */
   record Line(int number, CSVFormat format, List<String> cells) {
@@ -43,17 +45,21 @@ final class HeaderSearch {
   /** Returns the header, and consumes the lines of {@code input} above it. */
   static Result seekHeader(TextInput input, ColumnRules rules) throws IOException {
     Integer declaredNumber = rules.getRowOptions().headerLineNumber();
-    // A file of rejected rows has no titles, but is imported with the same options.
-    if (declaredNumber == null
-        || peekLines(input.getReader()).stream()
-            .limit(1)
-            .anyMatch(text -> REJECTS_HEADER.matcher(text).lookingAt())) {
-      Result result = findHeader(input, rules, 1, MAX_HEADER_LINE_NUMBER);
+    String declaredSeparator = rules.getRowOptions().separator();
+    // A file of rejected rows has its own separator and no titles, but is imported with the same
+    // options.
+    Matcher rejectsHeader =
+        REJECTS_HEADER.matcher(Iterables.getFirst(peekLines(input.getReader()), ""));
+    boolean hasRejectedRows = rejectsHeader.lookingAt();
+    String separator = hasRejectedRows ? rejectsHeader.group(1) : declaredSeparator;
+    List<String> separators = separator == null ? RowOptions.SEPARATORS : List.of(separator);
+    if (declaredNumber == null || hasRejectedRows) {
+      Result result = findHeader(input, rules, separators, 1, MAX_HEADER_LINE_NUMBER);
       skipLines(input, result.header().number() - 1);
       return result;
     }
     skipLines(input, declaredNumber - 1);
-    return findHeader(input, rules, declaredNumber, declaredNumber);
+    return findHeader(input, rules, separators, declaredNumber, declaredNumber);
   }
 
   private static void skipLines(TextInput input, int lineCount) throws IOException {
@@ -68,7 +74,8 @@ final class HeaderSearch {
 
   /** Searches the lines {@code firstNumber}, at which {@code input} is, to {@code lastNumber}. */
   private static Result findHeader(
-      TextInput input, ColumnRules rules, int firstNumber, int lastNumber) throws IOException {
+      TextInput input, ColumnRules rules, List<String> separators, int firstNumber, int lastNumber)
+      throws IOException {
     List<String> allTexts = peekLines(input.getReader());
     List<String> texts =
         allTexts.subList(0, Math.min(allTexts.size(), lastNumber - firstNumber + 1));
@@ -81,7 +88,7 @@ final class HeaderSearch {
     names.removeIf(name -> name.matches(ColumnNames.UNTITLED_PREFIX + "[0-9]+"));
     List<Line> candidates = new ArrayList<>();
     Map<CSVFormat, List<Line>> linesByFormat = new HashMap<>();
-    for (String separator : SEPARATORS) {
+    for (String separator : separators) {
       CSVFormat format =
           CSVFormat.RFC4180
               .builder()
@@ -122,13 +129,15 @@ final class HeaderSearch {
     if (!candidates.isEmpty()) {
       Line header = candidates.getFirst();
       List<Line> lines = linesByFormat.getOrDefault(header.format(), List.of());
+      for (Line other : candidates.subList(1, candidates.size())) {
+        checkSeparator(lines, header, linesByFormat.getOrDefault(other.format(), List.of()), other);
+      }
       if (names.isEmpty()) {
         checkTitleRows(lines, header);
       }
-      checkRecordsAbove(lines, header);
+      checkRecordsAbove(lines, header, findKeyIndex(header, rules));
       int[] cellCounts =
-          lines.stream()
-              .filter(line -> line.number() > header.number() && line.countFilledCells() > 0)
+          listRecords(lines, header).stream()
               .mapToInt(line -> line.cells().size())
               .sorted()
               .toArray();
@@ -156,13 +165,69 @@ final class HeaderSearch {
   }
 
   private static long countIrregularRows(List<Line> lines, Line header) {
-    return lines.stream()
-        .filter(
-            line ->
-                line.number() > header.number()
-                    && line.countFilledCells() > 0
-                    && line.cells().size() != header.cells().size())
+    return listRecords(lines, header).stream()
+        .filter(line -> line.cells().size() != header.cells().size())
         .count();
+  }
+
+  /**
+   * Throws if the separator of {@code other} may be the real one, and that of {@code header} text.
+   */
+  private static void checkSeparator(
+      List<Line> lines, Line header, List<Line> otherLines, Line other) {
+    List<Line> otherRecords = listRecords(otherLines, other);
+    // A separator inside a quoted cell leaves its quotes in the parts.
+    if (other.cells().size() == 1 || countQuotes(other) > countQuotes(header)) {
+      return;
+    }
+    String separator = other.format().getDelimiterString();
+    long irregularCount = countIrregularRows(otherLines, other);
+    // Commas are so usual in text that a few irregular rows do not refute another separator.
+    boolean isRegular =
+        irregularCount <= countIrregularRows(lines, header)
+            || (!separator.equals(",") && 2 * irregularCount < otherRecords.size());
+    // Below the header, a line may just be the first record with a list in a cell.
+    boolean mayBeHeader =
+        other.number() == header.number()
+            || (!otherRecords.isEmpty()
+                && (separator.equals("\t")
+                    || (!describeForm(other).contains("0")
+                        && otherRecords.stream()
+                            .allMatch(row -> describeForm(row).contains("0")))));
+    if (isRegular && mayBeHeader) {
+      throw new IllegalArgumentException(
+          "the cells may be separated by %s or by %s; name the separator with --separator"
+              .formatted(describeSeparator(header), describeSeparator(other)));
+    }
+  }
+
+  private static String describeSeparator(Line line) {
+    String separator = line.format().getDelimiterString();
+    return separator.equals("\t") ? "tab" : "'" + separator + "'";
+  }
+
+  private static int countQuotes(Line line) {
+    return line.cells().stream().mapToInt(CharMatcher.is('"')::countIn).sum();
+  }
+
+  private static List<Line> listRecords(List<Line> lines, Line header) {
+    return lines.stream()
+        .filter(line -> line.number() > header.number() && line.countFilledCells() > 0)
+        .toList();
+  }
+
+  /** Returns the index of the first key column, or 0 if keys are generated. */
+  private static int findKeyIndex(Line header, ColumnRules rules) {
+    return IntStream.range(0, header.cells().size())
+        .filter(
+            index ->
+                rules.getKeyNames().stream()
+                    .anyMatch(
+                        name ->
+                            ColumnNames.isSameName(
+                                name, rules.parseTitle(header.cells().get(index)).name())))
+        .findFirst()
+        .orElse(0);
   }
 
   /** A skipped row that is as full as {@code header} may be the real header. */
@@ -177,24 +242,52 @@ final class HeaderSearch {
   }
 
   /** Sorting a file moves its header between the records. */
-  private static void checkRecordsAbove(List<Line> lines, Line header) {
-    List<Line> records =
-        lines.stream()
-            .filter(line -> line.number() > header.number() && line.countFilledCells() > 0)
-            .toList();
+  private static void checkRecordsAbove(List<Line> lines, Line header, int keyIndex) {
+    List<Line> records = listRecords(lines, header);
+    // In a concatenated file, the titles are repeated among the records.
+    List<Line> firstRecords =
+        records.stream().takeWhile(record -> !record.cells().equals(header.cells())).toList();
     for (Line line : lines) {
       String form = describeForm(line);
+      boolean hasFormOfRecord =
+          line.cells().size() == header.cells().size()
+              && (line.countFilledCells() > 1 || form.equals("0"))
+              && (records.isEmpty()
+                  ? 2 * line.countFilledCells() > header.countFilledCells()
+                  : records.stream().anyMatch(record -> matchesForm(form, describeForm(record))));
       if (line.number() < header.number()
-          && line.cells().size() == header.cells().size()
-          && (line.countFilledCells() > 1 || form.equals("0"))
-          && (records.isEmpty()
-              ? 2 * line.countFilledCells() > header.countFilledCells()
-              : records.stream().anyMatch(record -> matchesForm(form, describeForm(record))))) {
+          && (hasFormOfRecord
+              || firstRecords.stream()
+                  .filter(record -> !record.cells().equals(line.cells()))
+                  .anyMatch(record -> resemblesRecord(line, record, keyIndex)))) {
         throw new IllegalArgumentException(
             "line %d looks like a record, but the header is in line %d; move the header above the records, or skip the lines above it with --header-row %2$d"
                 .formatted(line.number(), header.number()));
       }
     }
+  }
+
+  /** Returns whether {@code line} has an id like that of {@code record}, or a value of it. */
+  private static boolean resemblesRecord(Line line, Line record, int keyIndex) {
+    int cellCount = Math.min(line.cells().size(), record.cells().size());
+    if (keyIndex >= cellCount || line.cells().get(keyIndex).isBlank()) {
+      return false;
+    }
+    String id = line.cells().get(keyIndex);
+    String idForm = SummaryRows.getForm(id);
+    String recordId = record.cells().get(keyIndex);
+    if (line.countFilledCells() == 1) {
+      // A title may be a year.
+      return idForm.contains("a") && RepeatedHeaders.isSimilarId(id, recordId);
+    }
+    return (idForm.contains("9") && idForm.equals(SummaryRows.getForm(recordId)))
+        || (line.cells().size() == record.cells().size()
+            && // The first two cells of a title may be a name and its value.
+            IntStream.range(2, cellCount)
+                .anyMatch(
+                    index ->
+                        !line.cells().get(index).isBlank()
+                            && line.cells().get(index).equals(record.cells().get(index))));
   }
 
   /** Blank cells may differ if at least three others, one with a digit, agree. */

@@ -177,7 +177,7 @@ record ImportRequests(String table, Origin origin, WritePolicy policy) {
     if (policy.mode() == Mode.REPLACE) {
       return true;
     }
-    if (row.absences().apply(path) == Absence.UNMENTIONED
+    if ((row.absences().apply(path) == Absence.UNMENTIONED && !wasExtraField(row, path))
         || policy.emptyCells() == EmptyCells.KEEP) {
       return false;
     }
@@ -193,6 +193,12 @@ record ImportRequests(String table, Origin origin, WritePolicy policy) {
               .formatted(path));
     }
     return true;
+  }
+
+  /** A removed column clears no field, but a member that was removed from {@code _extra} does. */
+  private boolean wasExtraField(KeyedContent row, FieldPath path) {
+    CellDigests.Matcher cells = findExportedCells(row);
+    return cells != null && cells.wasExtraField(path) && !row.originalPaths().containsValue(path);
   }
 
   private boolean lacksBase(KeyedContent row) {

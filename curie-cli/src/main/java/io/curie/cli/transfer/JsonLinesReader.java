@@ -42,7 +42,7 @@ final class JsonLinesReader implements RowReader {
   JsonLinesReader(TextInput input, ColumnRules rules) {
     if (!rules.getRowOptions().equals(RowOptions.DEFAULT)) {
       throw new IllegalArgumentException(
-          "--header-row, --skip-footer and --single-header apply only to CSV");
+          "--separator, --header-row, --skip-footer and --single-header apply only to CSV");
     }
     this.input = input;
     this.rules = rules;
@@ -174,6 +174,8 @@ final class JsonLinesReader implements RowReader {
         base,
         /* cells= */ null,
         /* isResaved= */ false,
+        /* isUnicode= */ true,
+        mapper.mapOriginalPaths(original),
         isWholeRecord && rules.changesFields()
             ? Maps.filterKeys(original.fields(), path -> !mapper.isSkippedOrRenamed(path))
             : Map.of(),

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param base null unless the row was exported
  * @param cells the text of each field's cell; null unless the row is from a CSV file
  * @param isResaved whether a program has saved this row of a CSV export, as its quotes show
+ * @param isUnicode whether the file shows that no encoding has dropped whole texts from it
+ * @param originalPaths the path in the file of each field that {@code --rename} has moved
  * @param unconvertedFields what fields of an exported row would be without declared types and
  *     missing markers
  * @param absences tells why {@code content} has no value at a path
@@ -25,6 +27,8 @@ public record KeyedContent(
     @Nullable ExportBase base,
     @Nullable Map<FieldPath, String> cells,
     boolean isResaved,
+    boolean isUnicode,
+    Map<FieldPath, FieldPath> originalPaths,
     Map<FieldPath, List<TypedValue>> unconvertedFields,
     Function<FieldPath, Absence> absences) {
 
@@ -43,10 +47,19 @@ public record KeyedContent(
   }
 
   public KeyedContent(String key, RecordContent content) {
-    this(key, content, null, null, false, Map.of(), _ -> Absence.UNMENTIONED);
+    this(key, content, null, null, false, true, Map.of(), Map.of(), _ -> Absence.UNMENTIONED);
   }
 
   KeyedContent withContent(RecordContent newContent) {
-    return new KeyedContent(key, newContent, base, cells, isResaved, unconvertedFields, absences);
+    return new KeyedContent(
+        key,
+        newContent,
+        base,
+        cells,
+        isResaved,
+        isUnicode,
+        originalPaths,
+        unconvertedFields,
+        absences);
   }
 }

@@ -10,7 +10,9 @@ import io.curie.protocol.RecordContent;
 import io.curie.protocol.TypedValue;
 import io.curie.protocol.Value;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
@@ -53,6 +55,18 @@ final class MemberMapper {
 
   boolean isSkippedOrRenamed(FieldPath path) {
     return rules.changesFields() && !path.equals(mappings.getUnchecked(path).target());
+  }
+
+  /** Returns the path of each renamed field of {@code content}, by its new path. */
+  Map<FieldPath, FieldPath> mapOriginalPaths(RecordContent content) {
+    Map<FieldPath, FieldPath> originalPaths = new HashMap<>();
+    for (FieldPath path : content.fields().keySet()) {
+      FieldPath target = isSkippedOrRenamed(path) ? mappings.getUnchecked(path).target() : null;
+      if (target != null) {
+        originalPaths.put(target, path);
+      }
+    }
+    return originalPaths;
   }
 
   /** Returns {@code value} in the declared type of {@code path}, or null if it marks no value. */

@@ -2,6 +2,7 @@ package io.curie.cli.transfer;
 
 import com.google.common.base.CharMatcher;
 import java.text.Normalizer;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -21,6 +22,12 @@ final class RepeatedHeaders {
       DIGITS.or(CharMatcher.inRange('a', 'z')).precomputed();
 
   private static final int MIN_RANDOM_ID_LENGTH = 4;
+
+  /** Fewer records do not show that a column has only ids or numbers. */
+  private static final int MIN_TYPICAL_RECORD_COUNT = 3;
+
+  /** A random id has no digit by chance. */
+  private static final Pattern HEXADECIMAL_LETTERS = Pattern.compile("(?i)[a-f-]+");
 
   /** A title that is as likely a value, such as the number of a question. */
   private static final Pattern SMALL_NUMBER = Pattern.compile("-?[0-9]{1,3}([.,][0-9]+)?");
@@ -44,6 +51,13 @@ final class RepeatedHeaders {
   /** The columns in which a record has had the title of another column as its value. */
   private final Set<Integer> titleValuedIndexes = new HashSet<>();
 
+  /** The columns in which a record has had a filled cell without a digit. */
+  private final BitSet textIndexes = new BitSet();
+
+  /** The columns in which a record has had a digit. */
+  private final BitSet digitIndexes = new BitSet();
+
+  private long recordCount;
   private List<String> previousRecord = List.of();
   private boolean hasTitlesAsValues;
   private boolean hasRecordOfOnlyTitles;
@@ -118,7 +132,43 @@ final class RepeatedHeaders {
   private boolean mayBeOtherHeader(List<String> texts) {
     return (header.mayHaveNonRecords() && hasKeyTitle(texts) && countFilledCells(texts) > 1)
         || (hasFirstTitle(texts) && hasMostlyTitles(texts, titles))
-        || (hasMostlyTitles(texts, knownTitles) && !isRecordWithTitles(texts));
+        || (hasMostlyTitles(texts, knownTitles) && !isRecordWithTitles(texts))
+        || (header.mayHaveNonRecords() && hasWordsForNumbers(texts));
+  }
+
+  /** A header with new titles has distinct words where all records have had ids or numbers. */
+  private boolean hasWordsForNumbers(List<String> texts) {
+    int evidenceCount = 0;
+    for (int index = 0; index < texts.size(); index++) {
+      String text = texts.get(index);
+      if (text.isEmpty()
+          ? header.isTitled(index)
+          : DIGITS.indexIn(text) == 0
+              || text.equals(getCell(previousRecord, index))
+              || isSimilarId(text, getCell(previousRecord, index))) {
+        return false;
+      }
+      evidenceCount += isWordForNumber(text, index) ? 1 : 0;
+    }
+    if (evidenceCount == 0 || recordCount < MIN_TYPICAL_RECORD_COUNT) {
+      return false;
+    }
+    boolean hasWordForKey =
+        getKeyIndexes().anyMatch(index -> isWordForNumber(getCell(texts, index), index));
+    evidenceCount += hasWordForKey ? 1 : 0;
+    evidenceCount += texts.stream().anyMatch(knownTitles::contains) ? 1 : 0;
+    return evidenceCount >= 3
+        && (hasWordForKey || getKeyIndexes().noneMatch(digitIndexes::get))
+        && texts.stream().filter(text -> !text.isEmpty()).distinct().count()
+            == countFilledCells(texts);
+  }
+
+  private boolean isWordForNumber(String text, int index) {
+    return digitIndexes.get(index)
+        && !textIndexes.get(index)
+        && !text.isEmpty()
+        && DIGITS.matchesNoneOf(text)
+        && !HEXADECIMAL_LETTERS.matcher(text).matches();
   }
 
   private static boolean hasMostlyTitles(List<String> texts, Collection<String> countedTitles) {
@@ -211,7 +261,7 @@ final class RepeatedHeaders {
         .anyMatch(text -> !knownTitles.contains(text));
   }
 
-  private static boolean isSimilarId(String left, String right) {
+  static boolean isSimilarId(String left, String right) {
     return DIGITS.matchesAnyOf(left)
         && DIGITS.matchesAnyOf(right)
         && DIGITS.removeFrom(left).equals(DIGITS.removeFrom(right));
@@ -219,6 +269,16 @@ final class RepeatedHeaders {
 
   private void addRecord(List<String> texts) {
     previousRecord = texts;
+    recordCount++;
+    // A file's totals, notes and titles leave cells empty, and may precede its next header.
+    boolean isFull = countFilledCells(texts) == countFilledCells(titles);
+    for (int index = 0; index < texts.size(); index++) {
+      if (DIGITS.matchesAnyOf(texts.get(index))) {
+        digitIndexes.set(index);
+      } else if (!texts.get(index).isEmpty() && (isFull || !digitIndexes.get(index))) {
+        textIndexes.set(index);
+      }
+    }
     Set<Integer> ownIndexes = getOwnTitleIndexes(texts).boxed().collect(Collectors.toSet());
     IntStream.range(0, texts.size())
         .filter(index -> knownTitles.contains(texts.get(index)) && !ownIndexes.contains(index))

@@ -3,8 +3,10 @@ package io.curie.cli.transfer;
 import com.google.common.collect.Lists;
 import io.curie.cli.api.ApiException;
 import io.curie.client.CurieClient;
+import io.curie.protocol.AdminOperation;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
+import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
@@ -13,6 +15,7 @@ import io.curie.protocol.Value;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Reports the Java client's failures like those of the HTTP client, with the same exit codes. */
@@ -41,6 +44,19 @@ public final class Responses {
     } catch (CurieException e) {
       throw toException(Response.Failure.of(e));
     }
+  }
+
+  /** Returns the fields of {@code table} that are hidden from the token of {@code client}. */
+  static List<FieldPath> fetchHiddenFields(CurieClient client, String table) throws ApiException {
+    var request = new Request.Admin(AdminOperation.STATUS, Value.from(Map.of("table", table)));
+    Value names =
+        cast(client.execute(request), Response.Admin.class)
+            .result()
+            .asMap()
+            .get("token_hidden_fields");
+    return names == null
+        ? List.of()
+        : names.asList().stream().map(name -> FieldPath.parse(name.asString())).toList();
   }
 
   /** Returns the member {@code name} of an object in a site's status. */

@@ -33,6 +33,13 @@ final class SpreadsheetConversions {
   private static final String UNUSUAL_TRAIT = "unusual";
   private static final String LONG_TRAIT = "long";
   private static final int MAX_CELL_LENGTH = 32_767;
+
+  /** A truncated cell also loses its escape, and the padding at its new end. */
+  private static final int MIN_TRUNCATED_LENGTH = 32_000;
+
+  /** Older spreadsheets and database tools truncate a cell to this length. */
+  private static final int LEGACY_CELL_LENGTH = 255;
+
   private static final int MAX_EXACT_DIGIT_COUNT = 15;
   private static final int MAX_NUMBER_LENGTH = 1000;
 
@@ -42,8 +49,6 @@ final class SpreadsheetConversions {
   private static final MathContext MIN_ROUNDED_PRECISION = new MathContext(MIN_ROUNDED_LENGTH - 2);
 
   private static final CharMatcher DIGITS = CharMatcher.forPredicate(Character::isDigit);
-  private static final CharMatcher PRINTABLE = CharMatcher.inRange(' ', '~');
-  private static final CharMatcher REPLACEMENTS = CharMatcher.anyOf("?\uFFFD");
   private static final CharMatcher CONTROLS = CharMatcher.javaIsoControl();
   private static final Splitter WORDS = Splitter.onPattern("[^\\p{L}\\p{M}]+").omitEmptyStrings();
   private static final Splitter NUMBERS = Splitter.onPattern("[^0-9]+").omitEmptyStrings();
@@ -105,15 +110,17 @@ final class SpreadsheetConversions {
         traits.add(getShapeTrait(text));
       }
     }
-    if (text.length() > MAX_CELL_LENGTH) {
+    if (text.length() >= MAX_CELL_LENGTH) {
       traits.add(LONG_TRAIT);
+    }
+    String escaped = CsvText.escape(text);
+    if (escaped.length() > LEGACY_CELL_LENGTH) {
+      traits.add(getTextTrait(CsvText.unescape(escaped.substring(0, LEGACY_CELL_LENGTH))));
     }
     if (isUnusual(text)) {
       traits.add(getTextTrait(text));
     }
-    if (!CharMatcher.ascii().matchesAllOf(text)) {
-      traits.add(getAsciiTrait(text));
-    }
+    traits.addAll(EncodingLosses.listTraits(text));
     return traits;
   }
 
@@ -141,11 +148,24 @@ final class SpreadsheetConversions {
   static boolean mayBeConverted(
       String cell, Predicate<String> hasTrait, @Nullable String exported) {
     if (hasTrait.test(getTextTrait(cell))
-        || (REPLACEMENTS.matchesAnyOf(cell) && hasTrait.test(getAsciiTrait(cell)))
-        || (cell.length() >= MAX_CELL_LENGTH && hasTrait.test(LONG_TRAIT))
+        || (cell.length() >= MIN_TRUNCATED_LENGTH && hasTrait.test(LONG_TRAIT))
         || ERROR_VALUE.matcher(cell).matches()) {
       return true;
     }
+    return mayBeReformatted(
+        toAsciiDigits(cell), hasTrait, exported == null ? null : toAsciiDigits(exported));
+  }
+
+  private static String toAsciiDigits(String text) {
+    var result = new StringBuilder();
+    text.codePoints()
+        .map(point -> Character.isDigit(point) ? '0' + Character.digit(point, 10) : point)
+        .forEach(result::appendCodePoint);
+    return result.toString();
+  }
+
+  private static boolean mayBeReformatted(
+      String cell, Predicate<String> hasTrait, @Nullable String exported) {
     if (exported != null && isNumber(cell) && isNumber(exported)) {
       return isFormattedValue(cell) && mayBeSameNumber(cell, exported);
     }
@@ -191,11 +211,6 @@ final class SpreadsheetConversions {
 
   private static String normalizeText(String text) {
     return CharMatcher.is('\'').trimLeadingFrom(CONTROLS.removeFrom(CsvText.stripPadding(text)));
-  }
-
-  /** An encoding replaces the characters that it lacks. */
-  private static String getAsciiTrait(String text) {
-    return "ascii " + REPLACEMENTS.removeFrom(PRINTABLE.retainFrom(text));
   }
 
   /** Keeps the punctuation, and the zeros beyond a spreadsheet's precision. */

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,8 @@ final class SummaryRows {
   enum Kind {
     TOTALS("totals", false),
     POSSIBLE_TOTALS("totals", true),
+    STATISTICS("statistics", false),
+    POSSIBLE_STATISTICS("statistics", true),
     POSSIBLE_NOTES("notes", true),
     /** Among the rows of {@code --skip-footer}, in an input that may lack its footer. */
     POSSIBLE_FOOTER("a footer", false);
@@ -46,6 +49,10 @@ final class SummaryRows {
   private static final Pattern WHOLE_LABEL =
       Pattern.compile(
           TOTAL_WORD + "(\\h+(of|all|number|count|cases|deaths|patients|records|rows)){0,4}:?");
+  private static final Pattern STATISTIC_LABEL =
+      Pattern.compile(
+          "(?i)(overall |grand )?(average|avg|mean|median|mode|min(imum)?|max(imum)?|count|range"
+              + "|variance|sd|st(d|andard)?\\.? ?dev(iation)?)\\b:?");
   private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
   private static final CharMatcher NUMBER_PUNCTUATION = CharMatcher.anyOf(".,' \u00A0\u202F%$€£");
 
@@ -105,6 +112,7 @@ final class SummaryRows {
   private final Column[] columns;
   private final int labelIndex;
   private final Set<String> labelForms = new HashSet<>();
+  private long recordCount;
 
   /** The {@code labelIndex} is that of the key's column, or else of the first field's. */
   SummaryRows(int columnCount, int labelIndex) {
@@ -130,8 +138,11 @@ final class SummaryRows {
     boolean hasSingleCell =
         columns.length > 1 && texts.stream().filter(text -> !text.isEmpty()).count() == 1;
     Kind kind = findTotals(texts, form);
+    Kind statistics = kind == null && !hasSingleCell ? findStatistics(texts, form) : null;
     if (kind == Kind.TOTALS) {
       startSection();
+    } else if (statistics != null) {
+      return statistics;
     } else if (hasSingleCell
         && !form.isEmpty()
         && (form.contains(" ") || !form.contains("9"))
@@ -142,11 +153,36 @@ final class SummaryRows {
       for (int index = 0; index < texts.size(); index++) {
         columns[index].addCell(texts.get(index));
       }
+      recordCount++;
       if (kind == null && labelForms.size() < MAX_FORM_COUNT) {
         labelForms.add(form);
       }
     }
     return kind;
+  }
+
+  /** An average or an extreme has a word for its label, and beside that only numbers. */
+  private @Nullable Kind findStatistics(List<String> texts, String form) {
+    if (form.contains("9") || !form.contains("a") || labelForms.isEmpty()) {
+      return null;
+    }
+    boolean lacksText = false;
+    for (int index = 0; index < texts.size(); index++) {
+      String text = texts.get(index);
+      if (index != labelIndex && text.chars().anyMatch(Character::isLetter)) {
+        return null;
+      }
+      lacksText |= text.isEmpty() && columns[index].hasOnlyTexts;
+    }
+    boolean followsIds = labelForms.stream().allMatch(other -> other.contains("9"));
+    Matcher label = STATISTIC_LABEL.matcher(texts.get(labelIndex));
+    if (followsIds && label.lookingAt()) {
+      return Kind.STATISTICS;
+    }
+    // Max is also a name.
+    return label.matches() || (followsIds && lacksText && recordCount >= MIN_ADDEND_COUNT)
+        ? Kind.POSSIBLE_STATISTICS
+        : null;
   }
 
   private @Nullable Kind findTotals(List<String> texts, String form) {
@@ -198,7 +234,7 @@ final class SummaryRows {
   }
 
   /** Returns {@code text} with one {@code a} for each word and one {@code 9} for each number. */
-  private static String getForm(String text) {
+  static String getForm(String text) {
     var form = new StringBuilder();
     for (int index = 0; index < text.length() && form.length() < MAX_FORM_LENGTH; index++) {
       char next = text.charAt(index);

@@ -1,5 +1,6 @@
 package io.curie.cli.transfer;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.io.CountingInputStream;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -32,6 +33,7 @@ final class TextInput {
   private final Charset encoding;
   private final BufferedReader reader;
   private final boolean isPipe;
+  private boolean hasNonAsciiText;
   private long rowStartOffset;
   private long lastLineNumber;
 
@@ -64,7 +66,8 @@ final class TextInput {
               }
             });
     reader.mark(1);
-    if (reader.read() != BYTE_ORDER_MARK) {
+    hasNonAsciiText = reader.read() == BYTE_ORDER_MARK;
+    if (!hasNonAsciiText) {
       reader.reset();
     }
   }
@@ -77,6 +80,14 @@ final class TextInput {
   /** Returns whether the input also ends if its producer is interrupted. */
   boolean isPipe() {
     return isPipe;
+  }
+
+  /**
+   * Returns whether the encoding has all characters, and the text so far is not merely ASCII, to
+   * which a converter may have reduced it.
+   */
+  boolean hasShownUnicode() {
+    return hasNonAsciiText && encoding.name().contains("UTF-");
   }
 
   BufferedReader getReader() {
@@ -93,6 +104,7 @@ final class TextInput {
     lastLineNumber = lineNumber;
     for (String text : texts) {
       checkEncoding(lineNumber, text);
+      hasNonAsciiText = hasNonAsciiText || !CharMatcher.ascii().matchesAllOf(text);
     }
   }
 

@@ -68,6 +68,18 @@ final class EditedCellsTest {
           "true"               | WAHR
           " pad "              | pad
           "Łódź"               | ?ód?
+          "Łódź"               | ód
+          "Łódź"               | _ód_
+          "Łódź"               | Lódz
+          "Łódź"               | ?ód? East
+          "Łódź"               | £ódŸ
+          "José"               | JosÃ©
+          "≥5"                 | 5
+          "≥5"                 | =5
+          "Иван"               | ____
+          "Иван Петров "       | '???? ?????? '
+          "０２１３４"         | 2134
+          "٠٢١٣٤"              | 2134
           """)
   void reformattedCellIsRejected(String exported, String cell) {
     for (RecordContent stored :
@@ -91,6 +103,11 @@ final class EditedCellsTest {
           "1 Elm St"   | 22 Oak St   | "22 Oak St"  | true
           "A15"        | U07.1       | "U07.1"      | true
           "Иван"       | Пётр        | "Пётр"       | true
+          "Иван"       | Ян          | "Ян"         | true
+          "Иван"       | none        | "none"       | true
+          "Müller"     | Möller      | "Möller"     | true
+          "Jose Díaz"  | José Díaz   | "José Díaz"  | true
+          "Иван"       | Иван?       | "Иван?"      | false
           "true"       | false       | "false"      | true
           1.50         | 1.5         | 1.50         | true
           9            | 10          | 10           | true
@@ -136,6 +153,18 @@ final class EditedCellsTest {
         .hasMessageContaining("--skip field");
   }
 
+  @ParameterizedTest
+  @CsvSource({"'Note:  ',32767", "'- ',32767", "'Note:  ',255", "'- ',255"})
+  void cellThatIsTruncatedAtASpaceOrWithItsEscapeIsRejected(String start, int length) {
+    String text = start + "word ".repeat(8000) + "END";
+    String exported = "\"" + text + "\"";
+    String cell = CsvText.unescape(CsvText.escape(text).substring(0, length));
+    for (RecordContent stored : List.of(createContent(exported), RecordContent.EMPTY)) {
+      assertThatThrownBy(() -> interpretCell(exported, cell, stored))
+          .hasMessageContaining("--skip field");
+    }
+  }
+
   @Test
   void convertedConflictIsRejected() {
     String text =
@@ -145,7 +174,15 @@ final class EditedCellsTest {
     RecordContent saved = RecordJson.parse(RecordJson.parseValue(text.replace('Ж', '?')));
     var row =
         new KeyedContent(
-            "k", saved, base, Map.of(), true, Map.of(), _ -> KeyedContent.Absence.EMPTY);
+            "k",
+            saved,
+            base,
+            Map.of(),
+            true,
+            true,
+            Map.of(),
+            Map.of(),
+            _ -> KeyedContent.Absence.EMPTY);
     assertThatThrownBy(
             () ->
                 EditedCells.interpretRow(
@@ -197,7 +234,8 @@ final class EditedCellsTest {
         0,
         new byte[1],
         List.of(),
-        CellDigests.create(new Origin("cluster", "cases"), key, content, Format.CSV));
+        CellDigests.create(
+            new Origin("cluster", "cases"), key, content, new CsvLayout(Map.of()), List.of()));
   }
 
   private static Row parseFile(String text) {

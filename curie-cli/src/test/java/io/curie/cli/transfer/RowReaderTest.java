@@ -632,7 +632,8 @@ final class RowReaderTest {
                         .findAny()
                         .orElse(null),
                     Integer.parseInt(Iterables.getFirst(values.get("--skip-footer"), "0")),
-                    values.containsKey("--single-header"))));
+                    values.containsKey("--single-header"),
+                    Iterables.getFirst(values.get("--separator"), null))));
     var input = new TextInput(new ByteArrayInputStream(bytes), UTF_8);
     RowReader reader =
         format == Format.CSV

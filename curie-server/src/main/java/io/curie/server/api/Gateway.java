@@ -509,6 +509,15 @@ public final class Gateway {
       if (operation == Operation.DESCRIBE && response instanceof Response.Admin status) {
         Map<String, Object> members = new HashMap<>(status.result().asMap());
         members.put("token_role", credential.role().getWireName());
+        // An export records the fields that it cannot see, so that no import removes them.
+        String table = AuditEvents.getTable(request);
+        Credential reader =
+            table == null ? null : findCredential(session, new Request.Scan(table, 1, null, null));
+        if (reader != null) {
+          members.put(
+              "token_hidden_fields",
+              reader.getRestriction().hiddenFields().stream().map(Object::toString).toList());
+        }
         return new Response.Admin(Value.from(members));
       }
       if (request instanceof Request.Count count && response instanceof Response.Counts counts) {

@@ -1,0 +1,114 @@
+package io.curie.cli;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.client.Table;
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.RecordContent;
+import io.curie.protocol.Update;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What an export lacks or has lost is no edit, but what a user has removed from it is. */
+@Timeout(300)
+final class DamagedExportTest extends TransferFixture {
+  @ParameterizedTest
+  @CsvSource({"question,?,''", "dropped,'',''", "underscore,_,''", "marker,?,' --missing ?'"})
+  void legacyEncodingChangesNoRecord(String name, String replacement, String options)
+      throws IOException {
+    Table table = createTable(name);
+    table.update("set", Update.builder().add("symptoms", "kaszel", "świąd").build());
+    table.update("equal", Update.builder().add("symptoms", "озноб", "отёки").build());
+    table.update("padded", Update.builder().set("name", "Иван Петров ").build());
+    table.update("word", Update.builder().set("name", "李").build());
+    table.update("title", Update.builder().set("płeć", "f").build());
+    Map<String, RecordContent> expected = readTable(name);
+    Path file = directory.resolve(name + ".csv");
+    execute("export " + name + " " + file).assertSuccess();
+    String text = Files.readString(file).substring(1).replaceAll("[^\\x00-\\xFF]", replacement);
+    Files.writeString(file, text, ISO_8859_1);
+    createTable(name + "-copy");
+
+    for (String target : new String[] {name, name + "-copy"}) {
+      execute("import %s %s --encoding windows-1252%s".formatted(target, file, options))
+          .assertFailure(2, "may have converted");
+    }
+    execute("import %s %s.rejected.csv --encoding windows-1252%s".formatted(name, file, options))
+        .assertFailure(2, "may have converted");
+
+    assertThat(readTable(name)).isEqualTo(expected);
+    assertThat(readTable(name + "-copy")).isEmpty();
+  }
+
+  @Test
+  void nonAsciiTextCanBeClearedInUtf8() throws IOException {
+    createTable("cleared").update("k", Update.builder().set("a", "Иван").set("b", "x").build());
+    Path file = directory.resolve("cleared.csv");
+    execute("export cleared " + file).assertSuccess();
+    replaceInFile(file, "\"Иван\"", "");
+
+    execute("import cleared " + file).assertSuccess();
+
+    assertThat(readRecord("cleared", "k").fields()).containsOnlyKeys(FieldPath.of("b"));
+  }
+
+  @Test
+  void renamedColumnIsChecked() throws IOException {
+    createTable("renamed").update("k", Update.builder().set("zip", "02134").build());
+    Path file = directory.resolve("renamed.csv");
+    execute("export renamed " + file).assertSuccess();
+    String command = "import renamed " + file + " --replace --rename zip=postcode";
+
+    replaceInFile(file, "\"02134\"", "\"2134\"");
+    execute(command).assertFailure(2, "may have converted zip");
+    replaceInFile(file, "\"2134\"", "\"02134\"");
+    execute(command).assertSuccess();
+
+    assertThat(readRecord("renamed", "k").fields()).containsOnlyKeys(FieldPath.of("postcode"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"csv", "jsonl"})
+  void replaceKeepsFieldsThatWereHiddenFromTheExport(String format) throws IOException {
+    String name = "hidden-" + format;
+    Table table = createTable(name);
+    table.update("k", Update.builder().set("lab", Map.of("hiv", "yes")).set("age", 7).build());
+    Map<String, RecordContent> expected = readTable(name);
+    CommandResult token =
+        execute("token create %s --role read --table %1$s --hide lab".formatted(name));
+    Path tokenFile =
+        Files.writeString(directory.resolve(name + ".token"), token.assertSuccess().output());
+    Path file = directory.resolve(name + "." + format);
+    execute("export %s %s --token-file %s".formatted(name, file, tokenFile)).assertSuccess();
+    table.update("k", Update.builder().set("added", 1).build());
+
+    execute("import %s %s --replace".formatted(name, file)).assertSuccess();
+
+    assertThat(readTable(name)).isEqualTo(expected);
+  }
+
+  @Test
+  void memberThatIsRemovedFromExtraIsCleared() throws IOException {
+    Update.Builder update = Update.builder().set("y", "kept").set("z", "removed");
+    IntStream.range(0, 1000).forEach(index -> update.set("f" + index, "x"));
+    createTable("extra").update("k", update.build());
+    Path file = directory.resolve("extra.csv");
+    execute("export extra " + file).assertSuccess();
+    replaceInFile(file, ",\"\"z\"\":\"\"removed\"\"", "");
+
+    execute("import extra " + file).assertSuccess();
+
+    assertThat(readRecord("extra", "k").fields())
+        .hasSize(1001)
+        .doesNotContainKey(FieldPath.of("z"));
+  }
+}

@@ -1,0 +1,90 @@
+package io.curie.cli.transfer;
+
+import static io.curie.cli.transfer.RowReaderTest.readRows;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An import guesses neither a file's separator nor which of its rows are records. */
+final class AmbiguousLayoutTest {
+  private static final String CASES =
+      "key,name,age,status\nc1,Ann,21,open\nc2,Bob,22,open\nc3,Cy,40,open\n";
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\t", ";", "|"})
+  void fileThatTwoSeparatorsSplitNeedsTheOption(String separator) throws IOException {
+    String table = "Name (last, first)~Born\nLee, Ann~1980\nRay, Bob~1975\nMoss, Di~1991\n";
+    for (String text : List.of(table, "Cases, March\n" + table, table + "Source: lab, Leeds\n")) {
+      byte[] bytes = text.replace("~", separator).getBytes(UTF_8);
+      assertThatThrownBy(() -> readRows(Format.CSV, bytes, "--generate-keys", "m-"))
+          .hasMessageContaining("name the separator with --separator");
+      assertThat(
+              readRows(Format.CSV, bytes, "--generate-keys", "m-", "--separator", separator)
+                  .getFirst())
+          .contains("\"born\":\"1980\"", "\"Lee, Ann\"");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "born,symptoms\n1980,cough|fever\n1975,rash|fever\n",
+        "born,\"name; alias\"\n1980,\"Lee; Ann\"\n1975,\"Ray; Bob\"\n",
+        "born;name, alias\n1980;Lee, Ann\n1975;Ray\n"
+      })
+  void separatorInsideCellsNeedsNoOption(String text) throws IOException {
+    assertThat(readRows(Format.CSV, text.getBytes(UTF_8), "--generate-keys", "m-"))
+        .hasSize(2)
+        .allMatch(row -> row.contains("\"born\":\"19"));
+  }
+
+  @Test
+  void fileOfRejectedRowsIgnoresTheDeclaredSeparator() throws IOException {
+    byte[] bytes = "\"_error\",\"key\",\"a\"\n\"line 2\",\"k\",\"1\"\n".getBytes(UTF_8);
+    assertThat(readRows(Format.CSV, bytes, "--separator", ";"))
+        .containsExactly("{\"key\":\"k\",\"fields\":{\"a\":\"1\"}}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"b7,Dora,unknown,open", "b7,Dora,,", "b7,Dora", "c9,,,", "new,Dora,,open"})
+  void sparseOrUnusualRecordAboveTheHeaderIsRefused(String line) {
+    byte[] bytes = (line + "\n" + CASES).getBytes(UTF_8);
+    assertThatThrownBy(() -> readRows(Format.CSV, bytes))
+        .hasMessageContaining("line 1 looks like a record");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CaseNo,Age,Patient,Outcome", "Nummer,Alter,Patient,Ergebnis"})
+  void secondHeaderWithNewTitlesEndsTheFile(String header) {
+    byte[] bytes = (CASES + header + "\nd1,44,Smith,closed\n").getBytes(UTF_8);
+    assertThatThrownBy(() -> readRows(Format.CSV, bytes))
+        .hasMessageContaining("line 5 is a header");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      textBlock =
+          """
+          Average,,35,/Median,,22,/Max,,40,  => 3
+          Mean age,,35,/c4,Di,7,open         => 1
+          Mittelwert,,35,/Maximalwert,,40,   => 2
+          Max,Max,35,open                    => 0
+          pending,,35,/c4,Di,7,open          => 0
+          c4,Di,unknown,closed               => 0
+          """)
+  void rowsOfStatisticsAreRejected(String lines, int expectedCount) throws IOException {
+    assertThat(readRows(Format.CSV, (CASES + lines.replace('/', '\n')).getBytes(UTF_8)))
+        .filteredOn(row -> !row.startsWith("{"))
+        .hasSize(expectedCount)
+        .allMatch(row -> row.contains("row of statistics"));
+  }
+}
