@@ -3,9 +3,9 @@ package io.curie.crdt;
 import java.util.Arrays;
 
 /**
- * Tests the optimal string alignment distance of two texts, in code points. It tries each kind of
- * edit at the first difference, so it suits only a few edits. Commons Text's distance counts UTF-16
- * units, and in version 1.15.0 treats equal characters outside ASCII as different.
+ * Tests the unrestricted Damerau-Levenshtein distance of two texts, in code points. It tries each
+ * kind of edit at the first difference, so it suits only a few edits. Commons Text's distance
+ * counts UTF-16 units, and in version 1.15.0 treats equal characters outside ASCII as different.
  */
 record EditDistance(int[] left, int[] right) {
   boolean isAtMost(int editCount) {
@@ -27,14 +27,25 @@ record EditDistance(int[] left, int[] right) {
         && (isSuffixWithin(leftIndex + 1, rightIndex + 1, editCount - 1)
             || isSuffixWithin(leftIndex + 1, rightIndex, editCount - 1)
             || isSuffixWithin(leftIndex, rightIndex + 1, editCount - 1)
-            || (isSwapped(leftIndex, rightIndex)
-                && isSuffixWithin(leftIndex + 2, rightIndex + 2, editCount - 1)));
+            || isSwapWithin(leftIndex, rightIndex, editCount - 1));
   }
 
-  private boolean isSwapped(int leftIndex, int rightIndex) {
-    return leftIndex + 1 < left.length
-        && rightIndex + 1 < right.length
-        && left[leftIndex] == right[rightIndex + 1]
-        && left[leftIndex + 1] == right[rightIndex];
+  /** Tries each swap of two characters that deletions bring together, or insertions then part. */
+  private boolean isSwapWithin(int leftIndex, int rightIndex, int editCount) {
+    for (int deletedCount = 0; deletedCount <= editCount; deletedCount++) {
+      for (int insertedCount = 0; deletedCount + insertedCount <= editCount; insertedCount++) {
+        int leftEnd = leftIndex + deletedCount + 1;
+        int rightEnd = rightIndex + insertedCount + 1;
+        if (leftEnd < left.length
+            && rightEnd < right.length
+            && left[leftIndex] == right[rightEnd]
+            && left[leftEnd] == right[rightIndex]
+            && isSuffixWithin(
+                leftEnd + 1, rightEnd + 1, editCount - deletedCount - insertedCount)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 }

@@ -36,20 +36,36 @@ public final class TermQuery {
     }
     where
         .filter()
-        .forEach(
-            (field, condition) -> filter.add(FieldMatcher.of(IndexedField.of(field), condition)));
+        .forEach((field, condition) -> filter.add(createFilter(IndexedField.of(field), condition)));
     includesConflicts = where.includesConflicts();
-    if (!matchers.isEmpty() && matchers.getLast().valueTest() != null) {
+    if (testsValues()) {
       filter.add(matchers.getLast());
     }
     filterFieldIndexes = new int[filter.size()];
     for (int index = 0; index < filter.size(); index++) {
-      filterFieldIndexes[index] = findFieldIndex(filter.get(index).field());
+      filterFieldIndexes[index] =
+          includesConflicts ? -1 : findFieldIndex(filter.get(index).field());
     }
   }
 
+  /** A count groups only the values that {@code where} matches, so a group's listing does too. */
+  private FieldMatcher createFilter(IndexedField field, Condition condition) {
+    FieldMatcher matcher = FieldMatcher.of(field, condition);
+    int fieldIndex = findFieldIndex(field);
+    if (!(condition instanceof Condition.InGroup)
+        || fieldIndex < 0
+        || fieldIndex >= matchers.size()) {
+      return matcher;
+    }
+    FieldMatcher leading = matchers.get(fieldIndex);
+    return new FieldMatcher(
+        field,
+        matcher.ranges(),
+        value -> leading.matchesValue(value) && matcher.matchesValue(value));
+  }
+
   private int findFieldIndex(IndexedField field) {
-    for (int index = 0; index < paths.size() && !includesConflicts; index++) {
+    for (int index = 0; index < paths.size(); index++) {
       if (paths.get(index).function() == field.function()
           && Arrays.equals(paths.get(index).path(), field.path())) {
         return index;
@@ -87,13 +103,13 @@ public final class TermQuery {
     return Lists.transform(Lists.cartesianProduct(factors), TermQuery::concatenateRanges);
   }
 
-  /** Returns whether {@link #getRanges} contain {@code term}, which any bytes may follow. */
+  /** Returns whether the conditions match {@code term}, which any bytes may follow. */
   public boolean containsTerm(byte[] term) {
     var reader = new ByteReader(term);
     for (FieldMatcher matcher : matchers) {
       int start = reader.position();
       TermCodec.skip(reader);
-      if (!matcher.containsValue(Arrays.copyOfRange(term, start, reader.position()))) {
+      if (!matcher.matchesValue(Arrays.copyOfRange(term, start, reader.position()))) {
         return false;
       }
     }
@@ -102,7 +118,7 @@ public final class TermQuery {
 
   /** Returns whether the index's field at {@code fieldIndex} matches by {@code value}. */
   public boolean containsValue(int fieldIndex, byte[] value) {
-    return getMatcher(fieldIndex).containsValue(value);
+    return getMatcher(fieldIndex).matchesValue(value);
   }
 
   /** Returns the start of all matching terms. The first {@code fieldCount} fields need equality. */
@@ -113,13 +129,11 @@ public final class TermQuery {
 
   /** Returns whether the whole {@link Where} selects the record. */
   public boolean matches(CrdtRecord record) {
-    return matchesFilter(record)
-        && (!retainMatches(listValues(record, false)).isEmpty()
-            || (includesConflicts && !retainMatches(listValues(record, true)).isEmpty()));
+    return matchesFilter(record) && hasMatchingTerm(record);
   }
 
-  /** Returns whether one of the record's terms is in {@link #getRanges}. */
-  public boolean isInRanges(CrdtRecord record) {
+  /** Returns whether one of the record's terms matches. It ignores the filter. */
+  public boolean hasMatchingTerm(CrdtRecord record) {
     return !listValues(record, false).isEmpty()
         || (includesConflicts && !listValues(record, true).isEmpty());
   }
@@ -160,15 +174,9 @@ public final class TermQuery {
     return false;
   }
 
-  /** Removes the values that fail their condition's test from a result of {@link #listValues}. */
-  public List<List<byte[]>> retainMatches(List<List<byte[]>> valuesByField) {
-    if (matchers.isEmpty() || matchers.getLast().valueTest() == null || valuesByField.isEmpty()) {
-      return valuesByField;
-    }
-    int lastIndex = matchers.size() - 1;
-    List<List<byte[]>> retained = new ArrayList<>(valuesByField);
-    retained.set(lastIndex, matchers.getLast().retainMatches(retained.get(lastIndex)));
-    return retained.get(lastIndex).isEmpty() ? List.of() : retained;
+  /** Returns whether a term in {@link #getRanges} may still fail {@link #containsTerm}. */
+  public boolean testsValues() {
+    return !matchers.isEmpty() && matchers.getLast().valueTest() != null;
   }
 
   /**
@@ -218,7 +226,11 @@ public final class TermQuery {
   public List<List<byte[]>> listValues(CrdtRecord record, boolean includesHidden) {
     EntryReader reader = record.openReader();
     return collectValues(
-        index -> getMatcher(index).listValues(reader, includesHidden && record.hasConflicts()));
+        index -> {
+          FieldMatcher matcher = getMatcher(index);
+          return matcher.retainMatches(
+              matcher.listValues(reader, includesHidden && record.hasConflicts()));
+        });
   }
 
   /** Like {@link #listValues}. {@code matchingValues} returns those of the field at an index. */

@@ -1,29 +1,52 @@
 package io.curie.crdt;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import io.curie.protocol.TextFunction;
 import java.text.Normalizer;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.apache.commons.codec.language.DoubleMetaphone;
 
 /**
- * Computes each {@link TextFunction}. Indexes store the results, so they must never change, not
- * even with a library; {@code TextFunctionsTest} has their digest. Another result needs a new
- * version.
+ * Computes each {@link TextFunction}. Indexes store the results, and {@code TextFunctionsTest} has
+ * their digest. If a result changes, also through a library or the JDK's Unicode version, {@code
+ * IndexStore.TERMS_VERSION} must rise, and the upgrade must rebuild the indexes that have a
+ * function.
  */
 public final class TextFunctions {
-  /** Accents and apostrophes. The marks of other scripts, such as vowel signs, are letters here. */
+  /** Spacing accents, such as U+00B4. They decompose into a space, which would split a name. */
+  private static final Pattern SPACING_ACCENTS = Pattern.compile("\\p{Sk}");
+
+  /** The marks of other scripts, such as vowel signs, are letters here. */
+  private static final String ACCENTS =
+      "\\u0300-\\u036F\\u1AB0-\\u1AFF\\u1DC0-\\u1DFF\\u20D0-\\u20FF\\uFE20-\\uFE2F";
+
+  /** Includes primes, and the half rings and glottal stops of transliterations. */
+  private static final String APOSTROPHES =
+      "'\\u0242\\u0294\\u02B9-\\u02C1\\u02C6-\\u02CF\\u055A\\u05F3\\u2018-\\u201B\\u2032\\u2035\\uA78C";
+
+  /** Format characters, variation selectors and fillers. */
+  private static final String INVISIBLES =
+      "\\p{Cf}\\u115F\\u1160\\u17B4\\u17B5\\u180B-\\u180F\\uFE00-\\uFE0F\\x{E0100}-\\x{E01EF}";
+
   private static final Pattern IGNORED =
-      Pattern.compile("[\\u0300-\\u036F'`\\u2018\\u2019\\u02BB\\u02BC]");
+      Pattern.compile("[" + ACCENTS + APOSTROPHES + INVISIBLES + "]");
 
-  private static final Pattern SEPARATORS = Pattern.compile("[^\\p{L}\\p{M}\\p{N}]+");
+  /** An unassigned code point is most likely a letter of a later Unicode version. */
+  private static final Pattern SEPARATORS = Pattern.compile("[^\\p{L}\\p{M}\\p{N}\\p{Cn}]+");
 
-  /** The Latin letters that Unicode does not decompose. */
-  private static final Map<String, String> LETTERS =
-      Map.of(
-          "ß", "ss", "æ", "ae", "œ", "oe", "ø", "o", "ł", "l", "đ", "d", "ð", "d", "þ", "th", "ħ",
-          "h");
+  /** By code point, the spelling of each Latin letter that Unicode does not decompose. */
+  private static final Map<Integer, String> SPELLINGS =
+      parseSpellings(
+          """
+          a=ⱥəɐɑɒ b=ƀƃɓʙꞗ c=ƈȼɕꞓꞔ d=đðƌȡɖɗꟈ e=ɇǝɛɜ f=ƒꞙ g=ǥɠɢꞡɡɣ h=ħɦʜⱨ i=ɨɪɩ
+          j=ɉʝ k=ƙⱪꝁꝃꝅꞣ l=łƚȴɫɬɭʟⱡꝉ m=ɱ n=ŋƞȵɲɳɴꞑꞥ o=øɔɵꝋꝍ p=ƥᵽꝑꝓꝕ q=ĸɋʠꝗꝙ
+          r=ɍɼɽɾʀꞧ s=ȿʂꞩꟊʃ t=ŧƫƭȶʈⱦ u=ʉʊꞹ v=ʋꝟ w=ⱳƿ y=ƴɏʏỿȝ z=ƶȥɀʐʑᶎⱬʒ ae=æ hv=ƕ
+          oe=œ ou=ȣ ss=ß th=þ
+          """);
 
   private static final CharMatcher ASCII = CharMatcher.ascii();
   private static final int MAX_CODE_LENGTH = 6;
@@ -50,19 +73,34 @@ public final class TextFunctions {
     };
   }
 
+  private static Map<Integer, String> parseSpellings(String table) {
+    Map<Integer, String> spellings = new HashMap<>();
+    Splitter.on(CharMatcher.whitespace())
+        .omitEmptyStrings()
+        .withKeyValueSeparator('=')
+        .split(table)
+        .forEach(
+            (spelling, letters) ->
+                letters.codePoints().forEach(letter -> spellings.put(letter, spelling)));
+    return Map.copyOf(spellings);
+  }
+
   private static String foldText(String text) {
     int[] codePoints = text.codePoints().limit(MAX_CODE_POINT_COUNT).toArray();
+    String typed = new String(codePoints, 0, codePoints.length);
     String decomposed =
-        Normalizer.normalize(new String(codePoints, 0, codePoints.length), Normalizer.Form.NFKD);
+        Normalizer.normalize(SPACING_ACCENTS.matcher(typed).replaceAll(""), Normalizer.Form.NFKD);
     // Unlike String.toLowerCase, this does not depend on a letter's position, as for the final
     // sigma.
     codePoints =
         decomposed.codePoints().map(Character::toUpperCase).map(Character::toLowerCase).toArray();
     String folded = IGNORED.matcher(new String(codePoints, 0, codePoints.length)).replaceAll("");
     if (!ASCII.matchesAllOf(folded)) {
-      for (Map.Entry<String, String> letter : LETTERS.entrySet()) {
-        folded = folded.replace(letter.getKey(), letter.getValue());
-      }
+      folded =
+          folded
+              .codePoints()
+              .mapToObj(letter -> SPELLINGS.getOrDefault(letter, Character.toString(letter)))
+              .collect(Collectors.joining());
     }
     folded = Normalizer.normalize(SEPARATORS.matcher(folded).replaceAll(" "), Normalizer.Form.NFC);
     // A group's label must fold to itself, although a letter can have become several.

@@ -36,6 +36,13 @@ final class EditDistanceTest {
     }
   }
 
+  @Test
+  void oneEditOfANameWithinOneEditIsWithinTwo() {
+    int[] typed = "Thosmon".codePoints().toArray();
+    assertThat(new EditDistance(typed, "Thomson".codePoints().toArray()).isAtMost(1)).isTrue();
+    assertThat(new EditDistance(typed, "Thompson".codePoints().toArray()).isAtMost(2)).isTrue();
+  }
+
   private static int computeDistance(int[] left, int[] right) {
     int[][] costs = new int[left.length + 1][right.length + 1];
     for (int row = 0; row <= left.length; row++) {
@@ -47,11 +54,14 @@ final class EditDistanceTest {
                   1 + Math.min(costs[row - 1][column], costs[row][column - 1]),
                   costs[row - 1][column - 1] + (left[row - 1] == right[column - 1] ? 0 : 1));
         }
-        if (row > 1
-            && column > 1
-            && left[row - 1] == right[column - 2]
-            && left[row - 2] == right[column - 1]) {
-          cost = Math.min(cost, costs[row - 2][column - 2] + 1);
+        // Lowrance and Wagner's rule: a swap, with deletions or insertions between its characters.
+        for (int swapRow = 1; swapRow < row; swapRow++) {
+          for (int swapColumn = 1; swapColumn < column; swapColumn++) {
+            if (left[swapRow - 1] == right[column - 1] && left[row - 1] == right[swapColumn - 1]) {
+              int editCount = (row - swapRow) + (column - swapColumn) - 1;
+              cost = Math.min(cost, costs[swapRow - 1][swapColumn - 1] + editCount);
+            }
+          }
         }
         costs[row][column] = cost;
       }

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A function of a field's strings. As the last segment of a path in an index, condition or
  * grouping, its name stands for its results, as in {@code family.$fold1}. The name ends with a
- * version, because indexes store the results.
+ * version, which leaves room for other definitions.
  */
 public enum TextFunction {
   /** Ignores case, accents and punctuation. */

@@ -308,16 +308,10 @@ public final class IndexCount implements IndexTask {
   }
 
   /**
-   * Counts a record with the {@code candidates} in range, except where its {@code displayed} ones
-   * did.
+   * Counts a record with the matching {@code values}, except where its {@code counted} ones did.
    */
   private void countValues(
-      CrdtRecord record,
-      List<List<byte[]>> candidates,
-      List<List<byte[]>> displayed,
-      StepBudget budget) {
-    List<List<byte[]>> values = query.retainMatches(candidates);
-    List<List<byte[]>> counted = query.retainMatches(displayed);
+      CrdtRecord record, List<List<byte[]>> values, List<List<byte[]>> counted, StepBudget budget) {
     NumberSummary recordNumbers =
         aggregatedField == null
             ? NumberSummary.EMPTY

@@ -2,6 +2,7 @@ package io.curie.records;
 
 import io.curie.protocol.Encoded;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.TextFunction;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,10 @@ public record IndexDefinition(String table, String name, List<FieldPath> fields)
   @Override
   public int hashCode() {
     return 31 * table.hashCode() + name.hashCode();
+  }
+
+  boolean hasTextFunction() {
+    return fields.stream().anyMatch(field -> TextFunction.find(field) != null);
   }
 
   boolean hasNestedField() {

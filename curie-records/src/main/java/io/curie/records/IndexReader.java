@@ -131,8 +131,13 @@ final class IndexReader implements AutoCloseable {
    * @param ignoredFlags the flags of the fields in which only matches with the same value count
    */
   boolean isFirstMatch(Posting posting, boolean reverse, int ignoredFlags, StepBudget budget) {
-    if (posting.flags() == 0) {
-      return query.mayPassFilter(posting.key());
+    if (posting.flags() == 0 && !query.mayPassFilter(posting.key())) {
+      return false;
+    }
+    if (query.testsValues()
+        && !posting.hasTerm(IndexTerms.OVERFLOW_TERM)
+        && !query.containsTerm(posting.key())) {
+      return false;
     }
     int flags = posting.flags() & ~ignoredFlags;
     if (flags == 0 || (flags & getRepetitionFlags(reverse)) == 0) {

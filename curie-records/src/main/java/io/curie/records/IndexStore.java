@@ -34,14 +34,22 @@ public final class IndexStore {
   static final byte[] STATE_KEY = {'i', 's'};
 
   private static final StoredFormat<Saved> FORMAT =
-      new StoredFormat<>("indexes", 3, IndexStoreSavedCodec::encode, IndexStoreSavedCodec::decode);
+      new StoredFormat<>(
+          "indexes",
+          5,
+          IndexStoreSavedCodec::encode,
+          IndexStoreSavedCodec::decode,
+          Map.of(
+              3,
+              (source, target) ->
+                  StoredFormat.copyValue(source, IndexStoreSavedCodec::decode, target)));
 
   /**
    * Raise it together with the version of {@link #FORMAT}. Version 1 had no terms for the objects
    * in an array, and no {@link ConflictPostings}. Version 2 missed some conflicts between objects,
-   * and did not bound the copies of a key.
+   * and did not bound the copies of a key. Version 3 had other results of the text functions.
    */
-  static final int TERMS_VERSION = 3;
+  static final int TERMS_VERSION = 5;
 
   /** Lower ids are reserved for each {@link RecordList}, and 0 also for {@link TagSpool}. */
   private static final int FIRST_INDEX_ID = 16;

@@ -38,9 +38,12 @@ public record JoinPlans(
 
   /** Returns whether the join at {@code index} needs no read of its record. */
   public boolean hasPlan(int index) {
+    return hasCurrentTerms() && index < encodedPlans.size() && encodedPlans.get(index).length > 0;
+  }
+
+  private boolean hasCurrentTerms() {
     return termsVersion == IndexStore.TERMS_VERSION
-        && index < encodedPlans.size()
-        && encodedPlans.get(index).length > 0;
+        || (termsVersion == 3 && indexes.stream().noneMatch(IndexDefinition::hasTextFunction));
   }
 
   /** Returns true only if the join at {@code index} changes the record that was planned for. */

@@ -249,7 +249,7 @@ final class MovedKeys {
   }
 
   private boolean matchesRecord(CrdtRecord record) {
-    return reader.getQuery().isInRanges(record);
+    return reader.getQuery().hasMatchingTerm(record);
   }
 
   private void addRemovalCursors(HistoryReader changed, TermRange keys) {

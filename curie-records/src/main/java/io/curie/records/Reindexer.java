@@ -4,6 +4,7 @@ import io.curie.records.migration.IndexMigration;
 import io.curie.storage.Store;
 import io.curie.storage.StoreKeys;
 import io.curie.storage.StoreTable;
+import java.util.function.Predicate;
 
 /** Changes the postings and the list of conflicts for an {@link IndexMigration}. */
 final class Reindexer implements IndexMigration.Target {
@@ -21,10 +22,17 @@ final class Reindexer implements IndexMigration.Target {
 
   @Override
   public void resetNestedIndexes() {
+    resetIndexes(IndexDefinition::hasNestedField);
+  }
+
+  @Override
+  public void resetTextFunctionIndexes() {
+    resetIndexes(IndexDefinition::hasTextFunction);
+  }
+
+  private void resetIndexes(Predicate<IndexDefinition> isOutdated) {
     IndexStore indexes = derived.indexes();
-    indexes.getDefinitions().stream()
-        .filter(IndexDefinition::hasNestedField)
-        .forEach(indexes::reset);
+    indexes.getDefinitions().stream().filter(isOutdated).forEach(indexes::reset);
   }
 
   @Override

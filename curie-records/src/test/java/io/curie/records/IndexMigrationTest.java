@@ -87,6 +87,39 @@ final class IndexMigrationTest {
     verifyCount(upgraded, Where.equal("codes", 7), 0);
   }
 
+  @Test
+  void indexOfATextFunctionOfVersion3IsRebuiltOnce() {
+    IndexDefinition byName = RecordWriter.defineIndex("name.$fold1");
+    RecordStore records = openRecords();
+    RecordWriter.buildIndexes(records, INDEX, byName);
+    // The index keeps the term "o brien", which version 3 gave the stored name.
+    var key = RecordKey.of(TABLE, "case");
+    CrdtRecord record = writer.write(records, key, Update.builder().set("name", "O Brien"));
+    CrdtRecord renamed =
+        writer.mutate(record, record, Mutation.of(Update.builder().set("name", "O´Brien").build()));
+    Store store = records.getStore();
+    store.put(
+        StoreTable.RECORDS,
+        RecordKeys.encode(writer.getPartition(key), key),
+        DeltaChain.encodeRow(renamed));
+    byte[] state = store.get(StoreTable.METADATA, IndexStore.STATE_KEY).clone();
+    state[0] = 3;
+    store.put(StoreTable.METADATA, IndexStore.STATE_KEY, state);
+    store.checkpoint(() -> {});
+
+    RecordStore upgraded = openRecords();
+    assertThat(upgraded.getIndexes().isReady(INDEX)).isTrue();
+    assertThat(upgraded.getIndexes().isReady(byName)).isFalse();
+    RecordWriter.buildIndexes(upgraded, INDEX, byName);
+    upgraded.getStore().checkpoint(() -> {});
+
+    IndexQuery query =
+        openRecords()
+            .getIndexes()
+            .createQuery(byName, Where.equal("name.$fold1", "O'Brien"), writer.getAllPartitions());
+    assertThat(RecordWriter.runCount(query, List.of()).getTotal()).isEqualTo(1);
+  }
+
   private void verifyCount(RecordStore records, Where where, int expectedCount) {
     IndexQuery query = records.getIndexes().createQuery(INDEX, where, writer.getAllPartitions());
     assertThat(RecordWriter.runCount(query, List.of()).getTotal()).isEqualTo(expectedCount);

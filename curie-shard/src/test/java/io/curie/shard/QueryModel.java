@@ -22,11 +22,22 @@ record QueryModel(List<FieldPath> indexFields, Where where) {
   boolean matches(RecordBody record) {
     return (matchesIndex(record) || withoutConflicts().matchesIndex(record))
         && where.filter().entrySet().stream()
-            .map(Map::ofEntries)
             .allMatch(
                 condition ->
-                    matchesAll(record, condition)
-                        || withoutConflicts().matchesAll(record, condition));
+                    matchesFilter(record, condition)
+                        || withoutConflicts().matchesFilter(record, condition));
+  }
+
+  /** A group's condition applies to the values that the index's condition on its field matches. */
+  private boolean matchesFilter(RecordBody record, Map.Entry<FieldPath, Condition> filter) {
+    Condition leading = where.conditions().get(filter.getKey());
+    List<Value> values = listValues(record, filter.getKey(), filter.getValue());
+    return matchesAll(record, Map.ofEntries(filter))
+        && (!(filter.getValue() instanceof Condition.InGroup)
+            || leading == null
+            || (values.isEmpty()
+                ? matchesAbsence(leading)
+                : values.stream().anyMatch(value -> satisfies(value, leading))));
   }
 
   private boolean matchesIndex(RecordBody record) {

@@ -17,7 +17,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Derives the conflict postings and the list of conflicts again, and bounds the postings of long
  * keys, for a store of format version 1 or 2. It runs before the log's replay, so no record changes
- * meanwhile. It checkpoints as it proceeds, and resumes after a crash.
+ * meanwhile. It checkpoints as it proceeds, and resumes after a crash. It also empties the indexes
+ * whose terms have changed since their release, so that they are built again.
  *
  * <p>Row {@code 'u'} in {@link StoreTable#METADATA} exists until the end. It holds the next store
  * key, or null while the old postings are being removed.
@@ -36,6 +37,9 @@ public final class IndexMigration {
   public interface Target {
     /** Rebuilds the indexes that have a dotted field. */
     void resetNestedIndexes();
+
+    /** Rebuilds the indexes that have a text function. */
+    void resetTextFunctionIndexes();
 
     void removeConflictPostings(Runnable afterStep);
 
@@ -63,7 +67,8 @@ public final class IndexMigration {
   public static IndexMigration start(Store store, byte[] stateKey) {
     byte[] row = store.get(StoreTable.METADATA, OLD_STATE_KEY);
     if (row == null) {
-      return new IndexMigration(store, LAST_OLD_VERSION);
+      byte[] current = store.get(StoreTable.METADATA, stateKey);
+      return new IndexMigration(store, current == null ? LAST_OLD_VERSION : current[0]);
     }
     var source = new ByteReader(row);
     var state = new ByteWriter().writeByte(LAST_OLD_VERSION);
@@ -86,6 +91,8 @@ public final class IndexMigration {
   public void run(Target target) {
     if (storedTermsVersion == 1) {
       target.resetNestedIndexes();
+    } else if (storedTermsVersion <= LAST_OLD_VERSION) {
+      target.resetTextFunctionIndexes();
     }
     byte[] row = store.get(StoreTable.METADATA, POSITION_KEY);
     if (row == null) {
