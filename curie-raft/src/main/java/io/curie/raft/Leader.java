@@ -230,7 +230,7 @@ public final class Leader implements Role {
         || (!local.host.canStoreCommands() && isMajority(false, Replicator::hasDiskSpace))) {
       otherVoters.forEach(voter -> transferLeadership(voter.node));
     }
-    return !isMajority(true, voter -> voter.isResponsive() && voter.countsForQuorum());
+    return !isMajority(true, voter -> voter.mayBeAlive() && voter.countsForQuorum());
   }
 
   @Override

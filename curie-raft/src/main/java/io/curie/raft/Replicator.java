@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A leader's knowledge of one other member, and the pipeline of appends to it. */
 final class Replicator {
+  private static final int MAX_SILENT_TICKS =
+      Timeouts.MAX_RESPONSE_BACKOFF * Timeouts.RESPONSE_TICKS;
+
   private static final int MAX_IN_FLIGHT_BYTES = 1 << 20;
   private static final int MAX_FULL_DISK_LAG_BYTES = 64 << 10;
   private static final int MAX_APPEND_BYTES = 256 << 10;
@@ -30,6 +33,11 @@ final class Replicator {
   private long heartbeatCommitIndex;
 
   private int silentTicks;
+
+  /** The recent silences of half a timeout or more that a reply has ended. */
+  private int stallCount;
+
+  private long lastStallTick;
   private boolean hasElectedLeader;
   private boolean isKeepingUp;
   private boolean isProbing;
@@ -67,6 +75,14 @@ final class Replicator {
     return silentTicks < Timeouts.RESPONSE_TICKS;
   }
 
+  /**
+   * Returns whether the leader may still count on this follower. Stepping down for one that is only
+   * slow would add an election to its load. A single stall does not extend the timeout.
+   */
+  boolean mayBeAlive() {
+    return silentTicks < Math.max(1, stallCount) * Timeouts.RESPONSE_TICKS;
+  }
+
   boolean hasDiskSpace() {
     return hasDiskSpace;
   }
@@ -96,6 +112,12 @@ final class Replicator {
   }
 
   void onAppendReply(AppendReply reply) {
+    if (silentTicks >= Timeouts.RESPONSE_TICKS / 2 && silentTicks < MAX_SILENT_TICKS) {
+      stallCount = Math.min(stallCount + 1, Timeouts.MAX_RESPONSE_BACKOFF);
+      lastStallTick = local.tickCount;
+    } else if (local.tickCount - lastStallTick > Timeouts.BACKOFF_RESET_TICKS) {
+      stallCount = 0;
+    }
     silentTicks = 0;
     hasDiskSpace = reply.hasDiskSpace();
     hasDiskReserve = reply.hasDiskReserve();
@@ -136,7 +158,7 @@ final class Replicator {
   }
 
   void tick() {
-    silentTicks = Math.min(silentTicks + 1, Timeouts.RESPONSE_TICKS);
+    silentTicks = Math.min(silentTicks + 1, MAX_SILENT_TICKS);
     // Under load the next append carries the commit index. Otherwise it waits for this tick.
     announceCommitIndex();
     if (local.tickCount % Timeouts.HEARTBEAT_TICKS == 0) {

@@ -23,5 +23,11 @@ final class Timeouts {
   /** A leader gives up after this long without a majority, as do reads and transfers. */
   static final int RESPONSE_TICKS = 20;
 
+  /** A leader waits up to this many times as long for a voter that has repeatedly stalled. */
+  static final int MAX_RESPONSE_BACKOFF = 8;
+
+  /** That backoff ends after 15 s without a stall. */
+  static final int BACKOFF_RESET_TICKS = 300;
+
   private Timeouts() {}
 }

@@ -31,6 +31,9 @@ final class WeightController {
 
   private static final long NORMAL_DELAY_FLOOR_MICROS = 5000;
 
+  /** A higher delay makes another shard's normal only if more than half of the peers have it. */
+  private static final long MAX_EXCUSING_MICROS = 20_000;
+
   /** A delay is slow beyond this multiple of the normal limit. In between, the weight stays. */
   private static final int SLOW_FACTOR = 2;
 
@@ -99,6 +102,11 @@ final class WeightController {
               .sorted()
               .toArray();
       double medianMicros = delays.length == 0 ? delayMicros : delays[delays.length / 2];
+      if (delays.length > 0) {
+        // Two slow shards that share their partitions are half of each other's peers.
+        long lowerMedianMicros = delays[(delays.length - 1) / 2];
+        medianMicros = Math.min(medianMicros, Math.max(lowerMedianMicros, MAX_EXCUSING_MICROS));
+      }
       return Math.max((double) NORMAL_DELAY_FLOOR_MICROS, MAX_NORMAL_RATIO * medianMicros);
     }
 
