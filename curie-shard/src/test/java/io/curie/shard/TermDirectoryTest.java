@@ -23,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Lookups and counts in a site of 30 nodes, of which ten cover all partitions. */
 final class TermDirectoryTest {
@@ -60,6 +61,20 @@ final class TermDirectoryTest {
           .containsExactly("case" + index % PATIENT_COUNT);
     }
     assertThat(site.callCount).isLessThanOrEqualTo(2 * responses.size());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a directory is built only by lookups, which ask all partitions meanwhile",
+      withExceptions = AssertionError.class)
+  void lookupsAfterARestartOfAllNodesAskFewShards() {
+    IntStream.range(0, NODE_COUNT).forEach(site::startRouters);
+    site.runFor(Duration.ofSeconds(10));
+    site.callCount = 0;
+
+    IntStream.range(0, 10).forEach(this::findKeys);
+
+    assertThat(site.callCount).isLessThanOrEqualTo(2 * 10);
   }
 
   @Test

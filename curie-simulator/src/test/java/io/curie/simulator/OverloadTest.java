@@ -43,6 +43,7 @@ final class OverloadTest {
   private final RandomSource random = new RandomSource(1);
   private ScriptedCluster sites;
   private int changedKeyCount = KEY_COUNT / 4;
+  private long seed = 1;
   private int preVoteCount;
   private int startedCount;
   private long maxLatencyNanos;
@@ -64,10 +65,13 @@ final class OverloadTest {
     verifyHealOfUncachedRecords(0.8);
   }
 
+  /** A single seed can pass by chance. */
   @Test
   @ExpectedToFail("during a catch-up, a write to a transferred key changes two versions")
   void replayNearSaturationFailsNoRequest() {
-    verifyHealOfUncachedRecords(0.9);
+    for (seed = 1; seed <= 6; seed++) {
+      verifyHealOfUncachedRecords(0.9);
+    }
   }
 
   private void verifyHealOfUncachedRecords(double loadFraction) {
@@ -159,7 +163,7 @@ final class OverloadTest {
   private void startCluster(int siteCount) {
     ClusterSettings settings =
         ClusterSettings.of(siteCount, 3, 6, 1, BOUNDS).withCosts(CostModel.of(10));
-    sites = new ScriptedCluster(1, isDataCached ? settings.withCachedData() : settings);
+    sites = new ScriptedCluster(seed, isDataCached ? settings.withCachedData() : settings);
     runClosedLoop(
         0,
         KEY_COUNT,
