@@ -105,7 +105,8 @@ final class WeightController {
       if (delays.length > 0) {
         // Two slow shards that share their partitions are half of each other's peers.
         long lowerMedianMicros = delays[(delays.length - 1) / 2];
-        medianMicros = Math.min(medianMicros, Math.max(lowerMedianMicros, MAX_EXCUSING_MICROS));
+        medianMicros =
+            Math.min(medianMicros, (double) Math.max(lowerMedianMicros, MAX_EXCUSING_MICROS));
       }
       return Math.max((double) NORMAL_DELAY_FLOOR_MICROS, MAX_NORMAL_RATIO * medianMicros);
     }
