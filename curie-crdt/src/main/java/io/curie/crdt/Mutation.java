@@ -173,14 +173,20 @@ public sealed interface Mutation {
   /**
    * A write to a table with history. Its last delta holds a {@link RecordedWrite}.
    *
+   * @param generation see {@link RecordedWrite#generation}
    * @param isVersion4 whether format version 4 logged it, whose entries have no {@link
    *     WriteEffect.Details}
    */
   @Tag({122, 120})
-  record Recorded(Author author, int retentionDays, Mutation mutation, boolean isVersion4)
+  record Recorded(
+      Author author, int retentionDays, int generation, Mutation mutation, boolean isVersion4)
       implements Mutation {
-    public Recorded(Author author, int retentionDays, Mutation mutation) {
-      this(author, retentionDays, mutation, false);
+    public Recorded(Author author, int retentionDays, int generation, Mutation mutation) {
+      this(author, retentionDays, generation, mutation, false);
+    }
+
+    public Recorded withMutation(Mutation newMutation) {
+      return new Recorded(author, retentionDays, generation, newMutation, isVersion4);
     }
 
     int getTag() {
@@ -189,13 +195,15 @@ public sealed interface Mutation {
 
     void encodeFields(ByteWriter writer) {
       AuthorCodec.encode(author, writer);
-      MutationCodec.encode(mutation, writer.writeVarInt(retentionDays));
+      writer.writeVarInt(retentionDays);
+      MutationCodec.encode(mutation, isVersion4 ? writer : writer.writeVarInt(generation));
     }
 
     static Recorded decodeFields(ByteReader reader, int tag) {
       return new Recorded(
           AuthorCodec.decode(reader),
           reader.readVarInt(),
+          tag == 120 ? 0 : reader.readVarInt(),
           MutationCodec.decode(reader),
           tag == 120);
     }

@@ -169,12 +169,8 @@ public final class RecordEstimate {
           new Mutation.Delete(Requirement.NONE, delete.protection(), delete.rules());
       case Mutation.Restricted(Restriction restriction, Mutation write, boolean isVersion4) ->
           new Mutation.Restricted(restriction, dropUnchangedCheck(write), isVersion4);
-      case Mutation.Recorded(
-              Author author,
-              int retentionDays,
-              Mutation write,
-              boolean isVersion4) ->
-          new Mutation.Recorded(author, retentionDays, dropUnchangedCheck(write), isVersion4);
+      case Mutation.Recorded recorded ->
+          recorded.withMutation(dropUnchangedCheck(recorded.mutation()));
       case Mutation.Timed(long eventTimeMillis, Mutation.Edit edit) ->
           new Mutation.Timed(eventTimeMillis, (Mutation.Edit) dropUnchangedCheck(edit));
       default -> mutation;

@@ -40,7 +40,11 @@ public final class SiteClock implements Clock {
 
   @Override
   public long getWallMillis() {
-    long nodeMillis = nodeClock.getWallMillis();
+    return correctWallMillis(nodeClock.getWallMillis());
+  }
+
+  /** Returns {@link #getWallMillis}, given the node's present time. */
+  public long correctWallMillis(long nodeMillis) {
     if (!isConfirmed) {
       return nodeMillis;
     }

@@ -7,6 +7,7 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.SiteAvailability;
 import io.curie.runtime.Environment;
+import io.curie.runtime.SiteClock;
 import io.curie.runtime.Tuning;
 import io.curie.runtime.memory.CacheBudget;
 import io.curie.runtime.memory.MemoryBudget;
@@ -45,6 +46,7 @@ final class ShardHost implements Backend {
   private static final Duration CLIENT_TRANSFER_TIMEOUT = Duration.ofSeconds(60);
 
   private final Shard shard;
+  private final SiteClock siteClock;
   private final Gateway gateway;
   private final boolean isDamaged;
   private final BootstrapSetting bootstrapSetting;
@@ -83,6 +85,7 @@ final class ShardHost implements Backend {
     var log = new WriteAheadLog(storage.logDisk(), WriteAheadLog.DEFAULT_LOG_FILE_BYTES, random);
     var caches =
         CacheBudget.forShard(memory, config.getCacheBytes(), config.cluster().shardCount());
+    siteClock = environment.siteClock();
     shard = new Shard(environment, log, storage.store(), caches);
     network.setUnreachableListener(shard::onUnreachable);
     network.start(shard::receive);
@@ -170,6 +173,11 @@ final class ShardHost implements Backend {
   @Override
   public @Nullable Credential findCredential(String tokenHash, long nowMillis) {
     return shard.findCredential(tokenHash, nowMillis);
+  }
+
+  @Override
+  public long correctWallMillis(long nodeMillis) {
+    return siteClock.correctWallMillis(nodeMillis);
   }
 
   @Override

@@ -97,7 +97,7 @@ final class RequestDispatcher {
     catalogs.getReplacedIndexes().setSwitchWriter(indexSwitches::switchToSuccessor);
     drops = new TableDropService(siteClient, catalogService, barrier);
     credentials =
-        new CredentialService(catalogService, directory, siteClient.environment().clock());
+        new CredentialService(catalogService, directory, siteClient.environment().siteClock());
     maintenance = new MaintenanceService(siteClient, directory, catalogs);
   }
 
@@ -119,7 +119,7 @@ final class RequestDispatcher {
     maintenance = shared.maintenance;
     catalogService = new CatalogService(publisher, gets, writer);
     credentials =
-        new CredentialService(catalogService, directory, siteClient.environment().clock());
+        new CredentialService(catalogService, directory, siteClient.environment().siteClock());
   }
 
   /**

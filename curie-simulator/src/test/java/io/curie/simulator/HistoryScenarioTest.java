@@ -229,7 +229,9 @@ final class HistoryScenarioTest {
     for (int site = 0; site < 3; site++) {
       assertHistoryIsLost(site);
     }
-    assertThat(revert(1, true)).isEmpty();
+    assertThat(sites.call(1, new RevertJob(TABLE, JOB, true, null, 100, null)))
+        .isInstanceOfSatisfying(
+            Response.Failure.class, failure -> assertThat(failure.message()).contains("is lost"));
   }
 
   @Test

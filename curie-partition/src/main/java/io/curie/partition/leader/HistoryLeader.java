@@ -15,6 +15,7 @@ import io.curie.partition.stream.PeerLink;
 import io.curie.partition.stream.StreamExchange;
 import io.curie.runtime.Address;
 import io.curie.runtime.Clock;
+import io.curie.runtime.SiteClock;
 import io.curie.runtime.work.WorkClass;
 import io.curie.storage.Store;
 import io.curie.storage.StoreSnapshot;
@@ -109,9 +110,10 @@ final class HistoryLeader {
     return pull;
   }
 
-  /** Another site must have reached the day too, so that one wrong clock removes no history. */
+  /** Most nodes of this site, and another site if there is one, must have reached the day. */
   private int getConfirmedDay() {
-    long nowMillis = services.environment().clock().getWallMillis();
+    SiteClock clock = services.environment().siteClock();
+    long nowMillis = clock.isConfirmed() ? clock.getWallMillis() : 0;
     List<Long> asOfMillis = latestEpoch.get().asOfMillis();
     long otherMillis =
         streams.getLinks().stream()

@@ -77,9 +77,8 @@ public final class BatchWriteCodec {
   private static Mutation replaceRestriction(
       Mutation mutation, UnaryOperator<Restriction> function) {
     return switch (mutation) {
-      case Mutation.Recorded(var author, int retentionDays, Mutation inner, boolean isVersion4) ->
-          new Mutation.Recorded(
-              author, retentionDays, replaceRestriction(inner, function), isVersion4);
+      case Mutation.Recorded recorded ->
+          recorded.withMutation(replaceRestriction(recorded.mutation(), function));
       case Mutation.Restricted(Restriction restriction, Mutation inner, boolean isVersion4) ->
           new Mutation.Restricted(function.apply(restriction), inner, isVersion4);
       default -> mutation;

@@ -26,6 +26,11 @@ public interface Backend {
   /** Returns null unless {@code tokenHash} belongs to a valid token. */
   @Nullable Credential findCredential(String tokenHash, long nowMillis);
 
+  /** Returns the site's time, at which tokens expire, given this node's. */
+  default long correctWallMillis(long nodeMillis) {
+    return nodeMillis;
+  }
+
   default BootstrapState getBootstrapState() {
     return BootstrapState.ENABLED;
   }

@@ -104,8 +104,8 @@ public final class Gateway {
     IdentityProvider provider = backend.getIdentityProvider();
     if (provider != null
         && session.hasJwt()
-        && backend.findCredential(session.getTokenHash(), loop.getWallMillis()) == null
-        && session.findIdentity(provider, loop.getWallMillis()) == null) {
+        && backend.findCredential(session.getTokenHash(), getSiteMillis()) == null
+        && session.findIdentity(provider, getSiteMillis()) == null) {
       session.verifyJwt(
           provider, loop, () -> awaitCredential(session, request, onSuccess, onFailure), onFailure);
     } else {
@@ -299,11 +299,15 @@ public final class Gateway {
   }
 
   /** {@code request} chooses among the credentials of a user's groups. */
+  private long getSiteMillis() {
+    return backend.correctWallMillis(loop.getWallMillis());
+  }
+
   private @Nullable Credential findCredential(Session session, @Nullable Request request) {
     if (isBootstrap(session, request)) {
       return bootstrapCredential;
     }
-    long nowMillis = loop.getWallMillis();
+    long nowMillis = getSiteMillis();
     Credential credential = backend.findCredential(session.getTokenHash(), nowMillis);
     IdentityProvider provider = credential == null ? backend.getIdentityProvider() : null;
     Identity identity = provider == null ? null : session.findIdentity(provider, nowMillis);

@@ -61,6 +61,8 @@ final class GatewayTest implements Backend {
   private Gateway gateway;
   private Role role = Role.ADMIN;
   private List<String> tables = List.of();
+  private long expiryMillis = Long.MAX_VALUE;
+  private long clockCorrectionMillis;
   private boolean isCatalogFresh = true;
   private boolean isEpochReadable = true;
   private boolean isAwaitingFirstSync;
@@ -126,6 +128,16 @@ final class GatewayTest implements Backend {
   private List<String> readAuditLog() throws IOException {
     stopGateway();
     return AuditLogTest.readLines(directory);
+  }
+
+  @Test
+  void tokenExpiresByTheTimeOfTheSite() {
+    expiryMillis = loop.getWallMillis() - Duration.ofDays(1).toMillis();
+    clockCorrectionMillis = -Duration.ofDays(2).toMillis();
+
+    startRequest(new Request.Scan("cases", 1, null, null));
+
+    assertThat(responder).isNotNull();
   }
 
   @ParameterizedTest
@@ -446,9 +458,14 @@ final class GatewayTest implements Backend {
 
   @Override
   public Credential findCredential(String tokenHash, long nowMillis) {
-    return role == null
+    return role == null || nowMillis >= expiryMillis
         ? null
         : new Credential("clinic", role, tables, List.of(FieldPath.of("area")), tokenHash);
+  }
+
+  @Override
+  public long correctWallMillis(long nodeMillis) {
+    return nodeMillis + clockCorrectionMillis;
   }
 
   @Override

@@ -234,6 +234,6 @@ final class BatchRun {
   }
 
   private long getWallMillis() {
-    return siteClient.environment().clock().getWallMillis();
+    return siteClient.environment().siteClock().getWallMillis();
   }
 }

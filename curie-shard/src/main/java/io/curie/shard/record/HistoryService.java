@@ -37,7 +37,7 @@ public record HistoryService(SiteClient siteClient, EpochService epochs, Tokens 
         siteClient.forClient(callback),
         key.partition(),
         ReplicaReply.History.class,
-        new ReplicaRequest.ReadHistoryRows(key, after, request.limit()),
+        new ReplicaRequest.ReadHistoryRows(key, table.generation(), after, request.limit()),
         page -> {
           byte[] cursor = null;
           if (page.next() != null) {

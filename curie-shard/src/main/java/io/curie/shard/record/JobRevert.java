@@ -57,6 +57,10 @@ public final class JobRevert {
   private final List<RevertResult> results = new ArrayList<>();
   private int partition;
   private @Nullable RecordKey lastKey;
+
+  /** Why the revert may have missed writes. It fails with that after its last result. */
+  private @Nullable String omission;
+
   private long plannedBytes;
   private int runningCount;
 
@@ -91,6 +95,8 @@ public final class JobRevert {
               cursorScope, request.cursor(), "cursor is of another table, job or dry_run");
       partition = cursor.readVarInt();
       lastKey = cursor.readNullable(RecordKey::decode);
+      // A cursor of format version 4 ends here.
+      omission = cursor.hasRemaining() ? cursor.readString() : null;
     }
   }
 
@@ -109,6 +115,7 @@ public final class JobRevert {
         new ReplicaRequest.PlanReverts(
             partition,
             request.table(),
+            guard.getTable().generation(),
             request.job(),
             lastKey,
             /* isOnlyKey= */ false,
@@ -122,6 +129,7 @@ public final class JobRevert {
           plans.addAll(reply.results());
           plannedBytes += reply.sizeBytes();
           lastKey = reply.lastKey();
+          omission = omission == null ? reply.omission() : omission;
           partition += lastKey == null ? 1 : 0;
           planNextRecords();
         },
@@ -188,7 +196,13 @@ public final class JobRevert {
         key.partition(),
         ReplicaReply.Reverts.class,
         new ReplicaRequest.PlanReverts(
-            key.partition(), request.table(), request.job(), key.key(), /* isOnlyKey= */ true, 1),
+            key.partition(),
+            request.table(),
+            guard.getTable().generation(),
+            request.job(),
+            key.key(),
+            /* isOnlyKey= */ true,
+            1),
         reply -> {
           Failure overload = reservation.tryAdd(reply.sizeBytes());
           if (overload != null) {
@@ -209,11 +223,22 @@ public final class JobRevert {
   }
 
   private void finishStep() {
-    if (--runningCount == 0) {
-      var position =
-          new ByteWriter().writeVarInt(partition).writeNullable(lastKey, RecordKey::encode);
-      callback.accept(
-          new RevertPage(results, isAtEnd() ? null : tokens.sign(cursorScope, position)));
+    if (--runningCount > 0) {
+      return;
     }
+    if (isAtEnd() && omission != null && results.isEmpty()) {
+      callback.accept(
+          new Failure(
+              ErrorCode.NOT_FOUND,
+              "the revert has only the writes that have entries: " + omission));
+      return;
+    }
+    var position =
+        new ByteWriter().writeVarInt(partition).writeNullable(lastKey, RecordKey::encode);
+    if (omission != null) {
+      position.writeString(omission);
+    }
+    boolean isLast = isAtEnd() && omission == null;
+    callback.accept(new RevertPage(results, isLast ? null : tokens.sign(cursorScope, position)));
   }
 }

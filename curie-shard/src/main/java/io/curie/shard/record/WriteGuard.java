@@ -62,7 +62,7 @@ final class WriteGuard {
     }
     Author author = ClientCallback.getAuthor(callback);
     if (table.historyDays() > 0) {
-      return new Mutation.Recorded(author, table.historyDays(), restricted);
+      return new Mutation.Recorded(author, table.historyDays(), table.generation(), restricted);
     }
     // The caller expects that the job can be reverted.
     return author.job() == null ? restricted : new Mutation.Refuse(table.createHistoryError());

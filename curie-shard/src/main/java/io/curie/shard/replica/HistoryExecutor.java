@@ -104,7 +104,7 @@ public record HistoryExecutor(
       }
       Rows rows = call.tryRead(reader, this::collectRows, this);
       if (rows != null) {
-        long nowMillis = environment.clock().getWallMillis();
+        long nowMillis = environment.siteClock().getWallMillis();
         call.computeReply(rows.sizeBytes(), () -> renderRows(rows, nowMillis));
       }
     }
@@ -141,7 +141,9 @@ public record HistoryExecutor(
         RecordedWrite write = RecordedWrite.fromRow(row);
         lastId = write.getId();
         HistoryEntry entry =
-            isApplied(row, rows.sequences()) ? access.render(write, siteNames) : null;
+            isApplied(row, rows.sequences()) && write.generation() >= request.generation()
+                ? access.render(write, siteNames)
+                : null;
         if (entry != null && write.getExpiryMillis() > nowMillis) {
           entries.add(entry);
         }
@@ -203,20 +205,22 @@ public record HistoryExecutor(
       return;
     }
     VersionVector sequences = replica.getSequences();
-    long nowMillis = environment.clock().getWallMillis();
+    long nowMillis = environment.siteClock().getWallMillis();
+    List<String> lostSites = listIncompleteSites(replica);
     StoreSnapshot snapshot = store.openSnapshot();
     call.addCleanup(snapshot::close);
     int maxEntryCount =
         (int)
             (environment.tuning().getMemory().getRevertPlanBytes() / RevertPlanner.BYTES_PER_ENTRY);
     call.readOffThread(
-        () -> planRecords(snapshot, request, sequences, nowMillis, maxEntryCount), call);
+        () -> planRecords(snapshot, request, sequences, lostSites, nowMillis, maxEntryCount), call);
   }
 
   private static ReplicaReply planRecords(
       StoreReader reader,
       ReplicaRequest.PlanReverts request,
       VersionVector sequences,
+      List<String> lostSites,
       long nowMillis,
       int maxEntryCount) {
     int partition = request.partition();
@@ -242,7 +246,7 @@ public record HistoryExecutor(
           var stored = StoredWrite.fromRow(row);
           sizeBytes += row.getSizeBytes();
           lastId = stored.write().getId();
-          if (isApplied(row, sequences)) {
+          if (isApplied(row, sequences) && stored.write().generation() >= request.generation()) {
             history.add(stored);
           }
         }
@@ -271,7 +275,15 @@ public record HistoryExecutor(
       }
     }
     var encoded = new ByteWriter().writeList(results, RevertPlannerResultCodec::encode);
-    return new ReplicaReply.Reverts(results, key, encoded.size());
+    String omission = null;
+    if (index.hasExpiredWrite(reader, request.table(), request.job())) {
+      omission = "the history of some of the job's writes has expired";
+    } else if (!lostSites.isEmpty()) {
+      omission =
+          "some history of %s is lost, and may have been the job's"
+              .formatted(String.join(", ", lostSites));
+    }
+    return new ReplicaReply.Reverts(results, key, omission, encoded.size());
   }
 
   private static ReplicaReply createUnreadable(int partition) {

@@ -362,9 +362,17 @@ public interface ReplicaReply {
     }
   }
 
-  /** Plans of a revert, and the record after which the partition has more, or null. */
+  /**
+   * Plans of a revert, and the record after which the partition has more, or null.
+   *
+   * @param omission why the partition may lack entries of the job, or null
+   */
   @Tag(121)
-  record Reverts(List<RevertPlanner.Result> results, @Nullable RecordKey lastKey, long sizeBytes)
+  record Reverts(
+      List<RevertPlanner.Result> results,
+      @Nullable RecordKey lastKey,
+      @Nullable String omission,
+      long sizeBytes)
       implements ReplicaReply {
     @Override
     public long getSizeBytes() {

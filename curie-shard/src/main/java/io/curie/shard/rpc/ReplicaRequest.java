@@ -331,7 +331,8 @@ public sealed interface ReplicaRequest {
 
   /** Reads up to {@code limit} writes of a record's history; {@link ReplicaReply.History}. */
   @Tag(120)
-  record ReadHistoryRows(PartitionKey key, @Nullable HistoryPosition after, int limit)
+  record ReadHistoryRows(
+      PartitionKey key, int generation, @Nullable HistoryPosition after, int limit)
       implements ReplicaRequest {}
 
   /**
@@ -343,6 +344,7 @@ public sealed interface ReplicaRequest {
   record PlanReverts(
       int partition,
       String table,
+      int generation,
       String job,
       @Nullable RecordKey key,
       boolean isOnlyKey,

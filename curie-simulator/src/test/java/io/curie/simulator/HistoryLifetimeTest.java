@@ -1,0 +1,184 @@
+package io.curie.simulator;
+
+import static io.curie.simulator.ScriptedCluster.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.control.coordinator.CoordinatorMessage.ShardReport;
+import io.curie.protocol.Attribution;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.HistoryEntry;
+import io.curie.protocol.HistoryPage;
+import io.curie.protocol.ReadHistory;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.protocol.RevertJob;
+import io.curie.protocol.RevertPage;
+import io.curie.protocol.RevertResult;
+import io.curie.protocol.Update;
+import io.curie.protocol.Value;
+import io.curie.shard.catalog.Credential;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** When a history ends in one site of three nodes, and what one wrong clock does to that. */
+final class HistoryLifetimeTest {
+  private static final String JOB = "recode";
+
+  /** The results of all pages of a revert, and the error that followed them. */
+  private record Report(List<RevertResult> results, @Nullable ErrorCode error) {}
+
+  private final ScriptedCluster site = new ScriptedCluster(1, 1, ScriptedCluster.SMALL_BOUNDS);
+  private final List<SimulatedNode> nodes = site.cluster.getNodes(0);
+
+  /** One key of each partition, so that each node leads one. */
+  private final List<String> keys = IntStream.range(0, 4).mapToObj(site::findKey).toList();
+
+  @BeforeEach
+  void enableHistory() {
+    site.call(0, new Request.PutTable(TABLE, null, null, 30));
+  }
+
+  @ParameterizedTest(name = "offsetDays={0}")
+  @ValueSource(ints = {-40, 40})
+  void oneWrongClockNeitherLosesNorHidesHistory(int offsetDays) {
+    keys.forEach(key -> write(key, null, Update.builder().set("status", "open")));
+    for (SimulatedNode node : nodes) {
+      node.setClockOffset(Duration.ofDays(offsetDays));
+      site.runSeconds(5);
+      keys.forEach(key -> write(key, JOB, Update.builder().set("status", "wrong")));
+      keys.forEach(key -> assertThat(readHistory(key)).hasSize(nodes.indexOf(node) + 2));
+      node.setClockOffset(Duration.ZERO);
+      site.runSeconds(5);
+    }
+
+    assertThat(revertJob().error()).isNull();
+    keys.forEach(
+        key -> assertThat(site.get(0, key).fields().get("status")).isEqualTo(Value.of("open")));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a node uses its own clock until the coordinator has heard from two nodes",
+      withExceptions = AssertionError.class)
+  void wrongClockStampsNoWriteBeforeTheSiteTimeIsKnown() {
+    for (SimulatedNode slowNode : nodes) {
+      nodes.forEach(SimulatedNode::crash);
+      nodes.forEach(node -> node.setClockOffset(Duration.ofDays(node.equals(slowNode) ? -40 : 0)));
+      Runnable passReports =
+          site.cluster
+              .getNetwork()
+              .addFault(
+                  new SimulatedNetwork.LinkFault((_, _) -> true, ShardReport.class, 1, 0, 0, 0));
+      nodes.forEach(SimulatedNode::start);
+      site.runSeconds(5);
+      keys.forEach(key -> site.update(0, key, Update.builder().increment("count", 1)));
+      passReports.run();
+      site.runSeconds(5);
+    }
+
+    keys.forEach(key -> assertThat(readHistory(key)).hasSize(nodes.size()));
+  }
+
+  @Test
+  void oneSlowClockRefusesNoEventTimeAndEndsNoGracePeriod() {
+    Instant now = Instant.ofEpochMilli(nodes.getFirst().getWallMillis());
+    for (SimulatedNode node : nodes) {
+      String name = "clinic" + nodes.indexOf(node);
+      callCredentials(node, "create", Map.of("name", name, "role", "write"), name);
+      node.setClockOffset(Duration.ofDays(-2));
+      site.runSeconds(3);
+
+      keys.forEach(key -> write(key, null, Update.builder().set("status", 1).eventTime(now)));
+      callCredentials(node, "rotate", Map.of("name", name, "grace_s", 3600), name + "-next");
+
+      node.setClockOffset(Duration.ZERO);
+      site.runSeconds(3);
+    }
+    assertThat(new SiteOperator(site, 0).listTokenStates())
+        .hasSize(2 * nodes.size())
+        .allMatch(state -> state.endsWith("valid"));
+  }
+
+  @Test
+  void revertFailsAfterItsResultsIfAPartOfItsJobHasExpired() {
+    write(keys.getFirst(), JOB, Update.builder().set("status", "wrong"));
+    setAllClocks(Duration.ofDays(20));
+    write(keys.getLast(), JOB, Update.builder().set("status", "wrong"));
+    setAllClocks(Duration.ofDays(32));
+
+    Report report = revertJob();
+
+    assertThat(report.results()).extracting(RevertResult::key).containsExactly(keys.getLast());
+    assertThat(report.error()).isEqualTo(ErrorCode.NOT_FOUND);
+    assertThat(site.scan(0)).containsOnlyKeys(keys.getFirst());
+  }
+
+  @Test
+  void tableThatIsCreatedAgainInheritsNoHistory() {
+    String key = keys.getFirst();
+    write(key, null, Update.builder().set("name", "Ada"));
+    call(new Attribution(null, JOB).applyTo(new Request.DeleteRecord(TABLE, key, null, null)));
+    new SiteOperator(site, 0).execute("table.drop", Map.of("table", TABLE));
+    call(new Request.PutTable(TABLE, false, null, 30));
+
+    assertThat(revertJob().results()).isEmpty();
+    assertThat(readHistory(key)).isEmpty();
+    write(key, JOB, Update.builder().set("name", "Eve"));
+    assertThat(readHistory(key)).hasSize(1);
+    assertThat(revertJob().results()).singleElement().matches(RevertResult::isDeleted);
+  }
+
+  private void setAllClocks(Duration offset) {
+    nodes.forEach(node -> node.setClockOffset(offset));
+    site.runSeconds(10);
+  }
+
+  private void callCredentials(
+      SimulatedNode node, String operation, Map<String, ?> options, String token) {
+    Map<String, Object> arguments = new HashMap<>(options);
+    arguments.put("token_hash", Credential.hashToken(token));
+    assertThat(site.call(node, new Request.Admin("credential." + operation, Value.from(arguments))))
+        .isNotInstanceOf(Response.Failure.class);
+  }
+
+  private Response call(Request request) {
+    Response response = site.call(0, request);
+    assertThat(response).isNotInstanceOf(Response.Failure.class);
+    return response;
+  }
+
+  private void write(String key, @Nullable String job, Update.Builder update) {
+    call(
+        new Attribution(null, job)
+            .applyTo(new Request.UpdateRecord(TABLE, key, update.build(), null)));
+  }
+
+  private List<HistoryEntry> readHistory(String key) {
+    return ((HistoryPage) call(new ReadHistory(TABLE, key, 1000, null))).entries();
+  }
+
+  private Report revertJob() {
+    List<RevertResult> results = new ArrayList<>();
+    byte[] cursor = null;
+    do {
+      Response response = site.call(0, new RevertJob(TABLE, JOB, false, null, 100, cursor));
+      if (response instanceof Response.Failure failure) {
+        return new Report(results, failure.code());
+      }
+      results.addAll(((RevertPage) response).results());
+      cursor = ((RevertPage) response).cursor();
+    } while (cursor != null);
+    return new Report(results, null);
+  }
+}
