@@ -197,6 +197,7 @@ public final class TableRestore {
     Set<String> erasedKeys = findErasedKeys(batch);
     List<KeyedContent> contents = new ArrayList<>();
     List<ContentWriter.Outcome> outcomes = new ArrayList<>();
+    List<String> outcomeKeys = new ArrayList<>();
     List<String> keysToErase = new ArrayList<>();
     long skippedCount = 0;
     for (KeyedRecord keyed : batch) {
@@ -210,6 +211,7 @@ public final class TableRestore {
       RecordContent content = keyed.record().toContent();
       if (LargeRecordCopy.isNeeded(keyed.record(), content)) {
         RecordData stored = Responses.fetchRecords(client, targetTable, List.of(key)).getFirst();
+        outcomeKeys.add(key);
         outcomes.add(
             new LargeRecordCopy(client, targetTable).copyRecord(key, keyed.record(), stored));
       } else {
@@ -218,15 +220,24 @@ public final class TableRestore {
     }
     eraseKeys(targetTable, keysToErase);
     outcomes.addAll(writer.write(contents, /* uncertainKeys= */ Set.of()));
+    contents.forEach(content -> outcomeKeys.add(content.key()));
+    boolean hasRejection =
+        outcomes.stream().anyMatch(outcome -> outcome.status() == ContentWriter.Status.REJECTED);
+    // An erasure since the first check has reached the copy, which then refuses the record.
+    Set<String> lateKeys = hasRejection ? findErasedKeys(batch) : Set.of();
+    long copiedCount = 0;
     long rejectedCount = 0;
-    for (ContentWriter.Outcome outcome : outcomes) {
-      if (outcome.status() == ContentWriter.Status.REJECTED) {
+    for (int index = 0; index < outcomes.size(); index++) {
+      if (outcomes.get(index).status() != ContentWriter.Status.REJECTED) {
+        copiedCount++;
+      } else if (lateKeys.contains(outcomeKeys.get(index))) {
+        skippedCount++;
+      } else {
         rejectedCount++;
-        printError(outcome.error());
+        printError(outcomes.get(index).error());
       }
     }
-    counts.accumulateAndGet(
-        new Counts(outcomes.size() - rejectedCount, skippedCount, rejectedCount), Counts::add);
+    counts.accumulateAndGet(new Counts(copiedCount, skippedCount, rejectedCount), Counts::add);
   }
 
   private void eraseKeys(String table, List<String> keys) throws IOException {
