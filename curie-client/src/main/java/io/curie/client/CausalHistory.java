@@ -2,6 +2,7 @@ package io.curie.client;
 
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Response;
+import io.curie.protocol.RevertPage;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -60,6 +61,8 @@ final class CausalHistory {
   private void recordVersions(int siteIndex, Response response) {
     if (response instanceof Response.Written written) {
       recordVersion(siteIndex, written.version(), /* isWrite= */ true);
+    } else if (response instanceof RevertPage page && page.version() != null) {
+      recordVersion(siteIndex, page.version(), /* isWrite= */ true);
     } else if (response instanceof Response.Found found) {
       recordRecord(siteIndex, found.record());
     } else if (response instanceof Response.BulkResults bulk) {

@@ -39,8 +39,8 @@ public final class CurieClientBuilder {
 
   /**
    * Sets the source of a bearer token that changes, such as a JWT. The client calls it on its I/O
-   * threads for each request, so it must neither block nor throw. A new token opens new
-   * connections.
+   * threads for each request, so it must not block. A new token opens new connections. While it
+   * throws or returns null, the client logs that and uses the last token.
    */
   public CurieClientBuilder tokenSupplier(Supplier<String> supplier) {
     tokenSupplier = supplier;
@@ -139,7 +139,7 @@ public final class CurieClientBuilder {
     return new CurieClient(
         new ClientOptions(
             addresses,
-            tokenSupplier,
+            new TokenSource(tokenSupplier),
             schemes.contains("https") ? getSslContext() : null,
             requestTimeout.toNanos(),
             nodeTimeout.toNanos(),

@@ -2,6 +2,8 @@ package io.curie.client;
 
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
+import io.curie.protocol.RevertJob;
+import io.curie.protocol.RevertPage;
 import io.curie.protocol.SnapshotRequest;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -18,12 +20,18 @@ final class CursorSites {
   /** By the cursor's hash. A collision sends a cursor to a site that refuses it. */
   private final Map<Integer, Integer> siteIndexes = new LinkedHashMap<>();
 
+  /** Separate, so that no number of cursors displaces a snapshot. Each use renews an entry. */
+  private final Map<Integer, Integer> siteIndexesBySnapshot =
+      new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
+
   void recordResponse(int siteIndex, Response response) {
     byte[] cursor = findCursor(response);
     if (cursor != null) {
-      siteIndexes.put(Arrays.hashCode(cursor), siteIndex);
-      if (siteIndexes.size() > MAX_CURSOR_COUNT) {
-        siteIndexes.remove(siteIndexes.keySet().iterator().next());
+      Map<Integer, Integer> indexes =
+          response instanceof Response.SnapshotInfo ? siteIndexesBySnapshot : siteIndexes;
+      indexes.put(Arrays.hashCode(cursor), siteIndex);
+      if (indexes.size() > MAX_CURSOR_COUNT) {
+        indexes.remove(indexes.keySet().iterator().next());
       }
     }
   }
@@ -34,9 +42,13 @@ final class CursorSites {
         request instanceof SnapshotRequest.Read read
             ? read.snapshot()
             : findCursor(request.unwrap());
+    boolean namesSnapshot =
+        request instanceof SnapshotRequest.Read
+            || request.unwrap() instanceof SnapshotRequest.Close;
     return cursor == null
         ? defaultIndex
-        : siteIndexes.getOrDefault(Arrays.hashCode(cursor), defaultIndex);
+        : (namesSnapshot ? siteIndexesBySnapshot : siteIndexes)
+            .getOrDefault(Arrays.hashCode(cursor), defaultIndex);
   }
 
   private static byte @Nullable [] findCursor(Response response) {
@@ -44,6 +56,9 @@ final class CursorSites {
       return info.snapshot();
     }
     if (response instanceof Response.QueryPage page) {
+      return page.cursor();
+    }
+    if (response instanceof RevertPage page) {
       return page.cursor();
     }
     return response instanceof Response.RecordPage page ? page.cursor() : null;
@@ -58,6 +73,9 @@ final class CursorSites {
     }
     if (request instanceof Request.Scan scan) {
       return scan.cursor();
+    }
+    if (request instanceof RevertJob revert) {
+      return revert.cursor();
     }
     return request instanceof Request.ListConflicts list ? list.cursor() : null;
   }

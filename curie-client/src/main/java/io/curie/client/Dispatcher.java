@@ -57,7 +57,13 @@ final class Dispatcher implements EventLoop.Handler {
     sites.forEach(site -> versionWaits.add(new OutageTimer(System.nanoTime())));
     sites.forEach(site -> versionProbes.add(new VersionProbe(site)));
     history = new CausalHistory(sites.size());
-    selector = new SiteSelector(sites, options, history, this::handleMove);
+    selector =
+        new SiteSelector(
+            sites,
+            options,
+            history,
+            this::handleMove,
+            index -> reportFailover(FailoverEvent.Type.CHANGES_MISSING, index));
     callerPermits = new Semaphore(options.maxInFlightRequests());
     callbackPermits = new Semaphore(options.maxInFlightRequests());
   }

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 
 /**
@@ -35,6 +36,10 @@ final class SiteSelector {
   private final ClientOptions options;
   private final CausalHistory history;
   private final Listener listener;
+
+  /** Gets the index of a site that can no longer confirm one of the client's versions. */
+  private final IntConsumer onVersionDropped;
+
   private final Map<Integer, StandbyProbe> probesBySite = new HashMap<>();
 
   /** The sites that the client last left because they failed. */
@@ -52,11 +57,17 @@ final class SiteSelector {
   /** The failures of the first site soon after a return to it, or -1 before the first move. */
   private int relapseCount = -1;
 
-  SiteSelector(List<Site> sites, ClientOptions options, CausalHistory history, Listener listener) {
+  SiteSelector(
+      List<Site> sites,
+      ClientOptions options,
+      CausalHistory history,
+      Listener listener,
+      IntConsumer onVersionDropped) {
     this.sites = sites;
     this.options = options;
     this.history = history;
     this.listener = listener;
+    this.onVersionDropped = onVersionDropped;
   }
 
   /** Callable from any thread. */
@@ -181,7 +192,15 @@ final class SiteSelector {
 
   private StandbyProbe getProbe(int siteIndex, long nowNanos) {
     return probesBySite.computeIfAbsent(
-        siteIndex, index -> new StandbyProbe(sites.get(index), nowNanos));
+        siteIndex,
+        index ->
+            new StandbyProbe(sites.get(index), version -> dropVersion(index, version), nowNanos));
+  }
+
+  private void dropVersion(int siteIndex, byte[] version) {
+    if (history.stopAwaiting(siteIndex, List.of(version))) {
+      onVersionDropped.accept(siteIndex);
+    }
   }
 
   private void moveToSite(int siteIndex, boolean isFailure, long nowNanos) {

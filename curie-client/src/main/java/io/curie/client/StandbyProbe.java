@@ -4,8 +4,11 @@ import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.SiteAvailability;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** Finds out whether a site that the client does not use is ready, and has its versions. */
 final class StandbyProbe {
@@ -22,14 +25,21 @@ final class StandbyProbe {
   }
 
   private final Site site;
+  private final Consumer<byte[]> onInvalidVersion;
   private Result result = Result.UNKNOWN;
   private boolean isRunning;
+
+  /** Versions that were refused together, and are probed one by one. */
+  private final Queue<byte[]> suspectedVersions = new ArrayDeque<>();
+
   private long sentNanos;
   private long dueNanos;
   private long usableSinceNanos;
 
-  StandbyProbe(Site site, long nowNanos) {
+  /** {@code onInvalidVersion} gets each version that a rotation of the secret made invalid. */
+  StandbyProbe(Site site, Consumer<byte[]> onInvalidVersion, long nowNanos) {
     this.site = site;
+    this.onInvalidVersion = onInvalidVersion;
     dueNanos = nowNanos;
     usableSinceNanos = nowNanos;
   }
@@ -49,9 +59,16 @@ final class StandbyProbe {
       return;
     }
     sentNanos = nowNanos;
-    var request = new Request.After(versions, new Request.GetTopology());
+    boolean isPartial = !suspectedVersions.isEmpty();
+    List<byte[]> sentVersions = isPartial ? List.of(suspectedVersions.remove()) : versions;
+    var request = new Request.After(sentVersions, new Request.GetTopology());
     isRunning =
-        site.sendProbe(new Call(request, nowNanos + TIMEOUT_NANOS, this::handleResponse)) != null;
+        site.sendProbe(
+                new Call(
+                    request,
+                    nowNanos + TIMEOUT_NANOS,
+                    response -> handleResponse(sentVersions, isPartial, response)))
+            != null;
     result = isRunning ? result : Result.UNKNOWN;
   }
 
@@ -69,13 +86,18 @@ final class StandbyProbe {
     return nowNanos - usableSinceNanos;
   }
 
-  private void handleResponse(Response response) {
+  private void handleResponse(List<byte[]> versions, boolean isPartial, Response response) {
     isRunning = false;
     dueNanos = System.nanoTime() + INTERVAL_NANOS;
     if (response instanceof Response.Failure failure) {
       result = failure.code() == ErrorCode.SITE_BEHIND ? Result.BEHIND : Result.UNKNOWN;
+      if (failure.code() == ErrorCode.INVALID_REQUEST && versions.size() > 1) {
+        suspectedVersions.addAll(versions);
+      } else if (failure.code() == ErrorCode.INVALID_REQUEST) {
+        onInvalidVersion.accept(versions.get(0));
+      }
     } else {
-      result = Result.CURRENT;
+      result = isPartial ? Result.UNKNOWN : Result.CURRENT;
     }
   }
 }

@@ -7,6 +7,9 @@ import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
+import io.curie.protocol.RevertJob;
+import io.curie.protocol.RevertPage;
+import io.curie.protocol.SiteAvailability;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import java.io.IOException;
@@ -432,6 +435,44 @@ final class FailoverTest {
         exchange.respond(MockSite.createWritten(1));
       }
     };
+  }
+
+  @Test
+  void returnsAlthoughARotationMadeItsVersionsInvalid() throws InterruptedException {
+    firstSite.refusesVersions = true;
+    firstSite.availability = SiteAvailability.DRAINED;
+    try (CurieClient reader =
+        firstSite
+            .createClientBuilder()
+            .addFailoverSite(secondSite.getUrls())
+            .failbackDelay(Duration.ofMillis(100))
+            .onFailover(events::add)
+            .build()) {
+      MockSite.waitUntil(() -> reader.getCurrentSiteIndex() == 1);
+      for (int version : new int[] {9, 7}) {
+        secondSite.handler = exchange -> exchange.respond(MockSite.createWritten(version));
+        reader.getTable("cases").update("a", UPDATE);
+      }
+      var missing = new FailoverEvent(FailoverEvent.Type.CHANGES_MISSING, 0);
+      MockSite.waitUntil(() -> events.contains(missing));
+
+      firstSite.availability = SiteAvailability.READY;
+
+      MockSite.waitUntil(() -> reader.getCurrentSiteIndex() == 0);
+    }
+  }
+
+  @Test
+  void carriesVersionOfARevert() {
+    firstSite.handler =
+        exchange -> exchange.respond(new RevertPage(List.of(), null, new byte[] {5}));
+    client.execute(new RevertJob("cases", "job", /* isDryRun= */ false, null, 10, null));
+    firstSite.handler = exchange -> exchange.fail(ErrorCode.NO_QUORUM);
+    table.update("a", UPDATE);
+    assertThat(secondSite.getRequests().get(0))
+        .isInstanceOfSatisfying(
+            Request.After.class,
+            after -> assertThat(after.versions()).containsExactly(new byte[] {5}));
   }
 
   @Test

@@ -43,6 +43,7 @@ final class MockSite implements AutoCloseable {
   volatile int leaderOffset;
   volatile MockNode isolatedNode;
   volatile boolean lacksVersions;
+  volatile boolean refusesVersions;
   volatile String name = "mock";
   volatile SiteAvailability availability = SiteAvailability.READY;
 
@@ -106,6 +107,10 @@ final class MockSite implements AutoCloseable {
 
   private void handleExchange(Exchange exchange) {
     if (exchange.request().unwrap() instanceof Request.GetTopology) {
+      if (refusesVersions && exchange.request() instanceof Request.After) {
+        exchange.fail(ErrorCode.INVALID_REQUEST);
+        return;
+      }
       if (lacksVersions && exchange.request() instanceof Request.After) {
         CompletableFuture.delayedExecutor(700, TimeUnit.MILLISECONDS)
             .execute(() -> exchange.fail(ErrorCode.SITE_BEHIND));

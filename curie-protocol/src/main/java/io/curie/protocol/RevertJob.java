@@ -8,15 +8,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isDryRun whether to report the changes without making them
  * @param user the end user that the history entries of the revert name
+ * @param returnsVersion false only for a client of 0.3.0, which cannot read a page with a version
  */
-@Encoded.Tag(123)
+@Encoded.Tag({123, 124})
 public record RevertJob(
     String table,
     String job,
     boolean isDryRun,
     @Nullable String user,
     int limit,
-    byte @Nullable [] cursor)
+    byte @Nullable [] cursor,
+    @Encoded.InTag boolean returnsVersion)
     implements Request.TableRequest {
   public static final int MAX_LIMIT = 1000;
 
@@ -27,6 +29,17 @@ public record RevertJob(
       @Nullable String user,
       int limit,
       byte @Nullable [] cursor) {
+    this(table, job, isDryRun, user, limit, cursor, /* returnsVersion= */ true);
+  }
+
+  public RevertJob(
+      String table,
+      String job,
+      boolean isDryRun,
+      @Nullable String user,
+      int limit,
+      byte @Nullable [] cursor,
+      boolean returnsVersion) {
     Limits.checkTableName(table);
     Limits.checkName("job", job);
     if (limit < 1 || limit > MAX_LIMIT) {
@@ -38,5 +51,6 @@ public record RevertJob(
     this.user = new Attribution(user, null).user();
     this.limit = limit;
     this.cursor = cursor;
+    this.returnsVersion = returnsVersion;
   }
 }

@@ -47,7 +47,8 @@ final class Samples {
         new Request.Get("cases", "a", null),
         new AttributedWrite(new Attribution("Zoë", "import-7"), createImport()),
         new ReadHistory("cases", "a", 10, OPAQUE),
-        new RevertJob("cases", "import-7", true, "Zoë", 10, OPAQUE),
+        new RevertJob("cases", "import-7", true, "Zoë", 10, OPAQUE, /* returnsVersion= */ false),
+        new RevertJob("cases", "import-7", false, null, 10, null),
         new Request.PutTable("cases", null, null, 30),
         new Request.MultiGet("cases", List.of("a", "b"), FIELDS),
         createImport(),
@@ -125,6 +126,7 @@ final class Samples {
             Map.of("west", 5L)),
         new RevertPage(
             List.of(new RevertResult("a", List.of(change), false, FIELDS, failure)), null),
+        new RevertPage(List.of(), OPAQUE, OPAQUE),
         new Response.Tables(
             List.of(
                 new Response.TableInfo("a", true),

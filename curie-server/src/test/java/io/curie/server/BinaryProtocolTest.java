@@ -19,11 +19,13 @@ import java.net.Socket;
 import java.net.SocketException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class BinaryProtocolTest {
   private static final Request GET = new Request.Get("cases", "k", null);
@@ -68,6 +70,19 @@ final class BinaryProtocolTest {
     new Hello(FakeNode.TOKEN, 0).encode(output);
     flush();
     assertThat(readReply()).isEqualTo(new Reply(Frames.HELLO_REQUEST_ID, DONE));
+  }
+
+  @Test
+  @ExpectedToFail("clients of 0.2.0 and 0.3.0 send the same bytes, and the latter need the tag 123")
+  void listOfTablesHasATagThatRelease020Reads() throws IOException {
+    node.script =
+        _ -> new Response.Tables(List.of(new Response.TableInfo("audits", true, Map.of(), 30)));
+    authenticate();
+    Frames.writeRequest(1, new Request.ListTables(), output);
+    flush();
+
+    var input = new DataInputStream(socket.getInputStream());
+    assertThat(input.readNBytes(input.readInt())[Long.BYTES]).isEqualTo((byte) 13);
   }
 
   @Test

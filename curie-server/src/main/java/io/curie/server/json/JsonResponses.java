@@ -171,6 +171,9 @@ public final class JsonResponses {
           }
         });
     writeOpaque("cursor", page.cursor());
+    if (page.version() != null) {
+      writeOpaque("version", page.version());
+    }
   }
 
   private void writeQueryMembers(Response.QueryPage page) throws IOException {

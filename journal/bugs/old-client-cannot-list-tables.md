@@ -1,0 +1,8 @@
+# A Java client of 0.2.0 cannot list tables that have a history or field types
+
+- **Found by** an independent tester of the clients.
+- **Symptoms:** `listTables()` and `curie export` of 0.2.0 retry until their timeout, and fail with `no_quorum`.
+- **Cause:** Release 0.3.0 answers the old requests 13 and 14 with new response tags.
+- **Status:** Open. The clients of 0.2.0 and 0.3.0 send the same hello and the same requests, so a node cannot tell them apart.
+- **Rejected:** Answering with the old tags, and giving new clients their own requests. Clients of 0.3.0 would then silently see no field types and no history, which is a wrong answer in place of an error. Appending those members to the old layout has the same effect.
+- **Test:** `BinaryProtocolTest.listOfTablesHasATagThatRelease020Reads`, which is expected to fail.
