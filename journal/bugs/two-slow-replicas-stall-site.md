@@ -7,4 +7,4 @@
 - **Failed attempt:** Raft timeouts of 16 to 20 s alone changed nothing, even at a slowdown of 15.
 - **Result:** in the simulator, at a slowdown of 15 the lag stayed below 5 s for a minute. At 30 it reached 19 s and recovered. At 100 the site still stalls.
 - **Cost:** after repeated stalls of its followers, a leader that is cut off notices that up to 7 s later. It confirms no read or write meanwhile.
-- **Tests:** `SlowMajorityTest`, whose second test is expected to fail.
+- **Tests:** `SlowMajorityTest`, whose second test is expected to fail; `RaftTest.leaderWaitsLongerForAFollowerThatHasRepeatedlyStalled`.

@@ -76,6 +76,20 @@ final class RaftTest implements RaftHost {
   }
 
   @Test
+  void leaderWaitsLongerForAFollowerThatHasRepeatedlyStalled() {
+    becomeLeader();
+    for (int stall = 0; stall < 2; stall++) {
+      runTicks(Timeouts.RESPONSE_TICKS / 2);
+      acknowledge(1, 1, 0, false);
+    }
+
+    runTicks(2 * Timeouts.RESPONSE_TICKS - Timeouts.HEARTBEAT_TICKS);
+    assertThat(raft.getLeader()).isNotNull();
+    runHeartbeat();
+    assertThat(raft.getLeader()).isNull();
+  }
+
+  @Test
   void promotesRecoveringReplicaAfterCommitWithoutIt() {
     becomeLeader();
     acknowledge(1, 1, 0, false);
@@ -449,7 +463,11 @@ final class RaftTest implements RaftHost {
   }
 
   private void runHeartbeat() {
-    for (int count = 0; count < Timeouts.HEARTBEAT_TICKS; count++) {
+    runTicks(Timeouts.HEARTBEAT_TICKS);
+  }
+
+  private void runTicks(int totalCount) {
+    for (int count = 0; count < totalCount; count++) {
       raft.tick(++tickCount);
       syncAndFlush();
     }
