@@ -1,7 +1,8 @@
 package io.curie.crdt;
 
-import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import io.curie.crdt.Restriction.Limit;
@@ -20,8 +21,8 @@ final class LimitCache {
   private static final Interner<Limit> LIMITS = Interners.newWeakInterner();
 
   /** Weak keys compare by identity, so a hit does not read the values. */
-  private static final Cache<Limit, Compiled> COMPILED =
-      CacheBuilder.newBuilder().weakKeys().build();
+  private static final LoadingCache<Limit, Compiled> COMPILED =
+      CacheBuilder.newBuilder().weakKeys().build(CacheLoader.from(LimitCache::compileLimit));
 
   private LimitCache() {}
 
@@ -36,7 +37,7 @@ final class LimitCache {
   static Compiled getCompiled(Limit limit) {
     Compiled compiled = COMPILED.getIfPresent(limit);
     if (compiled == null) {
-      compiled = COMPILED.asMap().computeIfAbsent(LIMITS.intern(limit), LimitCache::compileLimit);
+      compiled = COMPILED.getUnchecked(LIMITS.intern(limit));
       COMPILED.put(limit, compiled);
     }
     return compiled;
