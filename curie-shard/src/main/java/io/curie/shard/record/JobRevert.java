@@ -27,6 +27,7 @@ import io.curie.shard.rpc.Scatter;
 import io.curie.shard.rpc.SiteClient;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -63,6 +64,7 @@ public final class JobRevert {
 
   private long plannedBytes;
   private int runningCount;
+  private byte @Nullable [] newestVersion;
 
   public JobRevert(
       SiteClient siteClient,
@@ -171,6 +173,7 @@ public final class JobRevert {
             result -> {
               guard.recordResult(result);
               if (!(result instanceof Failure failure)) {
+                recordVersion(((Response.Written) result).version());
                 finishStep();
               } else if (failure.code() == ErrorCode.PRECONDITION_FAILED
                   && attemptCount < MAX_ATTEMPT_COUNT) {
@@ -180,6 +183,14 @@ public final class JobRevert {
               }
             });
     sendWrite(write, key.key(), mutation, WriteId.of(new IdempotencyKey.Serial(source, 0), 0));
+  }
+
+  /** A site's versions sort by their bytes. */
+  private void recordVersion(byte[] version) {
+    if (request.returnsVersion()
+        && (newestVersion == null || Arrays.compareUnsigned(version, newestVersion) > 0)) {
+      newestVersion = version;
+    }
   }
 
   private void sendWrite(LeaderWrite write, RecordKey key, Mutation mutation, WriteId id) {
@@ -239,6 +250,7 @@ public final class JobRevert {
       position.writeString(omission);
     }
     boolean isLast = isAtEnd() && omission == null;
-    callback.accept(new RevertPage(results, isLast ? null : tokens.sign(cursorScope, position)));
+    callback.accept(
+        new RevertPage(results, isLast ? null : tokens.sign(cursorScope, position), newestVersion));
   }
 }
