@@ -2,6 +2,7 @@ package io.curie.crdt;
 
 import static io.curie.protocol.FieldPaths.findOverlap;
 import static io.curie.protocol.FieldPaths.getSubtree;
+import static io.curie.protocol.FieldPaths.listAllPaths;
 import static io.curie.protocol.FieldPaths.listPrefixes;
 import static io.curie.protocol.FieldPaths.listRoots;
 import static io.curie.protocol.FieldPaths.startsWithAny;
@@ -20,6 +21,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -72,6 +75,9 @@ final class ExportedRow {
     List<FieldPath> absentFields = plan.listAbsentFields();
     isOutdated = !absentFields.isEmpty() || !roots.stream().allMatch(this::isStoredInAnySpelling);
     Stream.concat(roots.stream(), absentFields.stream()).forEach(this::replaceConflict);
+    if (!entries.getRules().isBeforeVersion5()) {
+      checkMembersOfNewConflicts();
+    }
     for (FieldPath root : roots) {
       if (!startsWithAny(root, finishedPaths)) {
         planValue(root, requireNonNull(plan.rowFields.get(root)).getFirst());
@@ -146,12 +152,78 @@ final class ExportedRow {
             throw new ImportRefusal(Outcome.CHANGED_CONFLICT, prefix);
           }
           if (!getSubtree(plan.rowFields, prefix).isEmpty()) {
+            if (hadConflict && !entries.getRules().isBeforeVersion5() && hasLostMember(prefix)) {
+              throw new ImportRefusal(Outcome.CHANGED_CONFLICT, prefix);
+            }
             checkAncestorsAreMaps(prefix);
             plan.refillField(prefix);
           }
         }
         finishedPaths.add(prefix);
         return;
+      }
+    }
+  }
+
+  /**
+   * Returns whether a member or element that the read had in the conflict at {@code path} has been
+   * removed. A removal leaves no entry, and a refill would undo it.
+   */
+  private boolean hasLostMember(FieldPath path) {
+    byte[] key = EntryKey.encodePath(path);
+    if (context.getValues() == null || context.isUnchanged(entries.getRecord())) {
+      return false;
+    }
+    var field = new Field(baseline.listEntries(key), key.length);
+    if (!field.entries().isEmpty()
+        && field.getKind() == EntryKey.MARKER
+        && !readValues.containsObjects(field)) {
+      return true;
+    }
+    // That fingerprint omits sets and counters, and a map that only dotted names have created.
+    SortedMap<FieldPath, List<TypedValue>> fields =
+        new TreeMap<>(getSubtree(plan.storedFields, path));
+    fields.putAll(getSubtree(plan.rowFields, path));
+    return listAllPaths(fields).stream().map(EntryKey::encodePath).anyMatch(this::hasLostValue);
+  }
+
+  private boolean hasLostValue(byte[] key) {
+    if (readValues.displaysType(key, EntryKey.ELEMENT)) {
+      return !readValues.containsSet(
+          key, baseline.listEntries(EntryKey.appendKind(key, EntryKey.ELEMENT)));
+    }
+    if (readValues.displaysType(key, EntryKey.COUNTER)) {
+      return !baseline.hasRemainingCounter(key);
+    }
+    return readValues.displaysType(key, EntryKey.REGISTER)
+        && baseline.listEntries(EntryKey.appendKind(key, EntryKey.REGISTER)).stream()
+            .noneMatch(readValues::containsRegister);
+  }
+
+  /** Refuses the removal of a member that a conflict since the read keeps out of the plan. */
+  private void checkMembersOfNewConflicts() {
+    Set<FieldPath> storedPaths = listAllPaths(plan.storedFields);
+    for (FieldPath path : plan.getAbsentPaths()) {
+      if (!storedPaths.contains(path)
+          || !getSubtree(plan.rowFields, path).isEmpty()
+          || startsWithAny(path, finishedPaths)
+          || !wasDisplayed(EntryKey.encodePath(path))) {
+        continue;
+      }
+      SortedMap<FieldPath, List<TypedValue>> overlap = findOverlap(plan.rowFields, path);
+      boolean isIgnored =
+          overlap.isEmpty()
+              ? !plan.storedFields.containsKey(path)
+                  && getSubtree(plan.storedFields, path).isEmpty()
+              : overlap.entrySet().stream()
+                  .allMatch(
+                      field ->
+                          fitsReadType(
+                              EntryKey.encodePath(field.getKey()),
+                              EntryKey.MARKER,
+                              field.getValue().getFirst()));
+      if (isIgnored) {
+        throw new ImportRefusal(Outcome.CHANGED_VALUE, path);
       }
     }
   }

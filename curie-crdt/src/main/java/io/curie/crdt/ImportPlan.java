@@ -64,6 +64,10 @@ final class ImportPlan {
     return field.equals(stored);
   }
 
+  Set<FieldPath> getAbsentPaths() {
+    return absentPaths;
+  }
+
   void addEdit(FieldEdit edit) {
     edits.add(edit);
   }

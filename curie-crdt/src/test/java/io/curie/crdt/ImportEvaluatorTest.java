@@ -31,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 final class ImportEvaluatorTest {
+  private static final FieldPath CONTACT = FieldPath.of("contact");
+
   private record Export(RecordContent content, ReadContext context, VersionVector sequences) {
     static Export of(Replica site) {
       return new Export(readContent(site), site.getContext(), site.sequences);
@@ -178,6 +180,78 @@ final class ImportEvaluatorTest {
         .isEqualTo(Outcome.FAILED);
 
     assertThat(readContent(site).fields()).isEqualTo(fields);
+  }
+
+  @Test
+  void resolutionRevivesNoRemovedMember() {
+    for (Update.Builder removal :
+        List.of(
+            builder().unset("contact.phone"),
+            builder().unset("contact.visits"),
+            builder().unset("contact.languages"),
+            builder().remove("contact.languages", "fr"),
+            builder().set("status", "closed"))) {
+      var site = new Replica(0);
+      site.update(builder().set("status", "open"));
+      ReadContext context = site.getContext();
+      site.update(builder().set("contact", Map.of("city", "Macon")), context);
+      site.update(builder().set("contact", Map.of("city", "Athens", "phone", "555")), context);
+      site.update(builder().add("contact.languages", "en", "fr").increment("contact.visits", 2));
+      var export = Export.of(site);
+      var fields = new TreeMap<>(export.content.fields());
+      TypedValue displayed = fields.remove(CONTACT).getFirst();
+      displayed
+          .value()
+          .asMap()
+          .forEach(
+              (name, value) ->
+                  fields.putIfAbsent(
+                      FieldPath.parse("contact." + name), List.of(TypedValue.plain(value))));
+      site.update(removal, site.getContext());
+      boolean isRemoval = removal.build().edits().getFirst().path().startsWith(CONTACT);
+
+      ImportPreview preview =
+          importEdit(site, export, export.content.withFields(fields), Protection.NONE);
+
+      assertThat(preview.outcome())
+          .isEqualTo(isRemoval ? Outcome.CHANGED_CONFLICT : Outcome.UPDATED);
+    }
+  }
+
+  @Test
+  void clearedMemberOfANewConflictIsRefused() {
+    for (Object other : List.of(Map.of("city", "Macon"), "unknown")) {
+      var site = new Replica(0);
+      site.update(builder().set("status", "open"));
+      ReadContext context = site.getContext();
+      site.update(builder().set("contact", Map.of("phone", "555")), context);
+      var export = Export.of(site);
+      site.update(builder().set("contact", other), context);
+      assertThat(importEdit(site, export, export.content, Protection.NONE).outcome())
+          .isIn(Outcome.OUTDATED, Outcome.UNCHANGED);
+      var fields = new TreeMap<>(export.content.fields());
+      fields.remove(FieldPath.parse("contact.phone"));
+      fields.put(CONTACT, List.of(TypedValue.plain(Value.from(Map.of()))));
+
+      assertThat(
+              importEdit(site, export, export.content.withFields(fields), Protection.NONE)
+                  .outcome())
+          .isEqualTo(Outcome.CHANGED_VALUE);
+    }
+  }
+
+  @Test
+  void changeOfAnotherFieldRefusesNoEditOfAConflict() {
+    forEachSample(
+        sample -> {
+          if (sample.site.record.isPresent()) {
+            var export = Export.of(sample.site);
+            sample.site.update(builder().set("unrelated", 1));
+
+            assertThat(importEdit(sample.site, export, sample.other, sample.protection).outcome())
+                .isNotIn(Outcome.CHANGED_CONFLICT, Outcome.CHANGED_VALUE);
+          }
+        });
   }
 
   private static void forEachSample(Consumer<Sample> check) {

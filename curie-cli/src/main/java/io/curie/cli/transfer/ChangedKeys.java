@@ -49,10 +49,15 @@ final class ChangedKeys {
       if (page.changes().isEmpty()) {
         return keys::contains;
       }
-      if (page.changes().getFirst().key().startsWith(Response.Change.ALIAS_PREFIX)) {
-        break; // The token cannot tell which key a deletion has.
+      for (Response.Change change : page.changes()) {
+        if (change.record() != null) {
+          keys.add(change.record().key());
+        } else if (change.key().startsWith(Response.Change.ALIAS_PREFIX)) {
+          return _ -> true; // The token cannot tell which key this deletion has.
+        } else {
+          keys.add(change.key());
+        }
       }
-      page.changes().forEach(change -> keys.add(change.key()));
       position = page.cursor();
     }
     return _ -> true;

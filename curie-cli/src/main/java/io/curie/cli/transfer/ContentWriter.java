@@ -103,6 +103,7 @@ public final class ContentWriter {
   private final ImportRequests requests;
   private final boolean isDryRun;
   private final DryRunHistory history = new DryRunHistory();
+  private final LastWrites lastWrites = new LastWrites();
   private volatile boolean mayHaveWritten;
 
   public ContentWriter(CurieClient client, String table, WritePolicy policy, boolean isDryRun)
@@ -126,6 +127,10 @@ public final class ContentWriter {
   /** Lets a dry run forget the other keys. Call it before {@link #write}. */
   void setRepeatedKeys(Set<String> keys) {
     history.setRepeatedKeys(keys);
+  }
+
+  LastWrites getLastWrites() {
+    return lastWrites;
   }
 
   /** Returns whether a write of this instance may have been applied. */
@@ -181,6 +186,7 @@ public final class ContentWriter {
     if (tasks.isEmpty()) {
       return;
     }
+    long precedingBulkCount = lastWrites.startBulk();
     Response response =
         executeRequest(step == Step.WRITE ? createBulk(tasks) : createPreview(tasks));
     if (Responses.isTooLarge(response) && tasks.size() > 1) {
@@ -189,7 +195,7 @@ public final class ContentWriter {
     } else if (Responses.isTooLarge(response)) {
       tasks.getFirst().reject(toRejection((Response.Failure) response).error());
     } else if (step == Step.WRITE) {
-      finishWrites(tasks, response);
+      finishWrites(tasks, response, precedingBulkCount);
     } else {
       List<ImportPreview> previews =
           Responses.cast(response, Response.ImportPreviews.class).previews();
@@ -269,18 +275,24 @@ public final class ContentWriter {
     }
   }
 
-  private void finishWrites(List<Task> tasks, Response response) throws IOException {
+  private void finishWrites(List<Task> tasks, Response response, long precedingBulkCount)
+      throws IOException {
     if (mayBeApplied(response)) {
       mayHaveWritten = true;
     }
     List<Response.WriteResult> results =
         Responses.cast(response, Response.BulkResults.class).results();
+    lastWrites.finishBulk(precedingBulkCount, results);
     for (int index = 0; index < tasks.size(); index++) {
       Task task = tasks.get(index);
       task.step = Step.NONE;
       if (results.get(index) instanceof Response.Failure failure) {
-        task.reject(toRejection(failure).error());
-        if (failure.code() == ErrorCode.PRECONDITION_FAILED) {
+        // The preview rejects a row outside the token's where, and ends the call if the token may
+        // not import at all.
+        boolean isForbidden = failure.code() == ErrorCode.FORBIDDEN;
+        task.reject(
+            isForbidden ? ImportRequests.formatFailure(failure) : toRejection(failure).error());
+        if (isForbidden || failure.code() == ErrorCode.PRECONDITION_FAILED) {
           task.schedule(Step.PREVIEW_DRAFT, requests.createDraft(task.row));
         }
       }

@@ -3,20 +3,26 @@ package io.curie.cli.transfer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.EvictingQueue;
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import io.curie.cli.transfer.ContentWriter.Outcome;
 import io.curie.cli.transfer.ContentWriter.Status;
 import io.curie.client.CurieClient;
+import io.curie.protocol.Attribution;
+import io.curie.protocol.ErrorCode;
 import io.curie.protocol.ImportPreview;
 import io.curie.protocol.RecordContent;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
+import io.curie.server.PrivateFiles;
+import io.curie.storage.FileSync;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +32,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +42,9 @@ import org.jspecify.annotations.Nullable;
 final class ImportCheckpoints {
   private static final int SAMPLE_KEY_COUNT = 100;
 
+  /** A site checks the versions of one request in turn. */
+  private static final int MAX_VERSION_COUNT = 100;
+
   /** Announcing this many further lines with each save keeps saves rare. */
   private static final int ANNOUNCED_LINE_COUNT = 4000;
 
@@ -42,19 +52,28 @@ final class ImportCheckpoints {
    * The state after all rows up to {@code lineNumber}.
    *
    * @param options the text of the {@link ImportOptions}
+   * @param attribution null in a checkpoint of release 0.3.0
    * @param rowsHash covers the header and those rows
+   * @param rejectsChecksum of the first {@code rejectsSize} bytes; null in release 0.3.0
    */
   record Checkpoint(
       String site,
       String options,
+      @Nullable Attribution attribution,
       String inputSha256,
       long lineNumber,
       long rowsHash,
       long rejectsSize,
+      @Nullable Long rejectsChecksum,
       Map<Status, Long> counts,
       Target target) {
     boolean hasUncertainRows() {
       return target.announcedLineNumber() > lineNumber;
+    }
+
+    Checkpoint withoutRejects() {
+      return new Checkpoint(
+          site, options, attribution, inputSha256, lineNumber, rowsHash, 0, null, counts, target);
     }
   }
 
@@ -65,9 +84,14 @@ final class ImportCheckpoints {
    * @param lastRows the last written rows by key, or the last unchanged ones if none was written
    * @param announcedLineNumber no later row has been sent
    * @param cursor a position in the change feed that precedes the writes of all unfinished rows
+   * @param versions those of {@link LastWrites}; null in a checkpoint of release 0.3.0
    */
   record Target(
-      String originId, Map<String, RowEffect> lastRows, long announcedLineNumber, String cursor) {}
+      String originId,
+      Map<String, RowEffect> lastRows,
+      long announcedLineNumber,
+      String cursor,
+      @Nullable List<String> versions) {}
 
   /** Reads the input from its start. */
   interface ReaderFactory {
@@ -78,6 +102,7 @@ final class ImportCheckpoints {
 
   private final CurieClient client;
   private final String table;
+  private final Attribution attribution;
   private final Importer.Paths paths;
   private final ReaderFactory readers;
   private final CheckpointFile<Checkpoint> file;
@@ -97,6 +122,7 @@ final class ImportCheckpoints {
   /** The last line that an earlier run may have sent. */
   private long uncertainLineNumber;
 
+  private LastWrites lastWrites = new LastWrites();
   private Predicate<String> mayHaveChanged = _ -> false;
   private long finishedLineNumber;
   private long finishedRowsHash;
@@ -109,11 +135,13 @@ final class ImportCheckpoints {
   ImportCheckpoints(
       CurieClient client,
       ImportOptions options,
+      Attribution attribution,
       Importer.Paths paths,
       ReaderFactory readers,
       Progress progress)
       throws IOException {
     this.client = client;
+    this.attribution = attribution;
     this.paths = paths;
     this.readers = readers;
     table = options.table();
@@ -134,6 +162,11 @@ final class ImportCheckpoints {
     sentLineNumber = Math.max(finishedLineNumber, uncertainLineNumber);
     announcedLineNumber = sentLineNumber;
     fetchCursor();
+  }
+
+  /** Must precede {@link #startRows}. */
+  void trackWrites(LastWrites writes) {
+    lastWrites = writes;
   }
 
   Checkpoint getStart() {
@@ -194,15 +227,24 @@ final class ImportCheckpoints {
     }
     Map.Entry<Long, String> cursor =
         Objects.requireNonNull(cursorsByLineNumber.floorEntry(finishedLineNumber));
-    var target = new Target(origin.getId(), hashLastRows(), announcedLineNumber, cursor.getValue());
+    List<String> versions = lastWrites.listVersions();
+    var target =
+        new Target(
+            origin.getId(),
+            hashLastRows(),
+            announcedLineNumber,
+            cursor.getValue(),
+            versions.isEmpty() ? start.target().versions() : versions);
     file.save(
         new Checkpoint(
             start.site(),
             start.options(),
+            attribution,
             inputSha256,
             finishedLineNumber,
             finishedRowsHash,
             rejects.getSize(),
+            rejects.getChecksum(),
             new TreeMap<>(counts),
             target),
         rejects);
@@ -220,9 +262,18 @@ final class ImportCheckpoints {
     Checkpoint saved = file.read();
     String site = Responses.fetchSiteName(client);
     if (saved == null) {
-      var target = new Target(origin.getId(), Map.of(), 0, "");
+      var target = new Target(origin.getId(), Map.of(), 0, "", List.of());
       return new Checkpoint(
-          site, options.toString(), inputSha256, 0, hashRows(0), 0, Map.of(), target);
+          site,
+          options.toString(),
+          attribution,
+          inputSha256,
+          0,
+          hashRows(0),
+          0,
+          null,
+          Map.of(),
+          target);
     }
     if (!site.equals(saved.site())) {
       throw new IllegalArgumentException(
@@ -233,6 +284,15 @@ final class ImportCheckpoints {
     if (!options.toString().equals(saved.options())) {
       throw createRefusal("is from an import with other options" + describeProgress(saved));
     }
+    Attribution earlier = saved.attribution();
+    if (earlier != null && !earlier.equals(attribution)) {
+      throw new IllegalArgumentException(
+          "%s is from an import with %s and %s; resume it with those options, so that a revert finds all of its rows"
+              .formatted(
+                  paths.checkpoint(),
+                  earlier.job() == null ? "no --job" : "--job " + earlier.job(),
+                  earlier.user() == null ? "no --user" : "--user " + earlier.user()));
+    }
     // No hash covers the rows that were in flight.
     if (!inputSha256.equals(saved.inputSha256())
         && (saved.hasUncertainRows() || hashRows(saved.lineNumber()) != saved.rowsHash())) {
@@ -241,7 +301,34 @@ final class ImportCheckpoints {
     }
     checkTarget(saved);
     progress.printRemark("resuming after line " + saved.lineNumber());
-    return saved;
+    return hasEditedRejects(saved) ? moveRejects(saved, progress) : saved;
+  }
+
+  private boolean hasEditedRejects(Checkpoint saved) throws IOException {
+    Long expected = saved.rejectsChecksum();
+    return expected != null
+        && Files.exists(paths.rejects())
+        && AppendFile.computeChecksum(paths.rejects(), saved.rejectsSize()).getValue() != expected;
+  }
+
+  /** An edited file cannot be truncated to its checkpoint, and may have another separator. */
+  private Checkpoint moveRejects(Checkpoint saved, Progress progress) throws IOException {
+    Path rejects = paths.rejects();
+    Path copy =
+        IntStream.iterate(1, number -> number + 1)
+            .mapToObj(
+                number -> rejects.resolveSibling("edited" + number + "." + rejects.getFileName()))
+            .filter(candidate -> !Files.exists(candidate))
+            .findFirst()
+            .orElseThrow();
+    FileSync.syncPath(Files.copy(rejects, copy));
+    FileSync.syncPath(PrivateFiles.getDirectory(copy));
+    Checkpoint resumed = saved.withoutRejects();
+    file.write(resumed);
+    progress.printRemark(
+        "%s was edited, so the rows that were rejected up to line %d are now in %s; import that file too"
+            .formatted(rejects, saved.lineNumber(), copy));
+    return resumed;
   }
 
   private static String describeProgress(Checkpoint saved) {
@@ -279,7 +366,7 @@ final class ImportCheckpoints {
   }
 
   private void checkTarget(Checkpoint saved) throws IOException {
-    if (!AppendFile.canResume(paths.rejects(), saved.rejectsSize())) {
+    if (!hasEditedRejects(saved) && !AppendFile.canResume(paths.rejects(), saved.rejectsSize())) {
       throw createRefusal("counts rejected rows that " + paths.rejects() + " no longer has");
     }
     Target target = saved.target();
@@ -295,9 +382,30 @@ final class ImportCheckpoints {
         lostCount++;
       }
     }
-    if (2 * lostCount > target.lastRows().size()) {
+    if (2 * lostCount > target.lastRows().size() || lacksVersions(target)) {
       throw createRefusal("counts rows that the table no longer has, as after a drop or a restore");
     }
+  }
+
+  /** Tells a restore from later edits exactly. Only the sampled rows show a drop. */
+  private boolean lacksVersions(Target target) throws IOException {
+    List<String> versions = Objects.requireNonNullElse(target.versions(), List.of());
+    for (List<String> part : Lists.partition(versions, MAX_VERSION_COUNT)) {
+      Response response =
+          client.execute(
+              new Request.After(
+                  part.stream().map(Base64.getDecoder()::decode).toList(),
+                  new Request.GetTable(table)));
+      // A rotation of the secret makes the versions invalid.
+      if (response instanceof Response.Failure failure
+          && failure.code() != ErrorCode.INVALID_REQUEST) {
+        if (failure.code() != ErrorCode.SITE_BEHIND) {
+          throw Responses.toException(failure);
+        }
+        return true;
+      }
+    }
+    return false;
   }
 
   private Map<String, RowEffect> hashLastRows() {

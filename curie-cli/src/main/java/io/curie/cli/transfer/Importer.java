@@ -87,7 +87,8 @@ public final class Importer {
       RowReader reader = createReader(input, progress::printRemark);
       Responses.checkTable(client, options.table());
       var checkpoints =
-          new ImportCheckpoints(client, options, paths, this::createQuietReader, progress);
+          new ImportCheckpoints(
+              client, options, attribution, paths, this::createQuietReader, progress);
       try (var rejects =
           new AppendFile(
               paths.rejects(), checkpoints.getStart().rejectsSize(), paths.isRejectsReserved())) {
@@ -181,6 +182,7 @@ public final class Importer {
       writer =
           new ContentWriter(
               client, options.table(), options.policy(), options.isDryRun(), attribution);
+      checkpoints.trackWrites(writer.getLastWrites());
       keySpace =
           options.columns().keyPrefix() == null
               ? null
@@ -206,6 +208,14 @@ public final class Importer {
         parses.finishAll();
         writes.finishAll();
       } catch (ApiException e) {
+        if (writer.mayHaveWritten() && e.getCode().equals(ErrorCode.FORBIDDEN.getWireName())) {
+          throw Responses.toException(
+              new Response.Failure(
+                  ErrorCode.FORBIDDEN,
+                  "only some rows were written; repeat the command with a token that may import ("
+                      + e.getMessage()
+                      + ")"));
+        }
         throw writer.mayHaveWritten()
                 && (e.isTransient() || e.getStatus() >= ErrorCode.INTERNAL.getHttpStatus())
             ? Responses.toException(

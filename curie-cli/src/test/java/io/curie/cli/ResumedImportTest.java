@@ -1,0 +1,158 @@
+package io.curie.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.curie.cli.transfer.ColumnOptions;
+import io.curie.cli.transfer.Format;
+import io.curie.cli.transfer.ImportOptions;
+import io.curie.cli.transfer.Importer;
+import io.curie.cli.transfer.WritePolicy;
+import io.curie.client.CurieClient;
+import io.curie.protocol.Update;
+import io.curie.support.Polling;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** An import ends only for a cause that affects all rows, and its resume loses none of them. */
+@Timeout(300)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+final class ResumedImportTest extends TransferFixture {
+  private static final String MALFORMED_ROW = "last,\"no\"rth\n";
+
+  @Test
+  void resumeNeedsTheSameJob() throws IOException {
+    execute("table create jobs --history-days 1").assertSuccess();
+    Path file = writeFile("jobs", formatRows("k", 3000, "north") + MALFORMED_ROW);
+    String command = "import jobs " + file;
+    execute(command + " --job first").assertFailure(2, "closing quote");
+    replaceInFile(file, "\"", "");
+
+    execute(command + " --job second").assertFailure(2, "--job first");
+    execute(command).assertFailure(2, "--job first");
+
+    assertThat(execute(command + " --job first").assertSuccess().output()).contains("3001 created");
+  }
+
+  @Test
+  void resumeKeepsRejectedRowsThatWereCorrected() throws IOException {
+    createTable("corrected");
+    String rows = formatRows("bad", 5, "a,extra") + formatRows("k", 3000, "north");
+    Path file = writeFile("corrected", rows + MALFORMED_ROW);
+    String command = "import corrected " + file;
+    execute(command).assertFailure(2, "closing quote");
+    Path rejects = Path.of(file + ".rejected.csv");
+    replaceInFile(rejects, "\"a\",\"extra\"", "\"a, and a longer correction\"");
+    String expected = Files.readString(rejects);
+    replaceInFile(file, "\"", "");
+
+    execute(command).assertFailure(2, "edited1.corrected.csv.rejected.csv");
+
+    assertThat(directory.resolve("edited1.corrected.csv.rejected.csv")).hasContent(expected);
+  }
+
+  @Test
+  void rowOutsideTheTokensWhereIsRejected() throws IOException {
+    createTable("regional");
+    Path file = writeFile("regional", "other,east\n" + formatRows("k", 3000, "north"));
+    String command = "import regional " + file + " --token-file ";
+
+    execute(command + createToken("regional", "read")).assertFailure(1, "forbidden");
+    CommandResult result = execute(command + createToken("regional", "write"));
+
+    result.assertFailure(2, "line 2: forbidden");
+    assertThat(result.output()).contains("3000 created, 0 updated, 0 unchanged, 1 rejected");
+  }
+
+  @Test
+  void resumeWithARegionalTokenWritesTheUnsentRows() throws IOException {
+    createTable("crashed");
+    String command = interruptRegionalImport("crashed");
+
+    assertThat(execute(command).assertSuccess().output()).contains(" 0 rejected");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a regional token cannot tell another region's change from a deletion",
+      withExceptions = AssertionError.class)
+  void resumeWithARegionalTokenIgnoresOtherRegions() throws IOException {
+    createTable("busy");
+    String command = interruptRegionalImport("busy");
+    client.getTable("busy").update("other", Update.builder().set("region", "east").build());
+
+    assertThat(execute(command).output()).contains(" 0 rejected");
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void resumeIsRefusedIfARestoreHasRemovedFewRows() throws IOException {
+    createTable("restored");
+    String oldRows = formatRows("old", 4000, "north");
+    execute("import restored " + writeFile("old", oldRows)).assertSuccess();
+    Path backups = directory.resolve("backups");
+    execute("backup create " + backups).assertSuccess();
+    cluster.kill(cluster.listNodes(1));
+    Path file = writeFile("restored", formatRows("new", 10, "north") + oldRows + MALFORMED_ROW);
+    String command = "import restored " + file;
+    execute(command).assertFailure(2, "closing quote");
+    cluster.wipe(cluster.listNodes(0));
+    String url = cluster.describe().sites().getFirst().nodes().getFirst().http();
+    execute("backup restore --force " + backups + " --url " + url).assertSuccess();
+    Polling.waitUntil(
+        "the site opens", Duration.ofMinutes(2), () -> execute("scan restored").exitCode() == 0);
+    // The table now has most of the written rows, as if the backup had been taken between them.
+    execute("import restored " + writeFile("most", formatRows("new", 9, "north"))).assertSuccess();
+    replaceInFile(file, "\"", "");
+
+    execute(command).assertFailure(2, "as after a drop or a restore");
+  }
+
+  /** Returns the command that resumes the import. */
+  private static String interruptRegionalImport(String table) throws IOException {
+    Path file = writeFile(table, formatRows("k", 3000, "north"));
+    Path tokenFile = createToken(table, "write");
+    var options =
+        new ImportOptions(
+            table, Format.CSV, UTF_8, ColumnOptions.DEFAULT, WritePolicy.DEFAULT, false);
+    var paths =
+        new Importer.Paths(file, Path.of(file + ".rejected.csv"), Path.of(file + ".checkpoint"));
+    String url = cluster.describe().sites().getFirst().nodes().getFirst().http();
+    try (CurieClient regional =
+        CurieClient.builder(url).token(Files.readString(tokenFile).strip()).build()) {
+      assertThatThrownBy(
+              () -> new Importer(regional, options, paths, createFailingProgress()).importRows(1))
+          .isInstanceOf(CancellationException.class);
+    }
+    return "import %s %s --token-file %s".formatted(table, file, tokenFile);
+  }
+
+  private static Path createToken(String table, String role) throws IOException {
+    String command = "token create %s-%s --role %2$s --table %1$s -w region=north";
+    return Files.writeString(
+        directory.resolve(table + "." + role),
+        execute(command.formatted(table, role)).assertSuccess().output());
+  }
+
+  private static Path writeFile(String name, String rows) throws IOException {
+    return Files.writeString(directory.resolve(name + ".csv"), "key,region\n" + rows);
+  }
+
+  private static String formatRows(String keyPrefix, int rowCount, String region) {
+    return IntStream.range(0, rowCount)
+        .mapToObj(index -> keyPrefix + index + "," + region + "\n")
+        .collect(Collectors.joining());
+  }
+}
