@@ -8,6 +8,7 @@ No run of 100,000 seeds has passed yet; see the [large runs](simulation-checker.
 
 - 10005271 and 10005682 at ff665730, and 7400007 at 036afd03: a [backlog of batches](atomic-batches.md#what-the-queue-does-not-fix) gets `overloaded`, or delays a multi-get. The queue made the multi-gets' wait longer.
 - 11002067 and 11002593 at 26c83efd fail with the same message as 10005271, and were not traced.
+- 12100002 at df4c92d8: a batch got `overloaded` while its site's reads took up to 2.5 s. That resembles the same backlog, and was not traced further.
 - 1149 with history and site operations, on an unmerged build: the change feed answered `no_quorum` right after a retirement. It was not reproduced, and has no test.
 
 ## Weak tests
