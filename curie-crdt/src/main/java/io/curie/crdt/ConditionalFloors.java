@@ -27,7 +27,8 @@ final class ConditionalFloors {
           || !entry.hasCommonPrefix(conditionalFloor, conditionalFloor.pathLength() + 1)) {
         return;
       }
-      if (Counters.getAmount(entry).equals(Counters.getAmount(conditionalFloor))) {
+      if (!Counters.isBase(entry)
+          && Counters.getAmount(entry).equals(Counters.getAmount(conditionalFloor))) {
         preceding.set(
             index, includeFloors(entry, listEffectiveFloors(conditionalFloor, preceding)));
       }

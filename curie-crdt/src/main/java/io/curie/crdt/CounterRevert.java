@@ -87,12 +87,12 @@ final class CounterRevert {
   private final List<Entry> additions = new ArrayList<>();
   private boolean isKept;
 
-  /** Plans the slot of {@code changes}, whose entries in the record are {@code current}. */
-  CounterRevert(JobHistory history, String job, List<Change> changes, List<Entry> current) {
+  /** Plans the slot of {@code changes}, whose entries in the record are {@code stored}. */
+  CounterRevert(JobHistory history, String job, List<Change> changes, List<Entry> stored) {
     this.history = history;
     this.job = job;
     this.changes = changes;
-    this.current = current;
+    current = Counters.removeRedundantBases(stored);
     path = changes.getFirst().slot().getPath();
     currentRuns = listRuns(current);
     changes.forEach(this::addChange);
@@ -109,6 +109,10 @@ final class CounterRevert {
     if (!hasJobEntries && isEquivalent(target, current)) {
       removals.clear();
       additions.clear();
+    }
+    if (!removals.isEmpty() || !additions.isEmpty()) {
+      // A base would keep the job's part in the counter.
+      removals.addAll(Slot.subtract(stored, current));
     }
   }
 
@@ -128,10 +132,10 @@ final class CounterRevert {
 
   /** A conditional floor, which {@code current} has applied, would apply to the target too. */
   private static boolean isEquivalent(List<Entry> target, List<Entry> current) {
-    return listValues(target).equals(listValues(current))
+    return Counters.listValues(target).equals(Counters.listValues(current))
         || (listAssignedAmounts(target).equals(listAssignedAmounts(current))
-            && listValues(Counters.selectIncrements(target))
-                .equals(listValues(Counters.selectIncrements(current)))
+            && Counters.listValues(Counters.selectIncrements(target))
+                .equals(Counters.listValues(Counters.selectIncrements(current)))
             && Subtraction.listEffective(target).equals(Subtraction.listEffective(current)));
   }
 
@@ -139,12 +143,6 @@ final class CounterRevert {
     return entries.stream()
         .filter(Counters::isAssignment)
         .map(Counters::getAmount)
-        .collect(Collectors.toSet());
-  }
-
-  private static Set<BigInteger> listValues(List<Entry> entries) {
-    return Counters.groupValues(entries).stream()
-        .map(group -> Counters.getValue(group.getFirst().entries()))
         .collect(Collectors.toSet());
   }
 

@@ -27,8 +27,13 @@ import org.jspecify.annotations.Nullable;
  * whose removal needs no floor. An assignment includes the ids that it replaces, because a copy of
  * such an increment may still arrive. See also {@link ConditionalFloors} and {@link Subtraction}.
  *
+ * <p>A base accompanies an increment that is the difference from a number that its writer read. It
+ * is an assignment of that number, which changes nothing while the increments that it includes
+ * remain. After their concurrent removal, the counter is the entered number instead of the bare
+ * difference. A base has no effect beside a proper assignment.
+ *
  * <pre>
- * run         = dot [IDEMPOTENT long(id)] | ASSIGNMENT dot | CONDITIONAL dot
+ * run         = dot [IDEMPOTENT long(id)] | ASSIGNMENT dot [BASE] | CONDITIONAL dot
  * total value = amount, after list(bytes(key of a floor) bytes(floor value)) in an assignment
  * floor value = varint(sequence of the observed total) amount
  *             | varint(sequence of the writer's last change) total value of an assignment
@@ -39,18 +44,32 @@ final class Counters {
   private static final int IDEMPOTENT = 3;
   static final int SUBTRACTION = 4;
 
+  private static final int BASE = 5;
+
   /** Above the first byte of any dot, so a counter's assignments are its last entries. */
   private static final byte ASSIGNMENT = (byte) 0x80;
 
   /** Follows the assignments. */
   private static final byte CONDITIONAL = (byte) 0x81;
 
+  /** Of assignments: the bases last, and otherwise the latest first. */
+  private static final Comparator<Entry> DISPLAY_ORDER =
+      Comparator.comparing(Counters::isBase).thenComparing(Entry::stamp, Comparator.reverseOrder());
+
   private Counters() {}
 
   /** Returns an assignment whose {@code amount} includes the increments up to {@code floors}. */
   static Entry createAssignment(byte[] path, BigInteger amount, List<Entry> floors, Stamp stamp) {
     return Entry.of(
-        createAssignmentKey(path, stamp.dot()),
+        createAssignmentKey(path, stamp.dot(), /* isBase= */ false),
+        appendAssignedValue(new ByteWriter(), amount, floors),
+        stamp);
+  }
+
+  /** Like {@link #createAssignment}, for the base of a difference. */
+  static Entry createBase(byte[] path, BigInteger amount, List<Entry> floors, Stamp stamp) {
+    return Entry.of(
+        createAssignmentKey(path, stamp.dot(), /* isBase= */ true),
         appendAssignedValue(new ByteWriter(), amount, floors),
         stamp);
   }
@@ -72,8 +91,17 @@ final class Counters {
     Entry copy =
         isConditionalFloor(entry)
             ? createConditionalFloor(path, getAmount(entry), floors, stamp)
-            : createAssignment(path, getAmount(entry), floors, stamp);
+            : copyAssignment(entry, getAmount(entry), floors, stamp);
     return copy.withOrdinal(entry.ordinal());
+  }
+
+  /** The copy of a base is a base. */
+  private static Entry copyAssignment(
+      Entry entry, BigInteger amount, List<Entry> floors, Stamp stamp) {
+    byte[] path = entry.copyPrefix(entry.pathLength());
+    return isBase(entry)
+        ? createBase(path, amount, floors, stamp)
+        : createAssignment(path, amount, floors, stamp);
   }
 
   /** Returns a copy of {@code floor} whose {@link #getLastSequence} is {@code sequence}. */
@@ -140,9 +168,12 @@ final class Counters {
     return floorsById;
   }
 
-  private static byte[] createAssignmentKey(byte[] path, Dot run) {
+  private static byte[] createAssignmentKey(byte[] path, Dot run, boolean isBase) {
     var writer = new ByteWriter().writeRaw(createAssignmentPrefix(path));
     DotCodec.encode(run, writer);
+    if (isBase) {
+      writer.writeByte(BASE);
+    }
     return writer.writeByte(EntryKey.TOTAL).toByteArray();
   }
 
@@ -167,6 +198,32 @@ final class Counters {
   static boolean isAssignment(Entry entry) {
     return entry.getKind() == EntryKey.COUNTER
         && isAssignmentRun(entry.bytes(), entry.offset() + entry.pathLength() + 1);
+  }
+
+  static boolean isBase(Entry entry) {
+    if (!isAssignment(entry)) {
+      return false;
+    }
+    ByteReader suffix = readRun(entry);
+    DotCodec.decode(suffix);
+    return suffix.readByte() == BASE;
+  }
+
+  /**
+   * Returns the sorted {@code entries} of a counter without their bases, if those change no value.
+   */
+  static List<Entry> removeRedundantBases(List<Entry> entries) {
+    List<Entry> others = Entries.filter(entries, entry -> !isBase(entry));
+    return others.size() == entries.size() || !listValues(others).equals(listValues(entries))
+        ? entries
+        : others;
+  }
+
+  /** Returns the numbers of {@link #groupValues}. */
+  static Set<BigInteger> listValues(List<Entry> entries) {
+    return groupValues(entries).stream()
+        .map(group -> getValue(group.getFirst().entries()))
+        .collect(Collectors.toSet());
   }
 
   /** Like {@link #isAssignment}, for a counter's key whose run starts at {@code runOffset}. */
@@ -276,7 +333,7 @@ final class Counters {
 
   private static byte[] createKeyInRun(Entry entry, byte[] path, Dot run) {
     if (isAssignment(entry)) {
-      return createAssignmentKey(path, run);
+      return createAssignmentKey(path, run, isBase(entry));
     }
     if (isSubtraction(entry)) {
       return Subtraction.of(entry).createKey(path, run);
@@ -337,7 +394,7 @@ final class Counters {
     boolean hasSubtraction = false;
     for (Entry entry : entries) {
       if (isAssignment(entry)) {
-        if (latestAssignment == null || entry.stamp().compareTo(latestAssignment.stamp()) > 0) {
+        if (latestAssignment == null || DISPLAY_ORDER.compare(entry, latestAssignment) < 0) {
           latestAssignment = entry;
         }
         continue;
@@ -431,12 +488,14 @@ final class Counters {
             .filter(Objects::nonNull)
             .collect(Collectors.toSet());
     List<Entry> assignments = Entries.filter(entries, Counters::isAssignment);
-    assignments.sort(Comparator.comparing(Entry::stamp).reversed());
+    assignments.sort(DISPLAY_ORDER);
     Map<BigInteger, List<Field>> groups = new LinkedHashMap<>();
     for (Entry assignment : assignments) {
-      BigInteger value = sum.add(getOffset(assignment, entries, ids));
-      Entry copy =
-          createAssignment(assignment.copyPrefix(pathLength), value, List.of(), assignment.stamp());
+      // A base without effect shares the fate of the displayed value.
+      boolean isOverruled = isBase(assignment) && !isBase(assignments.getFirst());
+      BigInteger value =
+          sum.add(getOffset(isOverruled ? assignments.getFirst() : assignment, entries, ids));
+      Entry copy = copyAssignment(assignment, value, List.of(), assignment.stamp());
       groups
           .computeIfAbsent(value, _ -> new ArrayList<>(1))
           .add(new Field(List.of(copy), pathLength));

@@ -553,13 +553,30 @@ final class DeltaBuilder {
     }
   }
 
+  /** Adds the base of a difference from {@code value}, and removes the observed bases. */
+  void replaceBase(byte[] path, List<Entry> observed, BigInteger value) {
+    for (Entry entry : reader.list(Counters.createAssignmentPrefix(path))) {
+      if (Counters.isBase(entry)) {
+        clearNamed(entry.copyPrefix(entry.keyLength()), _ -> true);
+      }
+    }
+    List<Entry> floors = addIdempotentFloors(Counters.createFloors(observed), observed);
+    add(Counters.createBase(path, value, floors, stamp));
+  }
+
+  private static List<Entry> addIdempotentFloors(List<Entry> floors, List<Entry> observed) {
+    Set<Entry> allFloors = new TreeSet<>(Entry::compareKey);
+    allFloors.addAll(floors);
+    allFloors.addAll(Counters.collectIdempotentFloors(observed).values());
+    return List.copyOf(allFloors);
+  }
+
   /** Adds an assignment that also includes any copy of an {@code observed} idempotent increment. */
   void addAssignment(
       byte[] path, List<Entry> observed, BigInteger value, List<Entry> includedFloors) {
-    Set<Entry> allFloors = new TreeSet<>(Entry::compareKey);
-    allFloors.addAll(includedFloors);
-    allFloors.addAll(Counters.collectIdempotentFloors(observed).values());
-    add(Counters.createAssignment(path, value, List.copyOf(allFloors), stamp));
+    add(
+        Counters.createAssignment(
+            path, value, addIdempotentFloors(includedFloors, observed), stamp));
   }
 
   /** Adds a {@linkplain ConditionalFloors conditional floor} of the {@code observed} increments. */

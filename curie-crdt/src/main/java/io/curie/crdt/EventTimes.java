@@ -71,7 +71,10 @@ final class EventTimes {
       }
       case FieldEdit.Increment _, FieldEdit.IdempotentIncrement _ -> {
         addOtherKinds(reader, path, EntryKey.COUNTER, entries);
-        entries.addAll(reader.list(Counters.createAssignmentPrefix(path)));
+        entries.addAll(
+            Entries.filter(
+                reader.list(Counters.createAssignmentPrefix(path)),
+                entry -> !Counters.isBase(entry)));
       }
       default -> entries.addAll(reader.list(path));
     }

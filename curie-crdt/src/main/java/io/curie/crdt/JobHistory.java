@@ -317,6 +317,7 @@ final class JobHistory {
 
   private void addIfUnexplained(Entry entry) {
     if (entry.isFloor()
+        || Counters.isBase(entry)
         || entry.getDot().isCoveredBy(commonSequences)
         || findAuthor(entry) != null) {
       return;

@@ -195,6 +195,7 @@ final class MutationEvaluator {
           resolveKind(path, EntryKey.COUNTER, "increment");
           delta.addIdempotentIncrement(
               path, BigInteger.valueOf(increment.amount()), increment.id());
+          assigner.keepBase(path);
         }
       }
     }

@@ -35,10 +35,16 @@ record Resolution(
     static final long ANY_PATH = 0;
     static final int IGNORED = 0x40;
 
+    /** Tells a counter's base from the run that its write may have started. */
+    private static final int BASE = 0x20;
+
     /** Returns the source of {@code entry} and of its like at any path. */
     static Source of(Entry entry) {
       return entry.getKind() == EntryKey.COUNTER
-          ? new Source(Counters.getRun(entry), EntryKey.COUNTER, ANY_PATH)
+          ? new Source(
+              Counters.getRun(entry),
+              EntryKey.COUNTER | (Counters.isBase(entry) ? BASE : 0),
+              ANY_PATH)
           : new Source(
               entry.getDot(), Field.canHide(entry) ? EntryKey.REGISTER : entry.getKind(), ANY_PATH);
     }
@@ -53,7 +59,7 @@ record Resolution(
     }
 
     boolean isCounter() {
-      return (kind & ~IGNORED) == EntryKey.COUNTER;
+      return (kind & ~(IGNORED | BASE)) == EntryKey.COUNTER;
     }
 
     Source withDot(Dot newDot) {

@@ -26,6 +26,14 @@ record Slot(byte[] key, int pathLength, List<Entry> before, List<Entry> after) {
     }
   }
 
+  /** A history and a revert treat a difference as an increment. */
+  Slot {
+    if (key[pathLength] == EntryKey.COUNTER) {
+      before = Counters.removeRedundantBases(before);
+      after = Counters.removeRedundantBases(after);
+    }
+  }
+
   /** Groups two sorted lists of entries. The result is sorted too. */
   static List<Slot> groupEntries(List<Entry> before, List<Entry> after) {
     List<Slot> slots = new ArrayList<>();

@@ -388,6 +388,11 @@ final class ValueAssigner {
   }
 
   private void addDifference(byte[] path, BigInteger value, boolean wasAbsent) {
+    boolean isVersion4 = delta.getRules().isBeforeVersion5();
+    if (wasAbsent && !isVersion4) {
+      delta.assignCounter(path, List.of(), value);
+      return;
+    }
     BigInteger observedValue = baseline.getCounterValue(path);
     if (!wasAbsent) {
       if (value.equals(observedValue)) {
@@ -397,6 +402,14 @@ final class ValueAssigner {
     }
     baseline.checkCounterRemains(path);
     delta.incrementCounter(path, value.subtract(observedValue));
+    keepBase(path);
+  }
+
+  /** Keeps the number that the read displayed, for an increment that is a difference from it. */
+  void keepBase(byte[] path) {
+    if (!delta.getRules().isBeforeVersion5() && baseline.hasRemainingCounter(path)) {
+      delta.replaceBase(path, baseline.listCounterEntries(path), baseline.getCounterValue(path));
+    }
   }
 
   /** Returns whether the read listed a form's {@code value} after the displayed one. */

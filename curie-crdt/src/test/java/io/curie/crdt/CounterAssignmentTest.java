@@ -71,6 +71,58 @@ final class CounterAssignmentTest {
     assertThat(siteA.read().fields().get(FIELD)).isEqualTo(Value.of(expected));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void formsNumberSurvivesAConcurrentRemoval(boolean isAssigned) {
+    createCounter(isAssigned);
+    siteA.save(builder().form(Map.of("count", 3)), siteA.getContext());
+    siteB.save(builder().form(Map.of("count", Value.NULL)), siteB.getContext());
+    assertOnlyValue(3);
+
+    siteA.save(builder().form(Map.of("count", 4)), siteA.getContext());
+    siteB.save(builder().increment("count", 10), null);
+    assertOnlyValue(14);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void formsDifferenceAddsToOtherFormsAndToAnAssignment(boolean isAssigned) {
+    createCounter(isAssigned);
+    ReadContext context = siteA.getContext();
+    for (Replica site : List.of(siteA, siteA, siteB)) {
+      site.save(builder().form(Map.of("count", 6)), context);
+    }
+    assertOnlyValue(8);
+
+    siteB.save(builder().set("count", 20), siteB.getContext());
+    siteA.clockMillis += 1000;
+    siteA.save(builder().form(Map.of("count", 10)), siteA.getContext());
+    assertOnlyValue(22);
+    assertThat(siteA.record.listStoredEntries()).filteredOn(Counters::isBase).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"VERSION_4,6", "VERSION_5,3"})
+  void formsThatEnterOneNumberInANewCounterAssignIt(Mutation.Rules rules, int expected) {
+    siteA.update(builder().keep(true));
+    siteB.join(siteA);
+    for (Replica site : List.of(siteA, siteB)) {
+      site.rules = rules;
+      var input = new TypedValue(TypedValue.Type.COUNTER, Value.of(3));
+      site.save(builder().formInput(FIELD, input), site.getContext());
+    }
+    assertOnlyValue(expected);
+  }
+
+  /** Gives both sites the counter 5. */
+  private void createCounter(boolean isAssigned) {
+    siteA.update(builder().increment("count", 5));
+    if (isAssigned) {
+      siteA.save(builder().set("count", 5), siteA.getContext());
+    }
+    siteB.join(siteA);
+  }
+
   @Test
   void formChoosesAListedNumberByValue() {
     siteA.update(builder().increment("count", 2));

@@ -64,6 +64,10 @@ final class CounterPropertyTest {
 
     VersionVector dependencies;
     boolean mayBeRefused;
+
+    /** Whether this assignment is the base of a difference. */
+    boolean isBase;
+
     Dot dot;
     Dot run;
     Delta delta;
@@ -192,10 +196,36 @@ final class CounterPropertyTest {
         return;
       }
       operations.add(operation);
+      if (operation.kind == Kind.INCREMENT && !(edit instanceof FieldEdit.Increment)) {
+        addBase(operation, site, read);
+      }
       log.add(
           "site=%d sequences=%s read=%s edit=%s result=%s"
               .formatted(
                   sites.indexOf(site), site.sequences, read.sequences, edit, listValues(site)));
+    }
+
+    /** A difference also assigns the number that it read, unless that was removed since. */
+    private void addBase(Operation difference, Replica site, Replica read) {
+      if (site.record.listStoredEntries().stream()
+          .noneMatch(entry -> Counters.isBase(entry) && entry.getDot().equals(difference.dot))) {
+        assertThat(idempotentAmounts).contains(difference.amount);
+        return;
+      }
+      var base = new Operation();
+      base.kind = Kind.ASSIGNMENT;
+      base.isBase = true;
+      base.dot = difference.dot;
+      base.run = new Dot(difference.dot.actor(), STEP_COUNT + 1 + difference.dot.sequence());
+      base.dependencies = difference.dependencies;
+      base.delta = difference.delta;
+      base.amount = listValues(read).getFirst().value().asLong();
+      List<Operation> displayed = listLiveWrites(read);
+      base.includedAmounts = sumIncrements(displayed) | sumIdempotentAmounts(displayed, read);
+      listLiveWrites(site).stream()
+          .filter(write -> write.isBase && write.isKnownTo(read.sequences))
+          .forEach(base.removed::add);
+      operations.add(base);
     }
 
     /** Returns an edit, and stores its meaning in {@code operation}. */
@@ -275,13 +305,15 @@ final class CounterPropertyTest {
         operation.includedAmounts = sumIncrements(listLiveWrites(read));
         operation.removed.removeIf(write -> write.kind == Kind.INCREMENT);
       }
-      List<Operation> live = listLiveWrites(read);
+      operation.includedAmounts |= sumIdempotentAmounts(listLiveWrites(read), read);
+    }
+
+    private long sumIdempotentAmounts(List<Operation> live, Replica read) {
       long observedAmounts = sumIncrements(live);
       for (Operation assignment : selectKind(live, Kind.ASSIGNMENT)) {
         observedAmounts |= getIncludedAmounts(assignment, live, read);
       }
-      operation.includedAmounts |=
-          observedAmounts & idempotentAmounts.stream().reduce(0L, Long::sum);
+      return observedAmounts & idempotentAmounts.stream().reduce(0L, Long::sum);
     }
 
     /** A write that replaces the field makes the discards that it observed final. */
@@ -458,6 +490,10 @@ final class CounterPropertyTest {
     }
 
     private TypedValue computeValue(Operation write, List<Operation> live, Replica site) {
+      if (write.isBase
+          && selectKind(live, Kind.ASSIGNMENT).stream().anyMatch(each -> !each.isBase)) {
+        return listValues(site).getFirst();
+      }
       return switch (write.kind) {
         case INCREMENT -> toCounter(Value.of(sumIncrements(live)));
         case ASSIGNMENT ->
@@ -473,7 +509,7 @@ final class CounterPropertyTest {
       return assignment.includedAmounts
           | sumIncrements(
               selectKind(listKnownOperations(site), Kind.EQUAL_COPY).stream()
-                  .filter(copy -> copy.amount == assignment.amount)
+                  .filter(copy -> copy.amount == assignment.amount && !assignment.isBase)
                   .flatMap(copy -> copy.kept.stream())
                   .filter(live::contains)
                   .toList());

@@ -96,8 +96,10 @@ final class ProtectedWritePropertyTest {
         });
   }
 
+  /** Omits the bases of a form's differences, which {@link CounterPropertyTest} covers. */
   private static long computeDigest(List<Entry> entries) {
-    return Entries.computeDigest(Entries.removeOrphanFloors(entries));
+    return Entries.computeDigest(
+        Entries.removeOrphanFloors(Entries.filter(entries, entry -> !Counters.isBase(entry))));
   }
 
   /**

@@ -1,0 +1,74 @@
+package io.curie.crdt;
+
+import static io.curie.protocol.Update.builder;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.crdt.Mutation.Protection;
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.Update;
+import io.curie.protocol.Value;
+import java.util.Map;
+import java.util.Random;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** A revert treats a form's difference as an increment. */
+final class FormRevertTest {
+  private static final String JOB = "job";
+  private static final FieldPath COUNT = FieldPath.of("count");
+
+  @Test
+  void formsAndIncrementsAreRevertedAlike() {
+    Seeds.runEach(
+        500,
+        seed ->
+            assertThat(runHistory(seed, /* usesForms= */ true)).isEqualTo(runHistory(seed, false)));
+  }
+
+  @Test
+  void revertOfARemovalKeepsAConcurrentFormsNumber() {
+    var east = new HistoryReplica(0);
+    var west = new HistoryReplica(1);
+    save(east, null, builder().increment("count", 5).set("name", "Ann"));
+    east.converge(west);
+    save(east, JOB, builder().unset("count"));
+    save(west, null, builder().form(Map.of("count", 3)));
+    east.converge(west);
+
+    east.revert(JOB);
+
+    assertThat(east.read().fields().get(COUNT)).isEqualTo(Value.of(3));
+    assertThat(east.read().conflicts()).isEmpty();
+  }
+
+  private static Value runHistory(long seed, boolean usesForms) {
+    var random = new Random(seed * 0x9E3779B97F4A7C15L);
+    var sites = new HistoryReplica[] {new HistoryReplica(0), new HistoryReplica(1)};
+    save(sites[0], null, builder().increment("count", 1).set("name", "Ann"));
+    for (int step = 1; step < 8; step++) {
+      sites[0].converge(sites[1]);
+      HistoryReplica site = sites[random.nextInt(2)];
+      String job = random.nextBoolean() ? JOB : null;
+      Value count = site.read().fields().get(COUNT);
+      int choice = random.nextInt(8);
+      long amount = 1L << step;
+      if (count != null && choice < 2) {
+        save(site, job, choice == 0 ? builder().unset("count") : builder().set("count", amount));
+      } else if (count != null && choice > 2 && usesForms) {
+        save(site, job, builder().form(Map.of("count", count.asLong() + amount)));
+      } else {
+        save(site, job, builder().increment("count", amount));
+      }
+    }
+    sites[0].converge(sites[1]);
+    sites[0].revert(JOB);
+    assertThat(sites[0].read().conflicts()).isEmpty();
+    return sites[0].getFields();
+  }
+
+  private static void save(HistoryReplica site, @Nullable String job, Update.Builder update) {
+    ReadContext read = site.replica.record.isPresent() ? site.replica.getContext() : null;
+    Update built = update.context(read == null ? null : new byte[0]).build();
+    site.write(job, Mutation.of(built, Protection.TYPES), read);
+  }
+}
