@@ -62,6 +62,27 @@ async function signIn(token) {
 }
 
 /**
+ * Signs in with `token`, and opens the records.
+ * @param {string} token
+ */
+async function switchToken(token) {
+  await clickButton("Sign out");
+  await signIn(token);
+  await openPage("Records");
+}
+
+/**
+ * Gives `field` concurrent `values`, of which the last is displayed.
+ * @type {(key: string, field: string, values: string[]) => Promise<void>}
+ */
+async function createConflict(key, field, values) {
+  const { context } = await readRecord(key);
+  for (const value of values) {
+    await updateRecord(0, key, JSON.stringify({ set: { [field]: value }, context }));
+  }
+}
+
+/**
  * Keeps the value from `site`, and waits until the page shows that conflict no more.
  * @param {string} path
  * @param {string} site
@@ -599,12 +620,141 @@ test("a chart counts the matches by week", async () => {
   await assertAccessible();
 });
 
+test("a chart follows the user's own choice", async () => {
+  await createConflict("case-20", "onset", ["2027-02-01", "2027-01-02"]);
+  await clickButton("Search");
+  await waitForRow(/^"2026-W52" 1/);
+  await clickButton("case-20");
+  await page
+    .getByRole("row", { name: /^"2027-02-01"/ })
+    .getByRole("button")
+    .click();
+  await waitForRow(/^"2027-W05" 1/);
+  assert.equal(await page.getByRole("row", { name: /^"2026-W52"/ }).count(), 0);
+});
+
+test("a chart of many periods keeps the matches without a date", async () => {
+  const periods = Array.from({ length: 401 }, (_, number) => `period-${number}`);
+  const json = { count: 402, groups: [null, ...periods].map((value) => ({ value, count: 1 })) };
+  await page.route("**/count", (route) => route.fulfill({ json }), { times: 2 });
+  await clickButton("Search");
+  await waitForText(/^Only the 400 latest periods are shown/);
+  await waitForRow(/^null 1/);
+});
+
 test("the error of a read clears once the read succeeds", async () => {
   await page.route("**/query", (route) => route.abort(), { times: 1 });
   await clickButton("Search");
   await waitForText(/did not respond$/);
   await waitForText("3 keys");
   assert.equal(await page.locator("#error").textContent(), "");
+});
+
+test("the retry of a read keeps what the user has typed since", async () => {
+  const input = page.getByRole("textbox", { name: "family" });
+  await page.route("**/query", (route) => route.abort(), { times: 1 });
+  await clickButton("Search");
+  await waitForText(/did not respond$/);
+  await input.fill("Mulder");
+  // These polls span the delay of a retry.
+  for (let count = 0; count < 6; count++) {
+    await page.waitForResponse("**/v1/status");
+  }
+  assert.equal(await input.inputValue(), "Mulder");
+  await page.getByLabel("Find by").selectOption("Key");
+});
+
+test("the page says that an open record was created or deleted", async () => {
+  await searchKey("new");
+  await waitForText("This record does not exist.");
+  await updateRecord(0, "new", '{"set": {"ward": "C"}}');
+  await clickButton("Show the current record");
+  await waitForRow(/^ward "C"$/);
+  await cluster.send(0, "DELETE", `${TABLE}/records/new?overwrite=true`);
+  await waitForText("This record does not exist.");
+  await waitForText(/^This record has changed/);
+});
+
+test("invisible characters of keys, names and values are shown", async () => {
+  await updateRecord(0, "a ", JSON.stringify({ set: { "\u202eeman": "a\u200bb" } }));
+  await searchKey("a ");
+  await page.getByRole("heading", { name: '="a "' }).waitFor();
+  await waitForText('="\\u202eeman"');
+  await waitForText('"a\\u200bb"');
+});
+
+test("a conflict fits a narrow window", async () => {
+  await createConflict("case-30", "lab", ["negative", "positive"]);
+  await page.setViewportSize({ width: 360, height: 720 });
+  await searchKey("case-30");
+  await waitForText("Conflict in lab");
+  const overflowingTexts = await page
+    .locator(".conflict td")
+    .evaluateAll((cells) =>
+      cells
+        .filter(
+          (cell) =>
+            cell.scrollWidth > cell.clientWidth || cell.getBoundingClientRect().right > innerWidth,
+        )
+        .map((cell) => cell.textContent),
+    );
+  await page.setViewportSize({ width: 1280, height: 720 });
+  assert.deepEqual(overflowingTexts, []);
+});
+
+test("the error of a choice stays after the site recovers", async () => {
+  const json = { error: { code: "no_quorum", message: "the site has no majority" } };
+  await page.route("**/multi-get", (route) => route.fulfill({ status: 503, json }));
+  await page
+    .getByRole("row", { name: /^"positive"/ })
+    .getByRole("button")
+    .click();
+  await waitForText("This record could not be read.");
+  await page.unroute("**/multi-get");
+  for (let count = 0; count < 6; count++) {
+    await page.waitForResponse("**/v1/status");
+  }
+  await waitForText(/^Your choice may not have been saved: .*no_quorum/);
+});
+
+test("a history says which writes it lacks", async () => {
+  await cluster.send(0, "PUT", TABLE, '{"history_days": 1}');
+  await updateRecord(0, "case-31", '{"set": {"ward": "D"}}');
+  await cluster.run("dev cut 2");
+  try {
+    await waitForHeader(/^site0site2 unreachable$/);
+    await searchKey("case-31");
+    await clickButton("Show the history");
+    await waitForText(/^The writes in site2 after \d{4}-\S+ have not arrived/);
+    await waitForText(/^Earlier writes were not recorded/);
+    await openPage("Overview");
+    await waitForText(/No connected site hears site2/);
+  } finally {
+    await cluster.run("dev heal");
+  }
+  await waitForHeader(/healthy$/);
+});
+
+test("a token is offered only what it may do", async () => {
+  const { context } = await readRecord("case-32");
+  await cluster.send(0, "DELETE", `${TABLE}/records/case-32?overwrite=true`);
+  await updateRecord(0, "case-32", JSON.stringify({ set: { lab: "positive" }, context }));
+  await switchToken(await cluster.run("token create clerk --role write --table cases --hide age"));
+  await searchKey("case-32");
+  await page.getByRole("button", { name: "Keep the record" }).waitFor();
+  assert.equal(await page.getByRole("button", { name: "Delete the record" }).count(), 0);
+  await searchKey("case-33");
+  await clickButton("Show the history");
+  await waitForText("This record has no history that your token may see.");
+
+  await switchToken(await cluster.run("token create charts --role count"));
+  await page.getByLabel("Find by").selectOption("by_area");
+  await page.getByLabel("Chart").selectOption("Count by postcode");
+  await clickButton("Search");
+  await waitForRow(/^"02134" \d+/);
+  await waitForText(/^Matches: \d+$/);
+  assert.equal(await page.locator("#error").textContent(), "");
+  await switchToken(cluster.describe().token);
 });
 
 test("the header shows a cut between two other sites", async () => {
@@ -665,6 +815,7 @@ test("the overview shows a failed node, and says when it is out of date", async 
   await cluster.run("dev kill --site 2 --node 1");
   await waitForRow(/^site2 up node 1 down/);
   await waitForHeader(/^site0site2 degraded$/);
+  await waitForText(/site2 gets no response from its node 1/);
   await assertAccessible();
   await cluster.run("dev kill --site 0 --node 2");
   await waitForRow(/^2 down/);

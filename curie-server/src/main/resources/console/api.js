@@ -29,7 +29,8 @@ import { parseExactJson } from "./exact-json.js";
  *   after_conflicts?: unknown[], added?: unknown[], removed?: unknown[]}} FieldChange
  * @typedef {{time: string, site: string, token: string, user: string | null, job: string | null,
  *   operation: string, changes: FieldChange[], values_omitted?: boolean}} HistoryEntry
- * @typedef {{entries: HistoryEntry[], cursor: string | null, pending_sites: string[]}} HistoryPage
+ * @typedef {{entries: HistoryEntry[], cursor: string | null, pending_sites: string[],
+ *   as_of: Record<string, string>}} HistoryPage
  * @typedef {{name: string, fields: string[], state: string}} Index
  * @typedef {{keys: string[], cursor: string | null, records?: CurieRecord[]}} KeyPage
  * @typedef {{groups: {value: unknown, count: unknown}[], suppressed?: boolean}} Counts
@@ -42,8 +43,8 @@ const PAGE_SIZE = 50;
 /** A node answers a status request within a second, even without its coordinator. */
 const POLL_TIMEOUT_MILLIS = 3000;
 
-/** @type {string | null} the token's role in the latest status */
-let tokenRole = null;
+/** @type {Status | null} */
+let latestStatus = null;
 
 export class ApiError extends Error {
   /** @param {{code: string, message: string}} error */
@@ -129,12 +130,29 @@ export function fetchMetrics() {
 export async function fetchStatus() {
   const signal = AbortSignal.timeout(POLL_TIMEOUT_MILLIS);
   const status = JSON.parse(await fetchAuthorized("/v1/status", undefined, { signal }));
-  tokenRole = status.token_role;
+  latestStatus = status;
   return status;
 }
 
-export async function canWrite() {
-  return ["write", "admin"].includes(tokenRole ?? (await fetchStatus()).token_role);
+/** Returns the status of the last successful poll. */
+export async function getLatestStatus() {
+  return latestStatus ?? (await fetchStatus());
+}
+
+export async function canRead() {
+  return (await getLatestStatus()).token_role !== "count";
+}
+
+/** @typedef {{canWrite: boolean, canDelete: boolean}} Permissions */
+
+/** @type {(table: string) => Promise<Permissions>} */
+export async function getPermissions(table) {
+  const role = (await getLatestStatus()).token_role;
+  if (role !== "write") {
+    return { canWrite: role === "admin", canDelete: role === "admin" };
+  }
+  const status = JSON.parse(await fetchAuthorized("/v1/admin/status", { table }));
+  return { canWrite: true, canDelete: !status.token_hidden_fields?.length };
 }
 
 export async function listTables() {
@@ -192,13 +210,8 @@ export const fetchHistory = (table, key, cursor, limit = PAGE_SIZE) =>
  */
 export async function writeRecord(table, { key, context }, operation) {
   const operations = [{ key, context, ...operation }];
-  try {
-    const [result] = (await callTable(table, "/bulk", { operations })).results;
-    if (result.error) {
-      throw new ApiError(result.error);
-    }
-  } catch (error) {
-    // A recovery does not repeat a write, so its error must stay on the page.
-    throw Object.assign(/** @type {Error} */ (error), { isTransient: false });
+  const [result] = (await callTable(table, "/bulk", { operations })).results;
+  if (result.error) {
+    throw new ApiError(result.error);
   }
 }

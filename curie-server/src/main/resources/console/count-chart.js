@@ -39,7 +39,12 @@ export async function createCountChart(table, index, where, name) {
     group_by: grouping,
     top,
   });
-  const shown = top ? groups.slice(0, MAX_VALUE_COUNT) : groups.slice(-MAX_PERIOD_COUNT);
+  // The matches without a date are no period, so their group always stays.
+  const shown = top
+    ? groups.slice(0, MAX_VALUE_COUNT)
+    : groups.filter(
+        ({ value }, position) => value === null || position >= groups.length - MAX_PERIOD_COUNT,
+      );
   const counts = shown.map(({ count }) => Number(JSON.stringify(count)));
   const maxCount = Math.max(...counts);
   const rows = shown.map(({ value }, position) => [
@@ -49,7 +54,7 @@ export async function createCountChart(table, index, where, name) {
   ]);
   const notes = [
     shown.length < groups.length &&
-      `Only the ${shown.length} ${top ? "largest groups" : "latest periods"} are shown.`,
+      `Only the ${top ? `${MAX_VALUE_COUNT} largest groups` : `${MAX_PERIOD_COUNT} latest periods`} are shown.`,
     !top && "Periods without a match are omitted.",
     suppressed && "Groups of under 5 records are omitted.",
   ];

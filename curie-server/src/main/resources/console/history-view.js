@@ -1,7 +1,8 @@
 /** Shows who changed a record, when, in which site and from what. */
 
-import { fetchHistory } from "./api.js";
-import { createButton, createCode, createElement, createTable } from "./dom.js";
+import { fetchHistory, getLatestStatus } from "./api.js";
+import { createButton, createElement, createTable } from "./dom.js";
+import { createKey } from "./key-text.js";
 import { createValue } from "./value-view.js";
 
 /** @type {Record<string, string>} */
@@ -12,12 +13,16 @@ const OPERATION_LABELS = {
   revert: "Reverted",
 };
 
+/** An idle link has a lag of up to 2 s. */
+const MAX_LAG_MILLIS = 5000;
+
 export class HistoryView {
   element = createElement("section", { class: "history", "aria-label": "History" });
   #table;
   #key;
   #entries = createElement("ol");
   #footer = createElement("div");
+  #showsCreation = false;
 
   /**
    * Reads nothing until the user asks, because each read is audited.
@@ -37,7 +42,7 @@ export class HistoryView {
       const page = await fetchHistory(this.#table, this.#key, null, 1);
       if (page.entries.length === 0 && page.cursor === null) {
         this.#entries.replaceChildren();
-        this.#showFooter(page);
+        this.#showFooter(page, await getLatestStatus());
       }
     }
   }
@@ -49,17 +54,26 @@ export class HistoryView {
     this.#footer.replaceChildren("Loading…");
     try {
       const page = await fetchHistory(this.#table, this.#key, cursor);
+      const status = await getLatestStatus();
       this.#entries.append(...page.entries.map(createEntry));
-      this.#showFooter(page);
+      this.#showsCreation ||= page.entries.some(({ operation }) => operation === "create");
+      this.#showFooter(page, status);
     } catch (error) {
       this.#footer.replaceChildren(...previousFooter);
       throw error;
     }
   }
 
-  /** @param {import("./api.js").HistoryPage} page */
-  #showFooter({ cursor, pending_sites: pendingSites }) {
+  /**
+   * @param {import("./api.js").HistoryPage} page
+   * @param {import("./api.js").Status} status
+   */
+  #showFooter({ cursor, pending_sites: pendingSites, as_of: asOf }, status) {
     this.#footer.replaceChildren();
+    for (const { site } of status.peers.filter(isLagging)) {
+      const text = `The writes in ${site}${asOf[site] ? ` after ${asOf[site]}` : ""} have not arrived.`;
+      this.#footer.append(createElement("p", { class: "warning" }, text));
+    }
     if (pendingSites.length > 0) {
       const text = `This site is still receiving, or has lost, the history of ${pendingSites.join(", ")}.`;
       this.#footer.append(createElement("p", { class: "warning" }, text));
@@ -67,9 +81,24 @@ export class HistoryView {
     if (cursor !== null) {
       this.#footer.append(createButton("Show older writes", () => this.#loadPage(cursor)));
     } else if (!this.#entries.hasChildNodes()) {
-      this.#footer.append(createElement("p", { class: "muted" }, "This record has no history."));
+      const text =
+        status.token_role === "admin"
+          ? "This record has no history."
+          : "This record has no history that your token may see.";
+      this.#footer.append(createElement("p", { class: "muted" }, text));
+    } else if (!this.#showsCreation) {
+      const text = "Earlier writes were not recorded, have expired, or are hidden from your token.";
+      this.#footer.append(createElement("p", { class: "muted" }, text));
     }
   }
+}
+
+/** @param {import("./api.js").PeerStatus} peer */
+function isLagging({ link, lag_ms: lagMillis, stall, outage, catch_up: catchUp }) {
+  return (
+    link !== "retired" &&
+    (link !== "up" || Boolean(stall || outage || catchUp) || (lagMillis ?? 0) > MAX_LAG_MILLIS)
+  );
 }
 
 /** @param {import("./api.js").HistoryEntry} entry */
@@ -83,7 +112,7 @@ function createEntry(entry) {
     ...(entry.values_omitted ? ["the values were too large to keep"] : []),
   ];
   const rows = entry.changes.map((change) => [
-    createCode(change.field),
+    createKey(change.field),
     createCell(change.before, change.before_conflicts, "removed ", change.removed),
     createCell(change.after, change.after_conflicts, "added ", change.added),
   ]);

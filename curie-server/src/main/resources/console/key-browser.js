@@ -34,12 +34,15 @@ export class KeyBrowser {
    * @param {string} table
    * @param {() => Promise<string>} titleLoader
    * @param {PageLoader} pageLoader
-   * @param {{isLive?: boolean}} options a live list is read again periodically, and any list after a write
+   * @param {{isLive?: boolean, onWritten?: () => Promise<void>}} options a live list is read again
+   *   periodically, and any list after a write
    */
-  constructor(table, titleLoader, pageLoader, { isLive = false } = {}) {
+  constructor(table, titleLoader, pageLoader, { isLive = false, onWritten } = {}) {
     this.#titleLoader = titleLoader;
     this.#pageLoader = pageLoader;
-    this.#recordView = new RecordView(table, () => this.#refresh());
+    this.#recordView = new RecordView(table, async () => {
+      await Promise.all([this.#refresh(), onWritten?.()]);
+    });
     this.#moreButton.hidden = true;
     this.#list.addEventListener("scrollend", () => this.#savePosition());
     this.element = createElement(

@@ -2,27 +2,39 @@
 
 import { createCode } from "./dom.js";
 
-/** These are invisible, reorder their neighbors, or cannot be entered in a text input. */
-const CONTROLS = /[\p{Cc}\p{Cf}\u2028\u2029]/gu;
+/**
+ * These are invisible, look like a space, reorder their neighbors, or cannot be entered in a text
+ * input.
+ */
+const CONTROLS = /[\p{Cc}\p{Cf}\p{Default_Ignorable_Code_Point}]|[^\S ]/gu;
 
 const QUOTED_TEXT = /^=".*"$/s;
+
+/**
+ * Replaces the control characters in the content of a JSON string by their escapes.
+ * @param {string} json
+ */
+export function escapeControls(json) {
+  const escapeUnit = (/** @type {string} */ unit) =>
+    `\\u${unit.charCodeAt(0).toString(16).padStart(4, "0")}`;
+  return json.replace(CONTROLS, (control) => control.split("").map(escapeUnit).join(""));
+}
 
 /**
  * Returns "=" and `text` as a JSON string without control characters.
  * @param {string} text
  */
 export function quoteText(text) {
-  const escapeUnit = (/** @type {string} */ unit) =>
-    `\\u${unit.charCodeAt(0).toString(16).padStart(4, "0")}`;
-  return `=${JSON.stringify(text).replace(CONTROLS, (control) => control.split("").map(escapeUnit).join(""))}`;
+  return `=${escapeControls(JSON.stringify(text))}`;
 }
 
 /**
- * Quotes a key that would look like another one.
+ * Quotes a key or a field name that would look like another one.
  * @param {string} key
  */
 export function createKey(key) {
-  return createCode(key.search(CONTROLS) >= 0 || QUOTED_TEXT.test(key) ? quoteText(key) : key);
+  const isAmbiguous = key.search(CONTROLS) >= 0 || key !== key.trim() || QUOTED_TEXT.test(key);
+  return createCode(isAmbiguous ? quoteText(key) : key);
 }
 
 /**

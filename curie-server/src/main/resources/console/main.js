@@ -41,7 +41,8 @@ async function pollStatus() {
     overview.update(status, traffic.samples);
     setContent(getElement("#site-summary"), createSiteSummary(status));
     banner.replaceChildren();
-    if (hasTransientError(RETRY_DELAY_MILLIS)) {
+    // A retry rebuilds the page, which would lose the input that the user has not submitted.
+    if (hasTransientError(RETRY_DELAY_MILLIS) && !document.querySelector("form.edited")) {
       runAction(showPage);
     }
   } catch (error) {

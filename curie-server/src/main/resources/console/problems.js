@@ -44,6 +44,20 @@ export function listUnheardSites({ peers }, peer) {
     .map(({ site }) => site);
 }
 
+/**
+ * Returns whether `peer` is silent to this site and to all the others that this one reaches.
+ * @param {Status} status
+ * @param {import("./api.js").PeerStatus} peer
+ */
+export function isUnreachable({ peers }, { site, link }) {
+  const witnesses = peers.filter((other) => other.link === "up");
+  return (
+    link === "down" &&
+    witnesses.length > 0 &&
+    witnesses.every((other) => other.silent_sites?.includes(site))
+  );
+}
+
 /** @param {number[]} numbers in ascending order */
 function formatRanges(numbers) {
   const firsts = numbers.filter((number, index) => numbers[index - 1] !== number - 1);
@@ -112,9 +126,17 @@ function listNodeProblems(node) {
 function listLinkProblems(status, peer) {
   /** @type {Problem[]} */
   const problems = [];
-  const { site, link, stall } = peer;
-  if (!["up", "retired", "unknown"].includes(link)) {
+  const { site, link, stall, down_nodes: downNodes } = peer;
+  if (isUnreachable(status, peer)) {
+    problems.push([
+      "unreachable",
+      `No connected site hears ${site}. It has lost the majority of its nodes, or all of its links.`,
+    ]);
+  } else if (!["up", "retired", "unknown"].includes(link)) {
     problems.push([link, `${status.site} cannot exchange changes directly with ${site}.`]);
+  }
+  if (link === "up" && downNodes?.length) {
+    problems.push(["degraded", `${site} gets no response from its ${formatNodes(downNodes)}.`]);
   }
   const unheardSites = listUnheardSites(status, peer);
   if (unheardSites.length > 0) {

@@ -1,10 +1,9 @@
 /** Shows one record, and lets the user resolve its conflicts. */
 
-import { ApiError, canWrite, fetchRecord, hasHistory, writeRecord } from "./api.js";
+import { ApiError, fetchRecord, getPermissions, hasHistory, writeRecord } from "./api.js";
 import {
   confirmAction,
   createButton,
-  createCode,
   createElement,
   createTable,
   ignoreRepeatedClicks,
@@ -14,6 +13,7 @@ import { createKey } from "./key-text.js";
 import { createValue } from "./value-view.js";
 
 /** @typedef {import("./api.js").CurieRecord} CurieRecord */
+/** @typedef {import("./api.js").Permissions} Permissions */
 
 /** After a write, the next conflict's buttons move under the pointer. */
 const DOUBLE_CLICK_MILLIS = 600;
@@ -28,8 +28,8 @@ export class RecordView {
   #table;
   #onWritten;
   #requestCount = 0;
-  /** @type {CurieRecord | null} */
-  #shownRecord = null;
+  /** @type {{key: string, content: string | null} | null} */
+  #shown = null;
   /** @type {HistoryView | null} */
   #history = null;
   #notice = createElement("p", { class: "controls", role: "status" });
@@ -51,7 +51,7 @@ export class RecordView {
    */
   async show(key, disabledMillis = 0) {
     const requestCount = ++this.#requestCount;
-    this.#shownRecord = null;
+    this.#shown = null;
     this.#history = null;
     this.#notice.replaceChildren();
     const heading = createElement("h2", { tabindex: -1 }, createKey(key));
@@ -60,17 +60,17 @@ export class RecordView {
     this.element.replaceChildren(heading, content, this.#notice);
     heading.focus();
     try {
-      const [record, isWritable, showsHistory] = await Promise.all([
+      const [record, permissions, showsHistory] = await Promise.all([
         fetchRecord(this.#table, key),
-        canWrite(),
+        getPermissions(this.#table),
         hasHistory(this.#table),
       ]);
       content.replaceChildren(
-        ...(record ? this.#createSections(record, isWritable) : [ABSENT_MESSAGE]),
+        ...(record ? this.#createSections(record, permissions) : [ABSENT_MESSAGE]),
       );
       setTimeout(() => content.removeAttribute("disabled"), disabledMillis);
       if (requestCount === this.#requestCount) {
-        this.#shownRecord = record;
+        this.#shown = { key, content: formatContent(record) };
         if (showsHistory) {
           this.#history = new HistoryView(this.#table, key);
           content.after(this.#history.element);
@@ -82,21 +82,26 @@ export class RecordView {
     }
   }
 
-  /** Removes the record from the page if it is gone, and otherwise says whether it has changed. */
+  /** Says whether the record has changed, and removes it from the page if it is gone. */
   async checkForChanges() {
     await this.#history?.checkForErasure();
-    const shown = this.#shownRecord;
+    const shown = this.#shown;
     const current = shown && (await fetchRecord(this.#table, shown.key));
-    if (!shown || shown !== this.#shownRecord) {
+    if (!shown || shown !== this.#shown) {
       return;
     }
     if (!current) {
-      this.#shownRecord = null;
-      this.#notice.replaceChildren();
       this.element.querySelector("fieldset")?.replaceChildren(ABSENT_MESSAGE);
-    } else if (formatContent(current) === formatContent(shown)) {
+    }
+    if (formatContent(current) === shown.content) {
       this.#notice.replaceChildren();
-    } else if (!this.#notice.hasChildNodes()) {
+      return;
+    }
+    if (!current) {
+      // No later version is the one that the page has shown.
+      shown.content = null;
+    }
+    if (!this.#notice.hasChildNodes()) {
       // It follows the record, so that it moves no button under the pointer.
       this.#notice.append(
         "This record has changed since it was read.",
@@ -107,11 +112,12 @@ export class RecordView {
 
   /**
    * @param {CurieRecord} record
-   * @param {boolean} isWritable
+   * @param {Permissions} permissions
    */
-  #createSections(record, isWritable) {
+  #createSections(record, permissions) {
+    const isWritable = permissions.canWrite;
     const sections = [
-      ...(record.deleted_concurrently ? [this.#createDeletionChoice(record, isWritable)] : []),
+      ...(record.deleted_concurrently ? [this.#createDeletionChoice(record, permissions)] : []),
       ...Object.keys(record.conflicts).map((path) =>
         this.#createValueChoice(record, path, isWritable),
       ),
@@ -127,15 +133,15 @@ export class RecordView {
     }
     const fields = Object.keys(record.fields)
       .sort()
-      .map((name) => [createCode(name), createValue(record.fields[name])]);
+      .map((name) => [createKey(name), createValue(record.fields[name])]);
     return [...sections, createTable(["Field", "Value"], fields)];
   }
 
   /**
    * @param {CurieRecord} record
-   * @param {boolean} isWritable
+   * @param {Permissions} permissions
    */
-  #createDeletionChoice(record, isWritable) {
+  #createDeletionChoice(record, { canWrite, canDelete }) {
     const { site, time } = record.surviving_edit ?? {};
     const edit = site ? `the edit from ${site} at ${time}` : "the edit";
     const deleteRecord = async () => {
@@ -158,7 +164,9 @@ export class RecordView {
       createButton("Keep the record", () =>
         this.#applyOperation(record, () => writeRecord(this.#table, record, { keep: true })),
       ),
-      createButton("Delete the record", deleteRecord),
+      canDelete
+        ? createButton("Delete the record", deleteRecord)
+        : "A token with hidden fields cannot delete it.",
     );
     return createElement(
       "div",
@@ -169,7 +177,7 @@ export class RecordView {
         {},
         "Only the concurrently edited fields below survive. Keeping the record does not restore the others.",
       ),
-      ...(isWritable ? [controls] : []),
+      ...(canWrite ? [controls] : []),
     );
   }
 
@@ -198,7 +206,7 @@ export class RecordView {
       ["Value", "Site", "Written", "Type", ...(isWritable ? ["Choice"] : [])],
       rows,
     );
-    table.createCaption().append("Conflict in ", createCode(path));
+    table.createCaption().append("Conflict in ", createKey(path));
     const hasSeveralTypes = new Set(candidates.map(({ type }) => type)).size > 1;
     const warning =
       "The field keeps the type that you choose. Only a set accepts later adds, and only a counter increments.";
@@ -240,19 +248,35 @@ export class RecordView {
   async #applyOperation(record, write) {
     const requestCount = this.#requestCount;
     this.element.querySelector("fieldset")?.setAttribute("disabled", "");
-    try {
-      await write();
-    } catch (error) {
-      throw error instanceof ApiError && error.code === "precondition_failed"
-        ? new Error(CHANGED_MESSAGE)
-        : error;
-    } finally {
+    const showAgain = async () => {
       if (requestCount === this.#requestCount) {
         await this.show(record.key, DOUBLE_CLICK_MILLIS);
       }
+    };
+    try {
+      await write();
+    } catch (error) {
+      // The record's section reports a failed read, which must not replace this error.
+      await Promise.allSettled([showAgain()]);
+      throw createWriteError(/** @type {Error} */ (error));
     }
+    await showAgain();
     await this.#onWritten();
   }
+}
+
+/**
+ * Returns an error that is not transient, because a recovery does not repeat a write.
+ * @param {Error} cause
+ */
+function createWriteError(cause) {
+  if (
+    cause.message === CHANGED_MESSAGE ||
+    (cause instanceof ApiError && cause.code === "precondition_failed")
+  ) {
+    return new Error(CHANGED_MESSAGE);
+  }
+  return new Error(`Your choice may not have been saved: ${cause.message}`, { cause });
 }
 
 /**
@@ -270,7 +294,7 @@ function describeType({ type, value }) {
   return type ?? (Array.isArray(plain) ? "array" : plain === null ? "null" : typeof plain);
 }
 
-/** @param {CurieRecord} record */
+/** @param {CurieRecord | null} record */
 function formatContent(record) {
-  return JSON.stringify([record.fields, record.conflicts, record.deleted_concurrently]);
+  return JSON.stringify(record && [record.fields, record.conflicts, record.deleted_concurrently]);
 }

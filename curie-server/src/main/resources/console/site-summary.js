@@ -2,7 +2,7 @@
 
 import { createElement } from "./dom.js";
 import { createBadge } from "./format.js";
-import { listUnheardSites } from "./problems.js";
+import { isUnreachable, listUnheardSites } from "./problems.js";
 
 /**
  * Shows "healthy" only if neither this site nor another has a problem.
@@ -22,7 +22,9 @@ export function createSiteSummary(status) {
     ...(state === "healthy" ? [] : [createBadge(state)]),
     ...(status.availability === "drained" ? [createBadge("drained")] : []),
     ...(isClosed ? [createBadge("awaiting_first_sync")] : []),
-    ...(isCutOff ? [createBadge("cut_off")] : activePeers.flatMap(listPeerProblems)),
+    ...(isCutOff
+      ? [createBadge("cut_off")]
+      : activePeers.flatMap((peer) => listPeerProblems(status, peer))),
     ...[...otherCuts].map((sites) => createBadge("down", `link between ${sites} `)),
   ];
   return createElement(
@@ -33,8 +35,15 @@ export function createSiteSummary(status) {
   );
 }
 
-/** @param {import("./api.js").PeerStatus} peer */
-function listPeerProblems({ site, link, stall, outage, down_nodes: downNodes, catch_up: catchUp }) {
+/**
+ * @param {import("./api.js").Status} status
+ * @param {import("./api.js").PeerStatus} peer
+ */
+function listPeerProblems(status, peer) {
+  const { site, link, stall, outage, down_nodes: downNodes, catch_up: catchUp } = peer;
+  if (isUnreachable(status, peer)) {
+    return [createBadge("unreachable", `${site} `)];
+  }
   if (link !== "up") {
     return [createBadge(link, `link to ${site} `)];
   }

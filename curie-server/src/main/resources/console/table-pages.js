@@ -1,6 +1,7 @@
 /** The pages that browse one table: by key or index, and by conflict. */
 
 import {
+  canRead,
   countMatches,
   listConflicts,
   listIndexes,
@@ -76,8 +77,10 @@ export function createRecordsPage() {
         : listRecords(table, results);
     };
     indexSelect.addEventListener("change", () => showFilters([]));
+    form.addEventListener("input", () => form.classList.add("edited"));
     form.addEventListener("submit", (event) => {
       event.preventDefault();
+      form.classList.remove("edited");
       const [index, texts] = [getIndex()?.name, getTexts()];
       pushViewState({
         table,
@@ -163,6 +166,10 @@ function createFilter(name, index, value) {
  * @param {Element} results
  */
 async function listRecords(table, results) {
+  if (!(await canRead())) {
+    results.replaceChildren(createCard("Counts only", "Choose an index to count its matches."));
+    return;
+  }
   const browser = new KeyBrowser(
     table,
     async () => "All records",
@@ -198,16 +205,36 @@ async function searchIndex(table, index, texts, grouping, results) {
   const fields = index.fields.some((field) => NAME_FUNCTION.test(field))
     ? index.fields.map((field) => field.replace(NAME_FUNCTION, ""))
     : undefined;
-  const browser = new KeyBrowser(table, loadTitle, (cursor) =>
-    queryKeys(table, index.name, { where, fields, omit_context: true }, cursor),
-  );
-  const stack = createElement("div", { class: "stack" }, browser.element);
+  const stack = createElement("div", { class: "stack" });
   results.replaceChildren(stack);
-  await Promise.all([
-    browser.load(),
-    grouping &&
-      createCountChart(table, index, where, grouping).then((chart) => stack.prepend(chart)),
-  ]);
+  /** @type {Element | null} */
+  let chart = null;
+  const loadChart = async () => {
+    // An outdated chart must not stay if the count fails.
+    const loaded = await createCountChart(table, index, where, grouping).finally(() =>
+      chart?.remove(),
+    );
+    chart = loaded;
+    stack.prepend(loaded);
+  };
+  const onWritten = grouping ? loadChart : undefined;
+  const loadMatches = async () => {
+    if (!(await canRead())) {
+      stack.append(
+        createCard(await loadTitle(), "This token can count records, but not read them."),
+      );
+      return;
+    }
+    const browser = new KeyBrowser(
+      table,
+      loadTitle,
+      (cursor) => queryKeys(table, index.name, { where, fields, omit_context: true }, cursor),
+      { onWritten },
+    );
+    stack.append(browser.element);
+    await browser.load();
+  };
+  await Promise.all([loadMatches(), grouping && loadChart()]);
 }
 
 /**
