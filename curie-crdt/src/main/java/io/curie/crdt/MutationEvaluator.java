@@ -195,7 +195,6 @@ final class MutationEvaluator {
           resolveKind(path, EntryKey.COUNTER, "increment");
           delta.addIdempotentIncrement(
               path, BigInteger.valueOf(increment.amount()), increment.id());
-          assigner.keepBase(path);
         }
       }
     }

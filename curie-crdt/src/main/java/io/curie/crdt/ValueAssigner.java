@@ -402,13 +402,8 @@ final class ValueAssigner {
     }
     baseline.checkCounterRemains(path);
     delta.incrementCounter(path, value.subtract(observedValue));
-    keepBase(path);
-  }
-
-  /** Keeps the number that the read displayed, for an increment that is a difference from it. */
-  void keepBase(byte[] path) {
-    if (!delta.getRules().isBeforeVersion5() && baseline.hasRemainingCounter(path)) {
-      delta.replaceBase(path, baseline.listCounterEntries(path), baseline.getCounterValue(path));
+    if (!isVersion4) {
+      delta.replaceBase(path, baseline.listCounterEntries(path), observedValue);
     }
   }
 

@@ -196,7 +196,7 @@ final class CounterPropertyTest {
         return;
       }
       operations.add(operation);
-      if (operation.kind == Kind.INCREMENT && !(edit instanceof FieldEdit.Increment)) {
+      if (operation.kind == Kind.INCREMENT && edit instanceof FieldEdit.FormInput) {
         addBase(operation, site, read);
       }
       log.add(
@@ -205,13 +205,8 @@ final class CounterPropertyTest {
                   sites.indexOf(site), site.sequences, read.sequences, edit, listValues(site)));
     }
 
-    /** A difference also assigns the number that it read, unless that was removed since. */
+    /** A form's difference also assigns the number that it read. */
     private void addBase(Operation difference, Replica site, Replica read) {
-      if (site.record.listStoredEntries().stream()
-          .noneMatch(entry -> Counters.isBase(entry) && entry.getDot().equals(difference.dot))) {
-        assertThat(idempotentAmounts).contains(difference.amount);
-        return;
-      }
       var base = new Operation();
       base.kind = Kind.ASSIGNMENT;
       base.isBase = true;

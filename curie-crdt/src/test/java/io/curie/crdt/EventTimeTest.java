@@ -10,6 +10,7 @@ import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordContent;
 import io.curie.protocol.RecordImport;
+import io.curie.protocol.Requirement;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import java.time.Instant;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No message displaces or removes the value of one with a later event time. */
 final class EventTimeTest {
@@ -263,6 +265,30 @@ final class EventTimeTest {
     siteA.rules = null;
     assertThat(send(siteA, 7, builder().set("lab", null))).isNull();
     assertThat(siteA.read().fields().get(LAB)).isEqualTo(Value.NULL);
+  }
+
+  @Test
+  @ExpectedToFail("A map is displayed as a whole, with the time of its latest member")
+  void concurrentLaterMemberDoesNotDisplayARetractedReport() {
+    send(siteA, 3, builder().set("lab", REPORT));
+    send(siteB, 7, builder().set("lab", null));
+    send(siteA, 9, builder().set("lab.comment", "repeated"));
+    Replica.converge(siteA, siteB);
+
+    assertThat(siteA.read().fields().get(RESULT)).isNull();
+  }
+
+  @Test
+  @ExpectedToFail("The updates of a replay cannot order types by time")
+  void replayOfALargeRecordDisplaysItsRetraction() {
+    createRetractedConflict();
+    var copy = new Replica(2);
+
+    for (var edits : WriteReplay.listSteps(siteA.record)) {
+      copy.write(new Mutation.Edit(edits, false, Requirement.NONE, Protection.RESTORE), null);
+    }
+
+    assertThat(copy.readFields()).isEqualTo(siteA.readFields());
   }
 
   private void createRetractedConflict() {

@@ -38,6 +38,7 @@ final class LiveValuesModel {
   /**
    * An accepted write, with the tokens that it wrote, removed and discarded.
    *
+   * @param confirmed the increments in the number that a form has changed, which it writes again
    * @param path the edited field, or null for a delete or a creation
    */
   record Operation(
@@ -46,6 +47,7 @@ final class LiveValuesModel {
       VersionVector readSequences,
       Delta delta,
       Set<String> written,
+      Set<String> confirmed,
       Set<String> removed,
       Set<String> kept,
       @Nullable FieldPath path,
@@ -71,7 +73,9 @@ final class LiveValuesModel {
     Set<String> removed = collectTokens(replica.sequences, Operation::removed);
     Set<String> live =
         Sets.difference(collectTokens(replica.sequences, Operation::written), removed);
-    assertThat(Sets.difference(visible, live)).as("tokens that returned").isEmpty();
+    Set<String> unconfirmed =
+        Sets.difference(visible, listConfirmedTokens(replica.sequences, VersionVector.EMPTY));
+    assertThat(Sets.difference(unconfirmed, live)).as("tokens that returned").isEmpty();
     assertThat(
             Sets.difference(
                 Sets.difference(live, visible),
@@ -81,7 +85,7 @@ final class LiveValuesModel {
     List<Operation> known =
         operations.stream().filter(each -> each.isKnownTo(replica.sequences)).toList();
     for (Operation discard : known) {
-      for (String token : Sets.intersection(visible, discard.discarded)) {
+      for (String token : Sets.intersection(unconfirmed, discard.discarded)) {
         assertThat(known.stream().anyMatch(other -> mayRestore(other, discard, token)))
             .as("a concurrent discard kept %s, which returned", token)
             .isTrue();
@@ -212,6 +216,17 @@ final class LiveValuesModel {
             });
     values.removeIf(Objects::isNull);
     return values;
+  }
+
+  /** Returns what the remaining forms among {@code sequences}, except the read ones, confirm. */
+  Set<String> listConfirmedTokens(VersionVector sequences, VersionVector readSequences) {
+    Set<String> removed = collectTokens(sequences, Operation::removed);
+    return collectTokens(
+        sequences,
+        form ->
+            form.isKnownTo(readSequences) || !Collections.disjoint(form.written, removed)
+                ? Set.of()
+                : form.confirmed);
   }
 
   Set<String> collectTokens(VersionVector sequences, Function<Operation, Set<String>> getTokens) {

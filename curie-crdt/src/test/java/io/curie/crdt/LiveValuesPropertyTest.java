@@ -62,6 +62,7 @@ final class LiveValuesPropertyTest {
   private static final class Intent {
     final List<FieldEdit> edits = new ArrayList<>();
     final Set<String> written = new HashSet<>();
+    final Set<String> confirmed = new HashSet<>();
     final Set<String> mustRemove = new HashSet<>();
     final Set<String> mayRemove = new HashSet<>();
     @Nullable FieldPath discardPath;
@@ -211,7 +212,7 @@ final class LiveValuesPropertyTest {
           .isEmpty();
       assertThat(Sets.intersection(after, intent.mustRemove))
           .as("tokens that %s left", intent.edits)
-          .isEmpty();
+          .isSubsetOf(model.listConfirmedTokens(dependencies, read.sequences));
       assertThat(Sets.difference(after, before))
           .as("tokens that %s added", intent.edits)
           .isEqualTo(intent.written);
@@ -224,6 +225,7 @@ final class LiveValuesPropertyTest {
               read.sequences,
               delta,
               intent.written,
+              intent.confirmed,
               isDiscard ? Set.of() : Sets.union(vanished, intent.mustRemove),
               isDiscard && replica.record.isPresent()
                   ? listTokens(
@@ -319,6 +321,7 @@ final class LiveValuesPropertyTest {
         intent.mayRemove.addAll(listTokens(read, path.segments()));
       } else if (displayed instanceof Value.NumberValue) {
         input = Value.of(displayed.asLong() + drawIncrement(intent));
+        intent.confirmed.addAll(listTokens(displayed));
       } else if (displayed instanceof Value.ArrayValue) {
         List<Value> elements = new ArrayList<>(displayed.asList());
         intent.mustRemove.addAll(listTokens(elements.set(0, drawToken(intent))));

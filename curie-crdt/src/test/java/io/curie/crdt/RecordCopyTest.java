@@ -135,7 +135,7 @@ final class RecordCopyTest {
   }
 
   @Test
-  void equalIncrementsAndFormInputsAddUpWithACopy() {
+  void incrementsAddToEqualFormInputsAndCopies() {
     Replica[] sites = IntStream.range(0, 5).mapToObj(Replica::new).toArray(Replica[]::new);
     var one = new TypedValue(TypedValue.Type.COUNTER, Value.of(1));
     for (int index = 0; index < 2; index++) {
@@ -144,7 +144,8 @@ final class RecordCopyTest {
     }
     copyCounter(sites[4], 1);
     Replica.converge(sites);
-    assertThat(sites[0].readFields()).isEqualTo(Value.from(Map.of("count", 5)));
+    assertThat(sites[0].readFields()).isEqualTo(Value.from(Map.of("count", 3)));
+    assertThat(sites[0].read().conflicts()).isEmpty();
   }
 
   @Test
