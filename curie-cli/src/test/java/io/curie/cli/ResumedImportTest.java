@@ -56,11 +56,12 @@ final class ResumedImportTest extends TransferFixture {
     Path rejects = Path.of(file + ".rejected.csv");
     replaceInFile(rejects, "\"a\",\"extra\"", "\"a, and a longer correction\"");
     String expected = Files.readString(rejects);
-    replaceInFile(file, "\"", "");
+    replaceInFile(file, "\"no\"rth", "north,extra");
 
-    execute(command).assertFailure(2, "edited1.corrected.csv.rejected.csv");
+    execute(command).assertFailure(2, "part2.corrected.csv.rejected.csv");
 
-    assertThat(directory.resolve("edited1.corrected.csv.rejected.csv")).hasContent(expected);
+    assertThat(rejects).hasContent(expected);
+    assertThat(directory.resolve("part2.corrected.csv.rejected.csv")).content().contains("last");
   }
 
   @Test

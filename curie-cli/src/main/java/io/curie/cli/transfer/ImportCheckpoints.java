@@ -16,12 +16,11 @@ import io.curie.protocol.RecordContent;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
-import io.curie.server.PrivateFiles;
-import io.curie.storage.FileSync;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashSet;
 import java.util.List;
@@ -54,6 +53,7 @@ final class ImportCheckpoints {
    * @param options the text of the {@link ImportOptions}
    * @param attribution null in a checkpoint of release 0.3.0
    * @param rowsHash covers the header and those rows
+   * @param laterRejects the files that continue the rejected rows after each edit of them
    * @param rejectsChecksum of the first {@code rejectsSize} bytes; null in release 0.3.0
    */
   record Checkpoint(
@@ -63,6 +63,7 @@ final class ImportCheckpoints {
       String inputSha256,
       long lineNumber,
       long rowsHash,
+      @Nullable List<String> laterRejects,
       long rejectsSize,
       @Nullable Long rejectsChecksum,
       Map<Status, Long> counts,
@@ -71,9 +72,25 @@ final class ImportCheckpoints {
       return target.announcedLineNumber() > lineNumber;
     }
 
-    Checkpoint withoutRejects() {
+    Checkpoint addRejectsName(String name) {
+      List<String> names = new ArrayList<>(listLaterRejects());
+      names.add(name);
       return new Checkpoint(
-          site, options, attribution, inputSha256, lineNumber, rowsHash, 0, null, counts, target);
+          site,
+          options,
+          attribution,
+          inputSha256,
+          lineNumber,
+          rowsHash,
+          names,
+          0,
+          null,
+          counts,
+          target);
+    }
+
+    List<String> listLaterRejects() {
+      return Objects.requireNonNullElse(laterRejects, List.of());
     }
   }
 
@@ -243,6 +260,7 @@ final class ImportCheckpoints {
             inputSha256,
             finishedLineNumber,
             finishedRowsHash,
+            start.laterRejects(),
             rejects.getSize(),
             rejects.getChecksum(),
             new TreeMap<>(counts),
@@ -270,6 +288,7 @@ final class ImportCheckpoints {
           inputSha256,
           0,
           hashRows(0),
+          List.of(),
           0,
           null,
           Map.of(),
@@ -301,34 +320,31 @@ final class ImportCheckpoints {
     }
     checkTarget(saved);
     progress.printRemark("resuming after line " + saved.lineNumber());
-    return hasEditedRejects(saved) ? moveRejects(saved, progress) : saved;
+    return hasEditedRejects(saved) ? startRejectsFile(saved) : saved;
+  }
+
+  /** Returns the file to which the import appends rejected rows after {@code checkpoint}. */
+  Path getRejectsFile(Checkpoint checkpoint) {
+    List<String> names = checkpoint.listLaterRejects();
+    return names.isEmpty() ? paths.rejects() : paths.rejects().resolveSibling(names.getLast());
   }
 
   private boolean hasEditedRejects(Checkpoint saved) throws IOException {
     Long expected = saved.rejectsChecksum();
+    Path rejects = getRejectsFile(saved);
     return expected != null
-        && Files.exists(paths.rejects())
-        && AppendFile.computeChecksum(paths.rejects(), saved.rejectsSize()).getValue() != expected;
+        && Files.exists(rejects)
+        && AppendFile.computeChecksum(rejects, saved.rejectsSize()).getValue() != expected;
   }
 
   /** An edited file cannot be truncated to its checkpoint, and may have another separator. */
-  private Checkpoint moveRejects(Checkpoint saved, Progress progress) throws IOException {
-    Path rejects = paths.rejects();
-    Path copy =
-        IntStream.iterate(1, number -> number + 1)
-            .mapToObj(
-                number -> rejects.resolveSibling("edited" + number + "." + rejects.getFileName()))
-            .filter(candidate -> !Files.exists(candidate))
+  private Checkpoint startRejectsFile(Checkpoint saved) {
+    return saved.addRejectsName(
+        IntStream.iterate(2, number -> number + 1)
+            .mapToObj(number -> "part" + number + "." + paths.rejects().getFileName())
+            .filter(name -> !Files.exists(paths.rejects().resolveSibling(name)))
             .findFirst()
-            .orElseThrow();
-    FileSync.syncPath(Files.copy(rejects, copy));
-    FileSync.syncPath(PrivateFiles.getDirectory(copy));
-    Checkpoint resumed = saved.withoutRejects();
-    file.write(resumed);
-    progress.printRemark(
-        "%s was edited, so the rows that were rejected up to line %d are now in %s; import that file too"
-            .formatted(rejects, saved.lineNumber(), copy));
-    return resumed;
+            .orElseThrow());
   }
 
   private static String describeProgress(Checkpoint saved) {
@@ -366,8 +382,9 @@ final class ImportCheckpoints {
   }
 
   private void checkTarget(Checkpoint saved) throws IOException {
-    if (!hasEditedRejects(saved) && !AppendFile.canResume(paths.rejects(), saved.rejectsSize())) {
-      throw createRefusal("counts rejected rows that " + paths.rejects() + " no longer has");
+    if (!hasEditedRejects(saved)
+        && !AppendFile.canResume(getRejectsFile(saved), saved.rejectsSize())) {
+      throw createRefusal("counts rejected rows that " + getRejectsFile(saved) + " no longer has");
     }
     Target target = saved.target();
     if (!target.originId().equals(origin.getId())) {

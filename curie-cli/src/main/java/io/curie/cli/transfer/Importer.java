@@ -91,7 +91,9 @@ public final class Importer {
               client, options, attribution, paths, this::createQuietReader, progress);
       try (var rejects =
           new AppendFile(
-              paths.rejects(), checkpoints.getStart().rejectsSize(), paths.isRejectsReserved())) {
+              checkpoints.getRejectsFile(checkpoints.getStart()),
+              checkpoints.getStart().rejectsSize(),
+              paths.isRejectsReserved())) {
         var run = new Run(input, reader, rejects, checkpoints);
         if (options.isDryRun() && file != null && Files.isRegularFile(file)) {
           run.writer.setRepeatedKeys(findRepeatedKeys(file));
@@ -117,6 +119,14 @@ public final class Importer {
                 name ->
                     progress.printRemark(
                         "an option names " + name + ", but no row has that member"));
+        checkpoints.getStart().listLaterRejects().stream()
+            .map(paths.rejects()::resolveSibling)
+            .filter(Files::exists)
+            .forEach(
+                later ->
+                    progress.printRemark(
+                        "the rejected rows were edited, so further ones are in %s; import that file too"
+                            .formatted(later)));
         rejects.sync();
         checkpoints.delete();
         return run.counts;
