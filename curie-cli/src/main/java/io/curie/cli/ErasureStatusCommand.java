@@ -54,7 +54,7 @@ final class ErasureStatusCommand extends BaseCommand {
     command.printResult(table);
     if (report.needsErasureInCopy()) {
       throw new IOException(
-          "a copy of the table still holds the record or its former values; erase the key there too");
+          "a copy of the table still holds the record or its former values; erase the key there too, unless the copy's name now holds other data");
     } else if (!report.isComplete()) {
       throw new IOException("not every site has purged the record yet");
     }

@@ -112,10 +112,6 @@ final class RecordCommands {
       }
       checkRecordExists();
       super.run();
-      for (String copy : ErasureReport.listCopiesWithoutRecord(connect(), table, key)) {
-        send(ApiRequest.eraseRecord(copy, key));
-        printRemark("Erased the key in the copy " + copy + " too, which had no such record.");
-      }
       Duration timeout = waitOption.getTimeout(Duration.ofSeconds(60));
       if (timeout.isPositive()) {
         ErasureStatusCommand.printReport(

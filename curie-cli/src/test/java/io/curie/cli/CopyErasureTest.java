@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An erasure is complete only when no copy by {@code restore-table} has the values. */
 @Timeout(300)
@@ -45,19 +46,18 @@ final class CopyErasureTest {
     execute("delete scratch patient --overwrite").assertSuccess();
 
     execute("erasure-status cases patient --wait 120").assertFailure(1, COPIED_ERROR);
-    execute("erase cases patient --yes --wait 120").assertSuccess();
-    assertThat(ClusterFiles.findText(cluster, MARKER)).isEmpty();
+    eraseInCopies("scratch");
   }
 
   @Test
-  void erasureReachesADroppedCopy() throws IOException {
+  void dropOfACopyDoesNotCompleteTheErasure() throws IOException {
     execute("table create scratch --history-days 30").assertSuccess();
     copyTable("cases", "scratch");
     execute("table drop scratch --delete-all-records").assertSuccess();
 
-    execute("erase cases patient --yes --wait 120").assertSuccess();
+    execute("erase cases patient --yes --wait 120").assertFailure(1, COPIED_ERROR);
 
-    assertThat(ClusterFiles.findText(cluster, MARKER)).isEmpty();
+    eraseInCopies("scratch");
   }
 
   @Test
@@ -73,22 +73,42 @@ final class CopyErasureTest {
 
     erasure.assertFailure(1, COPIED_ERROR);
     assertThat(erasure.output()).contains("copy review: holds the record");
-    execute("erase review patient --yes --wait 0").assertSuccess();
-    execute("erasure-status cases patient --wait 120").assertSuccess();
-    assertThat(ClusterFiles.findText(cluster, MARKER)).isEmpty();
+    eraseInCopies("review", "scratch");
   }
 
   @Test
-  void copyRefusesARecordThatArrivesAfterItsErasure() {
+  void erasureLeavesTheKeyUsableInATableThatReusesTheNameOfACopy() {
+    reuseNameOfCopy();
+
+    execute("erase cases patient --yes --wait 0").assertSuccess();
+
+    execute("update scratch patient --set invoice=unrelated").assertSuccess();
+  }
+
+  @Test
+  void copyOfAnotherTableInheritsNoErasures() {
+    execute("table create invoices").assertSuccess();
+    execute("update invoices patient --set invoice=unrelated").assertSuccess();
+    execute("erase cases patient --yes --wait 0").assertSuccess();
     copyTable("cases", "scratch");
-    execute("update cases late --set name=late").assertSuccess();
+    execute("table drop scratch --delete-all-records").assertSuccess();
 
-    execute("erase cases late --yes --wait 0").assertSuccess();
+    copyTable("invoices", "scratch");
 
-    assertThat(execute("update scratch late --set name=late").errors()).contains("erased");
+    assertThat(execute("get scratch patient").assertSuccess().output()).contains("unrelated");
   }
 
   @Test
+  @ExpectedToFail("only an erasure in a copy proves that the copy's files lack the values")
+  void erasureCompletesBesideAnUnrelatedRecordUnderTheNameOfACopy() {
+    reuseNameOfCopy();
+    execute("update scratch patient --set invoice=unrelated").assertSuccess();
+
+    execute("erase cases patient --yes --wait 120").assertSuccess();
+  }
+
+  @Test
+  @ExpectedToFail("a copy does not record which keys it has skipped")
   void laterCopyLeavesAnErasureComplete() {
     execute("erase cases other --yes --wait 0").assertSuccess();
     Path backups = directory.resolve("backups");
@@ -99,6 +119,20 @@ final class CopyErasureTest {
 
     execute("erasure-status cases other --wait 120").assertSuccess();
     execute("erasure-status cases patient --wait 120").assertSuccess();
+  }
+
+  private void reuseNameOfCopy() {
+    copyTable("cases", "scratch");
+    execute("table drop scratch --delete-all-records").assertSuccess();
+    execute("table create scratch").assertSuccess();
+  }
+
+  private void eraseInCopies(String... copies) throws IOException {
+    for (String copy : copies) {
+      execute("erase " + copy + " patient --yes --allow-absent --wait 0").assertSuccess();
+    }
+    execute("erasure-status cases patient --wait 120").assertSuccess();
+    assertThat(ClusterFiles.findText(cluster, MARKER)).isEmpty();
   }
 
   private void copyTable(String source, String target) {

@@ -62,21 +62,6 @@ public record ErasureReport(Map<String, SiteState> sites) {
     return new ErasureReport(sites);
   }
 
-  /**
-   * Returns the copies of {@code table} in which {@code key} has no record and is not erased. They
-   * may keep its former values, or be about to receive it from a running {@code restore-table}.
-   */
-  public static List<String> listCopiesWithoutRecord(ApiClient site, String table, String key)
-      throws IOException {
-    List<String> copies = new ArrayList<>();
-    for (JsonNode copy : site.send(createRequest(table, key)).path("copies")) {
-      if (readCopyState(site, copy.asText(), key).equals(NOT_ERASED)) {
-        copies.add(copy.asText());
-      }
-    }
-    return copies;
-  }
-
   /** Only an erasure counts, since a delete or a drop leaves the values in histories and files. */
   private static String readCopyState(ApiClient site, String copy, String key) throws IOException {
     try {

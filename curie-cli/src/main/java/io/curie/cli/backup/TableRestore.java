@@ -6,12 +6,10 @@ import io.curie.cli.transfer.ContentWriter;
 import io.curie.cli.transfer.KeyedContent;
 import io.curie.cli.transfer.Responses;
 import io.curie.cli.transfer.WritePolicy;
-import io.curie.client.BulkWriter;
 import io.curie.client.CurieClient;
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.RecordContent;
 import io.curie.protocol.RecordData;
-import io.curie.protocol.Response;
 import io.curie.records.KeyedRecord;
 import io.curie.shard.catalog.Catalog;
 import java.io.IOException;
@@ -29,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Copies records from a backup into another table, as new writes that keep their types and
- * conflicts. Keys that are erased in the source are erased in the copy too. It is safe to repeat.
+ * conflicts. It skips the keys that are erased now, and is safe to repeat.
  */
 public final class TableRestore {
 
@@ -142,7 +140,6 @@ public final class TableRestore {
     for (int index = 0; index < batch.size(); index++) {
       RecordData copy = copies.get(index);
       if (copy != null
-          && batch.get(index).record().isPresent()
           && LargeRecordCopy.isPartOf(
               copy.decodeContent(), batch.get(index).record().toContent())) {
         copyCount++;
@@ -166,8 +163,7 @@ public final class TableRestore {
 
     long batchBytes = 0;
     for (KeyedRecord next = reader.readRecord(); next != null; next = reader.readRecord()) {
-      if (!(next.record().isPresent() || next.record().isErased())
-          || !next.key().getTable().equals(sourceTable)) {
+      if (!next.record().isPresent() || !next.key().getTable().equals(sourceTable)) {
         continue;
       }
       if (batch.size() == BATCH_RECORD_COUNT || batchBytes >= BATCH_BYTES) {
@@ -198,14 +194,10 @@ public final class TableRestore {
     List<KeyedContent> contents = new ArrayList<>();
     List<ContentWriter.Outcome> outcomes = new ArrayList<>();
     List<String> outcomeKeys = new ArrayList<>();
-    List<String> keysToErase = new ArrayList<>();
-    long skippedCount = 0;
+    long skippedCount = erasedKeys.size();
     for (KeyedRecord keyed : batch) {
       String key = keyed.key().getKey();
-      if (keyed.record().isErased() || erasedKeys.contains(key)) {
-        // An erasure is complete only once the key is erased in each copy.
-        keysToErase.add(key);
-        skippedCount += keyed.record().isErased() ? 0 : 1;
+      if (erasedKeys.contains(key)) {
         continue;
       }
       RecordContent content = keyed.record().toContent();
@@ -218,12 +210,11 @@ public final class TableRestore {
         contents.add(new KeyedContent(key, content));
       }
     }
-    eraseKeys(targetTable, keysToErase);
     outcomes.addAll(writer.write(contents, /* uncertainKeys= */ Set.of()));
     contents.forEach(content -> outcomeKeys.add(content.key()));
     boolean hasRejection =
         outcomes.stream().anyMatch(outcome -> outcome.status() == ContentWriter.Status.REJECTED);
-    // An erasure since the first check has reached the copy, which then refuses the record.
+    // A copy refuses a record that was erased in both tables since the first check.
     Set<String> lateKeys = hasRejection ? findErasedKeys(batch) : Set.of();
     long copiedCount = 0;
     long rejectedCount = 0;
@@ -238,20 +229,6 @@ public final class TableRestore {
       }
     }
     counts.accumulateAndGet(new Counts(copiedCount, skippedCount, rejectedCount), Counts::add);
-  }
-
-  private void eraseKeys(String table, List<String> keys) throws IOException {
-    if (keys.isEmpty()) {
-      return;
-    }
-    BulkWriter bulk = client.getTable(table).createBulk();
-    keys.forEach(bulk::erase);
-    for (Response result : bulk.execute().results()) {
-      if (result instanceof Response.Failure failure) {
-        throw new IOException(
-            "cannot repeat an erasure in table %s: %s".formatted(table, failure.message()));
-      }
-    }
   }
 
   private synchronized void printError(String error) {
