@@ -102,7 +102,14 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
         site,
         "backup.read",
         pin,
-        _ -> Map.of("id", getMember(pin, "id"), "known_sequences", knownSequences));
+        _ ->
+            Map.of(
+                "id",
+                getMember(pin, "id"),
+                "known_sequences",
+                knownSequences,
+                "keeps_missing_history",
+                true));
   }
 
   void releasePin(int site, Map<String, ?> lease) {

@@ -59,7 +59,8 @@ public record Manifest(
    * @param sequences the causal context of the records
    * @param digest the sum of {@link BackupPage#computeDigest} over the records, as the site had
    *     them
-   * @param feedPosition of the partition's change feed; null in a salvage and before version 4
+   * @param feedPosition of the partition's change feed; null in a salvage, if the file omits staged
+   *     history rows, and before version 4
    * @param isSparse whether a key without a row keeps the parent's record; otherwise it is empty
    * @param missingHistory the ranges whose history the site lacked; null before version 5
    */

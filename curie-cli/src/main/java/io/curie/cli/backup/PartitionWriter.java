@@ -70,6 +70,7 @@ record PartitionWriter(ApiClient site, IntFunction<Path> paths, LongConsumer row
     VersionVector knownSequences = parent == null ? VersionVector.EMPTY : parent.decodeSequences();
     ApiRequest request =
         ApiRequest.administer(AdminOperation.BACKUP_READ, arguments)
+            .withParameter("keeps_missing_history", true)
             .withParameter("known_sequences", AdminArguments.encode(knownSequences::encode));
     return writePages(node, partition, request, changes);
   }
@@ -112,6 +113,7 @@ record PartitionWriter(ApiClient site, IntFunction<Path> paths, LongConsumer row
         path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     long rowCount = 0;
     long digest = 0;
+    boolean hasHiddenRows = false;
     BackupPage page = null;
     var file = new HashingOutputStream(Hashing.sha256(), Files.newOutputStream(path));
     try (var output = new DataOutputStream(new ZstdOutputStream(file, /* level= */ 1))) {
@@ -124,6 +126,7 @@ record PartitionWriter(ApiClient site, IntFunction<Path> paths, LongConsumer row
         output.write(page.rows());
         rowCount += page.rowCount();
         digest += page.digest();
+        hasHiddenRows |= page.hasHiddenRows();
         rowCounter.accept(page.rowCount());
       } while (page.lastKey() != null);
       output.writeInt(0);
@@ -137,7 +140,8 @@ record PartitionWriter(ApiClient site, IntFunction<Path> paths, LongConsumer row
         digest,
         Files.size(path),
         file.hash().toString(),
-        changes.feedPosition(),
+        // A hidden row becomes visible without a feed entry, so the next backup must read all.
+        hasHiddenRows ? null : changes.feedPosition(),
         changes.keys() != null,
         AdminArguments.encode(writer -> writer.writeList(missingHistory, HistoryGapCodec::encode)));
   }

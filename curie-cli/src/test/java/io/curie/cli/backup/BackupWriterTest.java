@@ -9,16 +9,21 @@ import com.sun.net.httpserver.HttpServer;
 import io.curie.cli.api.ApiClient;
 import io.curie.cli.api.Json;
 import io.curie.control.api.AdminArguments;
+import io.curie.crdt.Author;
 import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.Delta;
 import io.curie.crdt.Dot;
 import io.curie.crdt.Mutation;
+import io.curie.crdt.RecordBuffer;
 import io.curie.crdt.RecordKey;
+import io.curie.crdt.RecordedWrite;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.BackupPage;
 import io.curie.partition.stream.BranchTipCodec;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.Limits;
 import io.curie.protocol.Update;
+import io.curie.records.HistoryRows;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -35,6 +40,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class BackupWriterTest {
   private final List<HttpServer> servers = new ArrayList<>();
@@ -127,6 +134,37 @@ final class BackupWriterTest {
         .withMessageContaining("cannot be restored");
 
     assertThat(root).isEmptyDirectory();
+  }
+
+  @ParameterizedTest(name = "isApplied={0}")
+  @ValueSource(booleans = {false, true})
+  void backupThatOmitsAStagedHistoryRowHasNoFeedPosition(boolean isApplied, @TempDir Path root)
+      throws IOException {
+    Mutation update = Mutation.of(Update.builder().set("status", "open").build());
+    Delta delta =
+        RecordedWrite.evaluateWrite(
+                new Mutation.Recorded(new Author("app", null, null), 1, 0, update),
+                CrdtRecord.EMPTY,
+                null,
+                new Dot(2, 1),
+                1,
+                0,
+                VersionVector.EMPTY,
+                null)
+            .getLast();
+    RecordKey rowKey =
+        HistoryRows.getRowKey(RecordKey.of("cases", "k"), RecordedWrite.fromDelta(delta).getId());
+    CrdtRecord row = RecordedWrite.convertToRow(delta, new RecordBuffer());
+    Map<String, Object> response =
+        createSiteResponse(
+            BackupPage.readVisible(
+                List.of(rowKey), _ -> row, isApplied ? row.getFrontier() : VersionVector.EMPTY));
+    response.put("end", "position");
+    var writer = new PartitionWriter(startNode(response), _ -> root.resolve("partition"), _ -> {});
+
+    Manifest.PartitionFile file = writer.writeBackup(0, 1, List.of(), /* allowsSparse= */ true);
+
+    assertThat(file.feedPosition()).isEqualTo(isApplied ? "position" : null);
   }
 
   @Test

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param digest the sum of {@link #computeDigest} over the rows' whole records
  * @param lastKey the key after which the next page starts, or null if this page is the last
  * @param missingHistory the partition's {@link HistoryView#listMissingRanges}
+ * @param hasHiddenRows whether it omits history rows that a restore has staged
  */
 @Encoded
 public record BackupPage(
@@ -39,7 +40,8 @@ public record BackupPage(
     byte[] rows,
     @Fixed long digest,
     @Nullable RecordKey lastKey,
-    List<HistoryGap> missingHistory) {
+    List<HistoryGap> missingHistory,
+    boolean hasHiddenRows) {
 
   public static final int MAX_ROW_COUNT = 1024;
 
@@ -57,7 +59,7 @@ public record BackupPage(
   }
 
   public BackupPage withMissingHistory(List<HistoryGap> ranges) {
-    return new BackupPage(sequences, rowCount, rows, digest, lastKey, ranges);
+    return new BackupPage(sequences, rowCount, rows, digest, lastKey, ranges, hasHiddenRows);
   }
 
   public static long computeDigest(RecordKey key, CrdtRecord record) {
@@ -110,12 +112,15 @@ public record BackupPage(
     long byteCount = 0;
     long digest = 0;
     RecordKey lastKey = null;
+    boolean hasHiddenRows = false;
     for (int readCount = 1; lastKey == null; readCount++) {
       KeyedRecord next = records.get();
       if (next == null) {
         break;
       }
-      CrdtRecord record = isHidden(next, sequences) ? CrdtRecord.EMPTY : next.record();
+      boolean isHidden = isHidden(next, sequences);
+      hasHiddenRows |= isHidden;
+      CrdtRecord record = isHidden ? CrdtRecord.EMPTY : next.record();
       if (includesEmpty || !record.isEmpty()) {
         rows.add(new Row(next.key(), record.diff(knownSequences)));
         digest += computeDigest(next.key(), record);
@@ -125,7 +130,8 @@ public record BackupPage(
         lastKey = next.key();
       }
     }
-    return new BackupPage(sequences, rows.size(), Row.encodeAll(rows), digest, lastKey, List.of());
+    return new BackupPage(
+        sequences, rows.size(), Row.encodeAll(rows), digest, lastKey, List.of(), hasHiddenRows);
   }
 
   /** A restore adds its history rows before their writes are applied, and may then be aborted. */

@@ -295,7 +295,8 @@ final class GatewayTest implements Backend {
   void auditsAdministrativeAndRefusedRequests() throws IOException {
     var row = new Row(RecordKey.of("cases", "case-17"), CrdtRecord.EMPTY.diff(VersionVector.EMPTY));
     var page =
-        new BackupPage(VersionVector.EMPTY, 1, Row.encodeAll(List.of(row)), 0, null, List.of());
+        new BackupPage(
+            VersionVector.EMPTY, 1, Row.encodeAll(List.of(row)), 0, null, List.of(), false);
     readBackupPage(page);
     runAdmin("erasure.status", Map.of("table", "cases", "key", "case-18"), Map.of());
     runAdmin("table.drop", Map.of("table", "contacts"), Map.of());
@@ -420,7 +421,7 @@ final class GatewayTest implements Backend {
             .toList();
     var page =
         new BackupPage(
-            VersionVector.EMPTY, 3, Row.encodeAll(rows), 0, rows.getLast().key(), List.of());
+            VersionVector.EMPTY, 3, Row.encodeAll(rows), 0, rows.getLast().key(), List.of(), false);
     readBackupPage(page);
     return readAuditLog();
   }

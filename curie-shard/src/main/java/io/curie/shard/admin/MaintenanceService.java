@@ -5,6 +5,7 @@ import io.curie.control.api.SiteDirectory;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.BackupChanges;
+import io.curie.partition.catchup.BackupPage;
 import io.curie.partition.catchup.BackupSelection;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.catchup.RestoreChunks;
@@ -13,6 +14,7 @@ import io.curie.partition.stream.BranchTipCodec;
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Limits;
 import io.curie.protocol.Response;
 import io.curie.protocol.Value;
@@ -73,6 +75,7 @@ public record MaintenanceService(
 
   private void readBackupPage(AdminArguments arguments, Consumer<Response> callback) {
     int partition = getPartition(arguments);
+    boolean keepsMissingHistory = arguments.getFlag("keeps_missing_history");
     var request =
         new ReplicaRequest.ReadBackupPage(
             partition,
@@ -88,7 +91,17 @@ public record MaintenanceService(
         partition,
         ReplicaReply.BackedUp.class,
         request,
-        reply -> callback.accept(new Response.Binary(reply.page().toBytes())),
+        reply -> {
+          BackupPage page = reply.page();
+          boolean isComplete = page.missingHistory().isEmpty() && !page.hasHiddenRows();
+          callback.accept(
+              isComplete || keepsMissingHistory
+                  ? new Response.Binary(page.toBytes())
+                  : new Response.Failure(
+                      ErrorCode.INVALID_REQUEST,
+                      "this command cannot record that the history of partition=%d is incomplete; use the command of 0.3.1 or later"
+                          .formatted(partition)));
+        },
         callback);
   }
 
