@@ -1,5 +1,8 @@
 package io.curie.cli.api;
 
+import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
+import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Comparators;
 import io.curie.protocol.AdminOperation;
@@ -74,7 +77,7 @@ public record SiteRetirement(
     }
     if (runningActors.isEmpty() && sites.containsKey(name)) {
       // The site may serve behind a cut.
-      Integer current = findRunningIncarnation(sites.get(name));
+      Integer current = findRunningIncarnation(name, sites.get(name));
       if (current != null && !retiredActors.contains(current)) {
         runningActors.add(current);
       }
@@ -118,14 +121,23 @@ public record SiteRetirement(
     return !site.send(ApiRequest.getStatus()).path("peers").isEmpty();
   }
 
-  private static @Nullable Integer findRunningIncarnation(ApiClient site) throws IOException {
+  private static @Nullable Integer findRunningIncarnation(String name, ApiClient site)
+      throws IOException {
     try {
       JsonNode status = site.send(ApiRequest.getStatus());
       JsonNode incarnation = status.path("incarnation");
       return incarnation.isTextual() && !status.path("state").asText().equals("salvaged")
           ? Integer.valueOf(incarnation.asText(), 16)
           : null;
-    } catch (ApiException | SSLHandshakeException _) {
+    } catch (ApiException e) {
+      if (e.getStatus() == HTTP_UNAUTHORIZED || e.getStatus() == HTTP_FORBIDDEN) {
+        throw new IOException(
+            "%s answers, but refuses the token; stop that site first, or use a token that it knows"
+                .formatted(name),
+            e);
+      }
+      return null;
+    } catch (SSLHandshakeException _) {
       return null;
     }
   }

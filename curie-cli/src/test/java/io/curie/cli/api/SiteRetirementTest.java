@@ -56,6 +56,36 @@ final class SiteRetirementTest {
     }
   }
 
+  @ParameterizedTest(name = "status={0}")
+  @CsvSource({"401, unauthorized", "403, forbidden"})
+  void siteThatRefusesTheTokenIsNotRetired(int refusalStatus, String code) throws IOException {
+    byte[] body =
+        "{\"actors\": [2], \"error\": {\"code\": \"%s\"}}".formatted(code).getBytes(UTF_8);
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          boolean isKnown = exchange.getRequestHeaders().getFirst("Authorization").endsWith("old");
+          exchange.sendResponseHeaders(isKnown ? 200 : refusalStatus, body.length);
+          exchange.getResponseBody().write(body);
+          exchange.close();
+        });
+    server.start();
+    try {
+      List<String> urls = List.of("http://127.0.0.1:" + server.getAddress().getPort());
+      Map<String, ApiClient> sites =
+          Map.of(
+              "east", new ApiClient(urls, "old", null, ApiClient.DEFAULT_TIMEOUT),
+              "north", new ApiClient(urls, "new", null, ApiClient.DEFAULT_TIMEOUT));
+
+      assertThatIOException()
+          .isThrownBy(() -> SiteRetirement.plan(sites, "north", _ -> {}))
+          .withMessageContaining("north answers, but refuses the token");
+    } finally {
+      server.stop(0);
+    }
+  }
+
   @Test
   void lossTimeDoesNotIncludeTheWaitForLaterSites() throws IOException {
     byte[] body =
