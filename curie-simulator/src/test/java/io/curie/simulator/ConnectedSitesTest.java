@@ -136,6 +136,27 @@ final class ConnectedSitesTest {
   }
 
   @Test
+  void catchUpThatIsKeptForALostSourceDoesNotDelayANeighbor() {
+    startSites(1, 3, 32);
+    writeInSplit(2);
+    sites.heal();
+    sites.cluster.getNetwork().cut((from, to) -> from.site() + to.site() == 3);
+    new RowObserver(sites, 0).awaitRows(KEY_COUNT / 4);
+    sites.cluster.getNodes(2).forEach(SimulatedNode::crash);
+    sites.runSeconds(40);
+    sites.isolate(0);
+    for (int index = 0; index < 20; index++) {
+      sites.update(0, "later-" + index, Update.builder().set("note", "x".repeat(2100)));
+    }
+    sites.runSeconds(5);
+
+    sites.heal();
+    sites.runSeconds(25);
+
+    assertThat(sites.scan(1)).containsKey("later-19");
+  }
+
+  @Test
   void statusNamesTheNeighborThatReceivesNoRows() {
     startSites(1, 3, 64 << 10);
     writeInSplit(2);

@@ -175,7 +175,7 @@ final class CatchUpPlanner {
     if (catchUp.isAdmitted()) {
       return new RoundStatus(catchUp.round().number(), 0, 0);
     }
-    return updateRounds(catchUp).getStatus();
+    return isSuspended(catchUp) ? RoundStatus.IDLE : updateRounds(catchUp).getStatus();
   }
 
   /** Returns the number of the round that needs a pin now, or 0 if none does. */
@@ -266,6 +266,16 @@ final class CatchUpPlanner {
             || !isBlockingOtherWork(catchUp));
   }
 
+  /** Returns whether the rows are only kept for the source's return, which no neighbor awaits. */
+  private boolean isSuspended(CatchUp catchUp) {
+    SiteLink source = findSource(catchUp);
+    return request == null
+        && source != null
+        && source.isDisconnectedFor(Duration.ofNanos(REQUEST_TIMEOUT_NANOS))
+        && !isStaged(catchUp)
+        && isPinLost(catchUp);
+  }
+
   /**
    * Returns whether a connected site's changes, a purge, a retirement or a restore waits for the
    * end of {@code catchUp}.
@@ -289,7 +299,9 @@ final class CatchUpPlanner {
     if (request != null) {
       return request.source();
     }
-    return catchUp == null || catchUp.isAdmitted() ? null : findSource(catchUp);
+    return catchUp == null || catchUp.isAdmitted() || isSuspended(catchUp)
+        ? null
+        : findSource(catchUp);
   }
 
   private @Nullable SiteLink findSource(CatchUp catchUp) {

@@ -1,5 +1,6 @@
 package io.curie.partition.leader;
 
+import io.curie.control.api.CatchUp;
 import io.curie.control.api.Epoch;
 import io.curie.multiraft.Group;
 import io.curie.multiraft.ProposalListener;
@@ -66,7 +67,7 @@ final class HistoryLeader {
       return;
     }
     // The records of a running catch-up come first.
-    if (state.getRows().getPhase() != StagedRows.Phase.TRANSFERRING) {
+    if (!isReceivingRows()) {
       for (HistoryGap gap : state.getHistory().listGaps()) {
         openPull(gap, /* isGivenUp= */ false).poll(state.getClosedActors().contains(gap.actor()));
       }
@@ -90,6 +91,15 @@ final class HistoryLeader {
             });
       }
     }
+  }
+
+  /** A catch-up stays listed for as long as its source is unreachable. */
+  private boolean isReceivingRows() {
+    CatchUp catchUp = latestEpoch.get().catchUp();
+    return state.getRows().getPhase() == StagedRows.Phase.TRANSFERRING
+        && (catchUp == null
+            || catchUp.isRestore()
+            || streams.getLink(catchUp.sourceSite()).isUsable());
   }
 
   private HistoryPull openPull(HistoryGap gap, boolean isGivenUp) {
