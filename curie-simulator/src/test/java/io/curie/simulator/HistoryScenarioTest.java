@@ -3,6 +3,9 @@ package io.curie.simulator;
 import static io.curie.simulator.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.control.api.AdminArguments;
+import io.curie.crdt.VersionVector;
+import io.curie.partition.catchup.CatchUpMessage;
 import io.curie.partition.history.HistoryMessage;
 import io.curie.protocol.Attribution;
 import io.curie.protocol.ErrorCode;
@@ -27,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class HistoryScenarioTest {
   private static final String MARKER = "q7Zr1xKw93Lm";
@@ -232,6 +236,118 @@ final class HistoryScenarioTest {
     assertThat(sites.call(1, new RevertJob(TABLE, JOB, true, null, 100, null)))
         .isInstanceOfSatisfying(
             Response.Failure.class, failure -> assertThat(failure.message()).contains("is lost"));
+  }
+
+  @Test
+  void lostHistoryDoesNotAffectALaterTable() {
+    loseHistory();
+
+    sites.call(1, new Request.PutTable("visits", false, null, 1));
+    var update =
+        new Request.UpdateRecord("visits", "k", Update.builder().set("x", 1).build(), null);
+    sites.call(1, new Attribution(null, JOB).applyTo(update));
+    sites.runSeconds(5);
+
+    for (int site = 0; site < 3; site++) {
+      assertThat(sites.call(site, new RevertJob("visits", JOB, true, null, 100, null)))
+          .isInstanceOfSatisfying(RevertPage.class, page -> assertThat(page.cursor()).isNull());
+      for (int key = 0; key < 20; key++) {
+        var page = (HistoryPage) sites.call(site, new ReadHistory("visits", "k" + key, 1, null));
+        assertThat(page.isComplete()).isTrue();
+      }
+      assertHistoryIsLost(site);
+    }
+  }
+
+  @Test
+  void lostHistoryIsNotReportedAfterItWouldHaveExpired() {
+    loseHistory();
+    setClockOffsets(Duration.ofDays(1));
+    assertThat(readHistory(1, "hot").isComplete()).isFalse();
+
+    setClockOffsets(Duration.ofDays(3));
+
+    assertThat(readHistory(1, "hot").isComplete()).isTrue();
+    assertLaterJobIsReverted();
+  }
+
+  @Test
+  @ExpectedToFail("the sites do not know the jobs of the lost entries")
+  void lostHistoryDoesNotAffectALaterJob() {
+    loseHistory();
+
+    assertLaterJobIsReverted();
+  }
+
+  private void loseHistory() {
+    loseOriginAfterCatchUp(/* hasUnsentWrite= */ false);
+    SiteOperations.retireFormerIncarnations(sites.cluster, 0);
+    sites.runSeconds(20);
+  }
+
+  private void setClockOffsets(Duration offset) {
+    for (int site = 0; site < 3; site++) {
+      sites.cluster.getNodes(site).forEach(node -> node.setClockOffset(offset));
+    }
+    sites.runSeconds(5);
+  }
+
+  private void assertLaterJobIsReverted() {
+    write(1, "k", "later", Update.builder().set("status", "wrong"));
+    assertThat(sites.call(1, new RevertJob(TABLE, "later", false, null, 100, null)))
+        .isInstanceOfSatisfying(
+            RevertPage.class,
+            page -> {
+              assertThat(page.results()).hasSize(1);
+              assertThat(page.cursor()).isNull();
+            });
+  }
+
+  @Test
+  void commandOfVersion4CannotBackUpAnIncompleteHistory() {
+    loseHistory();
+    var admin = new AdminCalls(sites.cluster);
+    Map<String, Value> pin =
+        admin.callUntil(
+            1, "backup.pin", Map.of("request_id", 1), result -> result.containsKey("id"));
+    Map<String, ?> arguments =
+        Map.of(
+            "id", AdminCalls.getMember(pin, "id"),
+            "partition", Partitioner.getPartition(TABLE, "hot", 4),
+            "known_sequences", AdminArguments.encode(VersionVector.EMPTY::encode));
+    sites.runSeconds(1);
+
+    assertThat(sites.call(1, new Request.Admin("backup.read", Value.from(arguments))))
+        .isInstanceOfSatisfying(
+            Response.Failure.class,
+            failure -> assertThat(failure.message()).contains("command of 0.3.1"));
+  }
+
+  @Test
+  void catchUpThatIsKeptForALostSourceDoesNotStopTheHistory() {
+    startSites(3);
+    Runnable passHistory = dropHistoryMessages();
+    writeDuringSplit("hot", 150);
+    sites.awaitConvergence();
+    sites.isolate(2);
+    for (int index = 0; index < 600; index++) {
+      sites.update(2, "k" + index, Update.builder().set("status", "open"));
+    }
+    sites.runSeconds(5);
+    sites.heal();
+    sites
+        .cluster
+        .getNetwork()
+        .addFault(
+            new SimulatedNetwork.LinkFault(
+                (_, _) -> true, CatchUpMessage.RowChunk.class, 1, 0, 0, 0));
+    sites.runSeconds(5);
+    sites.cluster.getNodes(2).forEach(SimulatedNode::crash);
+
+    passHistory.run();
+    sites.runSeconds(60);
+
+    assertThat(readHistory(1, "hot").entries()).hasSize(150);
   }
 
   @Test

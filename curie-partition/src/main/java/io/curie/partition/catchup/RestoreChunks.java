@@ -94,14 +94,23 @@ public final class RestoreChunks {
     }
   }
 
-  /** Returns null unless {@code chunk} is the first one of a restore, and of version 5 or later. */
+  /**
+   * Returns null unless {@code chunk} is the first one of a restore, or of a rejoin of version 5 or
+   * later. An earlier backup records no missing history, and counts as complete.
+   */
   public static @Nullable HistoryCoverage readCoverage(CatchUpMessage.RowChunk chunk) {
     if (chunk.afterKey() != null) {
       return null;
     }
     var reader = new ByteReader(chunk.rows());
     reader.readList(RecordKey::decode).forEach(_ -> reader.skip(reader.readVarInt()));
-    return reader.hasRemaining() ? HistoryCoverageCodec.decode(reader) : null;
+    if (reader.hasRemaining()) {
+      return HistoryCoverageCodec.decode(reader);
+    }
+    VersionVector sequences = chunk.pinSequences();
+    return sequences != null && chunk.end().isFullSync()
+        ? new HistoryCoverage(sequences, List.of())
+        : null;
   }
 
   private CatchUpMessage.RowChunk createChunk(boolean isEnd) {

@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record HistoryIndex(int partition) {
   /** Is later than the expiry of any row. */
-  static final int NO_DAY = Integer.MAX_VALUE;
+  public static final int NO_DAY = Integer.MAX_VALUE;
 
   /** For how long after its expiry a write keeps the reverts of its job from reporting success. */
   private static final int EXPIRED_JOB_DAYS = 366;

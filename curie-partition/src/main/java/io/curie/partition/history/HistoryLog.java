@@ -101,6 +101,11 @@ public final class HistoryLog implements HistoryView {
   }
 
   @Override
+  public List<Integer> listMissingActorsSince(int day) {
+    return missing.listActorsSince(day);
+  }
+
+  @Override
   public @Nullable HistoryGap findMissingRange(int actor) {
     return missing.findRange(actor);
   }
@@ -137,7 +142,12 @@ public final class HistoryLog implements HistoryView {
   public void addItems(List<Item> items, @Nullable HistoryGap filledGap) {
     items.forEach(item -> addUnlessErased(item.key(), Delta.fromBytes(item.delta())));
     if (filledGap != null) {
-      endPull(filledGap, /* remaining= */ null, /* isFinal= */ true, /* drainedActor= */ null);
+      endPull(
+          filledGap,
+          /* remaining= */ null,
+          /* isFinal= */ true,
+          /* drainedActor= */ null,
+          HistoryIndex.NO_DAY);
     }
   }
 
@@ -147,12 +157,14 @@ public final class HistoryLog implements HistoryView {
    * @param remaining what the source lacks too, or null
    * @param isFinal whether the gap ends
    * @param drainedActor the source, if it has no gap and so restores no further row; or null
+   * @param day the leader's date
    */
   public void endPull(
       HistoryGap filledGap,
       @Nullable HistoryGap remaining,
       boolean isFinal,
-      @Nullable Integer drainedActor) {
+      @Nullable Integer drainedActor,
+      int day) {
     missing.narrowRange(filledGap, remaining);
     if (drainedActor != null) {
       missing.markDrained(filledGap, drainedActor);
@@ -167,6 +179,9 @@ public final class HistoryLog implements HistoryView {
                       actor,
                       Math.max(gap.afterSequence(), filledGap.lastSequence()),
                       gap.lastSequence()));
+      if (!gapsByActor.containsKey(filledGap.actor())) {
+        missing.recordLoss(filledGap.actor(), day);
+      }
     }
   }
 

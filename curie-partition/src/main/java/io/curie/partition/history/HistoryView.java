@@ -14,6 +14,9 @@ public interface HistoryView {
    */
   List<HistoryGap> listMissingRanges();
 
+  /** Returns the actors whose missing ranges may have writes of {@code day} or later. */
+  List<Integer> listMissingActorsSince(int day);
+
   @Nullable HistoryGap findMissingRange(int actor);
 
   /** Returns whether {@code sourceActor} has no more of the missing history of {@code actor}. */

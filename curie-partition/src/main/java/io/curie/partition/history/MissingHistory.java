@@ -12,9 +12,15 @@ import org.jspecify.annotations.Nullable;
  * gap, such a range omits what a restore has brought, and outlasts the retirement of its actor.
  */
 final class MissingHistory {
-  /** The incarnations {@code drainedActors} have sent all that they will ever have of the range. */
+  /**
+   * One actor's range.
+   *
+   * @param drainedActors the incarnations that have sent all that they will ever have of the range
+   * @param lossDay the day on which its gap ended, which none of its writes follows; or {@link
+   *     HistoryIndex#NO_DAY} before that
+   */
   @Encoded
-  record Entry(HistoryGap range, List<Integer> drainedActors) {}
+  record Entry(HistoryGap range, List<Integer> drainedActors, int lossDay) {}
 
   private final Map<Integer, Entry> entriesByActor = new TreeMap<>();
 
@@ -32,6 +38,20 @@ final class MissingHistory {
         : entriesByActor.values().stream().map(Entry::range).toList();
   }
 
+  /** Returns the actors whose missing writes may be of {@code firstDay} or later. */
+  List<Integer> listActorsSince(int firstDay) {
+    return entriesByActor.values().stream()
+        .filter(entry -> entry.lossDay() >= firstDay)
+        .map(entry -> entry.range().actor())
+        .toList();
+  }
+
+  /** Notes that the gap of {@code actor} has ended on {@code day}. */
+  void recordLoss(int actor, int day) {
+    entriesByActor.computeIfPresent(
+        actor, (_, entry) -> new Entry(entry.range(), entry.drainedActors(), day));
+  }
+
   @Nullable HistoryGap findRange(int actor) {
     Entry entry = entriesByActor.get(actor);
     return entry == null ? null : entry.range();
@@ -45,7 +65,7 @@ final class MissingHistory {
   void addRange(@Nullable HistoryGap added) {
     HistoryGap range = added == null ? null : HistoryGap.span(added, findRange(added.actor()));
     if (range != null) {
-      entriesByActor.put(range.actor(), new Entry(range, List.of()));
+      entriesByActor.put(range.actor(), new Entry(range, List.of(), HistoryIndex.NO_DAY));
     }
   }
 
@@ -63,7 +83,7 @@ final class MissingHistory {
             range.intersect(new HistoryGap(actor, pulled.lastSequence(), Long.MAX_VALUE)));
     HistoryGap narrowed = HistoryGap.span(outside, range.intersect(remaining));
     if (narrowed != null) {
-      entriesByActor.put(actor, new Entry(narrowed, entry.drainedActors()));
+      entriesByActor.put(actor, new Entry(narrowed, entry.drainedActors(), entry.lossDay()));
     }
   }
 
@@ -72,7 +92,7 @@ final class MissingHistory {
     if (entry != null && entry.range().equals(entry.range().intersect(pulled))) {
       List<Integer> actors =
           Stream.concat(entry.drainedActors().stream(), Stream.of(sourceActor)).distinct().toList();
-      entriesByActor.put(pulled.actor(), new Entry(entry.range(), actors));
+      entriesByActor.put(pulled.actor(), new Entry(entry.range(), actors, entry.lossDay()));
     }
   }
 }

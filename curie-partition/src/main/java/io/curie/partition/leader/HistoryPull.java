@@ -3,6 +3,7 @@ package io.curie.partition.leader;
 import io.curie.crdt.Actor;
 import io.curie.partition.catchup.HistoryWindows;
 import io.curie.partition.history.HistoryGap;
+import io.curie.partition.history.HistoryIndex;
 import io.curie.partition.history.HistoryIndex.Position;
 import io.curie.partition.history.HistoryMessage;
 import io.curie.partition.state.Command;
@@ -187,7 +188,8 @@ final class HistoryPull {
     }
     if (isFinalUnion) {
       nextPollNanos = Long.MAX_VALUE;
-      proposer.propose(new Command.EndHistoryPull(gap, gap, /* isFinal= */ true, null), () -> {});
+      proposer.propose(
+          new Command.EndHistoryPull(gap, gap, /* isFinal= */ true, null, getDay()), () -> {});
     }
     return isFinalUnion;
   }
@@ -274,7 +276,11 @@ final class HistoryPull {
         };
     var end =
         new Command.EndHistoryPull(
-            gap, remaining, /* isFinal= */ partialActor == null, isGivenUp ? partialActor : null);
+            gap,
+            remaining,
+            /* isFinal= */ partialActor == null,
+            isGivenUp ? partialActor : null,
+            getDay());
     // The end would overtake the items, whose background commands wait for credit.
     proposeItems(
         reply.items(), reply.next() == null ? () -> proposer.propose(end, onApplied) : onApplied);
@@ -290,6 +296,10 @@ final class HistoryPull {
           new Command.AddHistory(items.subList(start, end), null),
           end == items.size() ? onApplied : () -> {});
     }
+  }
+
+  private int getDay() {
+    return HistoryIndex.getDay(environment.siteClock().getWallMillis());
   }
 
   private long getNowNanos() {

@@ -4,6 +4,7 @@ import io.curie.control.api.EpochCodec;
 import io.curie.control.migration.Version3Epoch;
 import io.curie.partition.history.HistoryGap;
 import io.curie.partition.history.HistoryGapCodec;
+import io.curie.partition.history.HistoryIndex;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.storage.Store;
@@ -54,7 +55,7 @@ public final class PartitionMigration {
     target.writeList(gaps, HistoryGapCodec::encode).writeVarInt(gaps.size());
     for (HistoryGap gap : gaps) {
       HistoryGapCodec.encode(gap, target);
-      target.writeVarInt(0);
+      target.writeVarInt(0).writeVarInt(HistoryIndex.NO_DAY);
     }
     target.writeBoolean(false);
   }

@@ -231,10 +231,11 @@ public sealed interface Command {
       HistoryGap gap,
       @Nullable HistoryGap remaining,
       boolean isFinal,
-      @Nullable Integer drainedActor)
+      @Nullable Integer drainedActor,
+      int day)
       implements Command {
     void applyTo(HistoryLog history) {
-      history.endPull(gap, remaining, isFinal, drainedActor);
+      history.endPull(gap, remaining, isFinal, drainedActor, day);
     }
   }
 

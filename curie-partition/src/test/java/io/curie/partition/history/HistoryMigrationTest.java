@@ -24,6 +24,9 @@ final class HistoryMigrationTest {
     assertThat(HistoryLogSavedCodec.decode(new ByteReader(converted.toByteArray())))
         .isEqualTo(
             new HistoryLog.Saved(
-                7, List.of(gap), List.of(new MissingHistory.Entry(gap, List.of())), null));
+                7,
+                List.of(gap),
+                List.of(new MissingHistory.Entry(gap, List.of(), HistoryIndex.NO_DAY)),
+                null));
   }
 }

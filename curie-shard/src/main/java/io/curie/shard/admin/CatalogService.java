@@ -93,7 +93,13 @@ public final class CatalogService {
               callback)
           .start(catalog);
     } else {
-      declareTable(table, isDefault, optionChanges, callback);
+      List<CatalogChange> changes = new ArrayList<>(optionChanges);
+      List<Integer> retiredActors = publisher.directory().getLayout().endedActors().retired();
+      if (existing == null && !retiredActors.isEmpty()) {
+        String key = Catalog.getFormerActorsKey(table.name());
+        changes.add(CatalogChange.putIf(Requirement.ABSENT, key, Value.from(retiredActors)));
+      }
+      declareTable(table, isDefault, changes, callback);
     }
   }
 

@@ -33,6 +33,7 @@ import org.slf4j.LoggerFactory;
  * types/TABLE       [[field, ...], [type, ...]]
  * history/TABLE     [days]
  * generation/TABLE/N []
+ * former/TABLE      [actor, ...]
  * copy/TABLE/SOURCE []
  * drop/TABLE        [], or {@link #RECREATED}
  * index/TABLE/NAME  [field, ...]
@@ -45,15 +46,17 @@ public final class Catalog {
    * A table's definition.
    *
    * @param generation counts the dropped tables of this name, whose history it does not inherit
+   * @param formerActors the incarnations that had been retired when the name was first declared
    */
   public record Table(
       String name,
       boolean requiresContext,
       Map<FieldPath, FieldType> fieldTypes,
       int historyDays,
-      int generation) {
+      int generation,
+      List<Integer> formerActors) {
     public Table(String name, boolean requiresContext) {
-      this(name, requiresContext, Map.of(), 0, 0);
+      this(name, requiresContext, Map.of(), 0, 0, List.of());
     }
 
     public CurieException createHistoryError() {
@@ -84,6 +87,7 @@ public final class Catalog {
   private final List<IndexDefinition> indexes = new ArrayList<>();
   private final Map<String, Integer> historyDaysByTable = new HashMap<>();
   private final Map<String, Integer> generationsByTable = new HashMap<>();
+  private final Map<String, List<Integer>> formerActorsByTable = new HashMap<>();
   private final SetMultimap<String, String> sourcesByCopy = TreeMultimap.create();
   private final List<String> droppedTables = new ArrayList<>();
   private final ServingIndexes servingIndexes = new ServingIndexes();
@@ -126,7 +130,10 @@ public final class Catalog {
   private void addDefinition(String recordKey, List<Value> items) {
     String[] key = recordKey.split("/", -1);
     switch (key[0]) {
-      // In key order, a table follows its generation and history, and precedes its types.
+      // In key order, a table follows its other records, except for its types.
+      case "former" ->
+          formerActorsByTable.put(
+              key[1], items.stream().map(item -> Math.toIntExact(item.asLong())).toList());
       case "generation" -> generationsByTable.merge(key[1], Integer.valueOf(key[2]), Math::max);
       case "history" -> historyDaysByTable.put(key[1], Math.toIntExact(items.getFirst().asLong()));
       case "table" ->
@@ -137,7 +144,8 @@ public final class Catalog {
                   items.getFirst().asBoolean(),
                   Map.of(),
                   historyDaysByTable.getOrDefault(key[1], 0),
-                  getGeneration(key[1])));
+                  getGeneration(key[1]),
+                  formerActorsByTable.getOrDefault(key[1], List.of())));
       case "types" ->
           tables.computeIfPresent(
               key[1],
@@ -147,7 +155,8 @@ public final class Catalog {
                       table.requiresContext(),
                       parseTypes(items),
                       table.historyDays(),
-                      table.generation()));
+                      table.generation(),
+                      table.formerActors()));
       case "drop" -> {
         if (items.isEmpty()) {
           droppedTables.add(key[1]);
@@ -283,6 +292,10 @@ public final class Catalog {
 
   public static String getGenerationKey(String table, int generation) {
     return "generation/" + table + "/" + generation;
+  }
+
+  public static String getFormerActorsKey(String table) {
+    return "former/" + table;
   }
 
   public static String getCopyKey(String table, String source) {

@@ -19,6 +19,11 @@ import java.util.function.Consumer;
 
 /** The gateway side of a read of a record's history. */
 public record HistoryService(SiteClient siteClient, EpochService epochs, Tokens tokens) {
+  static ReplicaRequest.HistoryScope createScope(Catalog.Table table) {
+    return new ReplicaRequest.HistoryScope(
+        table.generation(), table.historyDays(), table.formerActors());
+  }
+
   public void readHistory(Catalog.Table table, ReadHistory request, Consumer<Response> callback) {
     ReplicaRequest.PartitionKey key = siteClient.getPartitionKey(request.table(), request.key());
     // A cursor holds what the token's limits have proved so far, so no other token may use it.
@@ -37,7 +42,7 @@ public record HistoryService(SiteClient siteClient, EpochService epochs, Tokens 
         siteClient.forClient(callback),
         key.partition(),
         ReplicaReply.History.class,
-        new ReplicaRequest.ReadHistoryRows(key, table.generation(), after, request.limit()),
+        new ReplicaRequest.ReadHistoryRows(key, createScope(table), after, request.limit()),
         page -> {
           byte[] cursor = null;
           if (page.next() != null) {

@@ -117,7 +117,7 @@ public final class JobRevert {
         new ReplicaRequest.PlanReverts(
             partition,
             request.table(),
-            guard.getTable().generation(),
+            HistoryService.createScope(guard.getTable()),
             request.job(),
             lastKey,
             /* isOnlyKey= */ false,
@@ -209,7 +209,7 @@ public final class JobRevert {
         new ReplicaRequest.PlanReverts(
             key.partition(),
             request.table(),
-            guard.getTable().generation(),
+            HistoryService.createScope(guard.getTable()),
             request.job(),
             key.key(),
             /* isOnlyKey= */ true,

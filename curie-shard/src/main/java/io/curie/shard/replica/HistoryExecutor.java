@@ -125,7 +125,12 @@ public record HistoryExecutor(
         }
       }
       return new Rows(
-          record, replica.getSequences(), listIncompleteSites(replica), values, sizeBytes, hasMore);
+          record,
+          replica.getSequences(),
+          listIncompleteSites(replica, request.scope()),
+          values,
+          sizeBytes,
+          hasMore);
     }
 
     private ReplicaReply renderRows(Rows rows, long nowMillis) {
@@ -141,7 +146,7 @@ public record HistoryExecutor(
         RecordedWrite write = RecordedWrite.fromRow(row);
         lastId = write.getId();
         HistoryEntry entry =
-            isApplied(row, rows.sequences()) && write.generation() >= request.generation()
+            isApplied(row, rows.sequences()) && write.generation() >= request.scope().generation()
                 ? access.render(write, siteNames)
                 : null;
         if (entry != null && write.getExpiryMillis() > nowMillis) {
@@ -161,19 +166,25 @@ public record HistoryExecutor(
     return RecordedWrite.getDot(row).isCoveredBy(sequences);
   }
 
-  /** Returns the sites whose history may still arrive, or is lost. */
-  private List<String> listIncompleteSites(Partition replica) {
+  /** Returns the sites whose history may still arrive, or is lost and would not have expired. */
+  private List<String> listIncompleteSites(Partition replica, ReplicaRequest.HistoryScope scope) {
     HistoryView history = replica.getHistory();
+    int today = HistoryIndex.getDay(environment.siteClock().getWallMillis());
+    // A table whose history is turned off keeps its entries for a time that is no longer known.
+    int firstDay = scope.retentionDays() == 0 ? 0 : today - scope.retentionDays();
     return listSites(
-        Stream.concat(history.listGaps().stream(), history.listMissingRanges().stream()));
+        Stream.concat(
+            history.listGaps().stream().map(HistoryGap::actor),
+            history.listMissingActorsSince(firstDay).stream()
+                .filter(actor -> !scope.formerActors().contains(actor))));
   }
 
   private List<String> listPendingSites(Partition replica) {
-    return listSites(replica.getHistory().listGaps().stream());
+    return listSites(replica.getHistory().listGaps().stream().map(HistoryGap::actor));
   }
 
-  private List<String> listSites(Stream<HistoryGap> gaps) {
-    return gaps.map(gap -> Actor.getSiteName(siteNames, gap.actor())).distinct().toList();
+  private List<String> listSites(Stream<Integer> actors) {
+    return actors.map(actor -> Actor.getSiteName(siteNames, actor)).distinct().toList();
   }
 
   public void planReverts(ReplicaRequest.PlanReverts request, ReplicaCall call) {
@@ -206,7 +217,7 @@ public record HistoryExecutor(
     }
     VersionVector sequences = replica.getSequences();
     long nowMillis = environment.siteClock().getWallMillis();
-    List<String> lostSites = listIncompleteSites(replica);
+    List<String> lostSites = listIncompleteSites(replica, request.scope());
     StoreSnapshot snapshot = store.openSnapshot();
     call.addCleanup(snapshot::close);
     int maxEntryCount =
@@ -246,7 +257,8 @@ public record HistoryExecutor(
           var stored = StoredWrite.fromRow(row);
           sizeBytes += row.getSizeBytes();
           lastId = stored.write().getId();
-          if (isApplied(row, sequences) && stored.write().generation() >= request.generation()) {
+          if (isApplied(row, sequences)
+              && stored.write().generation() >= request.scope().generation()) {
             history.add(stored);
           }
         }

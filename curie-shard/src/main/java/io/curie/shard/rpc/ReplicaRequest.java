@@ -329,10 +329,20 @@ public sealed interface ReplicaRequest {
   @Encoded
   record HistoryPosition(String lastId, List<List<HistoryAccess.Anchor>> anchors) {}
 
+  /**
+   * Which entries belong to a table's history.
+   *
+   * @param retentionDays the table's {@code history_days}
+   * @param formerActors the incarnations that had ended before the table was created
+   */
+  @Encoded
+  record HistoryScope(
+      int generation, int retentionDays, List<@Encoded.Signed Integer> formerActors) {}
+
   /** Reads up to {@code limit} writes of a record's history; {@link ReplicaReply.History}. */
   @Tag(120)
   record ReadHistoryRows(
-      PartitionKey key, int generation, @Nullable HistoryPosition after, int limit)
+      PartitionKey key, HistoryScope scope, @Nullable HistoryPosition after, int limit)
       implements ReplicaRequest {}
 
   /**
@@ -344,7 +354,7 @@ public sealed interface ReplicaRequest {
   record PlanReverts(
       int partition,
       String table,
-      int generation,
+      HistoryScope scope,
       String job,
       @Nullable RecordKey key,
       boolean isOnlyKey,
