@@ -61,6 +61,9 @@ public interface Group<R> {
   /** Returns whether this disk has space and, on a leader, also the disks of a majority. */
   boolean hasDiskSpace();
 
+  /** See {@link GroupHost#markDamaged}. */
+  boolean isDamaged();
+
   /**
    * Returns whether this replica was elected, but a full disk keeps it from committing anything.
    */

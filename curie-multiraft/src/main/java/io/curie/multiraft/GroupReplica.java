@@ -366,6 +366,11 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   }
 
   @Override
+  public boolean isDamaged() {
+    return peers.isDamaged(environment.address().node());
+  }
+
+  @Override
   public boolean isBlockedByFullDisk() {
     Leader leader = raft.getLeader();
     return leader != null && leader.isBlockedByFullDisk();

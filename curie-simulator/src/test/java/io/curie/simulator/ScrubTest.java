@@ -7,6 +7,7 @@ import io.curie.protocol.RecordBody;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.runtime.Tuning;
+import io.curie.shard.Shard;
 import io.curie.storage.Store;
 import io.curie.storage.StoreCursor;
 import io.curie.storage.StoreTable;
@@ -17,6 +18,7 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damages stores in ways that no checksum detects, and lets the background scrub repair them. */
@@ -124,6 +126,22 @@ final class ScrubTest {
     sites.delete(0, "probe");
     operator.getNode(2).start();
     assertRepaired();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"RECORDS", "POSTING_BLOCKS"})
+  void damagedShardIsNotRead(StoreTable table) {
+    operator.getNode(1).runOnShard(Shard::markDamaged);
+    sites.runSeconds(1);
+
+    if (table == StoreTable.RECORDS) {
+      deleteRow(1, table, 300);
+    } else {
+      getStore(1).put(table, listKeys(1, table).getLast(), new byte[0]);
+    }
+    sites.runSeconds(4 * PERIOD_SECONDS);
+
+    assertMismatchCounts(0, 0);
   }
 
   private void assertRepaired() {

@@ -79,7 +79,8 @@ public final class ReplicaScrub {
   }
 
   public void applyStep(Command.Scrub command) {
-    if (isDiscarded) {
+    // The range may have the bad block, and each start replays this step.
+    if (isDiscarded || group.isDamaged()) {
       return;
     }
     RangeDigest range = RangeDigest.compute(store, group.getId(), command.after(), STEP_BYTES);
@@ -141,6 +142,7 @@ public final class ReplicaScrub {
     int localNode = environment.address().node();
     List<Integer> voters = group.getLatestMembership().voters();
     return group.hasDiskSpace()
+        && !group.isDamaged()
         && voters.size() >= MIN_VOTER_COUNT
         && group.getMembership().equals(group.getLatestMembership())
         && voters.stream().allMatch(node -> node == localNode || group.isCaughtUp(node));

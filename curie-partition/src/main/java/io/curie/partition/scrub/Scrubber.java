@@ -123,6 +123,9 @@ public final class Scrubber {
 
   /** Returns the number of indexes whose check is due. */
   private int runIndexStep() {
+    if (groups.isDamaged()) {
+      return 0;
+    }
     if (pendingIndexes.isEmpty() && indexSchedule.isDue()) {
       pendingIndexes.addAll(indexes.getDefinitions());
       indexSchedule.finishPass();
