@@ -1,11 +1,14 @@
 package io.curie.shard;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimap;
 import io.curie.control.api.SiteLayout;
+import io.curie.multiraft.Group;
 import io.curie.multiraft.GroupHost;
 import io.curie.raft.LogPrefix;
 import io.curie.raft.Membership;
+import io.curie.raft.Raft;
 import io.curie.runtime.Address;
 import io.curie.runtime.ClusterConfig;
 import io.curie.runtime.Message;
@@ -22,6 +25,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a shard with damaged files whether each of its groups has a majority without it. A shard
@@ -59,8 +63,25 @@ public final class RefillCheck {
         layout.version(),
         peerEndpoints,
         requiredGroups,
-        groups.listCompleteReplicas(),
+        Maps.filterKeys(
+            groups.listCompleteReplicas(),
+            group -> !query.isRunning() || canCommitWithout(groups.getGroup(group), sender.node())),
         groups.listLogEnds());
+  }
+
+  /**
+   * Returns whether the group of {@code replica} can go on committing without {@code absentNode}.
+   * Only its leader knows who keeps up, so any other replica only requires that there is one.
+   */
+  static boolean canCommitWithout(@Nullable Group<?> replica, int absentNode) {
+    if (replica == null || !replica.isLeader()) {
+      return replica != null && replica.getLeaderNode() != Raft.NO_NODE;
+    }
+    Membership membership = replica.getLatestMembership();
+    return membership.voters().stream()
+            .filter(node -> node != absentNode && replica.isCaughtUp(node))
+            .count()
+        >= membership.getQuorumSize();
   }
 
   /**

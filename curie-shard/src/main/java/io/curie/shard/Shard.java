@@ -189,7 +189,10 @@ public final class Shard {
     long nowNanos = host.clock().getMonotonicNanos();
     refillCheck.sendQueries(
         getNodeIds(address.site()), new RefillMessage.Query(nowNanos, /* isRunning= */ true));
-    return refillCheck.canRefill(nowNanos);
+    return refillCheck.canRefill(nowNanos)
+        && groups.listCompleteReplicas().keySet().stream()
+            .allMatch(
+                group -> RefillCheck.canCommitWithout(groups.getGroup(group), address.node()));
   }
 
   private void answerRefillQuery(Address sender, RefillMessage.Query query) {

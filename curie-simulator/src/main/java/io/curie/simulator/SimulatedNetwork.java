@@ -5,6 +5,7 @@ import io.curie.runtime.Address;
 import io.curie.runtime.Message;
 import io.curie.shard.LocalMessage;
 import io.curie.shard.MessageCodec;
+import io.curie.shard.RefillMessage;
 import io.curie.shard.RelayMessage;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -121,6 +122,7 @@ final class SimulatedNetwork {
     return source.site() != destination.site()
             || message instanceof LocalMessage
             || message instanceof RelayMessage
+            || message instanceof RefillMessage
         ? message
         : new LocalMessage(actors.getOrDefault(source, LocalMessage.NO_ACTOR), message);
   }
