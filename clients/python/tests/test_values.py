@@ -83,9 +83,26 @@ def test_set_in_the_form_of_an_update_creates_a_set(cases):
 
 
 def test_encoding_of_a_set_does_not_depend_on_its_iteration_order():
-    elements = ["fever", 2, decimal.Decimal("1.5"), "cough"]
-    first, second = (dict.fromkeys(each).keys() for each in (elements, elements[::-1]))
-    assert encode_json({"a": first}) == encode_json({"a": second})
+    elements = [8, 16, "fever", decimal.Decimal("1.5"), "cough"]
+    for create_set in (set, frozenset):
+        for each in (elements, elements[::-1]):
+            encoded = encode_json({"a": create_set(each)})
+            assert encoded == b'{"a":["cough","fever",1.5,16,8]}'
+
+
+def test_keys_of_a_dict_keep_their_order(cases):
+    visits = {"triage": 1, "admission": 2}.keys()
+    cases.update("k", Update(set={"a": visits}))
+    cases.update("k", Update(form={"b": visits}, context=cases.get("k").context))
+    assert cases.get("k").fields == dict.fromkeys("ab", ["triage", "admission"])
+
+
+def test_nested_set_in_a_form_edits_the_stored_set(cases):
+    cases.update("k", Update(add={"lab.tags": ["x"]}))
+    record = cases.get("k")
+    cases.update("k", Update(add={"lab.tags": ["z"]}))
+    record.update(Update(form={"lab": {"tags": {"x", "y"}}}))
+    assert cases.get("k").fields == {"lab": {"tags": ["x", "y", "z"]}}
 
 
 @pytest.mark.parametrize(

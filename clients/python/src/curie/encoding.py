@@ -41,11 +41,11 @@ def _convert_value(value: Any) -> object:
         return value
     if isinstance(value, (dict, Mapping)):
         return {name: _convert_value(member) for name, member in value.items()}
-    if isinstance(value, (list, tuple)):
-        return [_convert_value(element) for element in value]
-    if isinstance(value, Set):
+    if isinstance(value, (set, frozenset)):
         # A retry must have the same body, but each process iterates in its own order.
         return sorted(map(_convert_value, value), key=_format_json)
+    if isinstance(value, (list, tuple, Set)):
+        return [_convert_value(element) for element in value]
     if isinstance(value, decimal.Decimal) and value.is_finite():
         return f"{_NUMBER_MARK}{value}"
     # The missing time of pandas is a date that differs from itself.

@@ -61,7 +61,9 @@ class Record:
             # A name from `fields` is not escaped, and can have a literal dot.
             path = escape_name(name) if name in self.fields else name
             form[path] = _restore_numbers(value, read_values.get(path))
-        return self.update(Update(form=form), idempotency_key=idempotency_key)
+        types = {path: "set" for path, value in form.items() if isinstance(value, Set)}
+        update = Update(form=form, types=types or None)
+        return self.update(update, idempotency_key=idempotency_key)
 
     def resolve_conflict(self, name: str, kept: Candidate) -> str:
         """Discards the other values in `conflicts[name]`."""

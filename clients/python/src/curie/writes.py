@@ -1,12 +1,12 @@
 """Writes, and the call that sends several as one bulk."""
 
-from collections.abc import Collection, Mapping, Sequence, Set
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 from datetime import datetime
 from typing import Any, Literal
 
 from .dispatcher import Call
-from .encoding import Json, flatten_value
+from .encoding import Json
 from .errors import TRANSIENT_CODES, CurieError, combine_with_unknown_attempt
 
 Requirement = Literal["exists", "absent", "unchanged"]
@@ -53,10 +53,9 @@ def encode_write(write: Update | Delete) -> Json:
     if isinstance(write, Delete):
         return {"delete": True, **members}
     set_types = {
-        path: "set"
+        name: "set"
         for name, value in (write.form or {}).items()
-        for path, leaf in flatten_value(name, value)
-        if isinstance(leaf, Set)
+        if isinstance(value, (set, frozenset))
     }
     if set_types:
         members["types"] = {**set_types, **(write.types or {})}
