@@ -6,12 +6,13 @@ import decimal
 import json
 import pickle
 import random
+import statistics
 
 import numpy
 import pytest
 
 from curie import Update, to_data_frame
-from curie.encoding import encode_json
+from curie.encoding import encode_json, parse_fraction
 
 NUMBERS = (
     "0 -0.0 38.50 1e3 1E-400 1e400 0.1 0.10000000000000001 9007199254740993 "
@@ -72,6 +73,44 @@ def test_edited_list_keeps_its_other_numbers(cluster, cases):
     with cluster.connect(0, parse_float=decimal.Decimal) as client:
         fields = client.get_table(cases.name).get("k").fields
     assert fields == {"doses": [1.5, third], "dose": 2.5}
+
+
+def test_edited_array_of_objects_keeps_its_other_numbers(cluster, cases):
+    third = decimal.Decimal(10) / 3
+    cases.update("k", Update(set={"labs": [{"value": third}, {"value": 1}]}))
+    record = cases.get("k")
+    record.save_form({"labs": [{"value": 2}, {"value": float(third), "unit": "g"}]})
+    with cluster.connect(0, parse_float=decimal.Decimal) as client:
+        labs = client.get_table(cases.name).get("k").fields["labs"]
+    assert labs == [{"value": 2}, {"value": third, "unit": "g"}]
+
+
+@pytest.mark.parametrize(
+    "parse_input",
+    [
+        decimal.Decimal,
+        pytest.param(
+            float,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="a site takes the nearest float of the read number for an edit",
+            ),
+        ),
+    ],
+)
+def test_web_form_keeps_an_unedited_number(cases, parse_input):
+    cases.update("k", Update(set={"dose": decimal.Decimal(1) / 3}))
+    record = cases.get("k")
+    form = {"dose": parse_input(f"{record.fields['dose']}")}
+    cases.get("k").save_form({"dose": 5})
+    cases.update("k", Update(form=form, context=record.context))
+    assert cases.get("k").fields == {"dose": 5}
+
+
+def test_mean_of_rounded_numbers_can_be_written():
+    mean = statistics.mean([parse_fraction("0.10000000000000001")])
+    assert (repr(mean), encode_json({"a": mean})) == ("0.1", b'{"a":0.1}')
 
 
 def test_set_in_the_form_of_an_update_creates_a_set(cases):

@@ -18,9 +18,13 @@ _MARKED_NUMBER = re.compile(f'"{_NUMBER_MARK}([^"]*)"')
 
 
 class ExactFloat(float):
-    """The nearest float to a stored number. It is written back as `text`."""
+    """The nearest float to a stored number. It prints and is written as `text`."""
 
-    text: str
+    # It is empty if a library has converted its result to this type, as `mean` does.
+    text = ""
+
+    def __repr__(self) -> str:
+        return self.text or super().__repr__()
 
 
 def parse_fraction(text: str) -> float:
@@ -35,7 +39,7 @@ def parse_fraction(text: str) -> float:
 
 def _convert_value(value: Any) -> object:
     """The `default` hook of the json module is not called for a subclass of float."""
-    if isinstance(value, ExactFloat):
+    if isinstance(value, ExactFloat) and value.text:
         return _NUMBER_MARK + value.text
     if value is None or isinstance(value, (str, int, float)):
         return value

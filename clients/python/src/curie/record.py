@@ -11,6 +11,9 @@ from .writes import Update
 if TYPE_CHECKING:
     from .table import Table
 
+# The member names that lead to a number in an array, without indexes, and its float.
+_NumberKey = tuple[tuple[str, ...], float]
+
 
 @dataclass(frozen=True)
 class Candidate:
@@ -93,22 +96,48 @@ def _restore_numbers(value: Any, read_value: Any) -> Any:
             for name, member in value.items()
         }
     if isinstance(value, (list, tuple, Set)) and isinstance(read_value, list):
-        exact: dict[float, float] = {
-            each: each for each in read_value if isinstance(each, ExactFloat)
-        }
+        exact = dict(_list_exact_floats((), read_value))
         if isinstance(value, Set):
             if not exact:
                 return value
             # Two stored numbers can have the same float, which a set has only once.
             kept = [e for e in read_value if isinstance(e, float) and e in value]
             return [*kept, *sorted(value - frozenset(kept), key=repr)]
-        if len(value) == len(read_value) and list(value) == read_value:
-            return [_restore_numbers(*pair) for pair in zip(value, read_value)]
         return [
-            exact.get(each, each) if _is_plain_float(each) else each for each in value
+            _restore_numbers(element, read_value[index])
+            if index < len(read_value) and element == read_value[index]
+            else _replace_floats((), element, exact)
+            for index, element in enumerate(value)
         ]
     is_rounded = _is_plain_float(value) and isinstance(read_value, ExactFloat)
     return read_value if is_rounded and value == read_value else value
+
+
+def _list_exact_floats(
+    names: tuple[str, ...], value: Any
+) -> Iterator[tuple[_NumberKey, float]]:
+    if isinstance(value, ExactFloat):
+        yield (names, value), value
+    elif isinstance(value, dict):
+        for name, member in value.items():
+            yield from _list_exact_floats((*names, name), member)
+    elif isinstance(value, list):
+        for element in value:
+            yield from _list_exact_floats(names, element)
+
+
+def _replace_floats(
+    names: tuple[str, ...], value: Any, exact: Mapping[_NumberKey, float]
+) -> Any:
+    """Restores the numbers of an array's element that was edited or moved."""
+    if isinstance(value, Mapping):
+        return {
+            name: _replace_floats((*names, name), member, exact)
+            for name, member in value.items()
+        }
+    if isinstance(value, (list, tuple)):
+        return [_replace_floats(names, element, exact) for element in value]
+    return exact.get((names, value), value) if _is_plain_float(value) else value
 
 
 def _is_plain_float(value: Any) -> bool:
