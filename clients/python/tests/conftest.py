@@ -78,6 +78,8 @@ def start_mock_site():
 
     def start(respond, name=None, respond_to_probe=lambda request: {}):
         site = types.SimpleNamespace(requests=[], name=name or f"site{len(servers)}")
+        # The paths that a load balancer answers itself.
+        site.unnamed_paths = ()
 
         class Handler(http.server.BaseHTTPRequestHandler):
             def do_GET(self):
@@ -103,7 +105,8 @@ def start_mock_site():
                 )
                 with contextlib.suppress(ConnectionError):
                     self.send_response(error_status if is_error else 200)
-                    self.send_header("Curie-Site", self.site_name)
+                    if self.path not in site.unnamed_paths:
+                        self.send_header("Curie-Site", self.site_name)
                     self.end_headers()
                     self.wfile.write(json.dumps(body).encode())
 

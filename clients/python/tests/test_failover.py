@@ -178,3 +178,27 @@ def test_client_trusts_an_authority_that_replaced_its_file(cluster, tmp_path):
     with cluster.connect(0, ca_file=ca_file) as client:
         ca_file.write_text(authority.read_text())
         assert client.fetch_status()["site"] == "site0"
+
+
+def test_write_stays_in_its_site_if_a_load_balancer_answers_health_checks(
+    start_mock_site,
+):
+    def switch_after_first_write(request):
+        balancer.name = "west"
+        return WRITTEN if len(balancer.requests) > 1 else None
+
+    balancer = start_mock_site(switch_after_first_write, "east")
+    balancer.unnamed_paths = ("/healthz",)
+    _, cases, _ = create_client(balancer, request_timeout_seconds=3)
+    with pytest.raises(CurieError, match="outcome_unknown"):
+        cases.update("k", INCREMENT, idempotency_key="message-1")
+    assert [each.headers["Curie-Site"] for each in balancer.requests] == ["east"]
+
+
+def test_unused_key_follows_a_load_balancer(start_mock_site):
+    balancer = start_mock_site(respond_in_order(RECORD, WRITTEN), "east")
+    _, cases, _ = create_client(balancer)
+    cases.get("k")
+    balancer.name = "west"
+    cases.update("k", INCREMENT, idempotency_key="message-1")
+    assert [each.site_name for each in balancer.requests] == ["east", "west"]

@@ -233,12 +233,18 @@ class Dispatcher:
         if "Curie-After" in headers:
             timeout += VERSION_WAIT_SECONDS
         site = self._selector.sites[site_index]
-        if not (call.may_have_applied and call.site_name):
+        assignment = None
+        if not call.may_have_applied:
             call.site_name = site.fetch_name()
             if call.idempotency_key is not None:
-                call.site_name = site.key_sites.assign_site(
+                assignment = site.key_sites.assign_site(
                     call.idempotency_key, call.site_name
                 )
+                call.site_name = assignment.site_name
+        elif not call.site_name and site.fetch_name():
+            raise CurieError(
+                "no_quorum", "a proxy has hidden the site of the earlier attempt"
+            )
         timeout = max(
             MIN_BACKOFF_SECONDS, min(timeout, deadline.get_remaining_seconds())
         )
@@ -259,6 +265,8 @@ class Dispatcher:
                     call.record_unknown_attempt()
                 elif error.code == "outcome_unknown":
                     raise CurieError("no_quorum", error.message) from None
+            elif assignment and error.code in TRANSIENT_CODES:
+                site.key_sites.record_refusal(assignment)
             raise
 
 

@@ -58,16 +58,12 @@ class Site:
         """Returns the site's name, which the first URL that answers has given."""
         if self._name is None:
             node = min(self._seeds, key=lambda seed: seed.failure_time or 0)
-            try:
-                reply = node.send_request(
-                    "GET", "/healthz", None, {}, PROBE_TIMEOUT_SECONDS
-                )
-            except (NotSentError, NoResponseError) as error:
-                raise CurieError("no_quorum", str(error)) from None
-            if reply.status >= HTTPStatus.INTERNAL_SERVER_ERROR:
-                node.failure_time = time.monotonic()
-                raise CurieError(
-                    "no_quorum", f"{node.endpoint} answered with status {reply.status}"
+            reply = self._fetch_reply(node, "/healthz", {}, PROBE_TIMEOUT_SECONDS)
+            if not reply.site_name:
+                # A load balancer may answer health checks itself.
+                headers = self._create_token_header()
+                reply = self._fetch_reply(
+                    node, "/v1/status", headers, STATUS_TIMEOUT_SECONDS
                 )
             self._record_name(node, reply)
         return self._name or ""
@@ -83,7 +79,7 @@ class Site:
         is_expired: Callable[[], bool] = lambda: False,
     ) -> Json:
         """Fails with `outcome_unknown` if a node may have received the request."""
-        token = check_header_value("token", self._settings.get_token().strip())
+        token_header = self._create_token_header()
         self._maintenance.start_if_due()
         node = self._rank_nodes()[0]
         try:
@@ -91,11 +87,7 @@ class Site:
                 method,
                 target,
                 body,
-                {
-                    "Authorization": f"Bearer {token}",
-                    **_format_site_header(site_name),
-                    **headers,
-                },
+                {**token_header, **_format_site_header(site_name), **headers},
                 timeout_seconds,
                 is_expired,
             )
@@ -146,6 +138,27 @@ class Site:
     def close(self) -> None:
         for node in self._nodes:
             node.close()
+
+    def _create_token_header(self) -> dict[str, str]:
+        token = check_header_value("token", self._settings.get_token().strip())
+        return {"Authorization": f"Bearer {token}"}
+
+    def _fetch_reply(
+        self, node: Node, path: str, headers: dict[str, str], timeout_seconds: float
+    ) -> Reply:
+        """Fails with `no_quorum` unless `node` gives a final reply."""
+        try:
+            reply = node.send_request("GET", path, None, headers, timeout_seconds)
+        except (NotSentError, NoResponseError) as error:
+            raise CurieError("no_quorum", str(error)) from None
+        if reply.status >= HTTPStatus.INTERNAL_SERVER_ERROR or (
+            reply.status == HTTPStatus.TOO_MANY_REQUESTS and not reply.site_name
+        ):
+            node.failure_time = time.monotonic()
+            raise CurieError(
+                "no_quorum", f"{node.endpoint} answered with status {reply.status}"
+            )
+        return reply
 
     def _record_name(self, node: Node, reply: Reply) -> None:
         """Follows a URL that has left this site, and avoids any other foreign one."""
