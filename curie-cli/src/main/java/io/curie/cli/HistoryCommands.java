@@ -88,7 +88,7 @@ final class HistoryCommands {
               .withAfter(after);
       String cursor = null;
       do {
-        JsonNode page = client.send(request.withParameter("cursor", cursor));
+        JsonNode page = revertPage(client, request.withParameter("cursor", cursor));
         page.path("results").forEach(this::reportResult);
         cursor = page.path("cursor").textValue();
       } while (cursor != null);
@@ -108,6 +108,15 @@ final class HistoryCommands {
                   keptCount));
       if (failedCount > 0) {
         throw new IOException("some records were not reverted; see their errors, and repeat this");
+      }
+    }
+
+    /** A site's {@code not_found} means that writes of the job may remain, not that it has none. */
+    private static JsonNode revertPage(ApiClient client, ApiRequest request) throws IOException {
+      try {
+        return client.send(request);
+      } catch (ApiException e) {
+        throw e.getCode().equals("not_found") ? new IOException(e.getMessage(), e) : e;
       }
     }
 

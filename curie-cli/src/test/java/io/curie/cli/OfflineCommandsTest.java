@@ -105,6 +105,25 @@ final class OfflineCommandsTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"not_found, 1", "unknown_table, 3"})
+  void revertThatMayHaveMissedWritesIsAFailure(String code, int expectedExitCode)
+      throws IOException {
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    String refusal = "{\"error\": {\"code\": \"%s\", \"message\": \"the cause\"}}".formatted(code);
+    server.createContext("/", HttpHandlers.of(404, Headers.of(), refusal));
+    Path tokenFile = Files.writeString(directory.resolve("token"), "token");
+    server.start();
+    try {
+      CommandResult.execute(
+              "revert cases --job recode --token-file %s --url http://127.0.0.1:%d"
+                  .formatted(tokenFile, server.getAddress().getPort()))
+          .assertFailure(expectedExitCode, "the cause");
+    } finally {
+      server.stop(0);
+    }
+  }
+
   @Test
   void rebuildListsThePresentNodesAsFounders() throws IOException {
     CommandResult.execute("init -d %s --site east=e1,e2,e3,e4".formatted(directory))
