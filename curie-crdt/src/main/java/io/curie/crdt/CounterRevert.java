@@ -10,6 +10,7 @@ import io.curie.crdt.Subtraction.Part;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,8 +18,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /**
@@ -65,7 +68,14 @@ final class CounterRevert {
   }
 
   /** One of the job's increments. It follows {@code previousSequence} in {@code run}. */
-  private record Increment(Dot run, long previousSequence, long sequence, BigInteger amount) {}
+  private record Increment(Dot run, long previousSequence, long sequence, BigInteger amount) {
+    /** The {@code previousSequence} of increments that only an earlier subtraction shows. */
+    static final long UNKNOWN_SEQUENCE = Long.MAX_VALUE;
+
+    boolean isExpired() {
+      return previousSequence == UNKNOWN_SEQUENCE;
+    }
+  }
 
   private final JobHistory history;
   private final String job;
@@ -76,6 +86,9 @@ final class CounterRevert {
 
   /** By run and sequence. A rejoin gives a run a second name, under which they are listed too. */
   private final Map<Dot, NavigableMap<Long, Increment>> increments = new HashMap<>();
+
+  /** By run, the sequences of the job's increments that a foreign discard has chosen. */
+  private final Map<Dot, NavigableSet<Long>> chosenSequences = new HashMap<>();
 
   /** The ids of the idempotent increments with which format version 4 cancelled the job's. */
   private final Set<Long> version4Ids = new HashSet<>();
@@ -96,6 +109,8 @@ final class CounterRevert {
     path = changes.getFirst().slot().getPath();
     currentRuns = listRuns(current);
     changes.forEach(this::addChange);
+    unblockedResets.forEach(reset -> addExpiredIncrements(reset.before()));
+    addExpiredIncrements(current);
     removals.addAll(Entries.filter(current, this::isSingleWriteOfJob));
     boolean hasJobEntries = !removals.isEmpty();
     List<Range> resetRanges = listResetRanges();
@@ -187,11 +202,12 @@ final class CounterRevert {
   }
 
   private void addIncrement(Step step, Slot slot, Entry total) {
+    Dot run = Counters.getRun(total);
     if (!history.isJobEntry(total)) {
       isKept = true;
+      chosenSequences.computeIfAbsent(run, _ -> new TreeSet<>()).add(total.getDot().sequence());
       return;
     }
-    Dot run = Counters.getRun(total);
     Range former = listRuns(slot.before()).get(run);
     Point previous = former == null ? Point.START : former.upper;
     var increment =
@@ -200,9 +216,70 @@ final class CounterRevert {
             previous.sequence,
             total.getDot().sequence(),
             Counters.getAmount(total).subtract(previous.amount));
-    for (Dot name : List.of(run, new Dot(step.presentActor, run.sequence()))) {
+    putIncrement(increment, new Dot(step.presentActor, run.sequence()));
+  }
+
+  private void putIncrement(Increment increment, Dot presentRun) {
+    for (Dot name : List.of(increment.run, presentRun)) {
       increments.computeIfAbsent(name, _ -> new TreeMap<>()).put(increment.sequence, increment);
     }
+  }
+
+  /**
+   * Adds what the job's subtractions among {@code entries} cancel beyond the increments of the
+   * history. Those increments have no history entry any more, and must stay cancelled.
+   */
+  private void addExpiredIncrements(List<Entry> entries) {
+    for (Subtraction subtraction : Subtraction.listEffective(entries)) {
+      if (!isOwnSubtraction(subtraction)) {
+        continue;
+      }
+      List<Range> runs =
+          listRuns(entries).values().stream()
+              .filter(run -> subtraction.appliesTo(run.getRun()))
+              .sorted(Comparator.comparingLong(run -> run.upper.sequence))
+              .toList();
+      List<Part> parts = subtraction.parts();
+      for (int index = 0; index < parts.size(); index++) {
+        Part part = parts.get(index);
+        long previousSequence = index == 0 ? 0 : parts.get(index - 1).sequence();
+        runs.stream()
+            .filter(run -> part.sequence() <= run.upper.sequence)
+            .findFirst()
+            .filter(run -> run.lower.sequence < part.sequence())
+            .ifPresent(run -> addExpiredPart(subtraction.run(), run, previousSequence, part));
+      }
+    }
+  }
+
+  private void addExpiredPart(Dot run, Range range, long previousSequence, Part part) {
+    long sequence = part.sequence();
+    NavigableSet<Long> chosen = chosenSequences.get(run);
+    if (chosen != null && !chosen.subSet(previousSequence, false, sequence, true).isEmpty()) {
+      return;
+    }
+    NavigableMap<Long, Increment> known =
+        increments
+            .getOrDefault(run, Collections.emptyNavigableMap())
+            .subMap(previousSequence, false, sequence, true);
+    Increment last = known.get(sequence);
+    BigInteger remainder = part.amount().negate();
+    BigInteger expiredAmount = remainder;
+    // The part starts at the floor that the run had at its revert, which can have risen since.
+    for (Increment increment : known.sequencedValues().reversed()) {
+      remainder = remainder.subtract(increment.amount);
+      if (last != null && remainder.signum() == 0) {
+        return;
+      }
+      if (increment.sequence > range.lower.sequence) {
+        expiredAmount = remainder;
+      }
+    }
+    putIncrement(
+        last == null
+            ? new Increment(run, Increment.UNKNOWN_SEQUENCE, sequence, expiredAmount)
+            : new Increment(run, last.previousSequence, sequence, last.amount.add(expiredAmount)),
+        range.getRun());
   }
 
   private boolean isSingleWriteOfJob(Entry entry) {
@@ -278,7 +355,10 @@ final class CounterRevert {
           additions.add(subtraction.toEntry(path, RevertPlan.UNTIMED_STAMP));
         });
     addRevertedIncrements(undone);
-    isKept |= increments.values().stream().anyMatch(run -> !undone.containsAll(run.values()));
+    isKept |=
+        increments.values().stream()
+            .flatMap(run -> run.values().stream())
+            .anyMatch(increment -> !increment.isExpired() && !undone.contains(increment));
   }
 
   private void addRevertedIncrements(Set<Increment> undone) {
