@@ -1,5 +1,7 @@
 package io.curie.crdt;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import io.curie.crdt.JobHistory.Change;
 import io.curie.crdt.JobHistory.Role;
 import io.curie.crdt.JobHistory.Step;
@@ -18,6 +20,10 @@ final class ExistenceRevert {
   private final JobHistory history;
   private final List<Step> foreignUpdates;
   private final Map<Step, Boolean> isAdoptedByAuthor = new HashMap<>();
+
+  /** For each write of the job, the job's writes and reverts that removed its existence entry. */
+  private final SetMultimap<Step, Step> removersByAuthor = LinkedHashMultimap.create();
+
   private final List<Entry> removals;
   private final List<Entry> remaining;
   private boolean hadCreation;
@@ -30,11 +36,12 @@ final class ExistenceRevert {
         history.listSteps(Role.FOREIGN).stream()
             .filter(step -> !step.isDelete && !step.hasAdded(Existence.CREATION))
             .toList();
+    List<Step> steps = new ArrayList<>(history.listSteps(Role.JOB));
+    steps.addAll(history.listSteps(Role.REVERT));
+    steps.forEach(this::addRemover);
     removals = Entries.filter(current, this::isJobEntry);
     remaining = Slot.subtract(current, removals);
     remaining.removeIf(Existence::isRevert);
-    List<Step> steps = new ArrayList<>(history.listSteps(Role.JOB));
-    steps.addAll(history.listSteps(Role.REVERT));
     for (Step step : steps) {
       Slot slot = step.existence == null ? NO_ENTRIES : step.existence;
       if ((step.isDelete || slot.isChanged()) && !history.isBlocked(new Change(step, slot))) {
@@ -54,6 +61,15 @@ final class ExistenceRevert {
 
   boolean needsPresence() {
     return hadOtherEntry && !hadCreation && remaining.isEmpty();
+  }
+
+  private void addRemover(Step step) {
+    for (Entry entry : step.existence == null ? List.<Entry>of() : step.existence.listRemoved()) {
+      Step author = history.findAuthor(entry);
+      if (author != null && author.role == Role.JOB) {
+        removersByAuthor.put(author, step);
+      }
+    }
   }
 
   private void addRemovedEntries(Step step, Slot slot) {
@@ -91,10 +107,14 @@ final class ExistenceRevert {
         && !isAdoptedByAuthor.computeIfAbsent(author, this::isAdopted);
   }
 
-  /** The job's creation stays after a foreign update, and its confirmation after a foreign keep. */
+  /**
+   * The job's creation stays after a foreign update, and its confirmation after a foreign keep,
+   * unless that write's site had already removed the entry.
+   */
   private boolean isAdopted(Step author) {
     return foreignUpdates.stream()
         .filter(update -> update.hasObserved(author))
+        .filter(update -> removersByAuthor.get(author).stream().noneMatch(update::hasObserved))
         .anyMatch(
             update ->
                 author.hasAdded(Existence.CREATION)

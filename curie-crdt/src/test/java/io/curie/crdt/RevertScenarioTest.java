@@ -68,6 +68,21 @@ final class RevertScenarioTest {
   }
 
   @Test
+  void repetitionKeepsTheMarkOfAnEditThatFollowedTheRevertsDelete() {
+    save(east, JOB, builder().set("name", "Ann"), null);
+    ReadContext read = east.replica.getContext();
+    east.revert(JOB);
+    save(east, null, builder().set("phone", 1), read);
+    assertThat(east.read().deletedConcurrently()).isTrue();
+
+    assertThat(east.planRevert(JOB).mutation()).isNull();
+
+    save(east, null, builder().unset("phone"), null);
+    east.revert(JOB);
+    assertThat(east.read()).isNull();
+  }
+
+  @Test
   void restoresAMemberIntoItsOwnObject() {
     save(east, null, builder().set("lab", Map.of("test", "measles", "result", "positive")), null);
     west.replica.clockMillis += 1000;
