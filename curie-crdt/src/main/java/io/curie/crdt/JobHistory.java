@@ -374,11 +374,22 @@ final class JobHistory {
         .filter(step -> Actor.isSameWriter(step.write.actor(), dot.actor()))
         .filter(step -> step.write.getWrittenDot().sequence() > dot.sequence())
         .min(Comparator.comparingLong(step -> step.write.getWrittenDot().sequence()))
-        .filter(step -> step.existence == null && Existence.of(existence) == Existence.CREATION)
-        .filter(
-            step ->
-                step.write.operation() == Operation.CREATE
-                    || (step.write.operation() == Operation.REVERT
-                        && step.write.timeMillis() == existence.stamp().timestampMillis()));
+        .filter(step -> step.existence == null && isVersion4Author(step, existence));
+  }
+
+  /** A confirmation has no author, since the history does not tell whether a keep repeated it. */
+  private static boolean isVersion4Author(Step step, Entry existence) {
+    RecordedWrite write = step.write;
+    return switch (Existence.of(existence)) {
+      case CREATION ->
+          write.operation() == Operation.CREATE
+              || (write.operation() == Operation.REVERT
+                  && write.timeMillis() == existence.stamp().timestampMillis());
+      // A keep has one delta, whose dot directly precedes that of its history entry.
+      case PRESENCE ->
+          step.role == Role.JOB
+              && write.getWrittenDot().sequence() == existence.getDot().sequence() + 1;
+      case CONFIRMATION, FIELD_CONFIRMATION, REVERT -> false;
+    };
   }
 }

@@ -83,6 +83,17 @@ final class RevertScenarioTest {
   }
 
   @Test
+  void deletesARecordThatAJobOfFormatVersion4HasCreatedAndKept() {
+    east.isVersion4 = true;
+    save(east, JOB, builder().set("name", "Ann"), null);
+    save(east, JOB, builder().set("phone", 1).keep(true), null);
+    east.isVersion4 = false;
+
+    assertThat(east.revert(JOB).isDeleted()).isTrue();
+    assertThat(east.read()).isNull();
+  }
+
+  @Test
   void restoresAMemberIntoItsOwnObject() {
     save(east, null, builder().set("lab", Map.of("test", "measles", "result", "positive")), null);
     west.replica.clockMillis += 1000;
