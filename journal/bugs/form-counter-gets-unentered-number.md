@@ -10,3 +10,4 @@
 - **Failed attempt:** A discard names entries by their write, so discarding a base also discarded the run that its write had started. `CounterPropertyTest` found that, and a base now has its own kind of source.
 - **Cost:** A new form of counter key, and one more entry in the record and its contexts for each such counter. Differences that 0.3.0 stored have no base, and neither has the edit of an export, which the manual defines as a plain increment.
 - **Tests:** `CounterAssignmentTest`, `FormRevertTest`, and `CounterPropertyTest`, whose model has bases.
+  The simulator's `FieldChecker` still took every form's number for an increment, and so refused the new sums. It now computes the value of each assignment and base, and checks all values of a counter's conflict.

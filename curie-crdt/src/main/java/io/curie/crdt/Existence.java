@@ -26,7 +26,7 @@ enum Existence {
   /** The keep of an unmarked record. It survives a concurrent delete, and confirms nothing. */
   PRESENCE,
 
-  /** Names the dot of the latest revert that has added entries; see {@link UnreadRevert}. */
+  /** Names the {@link RevertDots} of a revert that has added entries; see {@link UnreadRevert}. */
   REVERT;
 
   private static final List<byte[]> TOMBSTONE_PREFIXES =

@@ -140,15 +140,26 @@ record RevertPlan(
     }
     List<Delta> deltas = new ArrayList<>(List.of(createRemovalDelta(record, added, stamp)));
     deltas.removeIf(Delta::isEmpty);
+    int deltaCount = deltas.size() + timedRestorations.size();
     timedRestorations.forEach(
         (former, group) -> {
           var dot = new Dot(firstDot.actor(), firstDot.sequence() + deltas.size());
           var restored = new Stamp(dot, former.timestampMillis());
           List<Entry> entries =
-              group.stream().map(each -> createEntry(each, restored)).sorted().toList();
+              group.stream()
+                  .map(each -> createEntry(each, restored))
+                  .map(entry -> addRevertDots(entry, deltas.size(), deltaCount))
+                  .sorted()
+                  .toList();
           deltas.add(Delta.create(restored, VersionVector.EMPTY, List.of(), entries, List.of()));
         });
     return deltas;
+  }
+
+  private static Entry addRevertDots(Entry entry, int index, int deltaCount) {
+    return Existence.isRevert(entry)
+        ? Entry.of(EntryKey.EXISTENCE_KEY, RevertDots.encodeValue(index, deltaCount), entry.stamp())
+        : entry;
   }
 
   private Delta createRemovalDelta(CrdtRecord record, List<Entry> added, Stamp stamp) {

@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -163,7 +164,7 @@ public final class RevertPlanner {
     }
     List<byte[]> keys = listGuardedKeys();
     if (createsRecord || additions.stream().anyMatch(entry -> !entry.isFloor())) {
-      removals.addAll(Entries.filter(reader.list(EntryKey.EXISTENCE_KEY), Existence::isRevert));
+      removals.addAll(listObsoleteReverts());
       additions.add(
           Entry.of(EntryKey.EXISTENCE_KEY, Existence.REVERT.toValue(), RevertPlan.UNTIMED_STAMP));
     }
@@ -175,6 +176,33 @@ public final class RevertPlanner {
         removals.stream().map(Removal::of).toList(),
         additions.stream().filter(entry -> !entry.isFloor()).map(Restoration::of).toList(),
         additions.stream().filter(Entry::isFloor).map(CounterEdit::of).toList());
+  }
+
+  /** Returns the entries of the earlier reverts of which no restored value will remain. */
+  private List<Entry> listObsoleteReverts() {
+    List<Entry> reverts = RevertDots.listEntries(reader);
+    if (reverts.isEmpty()) {
+      return reverts;
+    }
+    var dots = new RevertDots(reader);
+    Set<EntryName> removed = removals.stream().map(EntryName::of).collect(Collectors.toSet());
+    Set<Dot> needed = new HashSet<>();
+    Consumer<Entry> addNeededRevert =
+        entry -> {
+          Entry revert = entry.pathLength() == 0 || entry.isFloor() ? null : dots.findRevert(entry);
+          if (revert != null && !removed.contains(EntryName.of(entry))) {
+            needed.add(revert.getDot());
+          }
+        };
+    var _ =
+        reader.scan(
+            EntryKey.ROOT_PATH,
+            entry -> {
+              addNeededRevert.accept(entry);
+              return true;
+            });
+    record.getSuppressedEntries().list(EntryKey.ROOT_PATH).forEach(addNeededRevert);
+    return Entries.filter(reverts, revert -> !needed.contains(revert.getDot()));
   }
 
   private void planSlot(byte[] key, List<Change> changes) {

@@ -13,14 +13,18 @@ import org.jspecify.annotations.Nullable;
  * new dots, which an older context cannot remove. Only a record with an {@link Existence#REVERT}
  * entry is affected, and no log before format version 5 creates one.
  */
-record UnreadRevert(EntryReader reader, VersionVector readDots) {
+record UnreadRevert(EntryReader reader, VersionVector readDots, RevertDots revertDots) {
   /** Returns null unless a revert has added entries to {@code record} since {@code context}. */
   static @Nullable UnreadRevert find(CrdtRecord record, @Nullable ReadContext context) {
     if (context == null || context.getFrontier().covers(record.getFrontier())) {
       return null;
     }
-    var revert = new UnreadRevert(record.openReader(), context.getFrontier());
-    return revert.hasUnreadEntry(EntryKey.EXISTENCE_KEY, Existence::isRevert) ? revert : null;
+    EntryReader reader = record.openReader();
+    VersionVector readDots = context.getFrontier();
+    return RevertDots.listEntries(reader).stream()
+            .allMatch(revert -> revert.getDot().isCoveredBy(readDots))
+        ? null
+        : new UnreadRevert(reader, readDots, new RevertDots(reader));
   }
 
   static CurieException createError() {
@@ -40,13 +44,32 @@ record UnreadRevert(EntryReader reader, VersionVector readDots) {
           case FieldEdit.Put put ->
               !put.isConcurrent() && hasUnreplacedEntry(path, put.value().value());
           case FieldEdit.FormInput input ->
-              hasUnreadEntry(path, _ -> true) && !assigner.isUnchanged(path, input.value().value());
+              changesUnreadEntry(path, input.value().value(), assigner);
           case FieldEdit.EditElements elements ->
               hasUnreadElement(delta.createElements(path, elements.removed()));
         };
     if (isDefeated) {
       throw createError();
     }
+  }
+
+  /** A form edits an object member by member, and removes the displayed members that it omits. */
+  private boolean changesUnreadEntry(byte[] path, Value input, ValueAssigner assigner) {
+    if (!hasUnreadEntry(path, _ -> true) || assigner.ignoresInput(path, input)) {
+      return false;
+    }
+    if (!(input instanceof Value.ObjectValue object)
+        || !assigner.wasUnambiguousMap(path)
+        || hasUnreadEntry(path, entry -> entry.getKindAt(path.length) != EntryKey.CHILD)) {
+      return true;
+    }
+    return assigner.listOmittedMembers(path, object.members()).stream()
+            .anyMatch(member -> hasUnreadEntry(member, _ -> true))
+        || object.members().entrySet().stream()
+            .anyMatch(
+                member ->
+                    changesUnreadEntry(
+                        EntryKey.appendName(path, member.getKey()), member.getValue(), assigner));
   }
 
   private boolean hasUnreplacedEntry(byte[] path, Value value) {
@@ -70,6 +93,7 @@ record UnreadRevert(EntryReader reader, VersionVector readDots) {
                 entry.startsWith(prefix)
                     && (entry.isFloor()
                         || entry.getDot().isCoveredBy(readDots)
+                        || revertDots.findRevert(entry) == null
                         || !isSelected.test(entry)));
     return first != null && first.startsWith(prefix);
   }

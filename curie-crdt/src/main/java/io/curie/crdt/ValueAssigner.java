@@ -447,6 +447,29 @@ final class ValueAssigner {
     return isUnchangedRegister(path, value);
   }
 
+  /** Returns whether a form's {@code input} is what the read displayed, and so writes nothing. */
+  boolean ignoresInput(byte[] path, Value input) {
+    return isUnchanged(path, input)
+        || isUnchangedInput(path, input)
+        || (isBlank(input) && !mayHaveBeenDisplayed(path));
+  }
+
+  /** Returns whether the read displayed a map at {@code path}, and no conflict. */
+  boolean wasUnambiguousMap(byte[] path) {
+    return baseline.getValues().displaysType(path, EntryKey.MARKER) && !hadConflict(path);
+  }
+
+  /**
+   * Returns the paths of the members that the read displayed, and a form's {@code members} lack.
+   */
+  List<byte[]> listOmittedMembers(byte[] path, Map<String, Value> members) {
+    return listOtherMembers(path, members).stream().filter(this::mayHaveBeenDisplayed).toList();
+  }
+
+  private boolean mayHaveBeenDisplayed(byte[] path) {
+    return !baseline.hasAllTypes() || baseline.lacksValues() || !baseline.listKinds(path).isEmpty();
+  }
+
   private boolean isUnchangedRegister(byte[] path, Value value) {
     return canHold(EntryKey.REGISTER, value)
         && baseline.getValues().containsRegister(delta.createRegister(path, value));

@@ -38,6 +38,21 @@ final class RevertExpiryTest {
   }
 
   @Test
+  void undoesTheWritesAfterARevertWhoseOldestWriteHasExpired() {
+    increment(site, null, 7);
+    increment(site, JOB, 100);
+    increment(site, JOB, 1000);
+    site.revert(JOB);
+    site.expireOldestEntries(2);
+    increment(site, JOB, 5);
+
+    assertThat(site.revert(JOB).failure()).isNull();
+
+    assertCount(site, 7);
+    assertThat(site.planRevert(JOB).mutation()).isNull();
+  }
+
+  @Test
   void recurringJobLeavesOnlyForeignIncrements() {
     Seeds.runEach(200, RevertExpiryTest::runRecurringJob);
   }

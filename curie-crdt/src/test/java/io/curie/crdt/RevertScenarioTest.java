@@ -68,6 +68,44 @@ final class RevertScenarioTest {
   }
 
   @Test
+  void refusesOnlyTheFormsThatChangeARestoredMember() {
+    var address = Map.of("city", "Rome", "street", "A", "zip", 1);
+    save(east, null, builder().set("address", address), null);
+    save(east, JOB, builder().set("address.city", "wrong").unset("address.zip"), null);
+    ReadContext read = east.replica.getContext();
+    east.revert(JOB);
+
+    for (Map<String, ?> input :
+        List.of(Map.of("city", "Oslo", "street", "A"), Map.of("street", "A"))) {
+      assertRefused(() -> save(east, null, builder().form(Map.of("address", input)), read));
+    }
+    var input = Map.of("city", "wrong", "street", "B");
+    save(east, null, builder().form(Map.of("address", input)), read);
+
+    assertFields(east, Map.of("address", Map.of("city", "Rome", "street", "B", "zip", 1)));
+  }
+
+  @Test
+  void refusesOnlyTheUnsetsOfFieldsThatARevertHasRestored() {
+    save(east, null, builder().set("city", "Rome").set("zip", 1), null);
+    save(east, JOB, builder().set("city", "wrong"), null);
+    save(east, "second", builder().set("zip", 2), null);
+    ReadContext read = east.replica.getContext();
+    save(east, null, builder().set("before", 1), null);
+    east.revert(JOB);
+    save(east, null, builder().set("between", 1), null);
+    east.revert("second");
+    save(east, null, builder().set("after", 1), null);
+
+    assertRefused(() -> save(east, null, builder().unset("city"), read));
+    assertRefused(() -> save(east, null, builder().unset("zip"), read));
+    save(east, null, builder().unset("before").unset("between").unset("after").set("x", 1), read);
+
+    assertFields(
+        east, Map.of("city", "Rome", "zip", 1, "before", 1, "between", 1, "after", 1, "x", 1));
+  }
+
+  @Test
   void repetitionKeepsTheMarkOfAnEditThatFollowedTheRevertsDelete() {
     save(east, JOB, builder().set("name", "Ann"), null);
     ReadContext read = east.replica.getContext();

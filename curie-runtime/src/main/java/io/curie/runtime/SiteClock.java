@@ -33,6 +33,11 @@ public final class SiteClock implements Clock {
     return isConfirmed;
   }
 
+  /** Returns whether the node's present time, {@code nodeMillis}, is known to be the site's. */
+  public boolean confirmsNodeTime(long nodeMillis) {
+    return isConfirmed && correctWallMillis(nodeMillis) == nodeMillis;
+  }
+
   @Override
   public long getMonotonicNanos() {
     return nodeClock.getMonotonicNanos();

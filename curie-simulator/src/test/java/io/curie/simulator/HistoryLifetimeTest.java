@@ -3,7 +3,6 @@ package io.curie.simulator;
 import static io.curie.simulator.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.curie.control.coordinator.CoordinatorMessage.ShardReport;
 import io.curie.protocol.Attribution;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.HistoryEntry;
@@ -67,27 +66,47 @@ final class HistoryLifetimeTest {
         key -> assertThat(site.get(0, key).fields().get("status")).isEqualTo(Value.of("open")));
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a node uses its own clock until the coordinator has heard from two nodes",
-      withExceptions = AssertionError.class)
-  void wrongClockStampsNoWriteBeforeTheSiteTimeIsKnown() {
-    for (SimulatedNode slowNode : nodes) {
-      nodes.forEach(SimulatedNode::crash);
-      nodes.forEach(node -> node.setClockOffset(Duration.ofDays(node.equals(slowNode) ? -40 : 0)));
-      Runnable passReports =
-          site.cluster
-              .getNetwork()
-              .addFault(
-                  new SimulatedNetwork.LinkFault((_, _) -> true, ShardReport.class, 1, 0, 0, 0));
-      nodes.forEach(SimulatedNode::start);
-      site.runSeconds(5);
-      keys.forEach(key -> site.update(0, key, Update.builder().increment("count", 1)));
-      passReports.run();
+  @ParameterizedTest(name = "offsetDays={0}")
+  @ValueSource(ints = {-40, 40})
+  void nodeWithAWrongClockLearnsTheSiteTimeWhileAnotherIsDown(int offsetDays) {
+    site.runSeconds(2);
+    nodes.getLast().crash();
+    for (SimulatedNode node : nodes.subList(0, 2)) {
+      node.crash();
+      node.setClockOffset(Duration.ofDays(offsetDays));
+      node.start();
+      site.runSeconds(20);
+      incrementCounts(node);
+      node.setClockOffset(Duration.ZERO);
       site.runSeconds(5);
     }
+    nodes.getLast().start();
+    site.runSeconds(10);
 
-    keys.forEach(key -> assertThat(readHistory(key)).hasSize(nodes.size()));
+    long nowMillis = nodes.getLast().getWallMillis();
+    for (String key : keys) {
+      assertThat(readHistory(key))
+          .hasSize(2)
+          .allMatch(entry -> Math.abs(entry.timeMillis() - nowMillis) < 300_000);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "of two clocks that disagree, neither is known to be right after a start",
+      withExceptions = AssertionError.class)
+  void wrongClockLosesNoHistoryIfOnlyTwoNodesStart() {
+    for (SimulatedNode slowNode : nodes.subList(0, 2)) {
+      nodes.stream().filter(SimulatedNode::isRunning).forEach(SimulatedNode::crash);
+      nodes.forEach(node -> node.setClockOffset(Duration.ofDays(node.equals(slowNode) ? -40 : 0)));
+      nodes.subList(0, 2).forEach(SimulatedNode::start);
+      site.runSeconds(20);
+      incrementCounts(slowNode);
+    }
+    nodes.getLast().start();
+    site.runSeconds(10);
+
+    keys.forEach(key -> assertThat(readHistory(key)).hasSize(2));
   }
 
   @Test
@@ -125,6 +144,31 @@ final class HistoryLifetimeTest {
   }
 
   @Test
+  void revertUndoesTheRestOfAJobWhoseExpiredEntryIsStillStored() {
+    String key = keys.getFirst();
+    write(key, JOB, Update.builder().set("status", "first"));
+    setAllClocks(Duration.ofDays(30).plusMinutes(1));
+    write(key, null, Update.builder().set("status", "open"));
+    write(key, JOB, Update.builder().set("status", "wrong"));
+
+    assertThat(revertJob().error()).isEqualTo(ErrorCode.NOT_FOUND);
+    assertThat(site.get(0, key).fields().get("status")).isEqualTo(Value.of("open"));
+  }
+
+  @Test
+  void expiredJobOfADroppedTableFailsNoRevert() {
+    String key = keys.getFirst();
+    for (int generation = 0; generation < 2; generation++) {
+      write(key, JOB, Update.builder().set("name", "Ada"));
+      assertThat(revertJob().error()).isNull();
+      setAllClocks(Duration.ofDays(32 * (generation + 1)));
+      assertThat(revertJob().error()).isEqualTo(ErrorCode.NOT_FOUND);
+      new SiteOperator(site, 0).execute("table.drop", Map.of("table", TABLE));
+      call(new Request.PutTable(TABLE, false, null, 30));
+    }
+  }
+
+  @Test
   void tableThatIsCreatedAgainInheritsNoHistory() {
     String key = keys.getFirst();
     write(key, null, Update.builder().set("name", "Ada"));
@@ -137,6 +181,34 @@ final class HistoryLifetimeTest {
     write(key, JOB, Update.builder().set("name", "Eve"));
     assertThat(readHistory(key)).hasSize(1);
     assertThat(revertJob().results()).singleElement().matches(RevertResult::isDeleted);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the generation rises only if no site can still be using the dropped table",
+      withExceptions = AssertionError.class)
+  void tableThatIsCreatedAgainDuringASplitInheritsNoHistory() {
+    var sites = new ScriptedCluster(1, 2, ScriptedCluster.SMALL_BOUNDS);
+    sites.call(0, new Request.PutTable(TABLE, null, null, 30));
+    sites.update(0, "case", Update.builder().set("name", "Ada"));
+    sites.delete(0, "case");
+    sites.runSeconds(5);
+    new SiteOperator(sites, 0).execute("table.drop", Map.of("table", TABLE));
+    sites.runSeconds(5);
+    sites.isolate(1);
+    sites.runSeconds(15);
+    sites.call(0, new Request.PutTable(TABLE, false, null, 30));
+
+    var page = (HistoryPage) sites.call(0, new ReadHistory(TABLE, "case", 1000, null));
+    assertThat(page.entries()).isEmpty();
+  }
+
+  private void incrementCounts(SimulatedNode gateway) {
+    Update update = Update.builder().increment("count", 1).build();
+    for (String key : keys) {
+      assertThat(site.call(gateway, new Request.UpdateRecord(TABLE, key, update, null)))
+          .isInstanceOf(Response.Written.class);
+    }
   }
 
   private void setAllClocks(Duration offset) {

@@ -445,7 +445,7 @@ public final class Coordinator {
       environment.network().send(source, new LayoutReply(0, layout));
     }
     isAnnouncementDue |= nodes.recordReport(source, report);
-    clocks.recordSample(source.node(), report.wallMillis());
+    clocks.recordSample(source.node(), report.wallMillis(), report.isClockConfirmed());
     if (outages.recordReport(source, report)
         && !isEpochInFlight
         && !health.unavailablePartitions().isEmpty()) {

@@ -184,6 +184,7 @@ public final class CoordinatorClient {
     if (coordinatorNode >= 0 && directory.hasLayout()) {
       SiteLayout layout = directory.getLayout();
       reportNanos = environment.clock().getMonotonicNanos();
+      long wallMillis = environment.clock().getWallMillis();
       send(
           new ShardReport(
               layout.actor(),
@@ -201,7 +202,8 @@ public final class CoordinatorClient {
               delayMicros,
               scrub,
               host,
-              Math.max(0, environment.clock().getWallMillis())));
+              Math.max(0, wallMillis),
+              environment.siteClock().confirmsNodeTime(wallMillis)));
       unsentProgress.clear();
     }
   }

@@ -65,6 +65,7 @@ public sealed interface CoordinatorMessage extends ControlMessage {
    * @param indexedEpoch until the site opens, the last epoch whose indexes the shard has all built
    * @param delayMicros how long its thread, its log and its unapplied entries have lately kept work
    *     waiting
+   * @param isClockConfirmed whether {@code wallMillis} agrees with an announced site time
    */
   @Tag(8)
   record ShardReport(
@@ -83,7 +84,8 @@ public sealed interface CoordinatorMessage extends ControlMessage {
       long delayMicros,
       ScrubStatus scrub,
       HostStatus host,
-      long wallMillis)
+      long wallMillis,
+      boolean isClockConfirmed)
       implements CoordinatorMessage {}
 
   /**
