@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.github.luben.zstd.ZstdInputStream;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
@@ -175,6 +176,38 @@ final class AccessControlTest {
     execute(token, "update cases south --require exists").assertFailure(1, "forbidden");
     assertThat(scanKeys(provider.signClaims(provider.createClaims("u", "south", "nurses"))))
         .containsExactly("south");
+  }
+
+  @Test
+  void nationalGroupsLeaveARegionalWritersRequestsWorking() throws Exception {
+    for (String command :
+        List.of(
+            "table create visits",
+            "index create visits by_region region",
+            "update visits north --set region=north --set hiv=positive",
+            "update visits south --set region=south --set hiv=positive",
+            "token create clerks --group clerks --role write --table visits -w region=north",
+            "token create auditors --group auditors --role read --table visits --hide hiv",
+            "token create charts --group charts --role count --table visits")) {
+      execute(command).assertSuccess();
+    }
+    String auditor = provider.signClaims(provider.createClaims("u", "clerks", "auditors"));
+    String viewer = provider.signClaims(provider.createClaims("u", "clerks", "charts"));
+    Polling.waitUntil(
+        "the index is ready",
+        Duration.ofSeconds(60),
+        () -> execute("index list visits").output().contains("ready"));
+
+    assertThat(execute(viewer, "count visits by_region -w region=north").assertSuccess().output())
+        .contains("1");
+    execute(viewer, "count visits by_region -w region:={\"in\":[\"north\",\"south\"]}")
+        .assertFailure(1, "forbidden");
+    assertThat(execute(auditor, "get visits south").parseJson().path("fields"))
+        .hasToString("{\"region\":\"south\"}");
+    JsonNode own = execute(auditor, "get visits north").parseJson();
+    assertThat(own.at("/fields/hiv").asText()).isEqualTo("positive");
+    execute(auditor, "delete visits north --context " + own.path("context").asText())
+        .assertSuccess();
   }
 
   @Test

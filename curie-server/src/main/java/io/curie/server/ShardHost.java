@@ -188,9 +188,10 @@ final class ShardHost implements Backend {
     if (shard.isBootstrapDisabled()) {
       return BootstrapState.DISABLED;
     }
-    return shard.hasReadCatalog() || shard.isAwaitingFirstSync() || isSalvage
-        ? BootstrapState.ENABLED
-        : BootstrapState.UNCONFIRMED;
+    if (shard.hasReadCatalog() || shard.isAwaitingFirstSync() || isSalvage) {
+      return BootstrapState.ENABLED;
+    }
+    return shard.hasCatalogCopy() ? BootstrapState.UNCONFIRMED : BootstrapState.UNKNOWN;
   }
 
   @Override

@@ -248,6 +248,10 @@ final class RequestDispatcher {
     credentials.confirmSuspendedTokens(catalogs.get().getCredentials());
   }
 
+  void recordNewIndexes() {
+    indexSwitches.recordNewIndexes(catalogs.get());
+  }
+
   void recordBootstrapSetting(BootstrapSetting setting) {
     credentials.recordBootstrapSetting(
         catalogs.get().getCredentials(), siteClient.environment().address().node(), setting);

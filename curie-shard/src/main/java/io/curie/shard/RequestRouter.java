@@ -189,6 +189,7 @@ public final class RequestRouter {
         .schedulePoll();
     if (environment.address().shard() == 0) {
       environment.scheduler().repeat(CONFIRMATION_PERIOD, dispatcher::confirmSuspendedTokens);
+      environment.scheduler().repeat(CONFIRMATION_PERIOD, dispatcher::recordNewIndexes);
     }
   }
 
@@ -204,6 +205,10 @@ public final class RequestRouter {
   /** Returns whether {@link #getCatalog} is recent enough to authorize a request. */
   public boolean isCatalogFresh() {
     return catalogs.isFresh();
+  }
+
+  boolean hasCatalogCopy() {
+    return catalogs.hasCopy();
   }
 
   /** Returns whether this process has ever had the site's current catalog. */

@@ -325,6 +325,10 @@ public final class Shard {
             .isBootstrapDisabled(directory.getLayout(), host.address().node());
   }
 
+  public boolean hasCatalogCopy() {
+    return router.hasCatalogCopy();
+  }
+
   /** Returns false while the copy of the catalog may be that of an empty or restored disk. */
   public boolean hasReadCatalog() {
     return router.hasReadCatalog();

@@ -102,6 +102,24 @@ final class IndexReplacementTest {
   }
 
   @Test
+  void losingDefinitionServesUntilTheWinnerIsBuilt() {
+    sites.call(0, new Request.DropIndex(TABLE, "by_area"));
+    sites.runSeconds(5);
+    sites.isolate(0);
+    defineIndex("area", "age");
+    sites.call(
+        1, new Request.PutIndex(TABLE, "by_area", FieldPath.parseAll(List.of("area", "onset"))));
+    sites.runSeconds(10);
+    SimulatedNode node = sites.cluster.getNodes(0).getFirst();
+    byte[] cursor = ((Response.QueryPage) queryPage(node, null)).cursor();
+    sites.heal();
+    sites.runSeconds(20);
+
+    assertThat(((Response.QueryPage) queryPage(node, null)).keys()).containsExactly(FIRST_BY_ONSET);
+    assertThat(queryPage(node, cursor)).isInstanceOf(Response.QueryPage.class);
+  }
+
+  @Test
   void cursorOutlastsTwoReplacements() {
     SimulatedNode node = sites.cluster.getNodes(1).getFirst();
     var first = (Response.QueryPage) queryPage(node, null);

@@ -380,6 +380,29 @@ final class RestrictedAccessTest {
   }
 
   @Test
+  void orderOfAGroupsTablesIsNoContradiction() {
+    sites.isolate(0);
+    List<String> tables = List.of("cases", "staff");
+    for (int site = 0; site < 2; site++) {
+      Map<String, Object> members =
+          Map.of(
+              "name",
+              "nurses",
+              "group",
+              "nurses",
+              "role",
+              "read",
+              "tables",
+              site == 0 ? tables : tables.reversed());
+      sites.call(site, new Request.Admin(AdminOperation.CREDENTIAL_CREATE, Value.from(members)));
+    }
+    sites.heal();
+    sites.runSeconds(8);
+
+    assertThat(listCredentialStates(0)).containsExactly("valid", "valid");
+  }
+
+  @Test
   void newGroupDoesNotInheritTheSuspensionOfARevokedOne() {
     Map<String, Object> members = Map.of("name", "nurses", "group", "nurses", "role", "read");
     var rules = new AccessRules(Restriction.NONE, "nurses", Map.of());
@@ -435,9 +458,23 @@ final class RestrictedAccessTest {
     }
 
     assertThat(
-            findError(
-                NORTH, createKeyedWrite("k", createCase("south").set("hiv", "positive"), isAtomic)))
-        .isEqualTo(ErrorCode.FORBIDDEN);
+            Stream.of("positive", "negative")
+                .map(
+                    guess ->
+                        createKeyedWrite("k", createCase("south").set("hiv", guess), isAtomic)))
+        .map(write -> findError(NORTH, write))
+        .containsOnly(isDeleted ? ErrorCode.IDEMPOTENCY_KEY_REUSED : ErrorCode.FORBIDDEN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retryWithAnotherTokenDoesNotReviveADeletedRecord(boolean isAtomic) {
+    Request creation = createKeyedWrite("k", createCase("north"), isAtomic);
+    sites.call(0, creation);
+    sites.delete(0, "k");
+
+    assertThat(findError(NORTH, creation)).isEqualTo(ErrorCode.IDEMPOTENCY_KEY_REUSED);
+    assertThat(sites.get(0, "k")).isNull();
   }
 
   @ParameterizedTest

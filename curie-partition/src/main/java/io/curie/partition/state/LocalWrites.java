@@ -113,6 +113,10 @@ final class LocalWrites {
     admittedDeltas.mergeKey(write.key());
     WriteId id = idempotency.resolveId(write.id(), () -> isRecordAccessible(write));
     Outcome outcome = idempotency.findOutcome(id);
+    if (id.equals(write.id().findUnscopedId()) && !borrowRecord(write.key()).isPresent()) {
+      // Another caller's result would confirm a guess of a deleted record of any region.
+      outcome = IdempotencyTable.KEY_REUSED;
+    }
     if (outcome == null) {
       ReadContext context = write.context();
       CrdtRecord before =
@@ -164,14 +168,16 @@ final class LocalWrites {
     return new WriteVersion(state.getVersion(), state.findLocalTip());
   }
 
-  /** Returns whether the record of the restricted {@code write} exists within its restriction. */
+  /**
+   * Returns whether the record of the restricted {@code write} is absent or within its restriction.
+   */
   boolean isRecordAccessible(WriteCommand write) {
     Mutation.Restricted restricted = Mutation.findRestricted(write.mutation());
     if (restricted == null) {
       return false;
     }
     CrdtRecord record = borrowRecord(write.key());
-    return record.isPresent() && new RecordAccess(restricted.restriction()).allowsRecord(record);
+    return !record.isPresent() || new RecordAccess(restricted.restriction()).allowsRecord(record);
   }
 
   private ApplyResult createResult(WriteId id, Outcome outcome) {

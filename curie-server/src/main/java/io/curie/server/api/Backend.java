@@ -17,7 +17,10 @@ public interface Backend {
     DISABLED,
 
     /** The shard has not read the catalog since its start, so its disk may predate a disabling. */
-    UNCONFIRMED
+    UNCONFIRMED,
+
+    /** The shard has no copy of the catalog at all, because its disk was empty. */
+    UNKNOWN
   }
 
   /** Runs {@code callback} exactly once, possibly during this call. */

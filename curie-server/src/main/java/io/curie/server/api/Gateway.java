@@ -7,10 +7,13 @@ import io.curie.protocol.Limits;
 import io.curie.protocol.ReadHistory;
 import io.curie.protocol.ReadOnlyOperations;
 import io.curie.protocol.Request;
+import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
 import io.curie.protocol.Response.Failure;
 import io.curie.protocol.RevertJob;
+import io.curie.protocol.Update;
 import io.curie.protocol.Value;
+import io.curie.protocol.Where;
 import io.curie.server.audit.AuditBuffer;
 import io.curie.server.audit.AuditEvent;
 import io.curie.server.net.ShardLoop;
@@ -47,6 +50,8 @@ public final class Gateway {
   private static final Failure RESERVED_TABLE =
       new Failure(ErrorCode.INVALID_REQUEST, "table " + Limits.SYSTEM_TABLE + " is reserved");
 
+  private static final Update EMPTY_UPDATE = Update.builder().require(Requirement.EXISTS).build();
+
   private final ShardLoop loop;
   private final Backend backend;
   private final @Nullable Credential bootstrapCredential;
@@ -55,6 +60,9 @@ public final class Gateway {
   private final ConnectionLimits limits;
   private int activeRequestCount;
   private boolean isStopping;
+
+  /** Whether a salvage has waited for the catalog in vain, and so relies on the stored copy. */
+  private boolean hasCatalogWaitFailed;
 
   /**
    * Creates a gateway on {@code loop}'s thread.
@@ -178,6 +186,17 @@ public final class Gateway {
   public void serve(
       Session session, Request request, List<Value> invalidKeys, Consumer<Response> callback) {
     Request operation = request.unwrap();
+    if (isSalvage(request)
+        && !hasCatalogWaitFailed
+        && backend.getBootstrapState() == Backend.BootstrapState.UNCONFIRMED) {
+      callBackend(
+          backend::awaitFreshCatalog,
+          isFresh -> {
+            hasCatalogWaitFailed = !isFresh;
+            authorizeRequest(session, request, invalidKeys, callback);
+          });
+      return;
+    }
     // A missed heal shows in the reply to a read, and in a leader's refusal of a write.
     if (operation instanceof Request.Write
         || isReadOnly(operation)
@@ -237,14 +256,8 @@ public final class Gateway {
       if (audit != null && !call.isReadOnly) {
         call.runningWrite = audit.startWrite(() -> call.createEvents(null));
       }
-      var client =
-          new ClientCallback(
-              call,
-              session::isClosed,
-              call::recheckToken,
-              credential.getRestriction(),
-              new Author(credential.name(), session.getUser(), null));
-      loop.runGuarded(() -> backend.submit(request, client));
+      call.preferWritingGroup(request);
+      call.submit(request);
     }
   }
 
@@ -298,11 +311,11 @@ public final class Gateway {
     return activeRequestCount == 0;
   }
 
-  /** {@code request} chooses among the credentials of a user's groups. */
   private long getSiteMillis() {
     return backend.correctWallMillis(loop.getWallMillis());
   }
 
+  /** {@code request} chooses among the credentials of a user's groups. */
   private @Nullable Credential findCredential(Session session, @Nullable Request request) {
     if (isBootstrap(session, request)) {
       return bootstrapCredential;
@@ -320,15 +333,20 @@ public final class Gateway {
     return GroupCredentials.combine(
         backend.listCredentials(identity.getGroups(), nowMillis),
         table,
-        group -> operation != null && table != null && permitsRequest(group, operation, table),
+        switch (operation) {
+          case Request.Query query -> query.where();
+          case Request.Count count -> count.where();
+          case null, default -> Where.ALL;
+        },
+        group -> operation != null && table != null && isEligible(group, operation, table),
         identity::listClaimValues);
   }
 
-  private static boolean permitsRequest(Credential credential, Request request, String table) {
-    return Operation.of(request).isAllowed(credential, table)
-        && AccessPolicy.findRefusal(credential.getRestriction(), request) == null
-        && !(request instanceof Request.Count count
-            && CountPolicy.findRefusal(credential, count) != null);
+  /** A read never falls back to a group with fewer records, because its result would not say so. */
+  private static boolean isEligible(Credential group, Request request, String table) {
+    return Operation.of(request).isAllowed(group, table)
+        && (isReadOnly(request)
+            || AccessPolicy.findRefusal(group.getRestriction(), request) == null);
   }
 
   /** Returns the table for which {@code request} needs its role, or null for all tables. */
@@ -352,18 +370,25 @@ public final class Gateway {
         && switch (backend.getBootstrapState()) {
           case ENABLED -> true;
           case DISABLED -> false;
-          case UNCONFIRMED -> request == null || worksWithoutQuorum(request.unwrap());
+          case UNCONFIRMED ->
+              isDescription(request) || (hasCatalogWaitFailed && isSalvage(request));
+          case UNKNOWN -> isDescription(request);
         };
   }
 
+  private static boolean isDescription(@Nullable Request request) {
+    return request == null
+        || request instanceof Request.GetTopology
+        || (request instanceof Request.Admin admin
+            && (admin.findOperation() == AdminOperation.STATUS
+                || admin.findOperation() == AdminOperation.SALVAGE_IDENTIFY));
+  }
+
   /** Any other request needs the majorities from which a shard also gets the catalog. */
-  private static boolean worksWithoutQuorum(Request request) {
+  private static boolean isSalvage(@Nullable Request request) {
     return request instanceof Request.Admin admin
-        ? switch (admin.findOperation()) {
-          case STATUS, SALVAGE_IDENTIFY, SALVAGE_STOP, SALVAGE_READ -> true;
-          case null, default -> false;
-        }
-        : request instanceof Request.GetTopology;
+        && (admin.findOperation() == AdminOperation.SALVAGE_STOP
+            || admin.findOperation() == AdminOperation.SALVAGE_READ);
   }
 
   private final class Call implements Consumer<Response> {
@@ -376,6 +401,12 @@ public final class Gateway {
     private final boolean isReadOnly;
     private Credential credential;
     private AuditBuffer.@Nullable RunningWrite runningWrite;
+
+    /** The request for which a user's group is chosen. */
+    private Request groupSelector;
+
+    /** The get to repeat with the reading group, if the writing group does not reach its record. */
+    private @Nullable Request fallbackRead;
 
     /** The response that replaces {@link ClientCallback#TOKEN_INVALIDATED}. */
     private Failure tokenRefusal = UNAUTHENTICATED;
@@ -393,6 +424,56 @@ public final class Gateway {
       this.callback = callback;
       operation = Operation.of(request);
       isReadOnly = isReadOnly(request);
+      groupSelector = request;
+    }
+
+    /** Contexts and entity tags hold only for writes with the hidden fields of their read. */
+    void preferWritingGroup(Request wrappedRequest) {
+      if (session.getUser() == null || !(request instanceof Request.Get get)) {
+        return;
+      }
+      var write = new Request.UpdateRecord(get.table(), get.key(), EMPTY_UPDATE, null);
+      Credential writer = findCredential(session, write);
+      if (writer != null
+          && writer.allows(Role.WRITE, get.table())
+          && !writer
+              .getRestriction()
+              .hiddenFields()
+              .equals(credential.getRestriction().hiddenFields())) {
+        credential = writer;
+        groupSelector = write;
+        fallbackRead = wrappedRequest;
+      }
+    }
+
+    void submit(Request wrappedRequest) {
+      var client =
+          new ClientCallback(
+              this,
+              session::isClosed,
+              this::recheckToken,
+              credential.getRestriction(),
+              new Author(credential.name(), session.getUser(), null));
+      loop.runGuarded(() -> backend.submit(wrappedRequest, client));
+    }
+
+    /** Returns whether it has started the get again with the user's reading group. */
+    private boolean repeatWithReadingGroup(Response result) {
+      Request read = fallbackRead;
+      fallbackRead = null;
+      if (read == null
+          || !(result instanceof Failure failure)
+          || failure.code() != ErrorCode.NOT_FOUND) {
+        return false;
+      }
+      Credential reader = findCredential(session, request);
+      if (reader == null || !operation.isAllowed(reader, getAuthorizedTable(request))) {
+        return false;
+      }
+      credential = reader;
+      groupSelector = request;
+      loop.execute(() -> submit(read));
+      return true;
     }
 
     @Nullable Failure findRefusal() {
@@ -430,7 +511,7 @@ public final class Gateway {
 
     /** Returns true, and sets {@link #tokenRefusal}, if the token no longer allows the request. */
     boolean recheckToken() {
-      Credential current = findCredential(session, request);
+      Credential current = findCredential(session, groupSelector);
       Failure refusal = current == null ? UNAUTHENTICATED : findPermissionRefusal(current);
       if (refusal != null) {
         tokenRefusal = refusal;
@@ -444,13 +525,17 @@ public final class Gateway {
         respond(ClientCallback.TOKEN_INVALIDATED.equals(result) ? tokenRefusal : result);
         return;
       }
+      if (repeatWithReadingGroup(result)) {
+        return;
+      }
       // A read can wait for minutes, or through a pause, during which its token may be revoked, or
       // created again with fewer permissions.
-      Credential fresh = findFreshCredential(session, request);
+      Credential fresh = findFreshCredential(session, groupSelector);
       if (fresh != null) {
         finishRead(fresh, result);
       } else {
-        refreshCredential(session, request, current -> finishRead(current, result), this::respond);
+        refreshCredential(
+            session, groupSelector, current -> finishRead(current, result), this::respond);
       }
     }
 

@@ -12,7 +12,11 @@ final class TokenKind {
   /** Values of Keycloak's claim {@code typ} and of Cognito's {@code token_use}, in lower case. */
   private static final Set<String> OTHER_USES = Set.of("id", "refresh", "offline", "logout");
 
-  private static final Set<String> ID_TOKEN_CLAIMS = Set.of("nonce", "at_hash", "c_hash");
+  private static final Set<String> ID_TOKEN_CLAIMS = Set.of("nonce", "c_hash");
+
+  /** Dex's access tokens have {@code at_hash} and may have {@code nonce}, but none of these. */
+  private static final Set<String> LOGIN_CLAIMS = Set.of("amr", "auth_time", "idp", "sid", "ver");
+
   private static final Set<String> ACCESS_TOKEN_CLAIMS =
       Set.of("scope", "scp", "client_id", "cid", "appid");
 
@@ -33,7 +37,8 @@ final class TokenKind {
         Ascii.toLowerCase(String.valueOf(claims.getOrDefault("typ", claims.get("token_use"))));
     boolean isDeclaredAccessToken = mediaType.equals("at+jwt") || use.equals("bearer");
     boolean hasOnlyIdTokenClaims =
-        !Collections.disjoint(claims.keySet(), ID_TOKEN_CLAIMS)
+        !Collections.disjoint(
+                claims.keySet(), claims.containsKey("at_hash") ? LOGIN_CLAIMS : ID_TOKEN_CLAIMS)
             && Collections.disjoint(claims.keySet(), ACCESS_TOKEN_CLAIMS);
     return OTHER_USES.contains(use) || (hasOnlyIdTokenClaims && !isDeclaredAccessToken)
         ? "it is an ID, refresh or logout token; send the access token"

@@ -66,6 +66,7 @@ final class GatewayTest implements Backend {
   private boolean isCatalogFresh = true;
   private boolean isEpochReadable = true;
   private boolean isAwaitingFirstSync;
+  private BootstrapState bootstrapState = BootstrapState.ENABLED;
   private Runnable epochListener = () -> {};
   private Consumer<Response> responder;
   private Consumer<Boolean> refreshCallback;
@@ -81,7 +82,7 @@ final class GatewayTest implements Backend {
                 new Gateway(
                     loop,
                     this,
-                    null,
+                    Credential.hashToken("bootstrap"),
                     auditLog.createBuffer(loop.getScheduler()),
                     new RequestMetrics(registry),
                     new ConnectionLimits(loop, new MemoryBudget(256 << 20), Duration.ofHours(1))));
@@ -388,6 +389,32 @@ final class GatewayTest implements Backend {
     runOnLoop(() -> responder.accept(new Response.ChangePage(changes, new byte[0])));
 
     assertThat(readAuditLog()).singleElement().asString().endsWith("\"keys\":[\"case-17\"]}");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "UNKNOWN, UNKNOWN, false",
+    "UNCONFIRMED, DISABLED, false",
+    "UNCONFIRMED, UNCONFIRMED, true"
+  })
+  void bootstrapTokenStopsASiteOnlyIfTheCatalogOrItsStoredCopyAllowsIt(
+      BootstrapState initialState, BootstrapState laterState, boolean isAccepted) {
+    role = null;
+    isCatalogFresh = false;
+    bootstrapState = initialState;
+    var stop = new Request.Admin("salvage.stop", Value.from(Map.of()));
+    runOnLoop(() -> gateway.serve(new Session("bootstrap", channel), stop, responses::add));
+    runOnLoop(() -> {});
+    assertThat(responder).isNull();
+
+    bootstrapState = laterState;
+    completeRefreshes(laterState == BootstrapState.DISABLED);
+    assertThat(responder != null).isEqualTo(isAccepted);
+  }
+
+  @Override
+  public BootstrapState getBootstrapState() {
+    return bootstrapState;
   }
 
   private void startCount(Condition birthDate) {

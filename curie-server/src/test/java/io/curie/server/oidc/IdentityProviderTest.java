@@ -241,6 +241,7 @@ final class IdentityProviderTest {
           true  |                    | "cid": "app", "scp": ["openid"], "nonce": "n"
           true  | application/jwt    | "scope": "cases"
           true  | application/at+JWT | "nonce": "n"
+          true  |                    | "at_hash": "h", "nonce": "n"
           false | JWT                | "typ": "ID", "azp": "curie"
           false | JWT                | "typ": "Refresh", "scope": "openid"
           false | JWT                | "token_use": "id"

@@ -3,6 +3,7 @@ package io.curie.shard.admin;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.EpochService;
 import io.curie.control.api.SiteDirectory;
+import io.curie.control.api.SiteLayout;
 import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
 import io.curie.records.IndexDefinition;
@@ -18,8 +19,50 @@ import java.util.stream.IntStream;
  * Writes the {@link ServingIndexes}. Its writes may be repeated, so {@code catalogService} is that
  * of background tasks, and a request's idempotency key does not cover them.
  */
-public record IndexSwitchService(
-    CatalogService catalogService, SiteDirectory directory, EpochService epochs) {
+public final class IndexSwitchService {
+  private final CatalogService catalogService;
+  private final SiteDirectory directory;
+  private final EpochService epochs;
+  private boolean isRecording;
+
+  public IndexSwitchService(
+      CatalogService catalogService, SiteDirectory directory, EpochService epochs) {
+    this.catalogService = catalogService;
+    this.directory = directory;
+    this.epochs = epochs;
+  }
+
+  /**
+   * Records this site's first definition of each index. Another site can replace it without a
+   * fallback, if it creates that name concurrently or does not know this incarnation.
+   */
+  public void recordNewIndexes(Catalog cached) {
+    if (isRecording || !directory.hasLayout() || listMissingRecords(cached).isEmpty()) {
+      return;
+    }
+    isRecording = true;
+    Consumer<Response> onDone = _ -> isRecording = false;
+    catalogService.withCurrentCatalog(
+        onDone, catalog -> catalogService.writeChanges(listMissingRecords(catalog), onDone));
+  }
+
+  private List<CatalogChange> listMissingRecords(Catalog catalog) {
+    SiteLayout layout = directory.getLayout();
+    return catalog.getIndexes().stream()
+        .filter(
+            index ->
+                layout.isOpen()
+                    && !layout.isRolledBack()
+                    && catalog.findTable(index.table()) != null)
+        .filter(index -> catalog.getServingIndexes().findServing(index, layout.actor()) == null)
+        .map(
+            index ->
+                CatalogChange.putIf(
+                    Requirement.ABSENT,
+                    ServingIndexes.getKey(index, layout.actor()),
+                    Catalog.toDefinition(index.fields())))
+        .toList();
+  }
 
   /** Keeps {@code existing} in force until each site has built the definition that replaces it. */
   void prepareReplacement(Catalog catalog, IndexDefinition existing, Consumer<Response> callback) {

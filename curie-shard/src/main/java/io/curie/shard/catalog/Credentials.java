@@ -148,9 +148,7 @@ public final class Credentials {
       credentialsByGroup.put(rules.group(), credential);
     }
     Credential other = credentialsByHash.getOrDefault(hash, credential);
-    if (!other.rules().equals(rules)
-        || !Set.copyOf(other.tables()).equals(Set.copyOf(credential.tables()))
-        || (other.role() == role && !Set.copyOf(other.fields()).equals(Set.copyOf(fields)))) {
+    if (!haveEqualLimits(other, credential)) {
       contradictoryHashes.add(hash);
     }
     credentials.add(credential);
@@ -198,8 +196,17 @@ public final class Credentials {
             .anyMatch(
                 other ->
                     other.name().equals(credential.name())
-                        && !other.tokenHash().equals(tokenHash)
+                        && !(other.role() == credential.role()
+                            && haveEqualLimits(other, credential))
                         && !isSuspended(other.tokenHash(), layout));
+  }
+
+  /** Only the role {@code count} has fields. */
+  private static boolean haveEqualLimits(Credential first, Credential second) {
+    return first.rules().equals(second.rules())
+        && Set.copyOf(first.tables()).equals(Set.copyOf(second.tables()))
+        && (first.role() != second.role()
+            || Set.copyOf(first.fields()).equals(Set.copyOf(second.fields())));
   }
 
   /** Returns whether the site has disabled the bootstrap token on the node {@code nodeId}. */

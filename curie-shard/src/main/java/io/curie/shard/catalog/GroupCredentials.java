@@ -3,14 +3,15 @@ package io.curie.shard.catalog;
 import io.curie.crdt.Restriction;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Value;
+import io.curie.protocol.Where;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Combines the credentials of a user's groups into the one that authorizes a request. */
@@ -18,66 +19,93 @@ public final class GroupCredentials {
   private static final Comparator<Credential> HIGHEST_ROLE =
       Comparator.comparing(Credential::role).reversed();
 
-  /** A limit without values, whose claim the JWT lacks, permits no record. */
-  private static final Comparator<Credential> LEAST_RESTRICTED =
-      Comparator.comparing(
-              (Credential credential) ->
-                  credential.getRestriction().limits().stream()
-                      .anyMatch(limit -> limit.values().isEmpty()))
-          .thenComparingInt(credential -> credential.getRestriction().limits().size())
-          .thenComparingInt(credential -> credential.getRestriction().hiddenFields().size())
-          .thenComparing(HIGHEST_ROLE)
-          .thenComparing(Credential::name)
-          .thenComparing(Credential::tokenHash);
+  /** Credentials with equal keys differ only in the values of their one limit, and in name. */
+  private record MergeKey(
+      boolean isCountOnly,
+      List<FieldPath> fields,
+      List<FieldPath> hiddenFields,
+      FieldPath limitedField) {}
 
   private GroupCredentials() {}
 
   /**
-   * Returns the least restricted of the {@code credentials} that permit a request. It has the
-   * values of all others of those that differ from it only in the values of their one limit, so it
-   * permits nothing that none of them permits. If none permits the request, it returns the one with
-   * the highest role for {@code table}, or null if there is no credential.
+   * Returns the least restricted of the {@code credentials} that are eligible for a request. It has
+   * the values of all other eligible ones that differ from it only in the values of their one
+   * limit, so it permits nothing that none of them permits. If none is eligible, it returns the one
+   * with the highest role for {@code table}, or null if there is no credential.
    *
    * @param table null for a request about the whole cluster
+   * @param where the request's conditions; a limit that follows from them restricts nothing
    * @param claimReader returns the values of one of the user's claims, which may be none
    */
   public static @Nullable Credential combine(
       List<Credential> credentials,
       @Nullable String table,
-      Predicate<Credential> permitsRequest,
+      Where where,
+      Predicate<Credential> isEligible,
       Function<String, List<Value>> claimReader) {
+    Comparator<Credential> precedence = createPrecedence(where);
     List<Credential> resolved =
-        credentials.stream().map(credential -> resolveClaims(credential, claimReader)).toList();
-    List<Credential> sorted =
-        resolved.stream().filter(permitsRequest).sorted(LEAST_RESTRICTED).toList();
-    if (sorted.isEmpty()) {
-      return resolved.stream()
-          .min(
-              Comparator.comparing((Credential each) -> !each.allows(Role.COUNT, table))
-                  .thenComparing(HIGHEST_ROLE)
-                  .thenComparing(LEAST_RESTRICTED))
-          .orElse(null);
-    }
-    Credential first = sorted.getFirst();
+        credentials.stream()
+            .map(credential -> resolveClaims(credential, claimReader))
+            .sorted(HIGHEST_ROLE.thenComparing(Credential::name))
+            .toList();
+    Map<Object, List<Credential>> mergeable = new LinkedHashMap<>();
+    resolved.stream()
+        .filter(isEligible)
+        .forEach(
+            each -> mergeable.computeIfAbsent(getMergeKey(each), _ -> new ArrayList<>()).add(each));
+    return mergeable.values().stream()
+        .map(GroupCredentials::mergeValues)
+        .min(precedence)
+        .or(
+            () ->
+                resolved.stream()
+                    .min(
+                        Comparator.comparing((Credential each) -> !each.allows(Role.COUNT, table))
+                            .thenComparing(HIGHEST_ROLE)
+                            .thenComparing(precedence)))
+        .orElse(null);
+  }
+
+  /** A limit without values, whose claim the JWT lacks, permits no record. */
+  private static Comparator<Credential> createPrecedence(Where where) {
+    return Comparator.comparing(
+            (Credential each) ->
+                each.getRestriction().limits().stream().anyMatch(limit -> limit.values().isEmpty()))
+        .thenComparingInt(each -> each.getRestriction().withoutLimitsOf(where).limits().size())
+        .thenComparing(each -> each.role() == Role.COUNT)
+        .thenComparingInt(each -> each.getRestriction().hiddenFields().size())
+        .thenComparing(HIGHEST_ROLE)
+        .thenComparing(Credential::name)
+        .thenComparing(Credential::tokenHash);
+  }
+
+  private static Object getMergeKey(Credential credential) {
+    Restriction restriction = credential.getRestriction();
+    return restriction.limits().size() == 1
+        ? new MergeKey(
+            credential.role() == Role.COUNT,
+            credential.fields(),
+            restriction.hiddenFields(),
+            restriction.limits().getFirst().field())
+        : credential.tokenHash();
+  }
+
+  private static Credential mergeValues(List<Credential> credentials) {
+    Credential first = credentials.getFirst();
     if (first.getRestriction().limits().size() != 1) {
       return first;
     }
-    FieldPath field = first.getRestriction().limits().getFirst().field();
-    Set<Value> values = new LinkedHashSet<>();
-    Set<String> names = new LinkedHashSet<>();
-    for (Credential other : sorted) {
-      List<Restriction.Limit> limits = other.getRestriction().limits();
-      if ((other.role() == Role.COUNT) == (first.role() == Role.COUNT)
-          && other.fields().equals(first.fields())
-          && other.getRestriction().hiddenFields().equals(first.getRestriction().hiddenFields())
-          && limits.size() == 1
-          && limits.getFirst().field().equals(field)) {
-        values.addAll(limits.getFirst().values());
-        names.add(other.name());
-      }
-    }
+    List<Value> values =
+        credentials.stream()
+            .flatMap(each -> each.getRestriction().limits().getFirst().values().stream())
+            .distinct()
+            .toList();
     return replaceLimits(
-        first, String.join("+", names), List.of(new Restriction.Limit(field, List.copyOf(values))));
+        first,
+        credentials.stream().map(Credential::name).distinct().collect(Collectors.joining("+")),
+        List.of(new Restriction.Limit(first.getRestriction().limits().getFirst().field(), values)));
   }
 
   private static Credential resolveClaims(
