@@ -189,6 +189,7 @@ final class FakeGroup {
 
     @Override
     public CrdtRecord getRecord(RecordKey key) {
+      site.recordReadCount++;
       return getRecords(node).get(id, key);
     }
 

@@ -103,6 +103,7 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
   Duration storeTaskDuration;
 
   int holdAccessCount;
+  int recordReadCount;
   int proposalCount;
   int maxProposalCount = Integer.MAX_VALUE;
 

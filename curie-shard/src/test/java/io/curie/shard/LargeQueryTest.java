@@ -14,6 +14,7 @@ import io.curie.shard.rpc.CallClient;
 import io.curie.shard.rpc.ClientCallback;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Queries and counts whose terms, lists or groups are large. */
 final class LargeQueryTest {
@@ -165,5 +167,30 @@ final class LargeQueryTest {
       keys.addAll(page.keys());
     } while (cursor != null);
     return keys;
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a round renders all its multi-gets in one event",
+      withExceptions = AssertionError.class)
+  void burstOfMultiGetsIsRenderedInBoundedSteps() {
+    List<String> keys = IntStream.range(0, 10).mapToObj(index -> "k" + index).toList();
+    keys.forEach(key -> site.update(key, Update.builder().set("notes", "x".repeat(20_000))));
+    List<List<Response>> calls =
+        IntStream.range(0, 100)
+            .mapToObj(_ -> site.submit(0, new Request.MultiGet(TABLE, keys, null)))
+            .toList();
+    List<Integer> readCounts = new ArrayList<>();
+
+    site.recordReadCount = 0;
+    site.runUntil(
+        () -> {
+          readCounts.add(site.recordReadCount);
+          site.recordReadCount = 0;
+          return calls.stream().noneMatch(List::isEmpty);
+        });
+
+    // That allows each of the five nodes a whole multi-get of 200 KB in one event.
+    assertThat(Collections.max(readCounts)).isLessThanOrEqualTo(5 * keys.size());
   }
 }
