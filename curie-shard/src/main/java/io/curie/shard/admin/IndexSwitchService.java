@@ -9,6 +9,7 @@ import io.curie.protocol.Response;
 import io.curie.records.IndexDefinition;
 import io.curie.shard.catalog.Catalog;
 import io.curie.shard.catalog.ServingIndexes;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -33,8 +34,8 @@ public final class IndexSwitchService {
   }
 
   /**
-   * Records this site's first definition of each index. Another site can replace it without a
-   * fallback, if it creates that name concurrently or does not know this incarnation.
+   * Records the first definition of each index that another site has created. A site can replace it
+   * without a fallback, if it creates that name concurrently or does not know this incarnation.
    */
   public void recordNewIndexes(Catalog cached) {
     if (isRecording || !directory.hasLayout() || listMissingRecords(cached).isEmpty()) {
@@ -91,13 +92,23 @@ public final class IndexSwitchService {
     return actors;
   }
 
+  /** Puts the new {@code index} in force in this site, and no former definition in any other. */
+  void prepareCreation(Catalog catalog, IndexDefinition index, Consumer<Response> callback) {
+    List<CatalogChange> changes = new ArrayList<>(listDeletions(catalog, index));
+    String key = ServingIndexes.getKey(index, directory.getLayout().actor());
+    changes.add(CatalogChange.put(key, Catalog.toDefinition(index.fields())));
+    catalogService.writeChanges(changes, callback);
+  }
+
   /** Deletes the records of the name of {@code index}, so that no former definition returns. */
   void deleteRecords(Catalog catalog, IndexDefinition index, Consumer<Response> callback) {
-    catalogService.writeChanges(
-        catalog.getServingIndexes().selectRecords(index).keySet().stream()
-            .map(CatalogChange::delete)
-            .toList(),
-        callback);
+    catalogService.writeChanges(listDeletions(catalog, index), callback);
+  }
+
+  private static List<CatalogChange> listDeletions(Catalog catalog, IndexDefinition index) {
+    return catalog.getServingIndexes().selectRecords(index).keySet().stream()
+        .map(CatalogChange::delete)
+        .toList();
   }
 
   /** Puts {@code successor} in force in this site, unless it was replaced or dropped meanwhile. */
