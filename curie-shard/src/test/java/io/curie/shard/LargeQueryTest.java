@@ -182,13 +182,15 @@ final class LargeQueryTest {
             .toList();
     List<Integer> readCounts = new ArrayList<>();
 
-    site.recordReadCount = 0;
-    site.runUntil(
-        () -> {
-          readCounts.add(site.recordReadCount);
-          site.recordReadCount = 0;
-          return calls.stream().noneMatch(List::isEmpty);
-        });
+    // A busy node finds several milliseconds of messages in each iteration.
+    for (int iteration = 0;
+        iteration < 1000 && calls.stream().anyMatch(List::isEmpty);
+        iteration++) {
+      site.recordReadCount = 0;
+      site.pauseFor(Duration.ofMillis(3));
+      site.scheduler.runTasks();
+      readCounts.add(site.recordReadCount);
+    }
 
     // That allows each of the five nodes a whole multi-get of 200 KB in one event.
     assertThat(Collections.max(readCounts)).isLessThanOrEqualTo(5 * keys.size());
