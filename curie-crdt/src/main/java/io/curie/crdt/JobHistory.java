@@ -42,6 +42,9 @@ final class JobHistory {
     boolean wasMarked;
     boolean hasRemovedForeignValue;
 
+    /** The id of the job's oldest write that a revert has read. */
+    @Nullable String oldestWriteId;
+
     /** Null in an entry of format version 4. */
     @Nullable Slot existence;
 
@@ -88,7 +91,6 @@ final class JobHistory {
   /** By slot, what the job or its reverts left there, and a write without an entry has removed. */
   private final Map<ByteBuffer, List<Entry>> lostEntries = new HashMap<>();
 
-  private final Set<String> revertedIds = new HashSet<>();
   private final LaterEdits laterEdits = new LaterEdits();
 
   /** What all of the job's writes have observed. */
@@ -142,9 +144,14 @@ final class JobHistory {
     return steps.stream().filter(step -> step.role == role).toList();
   }
 
-  /** Returns the id of the job's oldest write that each of its reverts has read. */
-  Set<String> listRevertedIds() {
-    return revertedIds;
+  /** Returns the job's reverts that have read a write of the job which the history lacks. */
+  List<RecordedWrite> listRevertsOfExpiredWrites() {
+    Set<String> ids = new HashSet<>();
+    listSteps(Role.JOB).forEach(step -> ids.add(step.write.getId()));
+    return listSteps(Role.REVERT).stream()
+        .filter(step -> step.oldestWriteId != null && !ids.contains(step.oldestWriteId))
+        .map(step -> step.write)
+        .toList();
   }
 
   /** Returns, for each slot of a field that the job has changed, the changes of all writers. */
@@ -195,11 +202,7 @@ final class JobHistory {
     step.isDelete = effect.isDelete();
     step.wasMarked = effect.details() != null && effect.details().wasMarked();
     step.existence = effect.findExistence();
-    if (step.role == Role.REVERT
-        && effect.details() != null
-        && effect.details().oldestWriteId() != null) {
-      revertedIds.add(effect.details().oldestWriteId());
-    }
+    step.oldestWriteId = effect.details() == null ? null : effect.details().oldestWriteId();
     for (Slot slot : effect.listSlots()) {
       if (step.role == Role.JOB && slot.pathLength() > 0) {
         fields.add(slot.getTopLevelPath());

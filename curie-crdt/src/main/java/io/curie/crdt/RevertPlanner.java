@@ -104,19 +104,25 @@ public final class RevertPlanner {
     if (jobWrites.stream().anyMatch(RecordedWrite::isEffectOmitted)) {
       return refuse(key, "a write of the job was too large for the history to keep its values");
     }
-    RevertPlanner planner;
+    JobHistory history;
     try {
-      planner = new RevertPlanner(record, new JobHistory(record, writes, job, maxEntryCount), job);
+      history = new JobHistory(record, writes, job, maxEntryCount);
+      List<RecordedWrite> reverts = history.listRevertsOfExpiredWrites();
+      if (!reverts.isEmpty()) {
+        history =
+            new JobHistory(record, omitUndoneWrites(writes, job, reverts), job, maxEntryCount);
+      }
     } catch (WriteEffect.TooManyEntriesException _) {
       return refuse(
           key,
           "the record's history since the job's first write has over %d values, which is the most that this node's heap allows"
               .formatted(maxEntryCount));
     }
-    Set<String> ids = jobWrites.stream().map(RecordedWrite::getId).collect(Collectors.toSet());
-    if (!ids.containsAll(planner.history.listRevertedIds())) {
-      return refuseExpired(key);
+    List<Step> jobSteps = history.listSteps(Role.JOB);
+    if (jobSteps.isEmpty() || !history.listRevertsOfExpiredWrites().isEmpty()) {
+      return fail(key, ErrorCode.NOT_FOUND, "the history of a write of the job has expired");
     }
+    var planner = new RevertPlanner(record, history, job);
     RevertPlan plan = planner.createPlan();
     List<FieldPath> keptFields = List.copyOf(planner.keptFields);
     if (plan == null) {
@@ -132,7 +138,7 @@ public final class RevertPlanner {
     List<FieldChange> changes =
         WriteEffect.computeWithDetails(record, after, deltas, false, null).listChanges();
     return new Result(
-        new Mutation.Revert(plan.toBytes(), deltas.size(), jobWrites.getLast().getId()),
+        new Mutation.Revert(plan.toBytes(), deltas.size(), jobSteps.getFirst().write.getId()),
         new RevertResult(key, changes, plan.deletesRecord(), keptFields, null));
   }
 
@@ -141,9 +147,21 @@ public final class RevertPlanner {
     return fail(key, ErrorCode.TOO_LARGE, message);
   }
 
-  /** Returns the result for a record that has lost the entry of one of the job's writes. */
-  public static Result refuseExpired(String key) {
-    return fail(key, ErrorCode.NOT_FOUND, "the history of a write of the job has expired");
+  /**
+   * A revert that has read an expired write cannot be recomputed, so what it undid stays undone.
+   */
+  private static List<StoredWrite> omitUndoneWrites(
+      List<StoredWrite> writes, String job, List<RecordedWrite> reverts) {
+    VersionVector observed =
+        reverts.stream()
+            .map(RecordedWrite::sequences)
+            .reduce(VersionVector.EMPTY, VersionVector::max);
+    return writes.stream()
+        .filter(
+            stored ->
+                !job.equals(stored.write().author().job())
+                    || !stored.write().getWrittenDot().isCoveredBy(observed))
+        .toList();
   }
 
   private static Result fail(String key, ErrorCode code, String message) {

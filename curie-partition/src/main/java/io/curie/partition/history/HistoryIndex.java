@@ -32,10 +32,11 @@ import org.jspecify.annotations.Nullable;
  * StoreTable#STREAMS} hold no field data, so they may outlive an erasure.
  *
  * <pre>
- * partition 'h' 'd' int(day of expiry) int(actor) long(sequence) -> row key, job or null
+ * partition 'h' 'd' int(day of expiry) int(actor) long(sequence) -> row key, job or null,
+ *                                                                   generation unless 0
  * partition 'h' 'j' string(job) row key                          -> nothing
- * partition 'h' 'e' string(job) string(table)                    -> int(last day of expiry)
- * partition 'h' 'f' int(that day) string(job) string(table)      -> nothing
+ * partition 'h' 'e' string(job) string(table) int(generation)    -> int(last day of expiry)
+ * partition 'h' 'f' int(that day) the rest of the 'e' key        -> nothing
  * </pre>
  */
 public record HistoryIndex(int partition) {
@@ -47,9 +48,9 @@ public record HistoryIndex(int partition) {
 
   private static final int MAX_READ_ITEM_COUNT = 1024;
 
-  private record ExpiredJob(String job, String historyTable) {
+  private record ExpiredJob(String job, String historyTable, int generation) {
     byte[] encode(ByteWriter key) {
-      return key.writeString(job).writeString(historyTable).toByteArray();
+      return key.writeString(job).writeString(historyTable).writeInt(generation).toByteArray();
     }
   }
 
@@ -71,6 +72,9 @@ public record HistoryIndex(int partition) {
     var value = new ByteWriter(rowKey.getSizeBytes() + 8);
     rowKey.encode(value);
     value.writeNullable(job, (name, output) -> output.writeString(name));
+    if (job != null && write.generation() != 0) {
+      value.writeVarInt(write.generation());
+    }
     store.put(
         StoreTable.STREAMS,
         encodeDotKey(getDay(write.getExpiryMillis()), dot.actor(), dot.sequence()),
@@ -102,7 +106,8 @@ public record HistoryIndex(int partition) {
           if (value.readBoolean()) {
             String job = value.readString();
             store.delete(StoreTable.STREAMS, encodeJobKey(job, rowKey));
-            expiredJobs.put(new ExpiredJob(job, rowKey.getTable()), rowDay);
+            int generation = value.hasRemaining() ? value.readVarInt() : 0;
+            expiredJobs.put(new ExpiredJob(job, rowKey.getTable(), generation), rowDay);
           }
           onRemoved.accept(rowKey);
           removedEnd = StoreKeys.getSuccessor(cursor.getKey());
@@ -129,7 +134,8 @@ public record HistoryIndex(int partition) {
       for (int count = 0; count < limit && cursor.next(); count++) {
         ByteReader key = readDotKey(cursor);
         int day = key.readInt();
-        byte[] jobKey = new ExpiredJob(key.readString(), key.readString()).encode(startKey('e'));
+        byte[] jobKey =
+            new ExpiredJob(key.readString(), key.readString(), key.readInt()).encode(startKey('e'));
         byte[] lastDay = store.get(StoreTable.STREAMS, jobKey);
         if (lastDay != null && new ByteReader(lastDay).readInt() <= day) {
           store.delete(StoreTable.STREAMS, jobKey);
@@ -140,8 +146,8 @@ public record HistoryIndex(int partition) {
   }
 
   /** Returns whether the row of a write of {@code job} to {@code table} has lately expired. */
-  public boolean hasExpiredWrite(StoreReader reader, String table, String job) {
-    byte[] key = new ExpiredJob(job, HistoryRows.getTable(table)).encode(startKey('e'));
+  public boolean hasExpiredWrite(StoreReader reader, String table, int generation, String job) {
+    byte[] key = new ExpiredJob(job, HistoryRows.getTable(table), generation).encode(startKey('e'));
     return reader.get(StoreTable.STREAMS, key) != null;
   }
 

@@ -237,6 +237,8 @@ public record HistoryExecutor(
     int partition = request.partition();
     var index = new HistoryIndex(partition);
     List<RevertPlanner.Result> results = new ArrayList<>();
+    boolean hasExpiredWrite =
+        index.hasExpiredWrite(reader, request.table(), request.scope().generation(), request.job());
     long totalBytes = 0;
     RecordKey key = request.key();
     for (int count = 0; count < request.limit() && totalBytes < PAGE_BYTES; count++) {
@@ -266,20 +268,19 @@ public record HistoryExecutor(
       totalBytes += sizeBytes;
       boolean isTruncated =
           history.size() == MAX_REVERT_WRITE_COUNT || sizeBytes >= MAX_REVERT_BYTES;
-      List<RecordedWrite> jobWrites =
-          history.stream()
-              .map(StoredWrite::write)
-              .filter(write -> write.belongsTo(request.job()))
-              .toList();
+      // An expired entry stays stored for up to a day.
+      hasExpiredWrite |=
+          history.removeIf(
+              stored ->
+                  stored.write().belongsTo(request.job())
+                      && stored.write().getExpiryMillis() <= nowMillis);
       if (isTruncated && index.hasOlderWrite(reader, key, request.job(), lastId)) {
         results.add(
             RevertPlanner.refuse(
                 key.getKey(),
                 "the record has over %d writes or %d bytes of history since the job's first write"
                     .formatted(MAX_REVERT_WRITE_COUNT, MAX_REVERT_BYTES)));
-      } else if (jobWrites.stream().anyMatch(write -> write.getExpiryMillis() <= nowMillis)) {
-        results.add(RevertPlanner.refuseExpired(key.getKey()));
-      } else if (!jobWrites.isEmpty()) {
+      } else if (history.stream().anyMatch(stored -> stored.write().belongsTo(request.job()))) {
         CrdtRecord record = RecordStore.read(reader, partition, key);
         results.add(
             RevertPlanner.planRevert(
@@ -288,7 +289,7 @@ public record HistoryExecutor(
     }
     var encoded = new ByteWriter().writeList(results, RevertPlannerResultCodec::encode);
     String omission = null;
-    if (index.hasExpiredWrite(reader, request.table(), request.job())) {
+    if (hasExpiredWrite) {
       omission = "the history of some of the job's writes has expired";
     } else if (!lostSites.isEmpty()) {
       omission =
