@@ -255,6 +255,11 @@ public final class RequestRouter {
         });
   }
 
+  /** See {@link IndexBuilder#suspendBuilds}. */
+  public void suspendIndexBuilds() {
+    indexBuilder.suspendBuilds();
+  }
+
   /** Builds this shard's copy of {@code index} again. Meanwhile queries use other replicas. */
   public void rebuildIndex(IndexDefinition index) {
     indexBuilder.rebuild(index);

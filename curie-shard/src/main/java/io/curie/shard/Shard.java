@@ -153,7 +153,7 @@ public final class Shard {
     if (groups.isReplicating()) {
       scrubber.start(control::reportScrub);
       // A purge would read the bad block at every start. The refill replaces all files.
-      if (!groups.isDamaged() || host.cluster().sites().get(address.site()).nodes().size() == 1) {
+      if (!isAwaitingRefill()) {
         purger.start();
       }
     }
@@ -179,6 +179,13 @@ public final class Shard {
   /** See {@link GroupHost#markDamaged}. It must precede {@link #start}. */
   public void markDamaged() {
     groups.markDamaged();
+    if (isAwaitingRefill()) {
+      router.suspendIndexBuilds();
+    }
+  }
+
+  private boolean isAwaitingRefill() {
+    return groups.isDamaged() && host.cluster().sites().get(address.site()).nodes().size() > 1;
   }
 
   /**

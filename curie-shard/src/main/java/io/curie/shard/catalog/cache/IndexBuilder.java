@@ -31,6 +31,7 @@ public final class IndexBuilder {
   private final Set<Runnable> waiters = new LinkedHashSet<>();
   private List<IndexDefinition> definitions = List.of();
   private boolean isRunning;
+  private boolean isSuspended;
 
   public IndexBuilder(SiteClient siteClient, WorkScheduler work, IndexStore indexes) {
     scheduler = siteClient.environment().scheduler();
@@ -75,6 +76,11 @@ public final class IndexBuilder {
     startBuilding();
   }
 
+  /** Stops the scans of the records until the restart. Queries use other replicas meanwhile. */
+  public void suspendBuilds() {
+    isSuspended = true;
+  }
+
   private void startBuilding() {
     if (!isRunning) {
       isRunning = true;
@@ -83,6 +89,10 @@ public final class IndexBuilder {
   }
 
   private void loadStep() {
+    if (isSuspended) {
+      runStep();
+      return;
+    }
     indexes.loadBuildStep(
         this::readOffThread, () -> work.submit(WorkClass.INDEX_BUILD, this::runStep));
   }
@@ -92,7 +102,7 @@ public final class IndexBuilder {
   }
 
   private void runStep() {
-    isRunning = !indexes.buildStep();
+    isRunning = !isSuspended && !indexes.buildStep();
     replaced.pollSite();
     if (isRunning) {
       loadStep();
@@ -101,8 +111,9 @@ public final class IndexBuilder {
     }
   }
 
+  /** Like a shard that is down, one whose builds are suspended delays no index. */
   public List<IndexDefinition> listBuildingIndexes() {
-    return definitions.stream().filter(index -> !indexes.isReady(index)).toList();
+    return definitions.stream().filter(index -> !isSuspended && !indexes.isReady(index)).toList();
   }
 
   /** Runs {@code callback} when all definitions are built and serve, or after {@code timeout}. */
