@@ -102,14 +102,7 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
         site,
         "backup.read",
         pin,
-        _ ->
-            Map.of(
-                "id",
-                getMember(pin, "id"),
-                "known_sequences",
-                knownSequences,
-                "keeps_missing_history",
-                true));
+        _ -> Map.of("id", getMember(pin, "id"), "known_sequences", knownSequences));
   }
 
   void releasePin(int site, Map<String, ?> lease) {
@@ -267,7 +260,7 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
         "vector",
         salvage.image().vector(),
         "format_version",
-        3);
+        5);
   }
 
   /** Fences the salvaged incarnation, and returns all fenced actors. */
@@ -328,6 +321,7 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
     for (int partition = 0; partition < cluster.getSettings().partitionCount(); partition++) {
       Map<String, Object> arguments = new HashMap<>(partitionArguments.apply(partition));
       arguments.put("partition", partition);
+      arguments.put("keeps_missing_history", true);
       NavigableMap<RecordKey, CrdtRecord> records = new TreeMap<>();
       if (NO_SOURCE_NODE.equals(arguments.get("node"))) {
         partitions.add(new PartitionImage(VersionVector.EMPTY, records, List.of()));

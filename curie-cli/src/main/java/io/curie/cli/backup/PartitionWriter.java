@@ -70,7 +70,6 @@ record PartitionWriter(ApiClient site, IntFunction<Path> paths, LongConsumer row
     VersionVector knownSequences = parent == null ? VersionVector.EMPTY : parent.decodeSequences();
     ApiRequest request =
         ApiRequest.administer(AdminOperation.BACKUP_READ, arguments)
-            .withParameter("keeps_missing_history", true)
             .withParameter("known_sequences", AdminArguments.encode(knownSequences::encode));
     return writePages(node, partition, request, changes);
   }
@@ -121,7 +120,10 @@ record PartitionWriter(ApiClient site, IntFunction<Path> paths, LongConsumer row
         page =
             BackupPage.fromBytes(
                 node.download(
-                    selectRows(request, page == null ? null : page.lastKey(), changes.keys())));
+                    selectRows(
+                        request.withParameter("keeps_missing_history", true),
+                        page == null ? null : page.lastKey(),
+                        changes.keys())));
         output.writeInt(page.rows().length);
         output.write(page.rows());
         rowCount += page.rowCount();

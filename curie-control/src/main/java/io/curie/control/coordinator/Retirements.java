@@ -172,9 +172,10 @@ final class Retirements {
    */
   Value fence(AdminArguments arguments) {
     // The command renames the records, and an older one would drop what it cannot read.
-    if (!arguments.contains("format_version")) {
+    if (!arguments.contains("format_version")
+        || arguments.getLong("format_version", 0, Long.MAX_VALUE) < 5) {
       throw new CurieException(
-          ErrorCode.INVALID_REQUEST, "a rejoin needs the curie command of release 0.2.0 or later");
+          ErrorCode.INVALID_REQUEST, "a rejoin needs the curie command of release 0.3.1 or later");
     }
     if (!arguments.getString("cluster").equals(cluster.getFingerprint())) {
       throw new CurieException(

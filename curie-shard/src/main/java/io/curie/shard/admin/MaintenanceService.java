@@ -91,18 +91,18 @@ public record MaintenanceService(
         partition,
         ReplicaReply.BackedUp.class,
         request,
-        reply -> {
-          BackupPage page = reply.page();
-          boolean isComplete = page.missingHistory().isEmpty() && !page.hasHiddenRows();
-          callback.accept(
-              isComplete || keepsMissingHistory
-                  ? new Response.Binary(page.toBytes())
-                  : new Response.Failure(
-                      ErrorCode.INVALID_REQUEST,
-                      "this command cannot record that the history of partition=%d is incomplete; use the command of 0.3.1 or later"
-                          .formatted(partition)));
-        },
+        reply -> callback.accept(encodePage(reply.page(), partition, keepsMissingHistory)),
         callback);
+  }
+
+  /** Refuses an incomplete history unless the command records that, which those of 0.3.0 do not. */
+  static Response encodePage(BackupPage page, int partition, boolean keepsMissingHistory) {
+    return keepsMissingHistory || (page.missingHistory().isEmpty() && !page.hasHiddenRows())
+        ? new Response.Binary(page.toBytes())
+        : new Response.Failure(
+            ErrorCode.INVALID_REQUEST,
+            "this command cannot record that the history of partition=%d is incomplete; use the command of 0.3.1 or later"
+                .formatted(partition));
   }
 
   /** The argument {@code after} and the positions in the result are opaque to the caller. */

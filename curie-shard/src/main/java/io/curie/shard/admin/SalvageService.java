@@ -65,6 +65,7 @@ record SalvageService(SiteClient siteClient, SiteDirectory directory) {
     ClusterConfig cluster = siteClient.environment().cluster();
     int partition = (int) arguments.getLong("partition", 0, cluster.partitionCount() - 1);
     int nodeId = (int) arguments.getLong("node", 0, Integer.MAX_VALUE);
+    boolean keepsMissingHistory = arguments.getFlag("keeps_missing_history");
     if (directory.getLayout().findNode(nodeId) == null) {
       throw CurieException.invalidRequest("the site has no node " + nodeId);
     }
@@ -83,7 +84,7 @@ record SalvageService(SiteClient siteClient, SiteDirectory directory) {
             reply ->
                 callback.accept(
                     reply instanceof ReplicaReply.BackedUp(BackupPage page)
-                        ? new Response.Binary(page.toBytes())
+                        ? MaintenanceService.encodePage(page, partition, keepsMissingHistory)
                         : new Response.Failure(
                             ErrorCode.NO_QUORUM,
                             "node %d has no stopped replica of partition %d that it can read; repeat the salvage"
