@@ -168,6 +168,11 @@ public record BackupWriter(
                 nodes
                     .get(index)
                     .send(ApiRequest.administer(AdminOperation.SALVAGE_IDENTIFY, Map.of()));
+            // The pages of such a node cannot be read, so the salvage must not stop its site.
+            if (!node.has("node")) {
+              throw new IOException(
+                  "a node runs a release before 0.3.1; salvage its site with the curie command of that release");
+            }
             actorsByNode.put(node.path("node").asInt(), node.path("actor").asInt());
             // A node that was down may not know the nodes that were added since.
             gatewaysByActor.merge(

@@ -105,6 +105,18 @@ final class BackupWriterTest {
   }
 
   @Test
+  void siteOfAnEarlierReleaseIsNotStopped(@TempDir Path root) throws IOException {
+    ApiClient node = startNode(Map.of("actor", 2, "layout_version", 1));
+
+    assertThatIOException()
+        .isThrownBy(
+            () -> BackupWriter.createSalvages(List.of(node), new BackupDirectory(root), _ -> {}))
+        .withMessageContaining("release before 0.3.1");
+
+    assertThat(listRequestPaths()).containsExactly("/v1/admin/salvage.identify");
+  }
+
+  @Test
   void rejoinReportsMissingPartitions(@TempDir Path root) throws IOException {
     SiteRejoin rejoin = createRejoin(root);
 
@@ -178,6 +190,8 @@ final class BackupWriterTest {
             Map.of(
                 "actor",
                 2,
+                "node",
+                0,
                 "incarnation",
                 "2",
                 "site",
@@ -296,6 +310,7 @@ final class BackupWriterTest {
     Map<String, Object> response =
         new ConcurrentHashMap<>(
             Map.of("actor", 2, "incarnation", "4", "site", "east", "awaiting_first_sync", false));
+    response.put("node", 0);
     response.put("partition_count", 1);
     response.put("vector", AdminArguments.encode(VersionVector.EMPTY::encode));
     response.put("page", page.toBytes());
@@ -336,6 +351,8 @@ final class BackupWriterTest {
         Map.of(
             "actor",
             actor,
+            "node",
+            0,
             "layout_version",
             layoutVersion,
             "site",
