@@ -33,10 +33,35 @@ None of these has been reproduced with a control, and none has a test.
 - A cut-off restored site rejects the marked rows of `import --replace`, which sends `keep`.
 - `backup.check` is [not atomic](unchecked-restores.md#limits) with the restore, so a simultaneous retirement in a cut-off site shows only at the heal.
 - A removed node that reaches the replicas, but never learns the layout that lacks it, [could accept](bugs/new-node-misses-revocation.md) a revoked token for 2 s.
-- A start replaces up to 8 unreadable blocks of one log file by zeros after 10 s, without asking its peers. That was not tried with blocks of segments on two nodes at once.
 - `DetachedWrites` counts one dot for each lost log entry, but an imported row with conflicts takes several. That can affect only the listed estimates after a log gap.
 - A logged write of format version 2 or 3 still bounds its expansion by the record's encoded size, which [can now differ](slot-tables.md) between replicas. By the code, only a restore that expands to over 16 MiB, or a write of mostly first assignments of existing counters, could replay differently.
-- A JWT that a brand-new key has signed may get 401 for up to a second.
+
+### Backups, history and reverts
+
+- The hidden history rows of an aborted restore stay on disk, and could become visible if another branch gets their dots. If a restoring site is lost after only some peers have fetched its entries, the others may keep reporting them as missing.
+- After the loss of all sites, a scheduled backup of the empty cluster becomes the latest, so `backup restore` changes nothing and exits with 0. A salvage's tokens are then valid at once, although a revocation may have been lost.
+- `restore-table` accepts its source as the target, and then brings back deleted records. A restore or rejoin does not compare the resulting records. One damaged salvage of a running site blocks a rejoin.
+- The command of 0.3.1 fails against nodes of 0.3.0 with a decoding error, and a salvage stops the site first. The playbooks do not validate `curie.yaml` before they stop a node. New nodes inherit `listen_host` and `dial_overrides`.
+- Seen by a fuzzer: the revert of a job that kept and then deleted a confirmed record restores it as marked. A marked record stays present, and empty, after a revert and the removal of its last field. A job that removes a counter and increments it to the same number is not undone, and a repeated revert later lowered that counter.
+- `ReturnTracker` and `as_of` use the coordinator's own clock. `SiteClock` trusts announcements that were queued during a pause.
+- No random workload of the simulator or of `curie check` sends a revert; only `RevertFaultTest` does. The reference model of reverts covers registers, elements and counters.
+
+### Disks, memory and replication
+
+- A damaged shard still halts if a write, a request or a compaction needs its bad block, and one whose store does not open votes only after its refill. Two nodes with lasting bad log sectors wait for each other if the third lacks those entries. A damaged shard of a one-node site never collects garbage.
+- A snapshot that opens just after an erasure delays its purge for as long as it lasts. One load under faults ended with two disks of 900 MiB full for over 3 minutes; the cause is unknown.
+- The chunks of a restore, and the history rows of one admission, have no reservation of memory. An exception in an index's terms or in the merge of a remote delta still halts the node.
+- A catch-up that is kept for a lost source can keep a relay running, and delay a purge on a shard that leads nothing.
+- Each write outside a batch logs its restriction, so a `where` of 2,000 values can fill a shard's pending writes. A revert's plan excludes the other long reads of a small shard.
+
+### Access, clients and import
+
+- A write to another region's erased key gets 410, which shows the erasure. A regional token's delete of an absent key can use up another writer's idempotency key for that record. A bulk continues after its token's revocation once one operation was accepted.
+- A user whose reading and writing groups hide different fields gets the reading group's from multi-gets, scans and national queries, so their contexts do not cover the others.
+- No test compares the responses of two clusters that differ only in what a token may not see.
+- Java's `revertJob` reports the failure of a later page as not applied, and Python's drops the earlier results. Java sorts a `CopyOnWriteArraySet`. The three clients share no set of fault scenarios.
+- An emptied `_extra` cell removes all fields that it held. Two imports of one file share a checkpoint without a lock. A sum of 1,000 digits is refused if it has a sign.
+- A conflict of types is ordered by time only while one of its values has an event time.
 
 ## Unexplained failures
 
