@@ -40,6 +40,12 @@ public final class ApiClient {
   /** Half of the time for which a site remembers an idempotency key. */
   private static final Duration MAX_RESEND_AGE = Duration.ofMinutes(5);
 
+  /** The status of a request that names another site. */
+  private static final int MISDIRECTED_STATUS = 421;
+
+  /** After this many refusals, a load balancer has switched sites instead of spreading requests. */
+  private static final int MAX_MISDIRECTED_COUNT = 20;
+
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
   private static final int RECORD_PAGE_SIZE = Limits.MAX_ITEM_COUNT / 10;
 
@@ -49,6 +55,10 @@ public final class ApiClient {
   private final Duration timeout;
   private final AtomicInteger preferredIndex = new AtomicInteger();
   private final Map<String, String> sitesByUrl;
+
+  /** The attempts with a site's name that are in progress, or that the site may have recorded. */
+  private final AtomicLong namedAttemptCount;
+
   private boolean checksSite;
 
   /**
@@ -69,6 +79,7 @@ public final class ApiClient {
     this.token = token;
     this.timeout = timeout;
     sitesByUrl = new ConcurrentHashMap<>();
+    namedAttemptCount = new AtomicLong();
   }
 
   private ApiClient(ApiClient other, int urlIndex) {
@@ -77,6 +88,7 @@ public final class ApiClient {
     token = other.token;
     timeout = other.timeout;
     sitesByUrl = other.sitesByUrl;
+    namedAttemptCount = other.namedAttemptCount;
     checksSite = other.checksSite;
     preferredIndex.set(urlIndex);
   }
@@ -125,6 +137,7 @@ public final class ApiClient {
     Duration attemptTimeout = FIRST_ATTEMPT_TIMEOUT;
     boolean mayHaveApplied = false;
     int refusedCount = 0;
+    int misdirectedCount = 0;
     IOException handshakeFailure = null;
     while (true) {
       int urlIndex = preferredIndex.get();
@@ -134,17 +147,22 @@ public final class ApiClient {
       if (!mayHaveApplied && request.hasSideEffects()) {
         resendDeadline = clock.instant().plus(MAX_RESEND_AGE);
       }
+      boolean namesSite =
+          checksSite && (urls.size() > 1 ? request.hasSideEffects() : request.isRecordWrite());
       try {
-        boolean namesSite =
-            checksSite && (urls.size() > 1 ? request.hasSideEffects() : request.isRecordWrite());
         ApiRequest sentRequest =
-            namesSite ? request.withSite(fetchSite(url, attemptTimeout)) : request;
+            namesSite ? request.withSite(startNamedAttempt(url, attemptTimeout)) : request;
         isSent = true;
         return attempt.send(url, sentRequest, attemptTimeout.plus(request.serverWait()));
       } catch (ApiException e) {
         // A proxy answers 502 if the node's connection ends.
         mayHaveApplied |= isSent && List.of(500, 502, 504).contains(e.getStatus());
-        if (!e.isTransient()) {
+        boolean mayRetry = e.isTransient();
+        if (isSent && namesSite && e.getStatus() == MISDIRECTED_STATUS) {
+          namedAttemptCount.decrementAndGet();
+          mayRetry = ++misdirectedCount % MAX_MISDIRECTED_COUNT != 0 || forgetUnusedSite(url);
+        }
+        if (!mayRetry) {
           throw mayHaveApplied && !e.isReplicatedRejection()
               ? describeUnknownOutcome(request, e)
               : e;
@@ -255,6 +273,30 @@ public final class ApiClient {
   /** Returns whether the first node responds. It makes one attempt. */
   public boolean isLive() throws IOException {
     return isSuccessful("/healthz");
+  }
+
+  /** Returns the site that the attempt must name. */
+  private String startNamedAttempt(String url, Duration attemptTimeout) throws IOException {
+    synchronized (sitesByUrl) {
+      namedAttemptCount.incrementAndGet();
+    }
+    try {
+      return fetchSite(url, attemptTimeout);
+    } catch (IOException e) {
+      namedAttemptCount.decrementAndGet();
+      throw e;
+    }
+  }
+
+  /** Returns false once the site may have recorded a write, because the caller may repeat that. */
+  private boolean forgetUnusedSite(String url) {
+    synchronized (sitesByUrl) {
+      if (namedAttemptCount.get() > 0) {
+        return false;
+      }
+      sitesByUrl.remove(url);
+      return true;
+    }
   }
 
   /** Returns the site of all URLs that have answered. */

@@ -20,6 +20,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -142,6 +143,46 @@ final class ApiClientTest {
         .isThrownBy(() -> client.send(ApiRequest.writeBulk("cases", List.of())))
         .withMessageStartingWith("outcome_unknown");
     assertThat(writeCount).hasValue(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,east", "false,west"})
+  void firstWriteFollowsALoadBalancer(boolean alternatesSites, String expectedSite)
+      throws IOException {
+    startLoadBalancer(index -> (alternatesSites ? index % 2 == 0 : index == 0) ? "east" : "west");
+    var client = new ApiClient(List.of(url), "token", null, ApiClient.DEFAULT_TIMEOUT);
+    client.enableSiteCheck();
+
+    assertThat(client.send(ApiRequest.writeBulk("cases", List.of())).path("site").asText())
+        .isEqualTo(expectedSite);
+  }
+
+  @Test
+  void repeatedBulkDoesNotFollowALoadBalancer() throws IOException {
+    startLoadBalancer(index -> index < 2 ? "east" : "west");
+    var client = new ApiClient(List.of(url), "token", null, ApiClient.DEFAULT_TIMEOUT);
+    client.enableSiteCheck();
+    ApiRequest request = ApiRequest.writeBulk("cases", List.of());
+    client.send(request);
+
+    assertThatExceptionOfType(ApiException.class)
+        .isThrownBy(() -> client.send(request))
+        .satisfies(error -> assertThat(error.getStatus()).isEqualTo(421));
+  }
+
+  private void startLoadBalancer(IntFunction<String> getSiteOfRequest) {
+    var requestCount = new AtomicInteger();
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            String site = getSiteOfRequest.apply(requestCount.getAndIncrement());
+            String expectedSite = exchange.getRequestHeaders().getFirst("Curie-Site");
+            exchange.sendResponseHeaders(
+                expectedSite == null || expectedSite.equals(site) ? 200 : 421, 0);
+            exchange.getResponseBody().write("{\"site\": \"%s\"}".formatted(site).getBytes(UTF_8));
+          }
+        });
   }
 
   @Test
