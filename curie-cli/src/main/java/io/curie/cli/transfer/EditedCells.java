@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Tells a user's edit of an exported cell from what a spreadsheet does to it when it saves. */
@@ -160,7 +161,18 @@ final class EditedCells {
     boolean isCleared = text.isEmpty() && row.isUnicode();
     return !text.equals(exported)
         && (SpreadsheetConversions.mayBeConverted(text, hasTrait, exported)
-            || (!isCleared && EncodingLosses.mayBeDamaged(cell, hasTrait, exported)));
+            || (!isCleared
+                && EncodingLosses.mayBeDamaged(cell, hasTrait, exported)
+                && (exported == null
+                    || !EncodingLosses.isLossRefuted(
+                        cell, exported, joinUneditedTexts(row, export)))));
+  }
+
+  private static String joinUneditedTexts(KeyedContent row, CellDigests.Matcher export) {
+    return row.content().fields().entrySet().stream()
+        .filter(field -> export.hasValues(field.getKey(), field.getValue()))
+        .map(field -> requireNonNull(row.cells()).getOrDefault(field.getKey(), ""))
+        .collect(Collectors.joining());
   }
 
   /** Returns the text of {@code value} in a column of its own type. */

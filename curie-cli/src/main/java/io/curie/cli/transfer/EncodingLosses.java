@@ -88,6 +88,20 @@ final class EncodingLosses {
         || (hasTrait.test(NON_ASCII_TRAIT) && isGarbled(cell, hasTrait));
   }
 
+  /**
+   * Returns whether {@code uneditedText}, from the same row, has each non-ASCII character that
+   * {@code cell} has lost. An encoding would have lost it there too.
+   */
+  static boolean isLossRefuted(String cell, String exported, String uneditedText) {
+    Set<Integer> lost = collectCodePoints(ASCII.removeFrom(exported));
+    lost.removeAll(collectCodePoints(cell));
+    return !lost.isEmpty() && collectCodePoints(uneditedText).containsAll(lost);
+  }
+
+  private static Set<Integer> collectCodePoints(String text) {
+    return text.codePoints().boxed().collect(Collectors.toCollection(HashSet::new));
+  }
+
   /** Returns the {@link #getRemainderTrait} of each lossy encoding of {@code text}. */
   static Set<String> listRemainderTraits(String text) {
     if (ASCII.matchesAllOf(text)) {

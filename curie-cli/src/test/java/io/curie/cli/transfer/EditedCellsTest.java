@@ -13,6 +13,8 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.QuoteMode;
@@ -20,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class EditedCellsTest {
   private static final FieldPath PATH = FieldPath.of("field");
@@ -146,6 +149,43 @@ final class EditedCellsTest {
         .hasMessageContaining("import the file as it was exported");
   }
 
+  @ParameterizedTest
+  @CsvSource({"发热 咳嗽,咳嗽", "a – b,a - b", "fever ✓,fever", "José,Jose", "Łódź,unknown?"})
+  void removalOfCharactersThatAnUneditedCellHasIsKept(String exported, String cell) {
+    String note = "was: " + exported;
+    assertThat(interpretCellWithNote(exported, cell, note, note)).isEqualTo(Value.of(cell));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Łódź,?ód?,ó,ó", "Łódź,Lódz,Ł,Ł", "José,Jose,note,note é"})
+  void otherOrEditedCharactersDoNotExcuseALoss(
+      String exported, String cell, String exportedNote, String note) {
+    assertThatThrownBy(() -> interpretCellWithNote(exported, cell, exportedNote, note))
+        .hasMessageContaining("--skip field");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only a row's own cells can show that the file has lost no character",
+      withExceptions = AssertionError.class)
+  void removalOfTheOnlyAccentOfARowIsKept() {
+    assertThatCode(() -> interpretCellWithNote("José", "Jose", "a", "a"))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each non-ASCII name and value adds a digest for each lossy encoding",
+      withExceptions = AssertionError.class)
+  void baseOfManyChineseFieldsFitsInTheCellOfASpreadsheet() {
+    Map<String, Value> fields =
+        IntStream.range(0, 1000)
+            .boxed()
+            .collect(Collectors.toMap(index -> "症状发热" + index, _ -> Value.of("发热 咳嗽")));
+    var content = new RecordContent(RecordJson.listLeaves(fields), false);
+    assertThat(createBase("k", content).format().length()).isLessThanOrEqualTo(32_767);
+  }
+
   @Test
   void truncatedCellIsRejected() {
     String exported = "\"" + "A".repeat(70_000) + "\"";
@@ -207,6 +247,30 @@ final class EditedCellsTest {
     CellDigests.Matcher export =
         row.base().digests().findMatcher(new Origin("cluster", "copy"), "k");
     return EditedCells.interpretRow(row, export, stored)
+        .content()
+        .fields()
+        .get(PATH)
+        .getFirst()
+        .value();
+  }
+
+  private static Value interpretCellWithNote(
+      String exported, String cell, String exportedNote, String note) {
+    var content =
+        new RecordContent(
+            RecordJson.listLeaves(
+                Map.of("field", Value.of(exported), "note", Value.of(exportedNote))),
+            false);
+    var census = new CsvLayout.Census();
+    census.addRecord(content);
+    ExportBase base = createBase("k", content);
+    KeyedContent row =
+        parseFile(
+                new CsvLayout(census.chooseTypes()).formatHeader()
+                    + CsvText.formatRow(List.of("k", cell, note, base.format(), ""), 3))
+            .record();
+    CellDigests.Matcher export = base.digests().findMatcher(new Origin("cluster", "cases"), "k");
+    return EditedCells.interpretRow(row, export, content)
         .content()
         .fields()
         .get(PATH)
