@@ -30,6 +30,11 @@ final class HeaderSearch {
   private static final Pattern REJECTS_HEADER =
       Pattern.compile("\"?" + RowReader.ERROR_NAME + "\"?([,;\t|])");
 
+  /** What the separator in a title such as {@code temp:number(,)} leaves of it. */
+  private static final Pattern SPLIT_TYPE = Pattern.compile(".*:[a-z]+\\(");
+
+  private static final Pattern YEAR = Pattern.compile("(19|20)[0-9]{2}");
+
   /** The row that starts in a line, as it splits in {@code format}. */
   record Line(int number, CSVFormat format, List<String> cells) {
     long countFilledCells() {
@@ -105,6 +110,9 @@ final class HeaderSearch {
           .findFirst()
           .ifPresent(candidates::add);
     }
+    if (candidates.stream().anyMatch(line -> line.cells().size() > 1 && !hasSplitType(line))) {
+      candidates.removeIf(HeaderSearch::hasSplitType);
+    }
     // Without names, the right separator is the one that splits the greatest share of the rows.
     candidates.sort(
         Comparator.comparingDouble(
@@ -158,6 +166,10 @@ final class HeaderSearch {
                 .formatted(texts.size(), expected));
   }
 
+  private static boolean hasSplitType(Line line) {
+    return line.cells().stream().anyMatch(SPLIT_TYPE.asMatchPredicate());
+  }
+
   private static double computeSplitShare(List<Line> lines, Line header) {
     return header.cells().size() == 1
         ? 0
@@ -191,7 +203,8 @@ final class HeaderSearch {
         other.number() == header.number()
             || (!otherRecords.isEmpty()
                 && (separator.equals("\t")
-                    || (!describeForm(other).contains("0")
+                    || (mayBeTitleRow(lines, header, otherLines)
+                        && !describeForm(other).contains("0")
                         && otherRecords.stream()
                             .allMatch(row -> describeForm(row).contains("0")))));
     if (isRegular && mayBeHeader) {
@@ -199,6 +212,17 @@ final class HeaderSearch {
           "the cells may be separated by %s or by %s; name the separator with --separator"
               .formatted(describeSeparator(header), describeSeparator(other)));
     }
+  }
+
+  /** In text, a comma or semicolon precedes a space, or is not in each line equally often. */
+  private static boolean mayBeTitleRow(List<Line> lines, Line header, List<Line> otherLines) {
+    String punctuation = header.format().getDelimiterString() + " ";
+    return header.cells().size() == 1
+        || countIrregularRows(lines, header) > 0
+        || otherLines.stream()
+            .filter(line -> line.number() == header.number())
+            .flatMap(line -> line.cells().stream())
+            .anyMatch(cell -> cell.contains(punctuation));
   }
 
   private static String describeSeparator(Line line) {
@@ -280,6 +304,9 @@ final class HeaderSearch {
       // A title may be a year.
       return idForm.contains("a") && RepeatedHeaders.isSimilarId(id, recordId);
     }
+    if (line.countFilledCells() == 2 && isTitleInsteadOfId(id, recordId)) {
+      return false;
+    }
     return (idForm.contains("9") && idForm.equals(SummaryRows.getForm(recordId)))
         || (line.cells().size() == record.cells().size()
             && // The first two cells of a title may be a name and its value.
@@ -288,6 +315,16 @@ final class HeaderSearch {
                     index ->
                         !line.cells().get(index).isBlank()
                             && line.cells().get(index).equals(record.cells().get(index))));
+  }
+
+  /** A title may be a label, a year, or a word with a number, such as {@code Table 1}. */
+  private static boolean isTitleInsteadOfId(String text, String recordId) {
+    CharMatcher letters = CharMatcher.forPredicate(Character::isLetter);
+    return text.endsWith(":")
+        || (YEAR.matcher(text).matches() && recordId.length() != text.length())
+        || (SummaryRows.getForm(text).matches("a[ -]9")
+            && letters.countIn(text) > 3
+            && letters.countIn(text) != letters.countIn(recordId));
   }
 
   /** Blank cells may differ if at least three others, one with a digit, agree. */

@@ -29,6 +29,8 @@ final class RepeatedHeaders {
   /** A random id has no digit by chance. */
   private static final Pattern HEXADECIMAL_LETTERS = Pattern.compile("(?i)[a-f-]+");
 
+  private static final Pattern USUAL_MISSING_MARKER = Pattern.compile("(?i)n/?a|nan|null|none");
+
   /** A title that is as likely a value, such as the number of a question. */
   private static final Pattern SMALL_NUMBER = Pattern.compile("-?[0-9]{1,3}([.,][0-9]+)?");
 
@@ -166,9 +168,12 @@ final class RepeatedHeaders {
   private boolean isWordForNumber(String text, int index) {
     return digitIndexes.get(index)
         && !textIndexes.get(index)
-        && !text.isEmpty()
         && DIGITS.matchesNoneOf(text)
-        && !HEXADECIMAL_LETTERS.matcher(text).matches();
+        && text.codePoints().anyMatch(Character::isLetter)
+        && !HEXADECIMAL_LETTERS.matcher(text).matches()
+        && !USUAL_MISSING_MARKER.matcher(text).matches()
+        && header.getFieldColumns().stream()
+            .noneMatch(column -> column.index() == index && column.missingMarkers().contains(text));
   }
 
   private static boolean hasMostlyTitles(List<String> texts, Collection<String> countedTitles) {

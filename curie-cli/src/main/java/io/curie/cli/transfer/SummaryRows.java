@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,8 @@ final class SummaryRows {
       Pattern.compile(
           "(?i)(overall |grand )?(average|avg|mean|median|mode|min(imum)?|max(imum)?|count|range"
               + "|variance|sd|st(d|andard)?\\.? ?dev(iation)?)\\b:?");
+  private static final Pattern CATEGORY_LABEL =
+      Pattern.compile("(?i)others?|unknown|unspecified|missing|not (known|stated|specified)");
   private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
   private static final CharMatcher NUMBER_PUNCTUATION = CharMatcher.anyOf(".,' \u00A0\u202F%$€£");
 
@@ -62,6 +65,8 @@ final class SummaryRows {
     final boolean isSubtotal;
     double value;
     long addendCount;
+    double minimum = Double.POSITIVE_INFINITY;
+    double maximum = Double.NEGATIVE_INFINITY;
 
     Sum(char decimalMark, boolean isSubtotal) {
       this.decimalMark = decimalMark;
@@ -86,7 +91,16 @@ final class SummaryRows {
       return count;
     }
 
-    void addCell(String cell) {
+    boolean isExtreme(String cell) {
+      return sums.stream()
+          .anyMatch(
+              sum -> {
+                double number = parseNumber(cell, sum.decimalMark);
+                return number == sum.minimum || number == sum.maximum;
+              });
+    }
+
+    void addCell(String cell, boolean mayBeTotal) {
       hasOnlyTexts &= !cell.isEmpty();
       for (Sum sum : sums) {
         double number = parseNumber(cell, sum.decimalMark);
@@ -96,6 +110,10 @@ final class SummaryRows {
         hasOnlyTexts = false;
         sum.value += number;
         sum.addendCount += number == 0 ? 0 : 1;
+        if (!mayBeTotal) {
+          sum.minimum = Math.min(sum.minimum, number);
+          sum.maximum = Math.max(sum.maximum, number);
+        }
       }
     }
 
@@ -104,6 +122,8 @@ final class SummaryRows {
         if (sum.isSubtotal) {
           sum.value = 0;
           sum.addendCount = 0;
+          sum.minimum = Double.POSITIVE_INFINITY;
+          sum.maximum = Double.NEGATIVE_INFINITY;
         }
       }
     }
@@ -151,7 +171,7 @@ final class SummaryRows {
       return Kind.POSSIBLE_NOTES;
     } else {
       for (int index = 0; index < texts.size(); index++) {
-        columns[index].addCell(texts.get(index));
+        columns[index].addCell(texts.get(index), kind != null);
       }
       recordCount++;
       if (kind == null && labelForms.size() < MAX_FORM_COUNT) {
@@ -179,10 +199,21 @@ final class SummaryRows {
     if (followsIds && label.lookingAt()) {
       return Kind.STATISTICS;
     }
-    // Max is also a name.
+    if (CATEGORY_LABEL.matcher(texts.get(labelIndex)).matches()
+        || (!lacksText && isPersonInsteadOfExtreme(texts))) {
+      return null;
+    }
     return label.matches() || (followsIds && lacksText && recordCount >= MIN_ADDEND_COUNT)
         ? Kind.POSSIBLE_STATISTICS
         : null;
+  }
+
+  /** Max and Min are also names. A person's row has numbers, but none is a column's extreme. */
+  private boolean isPersonInsteadOfExtreme(List<String> texts) {
+    return texts.get(labelIndex).matches("(?i)max|min")
+        && texts.stream().anyMatch(text -> Double.isFinite(parseNumber(text, '.')))
+        && IntStream.range(0, texts.size())
+            .noneMatch(index -> columns[index].isExtreme(texts.get(index)));
   }
 
   private @Nullable Kind findTotals(List<String> texts, String form) {

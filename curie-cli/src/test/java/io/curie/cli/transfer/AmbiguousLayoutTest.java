@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An import guesses neither a file's separator nor which of its rows are records. */
 final class AmbiguousLayoutTest {
@@ -43,6 +44,51 @@ final class AmbiguousLayoutTest {
     assertThat(readRows(Format.CSV, text.getBytes(UTF_8), "--generate-keys", "m-"))
         .hasSize(2)
         .allMatch(row -> row.contains("\"born\":\"19"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      textBlock =
+          """
+          --generate-keys p-     => name,symptoms/Anna,fever;cough/Bo,covid19;cough      => 2
+          --generate-keys p-     => id;temp:number(,);age/1;37,5;3/2;38,1;4              => 2
+          --generate-keys p-     => id,signs:set(;)/1,a;b/2,c;d                          => 2
+          --generate-keys p-     => id;temp:number(,)/1;37,5/2;38,1                      => 2
+          --key id               => COVID-19,Line list,,/id,n,a,s/CASE-1,A,3,f           => 1
+          --key id               => Table 1,Beds,,/id,n,a,s/Ward 1,A,3,f                 => 1
+          --key id               => 2026,Line list,,/id,n,a,s/1,A,3,f                    => 1
+          --key id               => District:,,North,/id,n,district,age/c1,A,North,3     => 1
+          --key id --missing UNK => id,n,rate/0-4,x,1/5-9,y,7/10-19,z,2/Old,w,UNK/80,v,1 => 5
+          --key id               => id,n,rate/0-4,x,1/5-9,y,7/10-19,z,2/Old,w,NA/80,v,1  => 5
+          --key id               => id,p,q,r/Al,1,2,3/Bo,7,5,9/Cy,2,1,1/Di,.,?,NA        => 4
+          --key id               => id,n,cases/A00,x,13/A01,y,25/A02,z,37/Other,,4       => 4
+          --key id               => id,n,cases/A00,x,13/A01,y,25/A02,z,37/Unknown,,20    => 4
+          --key id               => id,age/Ann,3/Bo,9/Max,5                              => 3
+          --key id               => id,age,weight/Ann,3,14/Bo,9,30/Min,5,20              => 3
+          """)
+  void ordinaryFileIsReadCompletely(String options, String lines, int expectedCount)
+      throws IOException {
+    byte[] bytes = lines.replace('/', '\n').getBytes(UTF_8);
+    assertThat(readRows(Format.CSV, bytes, options.split(" ")))
+        .hasSize(expectedCount)
+        .allMatch(row -> row.startsWith("{"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Max,9,30", "Min,3,", "Max,,30"})
+  void extremeBelowNamesIsRejected(String line) throws IOException {
+    byte[] bytes = ("key,age,weight\nAnn,3,14\nBo,9,30\n" + line).getBytes(UTF_8);
+    assertThat(readRows(Format.CSV, bytes).getLast()).contains("row of statistics");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the row has the form of an average whose label is in another language",
+      withExceptions = AssertionError.class)
+  void lastRecordWithAWordForItsIdAndOnlyNumbersIsRead() throws IOException {
+    assertThat(readRows(Format.CSV, (CASES + "NTC,,40,").getBytes(UTF_8)).getLast())
+        .startsWith("{");
   }
 
   @Test
