@@ -2,6 +2,7 @@ package io.curie.simulator;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Range;
 import io.curie.protocol.FieldEdit;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordBody;
@@ -28,6 +29,9 @@ final class FieldChecker {
   private final Map<FieldPath, List<Removal>> removalsByPath = new HashMap<>();
 
   private record Removal(Write write, FieldEdit edit) {}
+
+  /** An increment, an assignment or a base that may remain in a counter. */
+  private record CounterPart(Write write, long amount, boolean mustRemain) {}
 
   private FieldChecker(RecordBody body, Set<Write> trace, boolean hasDeletes) {
     this.body = body;
@@ -78,21 +82,85 @@ final class FieldChecker {
     }
   }
 
+  /**
+   * A counter has one value for each remaining assignment. Without any, it has one for each
+   * remaining base of a form's difference, and without those it is the sum of its increments.
+   */
   private void checkCounter(FieldPath path) {
-    long min = 0;
-    long max = 0;
+    List<CounterPart> increments = new ArrayList<>();
+    List<CounterPart> assignments = new ArrayList<>();
+    List<CounterPart> bases = new ArrayList<>();
     for (Write write : trace) {
       Value amount = findWrittenValue(write, path);
-      if (amount != null) {
-        min += mayBeRemoved(write, path, amount) ? 0 : amount.asLong();
-        max += mustBeRemoved(write, path, amount) ? 0 : amount.asLong();
+      if (amount == null || mustBeRemoved(write, path, amount)) {
+        continue;
+      }
+      var part = new CounterPart(write, amount.asLong(), !mayBeRemoved(write, path, amount));
+      Value base = findBase(write, path);
+      (write.formCounters.contains(path) && base == null ? assignments : increments).add(part);
+      if (base != null && !isBaseReplaced(write, path, Write::mustObserve)) {
+        boolean mustRemain = part.mustRemain() && !isBaseReplaced(write, path, this::mayObserve);
+        bases.add(new CounterPart(write, base.asLong(), mustRemain));
       }
     }
-    Value actual = body.fields().get(path);
-    long sum = actual == null ? 0 : actual.asLong();
-    if (sum < min || sum > max) {
-      throw createViolation("counter", path + " is outside [" + min + ", " + max + "]");
+    List<Range<Long>> allowed = new ArrayList<>();
+    List<Range<Long>> required = new ArrayList<>();
+    for (CounterPart assignment : assignments) {
+      allowed.add(computeRange(assignment, increments));
+      if (assignment.mustRemain()) {
+        required.add(allowed.getLast());
+      }
     }
+    if (required.isEmpty()) {
+      for (CounterPart base : bases) {
+        allowed.add(computeRange(base, increments));
+        if (base.mustRemain() && assignments.isEmpty()) {
+          required.add(allowed.getLast());
+        }
+      }
+      if (bases.stream().noneMatch(CounterPart::mustRemain)) {
+        allowed.add(computeRange(null, increments));
+      }
+    }
+    List<Value> values = listValues(path);
+    List<Long> sums = values.isEmpty() ? List.of(0L) : values.stream().map(Value::asLong).toList();
+    if (!sums.stream().allMatch(sum -> allowed.stream().anyMatch(range -> range.contains(sum)))) {
+      throw createViolation("counter", path + " is outside " + allowed);
+    }
+    for (Range<Long> range : required) {
+      if (sums.stream().noneMatch(range)) {
+        throw createViolation("counter", path + " lacks a value in " + range);
+      }
+    }
+  }
+
+  /** Bounds the sum of {@code start} and the {@code increments} that its write did not observe. */
+  private static Range<Long> computeRange(
+      @Nullable CounterPart start, List<CounterPart> increments) {
+    long min = start == null ? 0 : start.amount();
+    long max = min;
+    for (CounterPart increment : increments) {
+      if (start == null || !start.write().mustObserve(increment.write())) {
+        max += increment.amount();
+      }
+      if (increment.mustRemain()
+          && (start == null || !start.write().mayObserve(increment.write()))) {
+        min += increment.amount();
+      }
+    }
+    return Range.closed(min, max);
+  }
+
+  /** Returns the number that {@code write} read, if it is a form's change of that counter. */
+  private static @Nullable Value findBase(Write write, FieldPath path) {
+    return write.formCounters.contains(path)
+        ? requireNonNull(write.context).body().fields().get(path)
+        : null;
+  }
+
+  private boolean isBaseReplaced(Write write, FieldPath path, BiPredicate<Write, Write> observes) {
+    return trace.stream()
+        .anyMatch(other -> findBase(other, path) != null && observes.test(other, write));
   }
 
   /** A site orders its writes of a key, so of two without a context one replaces the other. */

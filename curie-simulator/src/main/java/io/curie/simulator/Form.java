@@ -7,7 +7,9 @@ import io.curie.protocol.RecordBody.Candidate;
 import io.curie.protocol.TypedValue;
 import io.curie.protocol.Value;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,9 @@ final class Form {
 
   /** What the request must do. */
   final List<FieldEdit> expectedEdits = new ArrayList<>();
+
+  /** The counters with a new number: an assignment if the read had none, or else a difference. */
+  final Set<FieldPath> counters = new HashSet<>();
 
   /** The note that the discard keeps, if there is one. */
   @Nullable Value keptNote;
@@ -46,10 +51,16 @@ final class Form {
     TypedValue after =
         switch (edit) {
           case FieldEdit.SetValue set when set.value().isScalar() -> TypedValue.plain(set.value());
-          case FieldEdit.Increment(_, long amount) ->
-              new TypedValue(
-                  TypedValue.Type.COUNTER,
-                  Value.of((before == null ? 0 : before.asLong()) + amount));
+          case FieldEdit.Increment(_, long amount) -> {
+            Value number = Value.of((before == null ? 0 : before.asLong()) + amount);
+            if (read.conflicts().getOrDefault(edit.path(), List.of()).stream()
+                .anyMatch(listed -> listed.value().equals(number))) {
+              // A form would choose the listed number instead of adding the amount.
+              yield null;
+            }
+            counters.add(edit.path());
+            yield new TypedValue(TypedValue.Type.COUNTER, number);
+          }
           case FieldEdit.EditElements set -> {
             List<Value> elements = new ArrayList<>(before == null ? List.of() : before.asList());
             elements.removeAll(set.removed());

@@ -56,6 +56,9 @@ final class Write {
   /** The value of {@link Schema#NOTE} that this write keeps by discarding the others. */
   final @Nullable Value keptNote;
 
+  /** The counters whose increment is sent as the new number in a form. */
+  final Set<FieldPath> formCounters;
+
   /** Whether this update is sent as an imported row that creates its record. */
   final boolean isImport;
 
@@ -116,6 +119,7 @@ final class Write {
       edits = form == null ? content.edits() : form.expectedEdits;
     }
     keptNote = form == null ? null : form.keptNote;
+    formCounters = form == null ? Set.of() : form.counters;
     requestEdits = form == null ? content.edits() : form.inputs;
     wipeCount = cluster.getWipeCount(site);
     startNanos = cluster.getEvents().getNowNanos();
