@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.Spliterator;
+import java.util.concurrent.CopyOnWriteArraySet;
 import org.jspecify.annotations.Nullable;
 
 /** Converts plain Java objects to {@link Value}s. */
@@ -36,7 +37,9 @@ final class JavaValues {
         && (items instanceof Collection<?> || !isTreeNode(items))) {
       List<Value> elements = new ArrayList<>();
       items.forEach(item -> elements.add(toValue(item, depth + 1)));
+      // CopyOnWriteArraySet iterates in insertion order, but its spliterator does not report that.
       if (items instanceof Set<?> set
+          && !(set instanceof CopyOnWriteArraySet<?>)
           && !set.spliterator().hasCharacteristics(Spliterator.ORDERED)) {
         // A retry must have the same bytes, but each process iterates in its own order.
         elements.sort(ELEMENT_ORDER);

@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArraySet;
 import org.junit.jupiter.api.Test;
 
 final class JavaValuesTest {
@@ -38,6 +39,13 @@ final class JavaValuesTest {
 
     assertThat(Value.from(Map.of("symptoms", createUnorderedSet(elements))))
         .isEqualTo(Value.from(Map.of("symptoms", createUnorderedSet(reversed))));
+  }
+
+  @Test
+  void copyOnWriteSetKeepsItsOrder() {
+    List<String> elements = List.of("rash", "cough", "fever");
+
+    assertThat(Value.from(new CopyOnWriteArraySet<>(elements))).isEqualTo(Value.from(elements));
   }
 
   @Test
