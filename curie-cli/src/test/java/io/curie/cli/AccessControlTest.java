@@ -211,6 +211,19 @@ final class AccessControlTest {
   }
 
   @Test
+  void groupThatPermitsTheFieldAppliesAmongThoseWithTheSameRecords() throws Exception {
+    execute("token create first --group first --role read --table cases --hide hiv")
+        .assertSuccess();
+    execute("token create second --group second --role read --table cases --hide notes")
+        .assertSuccess();
+
+    execute(
+            provider.signClaims(provider.createClaims("u", "first", "second")),
+            "conflicts cases --field hiv")
+        .assertSuccess();
+  }
+
+  @Test
   void groupsAddUpBeyondTheLimitOfARequestsList() throws Exception {
     String[] groups =
         IntStream.range(0, 6).mapToObj(index -> "district" + index).toArray(String[]::new);

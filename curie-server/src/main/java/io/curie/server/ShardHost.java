@@ -191,7 +191,7 @@ final class ShardHost implements Backend {
     if (shard.hasReadCatalog() || shard.isAwaitingFirstSync() || isSalvage) {
       return BootstrapState.ENABLED;
     }
-    return shard.hasCatalogCopy() ? BootstrapState.UNCONFIRMED : BootstrapState.UNKNOWN;
+    return shard.hasLayout() ? BootstrapState.UNCONFIRMED : BootstrapState.UNKNOWN;
   }
 
   @Override

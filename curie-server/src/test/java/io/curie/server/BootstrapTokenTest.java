@@ -75,6 +75,27 @@ final class BootstrapTokenTest {
     waitForStatus(200, 0, cluster.adminToken());
   }
 
+  @Test
+  void emptyNodeOfASiteWithoutAMajorityStartsASalvage() throws Exception {
+    cluster = ClusterInitializer.initialize(directory, TestSupport.createSites(1, 3), 2, 1, false);
+    for (int node = 0; node < 3; node++) {
+      startNode(node, true);
+    }
+    for (int node = 0; node < 3; node++) {
+      waitForStatus(200, node, cluster.adminToken());
+    }
+    for (int node = 1; node < 3; node++) {
+      servers.remove(node).close();
+      MoreFiles.deleteRecursively(
+          getConfig(node).dataDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+    startNode(1, true);
+
+    waitUntil(
+        "the empty node stops the site",
+        () -> postRequest(1, cluster.adminToken(), "/v1/admin/salvage.stop", "{}") == 200);
+  }
+
   private NodeConfig getConfig(int node) {
     return cluster.nodes().get(node).config();
   }

@@ -207,10 +207,6 @@ public final class RequestRouter {
     return catalogs.isFresh();
   }
 
-  boolean hasCatalogCopy() {
-    return catalogs.hasCopy();
-  }
-
   /** Returns whether this process has ever had the site's current catalog. */
   boolean hasReadCatalog() {
     return catalogs.hasBeenRead();

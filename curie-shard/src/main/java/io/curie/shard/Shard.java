@@ -332,8 +332,8 @@ public final class Shard {
             .isBootstrapDisabled(directory.getLayout(), host.address().node());
   }
 
-  public boolean hasCatalogCopy() {
-    return router.hasCatalogCopy();
+  public boolean hasLayout() {
+    return control.getDirectory().hasLayout();
   }
 
   /** Returns false while the copy of the catalog may be that of an empty or restored disk. */

@@ -19,7 +19,7 @@ public interface Backend {
     /** The shard has not read the catalog since its start, so its disk may predate a disabling. */
     UNCONFIRMED,
 
-    /** The shard has no copy of the catalog at all, because its disk was empty. */
+    /** The shard has no layout yet, so it cannot even try to read the catalog. */
     UNKNOWN
   }
 

@@ -339,14 +339,20 @@ public final class Gateway {
           case null, default -> Where.ALL;
         },
         group -> operation != null && table != null && isEligible(group, operation, table),
+        group -> operation == null || permitsFields(group, operation),
         identity::listClaimValues);
   }
 
   /** A read never falls back to a group with fewer records, because its result would not say so. */
   private static boolean isEligible(Credential group, Request request, String table) {
     return Operation.of(request).isAllowed(group, table)
-        && (isReadOnly(request)
-            || AccessPolicy.findRefusal(group.getRestriction(), request) == null);
+        && (isReadOnly(request) || permitsFields(group, request));
+  }
+
+  private static boolean permitsFields(Credential group, Request request) {
+    return AccessPolicy.findRefusal(group.getRestriction(), request) == null
+        && !(request instanceof Request.Count count
+            && CountPolicy.findRefusal(group, count) != null);
   }
 
   /** Returns the table for which {@code request} needs its role, or null for all tables. */

@@ -36,6 +36,7 @@ public final class GroupCredentials {
    *
    * @param table null for a request about the whole cluster
    * @param where the request's conditions; a limit that follows from them restricts nothing
+   * @param permitsRequest decides among those with equally many other limits
    * @param claimReader returns the values of one of the user's claims, which may be none
    */
   public static @Nullable Credential combine(
@@ -43,8 +44,9 @@ public final class GroupCredentials {
       @Nullable String table,
       Where where,
       Predicate<Credential> isEligible,
+      Predicate<Credential> permitsRequest,
       Function<String, List<Value>> claimReader) {
-    Comparator<Credential> precedence = createPrecedence(where);
+    Comparator<Credential> precedence = createPrecedence(where, permitsRequest);
     List<Credential> resolved =
         credentials.stream()
             .map(credential -> resolveClaims(credential, claimReader))
@@ -69,11 +71,13 @@ public final class GroupCredentials {
   }
 
   /** A limit without values, whose claim the JWT lacks, permits no record. */
-  private static Comparator<Credential> createPrecedence(Where where) {
+  private static Comparator<Credential> createPrecedence(
+      Where where, Predicate<Credential> permitsRequest) {
     return Comparator.comparing(
             (Credential each) ->
                 each.getRestriction().limits().stream().anyMatch(limit -> limit.values().isEmpty()))
         .thenComparingInt(each -> each.getRestriction().withoutLimitsOf(where).limits().size())
+        .thenComparing(each -> !permitsRequest.test(each))
         .thenComparing(each -> each.role() == Role.COUNT)
         .thenComparingInt(each -> each.getRestriction().hiddenFields().size())
         .thenComparing(HIGHEST_ROLE)

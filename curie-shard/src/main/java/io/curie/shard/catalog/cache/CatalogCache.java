@@ -192,10 +192,6 @@ public final class CatalogCache {
     return stored.catalogEpoch();
   }
 
-  public boolean hasCopy() {
-    return stored.version() != CatalogCopy.NO_VERSION;
-  }
-
   /** Returns whether any refresh has succeeded since the shard's start. */
   public boolean hasBeenRead() {
     return expiryNanos != Long.MIN_VALUE;
