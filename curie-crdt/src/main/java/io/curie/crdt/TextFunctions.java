@@ -17,8 +17,11 @@ import org.apache.commons.codec.language.DoubleMetaphone;
  * function.
  */
 public final class TextFunctions {
-  /** Spacing accents, such as U+00B4. They decompose into a space, which would split a name. */
-  private static final Pattern SPACING_ACCENTS = Pattern.compile("\\p{Sk}");
+  /**
+   * Spacing accents, such as U+00B4. They decompose into a space, which would split a name. The
+   * carets are excluded, because they separate the parts of a name in HL7 and DICOM.
+   */
+  private static final Pattern SPACING_ACCENTS = Pattern.compile("[\\p{Sk}&&[^\\^\\uFF3E]]");
 
   /** The marks of other scripts, such as vowel signs, are letters here. */
   private static final String ACCENTS =

@@ -26,6 +26,8 @@ final class TextFunctionsTest {
       Mu¨ller         | muller        | MLR
       Mül\u00ADler    | muller        | MLR
       Mül\u200Bler    | muller        | MLR
+      DOE^JOHN^M      | doe john m    | TJNM
+      山田＾太郎      | 山田 太郎     | 山田 太郎
       Əliyev          | aliyev        | ALF
       ʿAlī            | ali           | AL
       Ɗanjuma Ŋɔɛ     | danjuma noe   | TNJMN
@@ -59,7 +61,7 @@ final class TextFunctionsTest {
       assertThat(TextFunctions.applyFunction(TextFunction.FOLD_1, folded)).isEqualTo(folded);
       digest.putString(folded, UTF_8);
     }
-    assertThat(digest.hash().toString()).startsWith("7341d4a9e892be092243946c0a298a15");
+    assertThat(digest.hash().toString()).startsWith("6442f42ee1442a29a2304fa0fdfcdd10");
   }
 
   /** If a library or JDK changes this digest, stored indexes no longer match their records. */
@@ -82,6 +84,6 @@ final class TextFunctionsTest {
       digest.putString(
           folded + "/" + TextFunctions.applyFunction(TextFunction.PHONETIC_1, text), UTF_8);
     }
-    assertThat(digest.hash().toString()).startsWith("6044a13d77ebfb49696ba1166e5d592f");
+    assertThat(digest.hash().toString()).startsWith("ead9587d72f1e11009ec619dda04e0bb");
   }
 }
